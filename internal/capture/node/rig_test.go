@@ -78,6 +78,11 @@ const retention = 10 * time.Minute
 func name(i int) string { return fmt.Sprint("n", i) }
 
 func withCluster(t *testing.T, size int, test func(*rig)) {
+	withClusterAs(t, size, func(*cluster.Map) {}, test)
+}
+
+// withClusterAs has the first map edited.
+func withClusterAs(t *testing.T, size int, edit func(*cluster.Map), test func(*rig)) {
 	// Two collections empty Pebble's pools, whose channels can't leave the last bubble.
 	runtime.GC()
 	runtime.GC()
@@ -86,6 +91,7 @@ func withCluster(t *testing.T, size int, test func(*rig)) {
 		for i := range size {
 			m.Nodes = append(m.Nodes, cluster.Node{Name: name(i), Addr: name(i) + ":1"})
 		}
+		edit(m)
 		admin, configs, err := cluster.Create(m)
 		Check(err)
 		r := &rig{T: t, admin: admin, hosts: map[string]*host{}, blocked: map[[2]string]bool{}, mended: make(chan struct{})}

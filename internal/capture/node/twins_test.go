@@ -119,7 +119,8 @@ func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
 	})
 }
 
-func TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost(t *testing.T) {
+// Here neither past is answered, since a cluster's first start needs every node.
+func TestTwoFirstFoldersWaitForTheThirdNodeAsAFirstStartDoes(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		configs := map[string]*cluster.Config{}
 		for name, h := range r.hosts {
@@ -134,27 +135,26 @@ func TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost(t *testing.T) {
 		}
 		answer := func() string {
 			r.start("n0", "n2")
-			r.awaitReady("n0", "n2")
+			Equal(t, "one is ready", r.readyWithin(30*time.Second, "n0") || r.readyWithin(time.Second, "n2"), false)
 			return r.describe(r.reader, "r")
 		}
 
-		// A cluster starts for the first time, and n1 is dead: the one loss that it must work with.
+		// A cluster starts for the first time, and n1 is late.
 		first := unpack(r.names()...)
-		Equal(t, "the first past", answer(), source.ErrNoRoom.Error())
+		Equal(t, "the first past", answer(), "unavailable")
 
-		// All three start and save a room. Then n1 is down, and the others are lost and unpacked again.
-		unpack(r.names()...)
-		r.start(r.names()...)
-		r.record("r", 1, 10, "x")
+		// It comes, and they save a room. Then n1 is down, and the others are lost and unpacked again.
+		rec := r.recorder("recorder")
+		give(rec, "r", 1, 10, "x")
+		Equal(t, "two nodes save without it", r.flushes(rec), false)
+		r.start("n1")
+		Check(rec.Close(r.soon()))
 		r.awaitWhole()
 		time.Sleep(2 * time.Second)
 		Equal(t, "what is within reach", unpack("n0", "n2"), first)
-		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+		Equal(t, "the second past", answer(), "unavailable")
 
 		r.start("n1")
-		time.Sleep(5 * time.Second)
-		r.reopenIfAsked("n0")
-		r.reopenIfAsked("n2")
 		r.awaitWhole()
 		r.kill("n1")
 		r.expect("r", "x1-10 closed")

@@ -45,11 +45,11 @@ func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (pro
 	return opened, c.secureTail(ctx, r, tail)
 }
 
-// secureTail copies the records that only one node has to a second one, since the run builds on them.
+// secureTail copies the records that only one domain has to a second one, since the run builds on them.
 func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piece) error {
-	// Whatever lies before a record that two nodes hold is saved already.
+	// Whatever lies before a record that two domains hold is saved already.
 	positions := last.Stored(last.Positions())
-	scarce := last.Run.Scarce(positions.Intersect(last.Run.Held), c.Map().SaveCount())
+	scarce := positions.Intersect(last.Run.Held).Without(savedOf(c.Map(), last.Run))
 	if !scarce.Has(positions[0].To) {
 		return nil
 	}
@@ -67,23 +67,36 @@ func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piec
 			err = fmt.Errorf("%s has lost its own meanwhile", held.Node)
 		}
 		if err != nil {
-			return fmt.Errorf("copy the log's tail to a second node: %w", err)
+			return fmt.Errorf("copy the log's tail to a second node or zone: %w", err)
 		}
 	}
 	return nil
 }
 
-// helpers lists the room's candidates but the holder: first the active ones that answered. A home
+// savedOf returns the positions of a run that enough domains hold.
+func savedOf(m *cluster.Map, run *succession.Run) (saved succession.Set) {
+	if m.SaveCount() == 1 {
+		return run.Held
+	}
+	for i, one := range run.Copies {
+		for _, other := range run.Copies[:i] {
+			if domainOf(m, one.Node) != domainOf(m, other.Node) {
+				saved = saved.Union(one.Held.Intersect(other.Held))
+			}
+		}
+	}
+	return saved
+}
+
+// helpers lists the room's candidates outside the holder's domain: first the active ones that answered. A home
 // that was only late may have the records already, and a copy on a draining node prolongs its drain.
 func (c *Client) helpers(r claimed, holder string) []string {
 	var answered, others []string
-	for _, node := range c.candidates(r.view.room) {
-		switch listed, _ := c.Map().Node(node); {
-		case node == holder:
-		case listed.State == cluster.Active && slices.ContainsFunc(r.answers, func(a succession.Answer) bool { return a.Node == node }):
-			answered = append(answered, node)
-		default:
-			others = append(others, node)
+	for _, node := range candidatesApartFrom(c.Map(), r.view.room, holder) {
+		if node.State == cluster.Active && slices.ContainsFunc(r.answers, func(a succession.Answer) bool { return a.Node == node.Name }) {
+			answered = append(answered, node.Name)
+		} else {
+			others = append(others, node.Name)
 		}
 	}
 	return append(answered, others...)

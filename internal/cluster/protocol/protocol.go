@@ -5,8 +5,9 @@
 // # Where facts lie
 //
 // A room's Candidates are its homes and the next two nodes in its order.
-// A fact is saved once two candidates have fsynced it (one, on a cluster of
-// one node). A reader hears from all candidates but
+// A fact is saved once candidates in two domains have fsynced it (one, on a cluster of
+// one node). A domain is a zone where the homes lie in three, and otherwise a node.
+// A reader hears from all candidates but
 // one, so it meets every saved fact, and never waits for one faulty node.
 //
 // # Runs
@@ -60,6 +61,8 @@
 //     loss of data, tell every node of a new incarnation and then copy from it,
 //     all under one map.
 //  5. Drop a copy only on receipts from all its homes under the same map.
+//  6. A recorder of level 0 counts nodes. From level 1 of the map on, acknowledge its
+//     span as the first candidate in one's domain, or else once another domain has it.
 //
 // # Encoding
 //

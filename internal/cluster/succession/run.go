@@ -184,11 +184,7 @@ func (r *Run) Expired() history.Pos {
 // retains reports whether any of its records can be read, and are not past their own retention.
 func (r *Run) retains() bool { return len(r.Held) > 0 && r.Held[len(r.Held)-1].To > r.Expired() }
 
-// Scarce returns those of the given positions that fewer than so many nodes hold.
-func (r *Run) Scarce(of Set, copies int) Set {
-	return r.scarce(of, copies, func(c Copy) Set { return c.Held })
-}
-
+// scarce returns those of the given positions that fewer than so many nodes hold.
 func (r *Run) scarce(of Set, copies int, held func(Copy) Set) Set {
 	atLeast := make([]Set, copies+1) // by number of copies
 	atLeast[0] = of

@@ -11,8 +11,9 @@ import (
 // routes is a map's placement as one flat table of node numbers. Through the
 // map itself, each run would cost several cache misses and a look-up by name.
 type routes struct {
-	m      *cluster.Map
-	health []*health // in the order of m.Nodes
+	m       *cluster.Map
+	health  []*health        // in the order of m.Nodes
+	domains []cluster.Domain // likewise
 	// A run has width candidates, of which the first are its homes, and needs enough of them.
 	width, homes, enough int
 	table                []uint16 // for each partition its candidates plus 1, or zeros until it is needed
@@ -25,6 +26,7 @@ func (l *Link) currentRoutes(m *cluster.Map) *routes {
 		r.table = make([]uint16, cluster.Partitions*r.width)
 		for _, node := range m.Nodes {
 			r.health = append(r.health, l.health(node.Name))
+			r.domains = append(r.domains, m.Domain(node))
 		}
 		l.routes = r
 	}

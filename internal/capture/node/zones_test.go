@@ -1,0 +1,191 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/pack/packtest"
+	"example.com/splitpoint/recorder"
+)
+
+// withZones deals six nodes out to so many zones.
+func withZones(t *testing.T, zones, copies int, test func(*rig)) {
+	withClusterAs(t, 6, func(m *cluster.Map) {
+		m.Copies = copies
+		for i := range m.Nodes {
+			m.Nodes[i].Zone = fmt.Sprint("z", i%zones)
+		}
+	}, test)
+}
+
+// doubledZone returns the two candidates of room r in the zone of its fourth, in the room's order.
+func (r *rig) doubledZone() []string {
+	order := r.reader.Map().Order(cluster.PartitionOf("r"))
+	first := slices.IndexFunc(order, func(n cluster.Node) bool { return n.Zone == order[3].Zone })
+	return []string{order[first].Name, order[3].Name}
+}
+
+func (r *rig) flushes(rec *recorder.Recorder) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), 15*time.Second)
+	defer cancel()
+	return rec.Flush(ctx) == nil
+}
+
+// loseZone takes some nodes' disks at one stroke, and starts all nodes that are down.
+func (r *rig) loseZone(zone []string) {
+	r.kill(r.names()...)
+	for _, name := range zone {
+		r.wipe(name)
+	}
+	r.start(r.without(zone...)...)
+	r.awaitWhole()
+}
+
+func TestOneZoneSavesNothingAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		copies int
+		write  func(*recorder.Recorder)
+		want   string
+	}{
+		"records, by a home and a spare": {3, func(rec *recorder.Recorder) { give(rec, "r", 11, 20, "y") }, "x1-10 y11-20 silent"},
+		"records, by two homes":          {4, func(rec *recorder.Recorder) { give(rec, "r", 11, 20, "y") }, "x1-10 y11-20 silent"},
+		"a close":                        {3, func(rec *recorder.Recorder) { Check(Must(rec.Log("r", "a")).Close()) }, "x1-10 closed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withZones(t, 3, c.copies, func(r *rig) {
+				rec, zone := r.recorder("recorder"), r.doubledZone()
+				r.save(rec, "r", 1, 10, "x")
+				r.awaitWhole()
+				// The last candidate is in another zone.
+				last := r.order("r")[4]
+				r.kill(r.without(zone[0], zone[1], last)...)
+				r.cut(last, "*")
+				c.write(rec)
+				Equal(t, "one zone saves", r.flushes(rec), false)
+				r.heal()
+				Equal(t, "two zones save", r.flushes(rec), true)
+				crash(rec)
+				r.loseZone(zone)
+				r.expect("r", c.want)
+			})
+		})
+	}
+}
+
+func TestOneZoneOfTwoSavesAlone(t *testing.T) {
+	withZones(t, 2, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.kill("n0", "n2", "n4")
+		give(rec, "r", 11, 20, "y")
+		Equal(t, "it saves", r.flushes(rec), true)
+	})
+}
+
+func TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold(t *testing.T) {
+	withZones(t, 3, 3, func(r *rig) {
+		first, zone := r.recorder("first"), r.doubledZone()
+		r.save(first, "r", 1, 10, "x")
+		r.awaitWhole()
+		r.cut("first", r.without(zone...)...)
+		give(first, "r", 11, 15, "x")
+		for r.holds(zone[0], "r") < 15 {
+			time.Sleep(time.Millisecond)
+		}
+		crash(first)
+		tail := protocol.Part{Log: logA, Epoch: r.newestEpoch(), From: 11, To: 15}
+		Must(protocol.Fetch.Call(r.soon(), r.client(r.hosts[zone[0]].config).Wire().Peer(zone[1]), protocol.FetchRequest{From: zone[0], Parts: []protocol.Part{tail}}))
+		Equal(t, "the tail's holders", r.holdersOf("r", 15), slices.Sorted(slices.Values(zone)))
+
+		opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
+		opened := Must(r.client(r.hosts[zone[0]].config).Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
+		Equal(t, "what the opening calls saved", int(opened.Tail.Pos), 15)
+		r.loseZone(zone)
+		r.expect("r", "x1-15 silent")
+	})
+}
+
+// sendAsLevelZero gives one pack, with ten records of each room, to some nodes, and returns those that acknowledge it.
+func (r *rig) sendAsLevelZero(nodes []string, rooms ...string) (acknowledged []string) {
+	config := Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
+	sender := wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: r.dialer("recorder"), Unleveled: true})
+	defer sender.Close()
+	var runs []pack.Run
+	for _, room := range rooms {
+		runs = append(runs, packtest.NewLog(room, "a", 1, 10).Run(1, 1, 10))
+	}
+	for _, node := range nodes {
+		if body, err := sender.Peer(node).Call(r.soon(), protocol.Append, packtest.Pack(runs...)); err == nil {
+			var reply protocol.AppendReply
+			Check(protocol.Decode(body, &reply))
+			Equal(r.T, "refusals, two of which would end a log", len(reply.Refused), 0)
+			acknowledged = append(acknowledged, node)
+		}
+	}
+	return acknowledged
+}
+
+func TestTwoAcknowledgementsStandForTwoZonesToARecorderThatCountsNodes(t *testing.T) {
+	for _, copies := range []int{3, 4} {
+		withZones(t, 3, copies, func(r *rig) {
+			zone, last := r.doubledZone(), r.order("r")[4]
+			r.kill(r.without(zone[0], zone[1], last)...)
+			r.cut(last, "*")
+			Equal(t, "who acknowledges in a lone zone", r.sendAsLevelZero(zone, "r"), zone[:1])
+			r.heal()
+			time.Sleep(time.Second) // a connection that has failed rests
+			Equal(t, "who does beside a second", r.sendAsLevelZero(zone, "r"), zone)
+			Equal(t, "what that one holds", r.holds(last, "r"), 10)
+		})
+	}
+}
+
+func TestASpareTakesTheMixedPacksOfARecorderThatCountsNodesWhileAZoneIsDown(t *testing.T) {
+	withZones(t, 3, 3, func(r *rig) {
+		r.cut("n2", "*")
+		r.cut("n5", "*")
+		var rooms, spilled []string
+		for i := range 40 {
+			room := fmt.Sprint("r", i)
+			switch slices.Index(r.order(room), "n0") {
+			case 0, 1, 2:
+				rooms = append(rooms, room)
+			case 3, 4:
+				rooms, spilled = append(rooms, room), append(spilled, room)
+			}
+		}
+		Equal(t, "the pack is mixed", 0 < len(spilled) && len(spilled) < len(rooms), true)
+		Equal(t, "who acknowledges", r.sendAsLevelZero([]string{"n0"}, rooms...), []string{"n0"})
+		for _, room := range spilled {
+			Equal(t, "what the other zone holds of "+room, max(r.holds("n1", room), r.holds("n4", room)), 10)
+		}
+	})
+}
+
+func TestNoCopyIsHandedOffToOneZoneAlone(t *testing.T) {
+	for _, state := range []cluster.State{cluster.Active, cluster.Draining, cluster.Leaving} {
+		t.Run(string(state), func(t *testing.T) {
+			withZones(t, 3, 3, func(r *rig) {
+				rec, zone, spare := r.recorder("recorder"), r.doubledZone(), r.order("r")[4]
+				r.save(rec, "r", 1, 10, "x")
+				r.awaitWhole()
+				r.kill(r.without(zone[0], zone[1], spare)...)
+				give(rec, "r", 11, 20, "y")
+				Check(rec.Close(r.soon()))
+				r.edit(membership.SetState(spare, state))
+				time.Sleep(time.Minute)
+				r.loseZone(zone)
+				r.expect("r", "x1-10 y11-20 closed")
+			})
+		})
+	}
+}
