@@ -227,7 +227,7 @@ func (w whole) Apply(event reducer.Event, keys []history.Change) error {
 		state[key] = value
 	}
 	state.Write(Effect(w.Product, event.ID, event.Payload, state))
-	keys[0].After, keys[1].After = state.text(), state.wholeHash()
+	keys[0].After, keys[1].After = state.text(), state.WholeHash()
 	return nil
 }
 
@@ -242,7 +242,8 @@ func (s State) text() []byte {
 	return append(bytes.TrimSuffix(text, []byte{','}), '}')
 }
 
-func (s State) wholeHash() []byte { return fmt.Appendf(nil, `"%x"`, xxh3.Hash(s.text())) }
+// WholeHash is the value that a room of whole records gives for the state.
+func (s State) WholeHash() []byte { return fmt.Appendf(nil, `"%x"`, xxh3.Hash(s.text())) }
 
 // listed returns the keys that a replica records, as a check lists them.
 func (s State) listed() (changes []history.Change) {

@@ -37,18 +37,20 @@ type Reality struct {
 	Reducer  reducer.Reducer // the right one to give the debugger
 	Members  []string        // nil unless they are declared
 	Replicas []string        // those with records
+	Blank    []Part          // those with a log and no record
 	Moments  map[string][]*Moment
 }
 
 // Moment is one change to a replica's real state, or one record of it.
 type Moment struct {
-	Replica string
-	Prev    *Moment          // the state that it began from: for a restore, where the snapshot was really taken
-	Record  *history.Record  // nil for a drift
-	After   history.Pos      // the replica's last position before it
-	Writes  []history.Change // what really happened to the state
-	Fault   Kind             // empty unless one was planted here and, but for Content, had an effect
-	Wrong   []string         // the keys that the fault left other than they should be
+	Replica  string
+	Prev     *Moment          // the state that it began from: for a restore, where the snapshot was really taken
+	Record   *history.Record  // nil for a drift
+	After    history.Pos      // the replica's last position before it
+	Writes   []history.Change // what really happened to the state
+	Fault    Kind             // empty unless one was planted here and, but for Content, had an effect
+	Wrong    []string         // the keys that the fault left other than they should be
+	Migrates bool             // the drift is a change that every loader is meant to make
 }
 
 // Log returns a replica's records.
@@ -96,6 +98,9 @@ func Enact(story Story, style Style) *Reality {
 		if a.pos > 0 {
 			s.Replicas = append(s.Replicas, a.Replica)
 		}
+		if a.Blank {
+			s.Blank = append(s.Blank, a.Part)
+		}
 		if a.pos > 0 && style.Members && !a.Left {
 			s.Members = append(s.Members, a.Replica)
 		}
@@ -141,7 +146,7 @@ type actor struct {
 func (s *stage) cast(part Part) *actor {
 	a := &actor{stage: s, Part: part, standing: standing{state: State{}, cut: history.NewCut(&s.origins)}}
 	if s.Whole > 0 {
-		a.state[history.WholeKey] = a.state.wholeHash()
+		a.state[history.WholeKey] = a.state.WholeHash()
 	}
 	for i, act := range part.Acts {
 		if s.TwoBuilds && (act.Slip == Ignored || act.Slip == Mistaken) {
@@ -176,6 +181,8 @@ func (a *actor) do(act Act) bool {
 			a.restore(saved, act)
 		}
 		return taken
+	case Open:
+		a.open(act)
 	}
 	return true
 }
@@ -293,11 +300,27 @@ func (a *actor) restore(saved standing, act Act) {
 	m := new(Moment)
 	if act.Payload != nil {
 		m = a.drift(act)
+		m.Migrates = act.Migrates
 	}
 	m.Record = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: a.statedCut()}}
 	if a.From && saved.place.Pos > 0 {
 		m.Record.Extra.From = saved.place
 	}
+	a.commit(m)
+	a.describe(m.Record)
+}
+
+// open gives the stored keys as writes that change nothing, since no replica ever lacked them.
+func (a *actor) open(act Act) {
+	a.state = State{}
+	if act.Payload != nil {
+		a.state.Write(Effect(a.Product, act.ID, act.Payload, a.state))
+	}
+	m := &Moment{Writes: listing(nil, a.state, slices.Collect(maps.Keys(a.state))...)}
+	if a.Whole > 0 {
+		a.state[history.WholeKey] = a.state.WholeHash()
+	}
+	m.Record = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: a.statedCut()}}
 	a.commit(m)
 	a.describe(m.Record)
 }
@@ -340,7 +363,7 @@ func (a *actor) commit(m *Moment) {
 		m.Fault = ""
 	}
 	if a.Whole > 0 {
-		m.Writes = append(m.Writes, history.Change{Key: history.WholeKey, Before: a.state[history.WholeKey], After: a.state.wholeHash()})
+		m.Writes = append(m.Writes, history.Change{Key: history.WholeKey, Before: a.state[history.WholeKey], After: a.state.WholeHash()})
 		if a.state.Write(m.Writes); len(m.Wrong) > 0 {
 			m.Wrong = []string{history.WholeKey}
 		}

@@ -18,6 +18,7 @@ type Part struct {
 	Replica string
 	Acts    []Act
 	Left    bool // members lines no longer list it
+	Blank   bool // it opens a log, and has no acts
 }
 
 // Act is one thing that a replica does.
@@ -31,6 +32,8 @@ type Act struct {
 	Slip     Slip   `json:",omitzero"`
 	Other    []byte `json:",omitempty"` // Mistaken: the payload that is really applied; Corrupt: the event's true one
 	Snapshot int    `json:",omitzero"`  // joins each Load to its Save
+	// Migrates says that a Load's payload is a change that every loader is meant to make.
+	Migrates bool `json:",omitzero"`
 }
 
 // ActKind is what an act does.
@@ -43,6 +46,7 @@ const (
 	Inspect                // logs a check
 	Save                   // takes a snapshot
 	Load                   // restores one, which a payload spoils on the way
+	Open                   // restores, at the empty cut, a state that is older than any event: what the payload makes of the empty one
 )
 
 // Slip is how applying a payload departs from the reducer.
@@ -140,4 +144,20 @@ func (story Story) Moved(moves func() bool) (moved Story) {
 		moved = append(moved, Part{Replica: name, Acts: part.Acts[from:], Left: part.Left})
 	}
 	return moved
+}
+
+// Opened returns the story with an opening restore in each log that has none. All are of
+// the state that a payload makes of the empty one.
+func (story Story) Opened(payload []byte) Story {
+	story = slices.Clone(story)
+	for i, part := range story {
+		if len(part.Acts) > 0 && part.Acts[0].Kind != Load {
+			opening := Act{Kind: Open, ID: history.ID{Origin: "stored", Seq: 1}, Payload: payload}
+			for _, a := range part.Acts {
+				opening.Time = cmp.Or(opening.Time, a.Time)
+			}
+			story[i].Acts = append([]Act{opening}, part.Acts...)
+		}
+	}
+	return story
 }

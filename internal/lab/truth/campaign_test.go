@@ -39,6 +39,9 @@ type trial struct {
 	room  *sim.Reality
 	judge *truth.Judge
 	whole truth.View // all that was captured
+	// With goesOn a miss doesn't end the trial, and so hides no wrong answer. The first is kept in missed.
+	goesOn bool
+	missed *failure
 }
 
 func (s scenario) testName() string {
@@ -97,6 +100,11 @@ const (
 	exported   circumstance = "from an export"
 	padded     circumstance = "with padding"
 	commanded  circumstance = "with the reducer as a command"
+
+	// These are asked in ways of their own, which a specimen names.
+	begunLate      circumstance = "begun late"
+	listed         circumstance = "of the sweeper"
+	amongStrangers circumstance = "among silent strangers"
 )
 
 // capture puts the logs in a source, and sweeps them on the way.
@@ -131,22 +139,9 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	sweeper, sent := verdict.NewSweeper(src, src, sweepWith), map[string]int{}
 	sweeper.Pace = t.anyPace()
 	for round := 1; round <= rounds; round++ {
-		for _, replica := range t.room.Replicas {
-			log := captured(t.room, replica, view)
-			end, tail := len(log), source.Closed
-			if round < rounds { // the replicas' captures are never level
-				end, tail = max(sent[replica], len(log)*(round-1)/rounds+t.IntN(len(log)/rounds+1)), source.Live
-			}
-			if end == 0 {
-				continue
-			}
-			if err := src.Append(roomName, replica, log[sent[replica]:end]...); err != nil {
-				return nil, err
-			}
-			sent[replica] = end
-			src.SetTail(roomName, replica, tail)
+		if err := t.grow(src, view, sent, round, rounds); err != nil {
+			return nil, err
 		}
-		src.SetMembers(roomName, slices.DeleteFunc(t.membersAt(rounds-round), func(replica string) bool { return sent[replica] == 0 })...)
 		if round <= sweeps && len(sent) > 0 {
 			if err := sweep(ctx, sweeper); err != nil {
 				return nil, err
@@ -158,6 +153,52 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	}
 	expire(src, view)
 	return src, nil
+}
+
+// grow appends one of some rounds of each log to a source, and counts the records in sent.
+func (t *trial) grow(src *memory.Source, view truth.View, sent map[string]int, round, rounds int) error {
+	for _, replica := range t.room.Replicas {
+		log := captured(t.room, replica, view)
+		end, tail := len(log), source.Closed
+		if round < rounds { // the replicas' captures are never level
+			end, tail = max(sent[replica], len(log)*(round-1)/rounds+t.IntN(len(log)/rounds+1)), source.Live
+		}
+		if end == 0 {
+			continue
+		}
+		if err := src.Append(roomName, replica, log[sent[replica]:end]...); err != nil {
+			return err
+		}
+		sent[replica] = end
+		src.SetTail(roomName, replica, tail)
+	}
+	t.declare(src, slices.DeleteFunc(t.membersAt(rounds-round), func(replica string) bool { return sent[replica] == 0 }))
+	return nil
+}
+
+// declare opens the blank logs, and lists those that stay open beside some members.
+func (t *trial) declare(src *memory.Source, members []string) {
+	for _, blank := range t.room.Blank {
+		if blank.Left {
+			src.SetTail(roomName, blank.Replica, source.Closed)
+			continue
+		}
+		src.SetTail(roomName, blank.Replica, source.Live)
+		if len(members) > 0 {
+			members = append(slices.Clip(members), blank.Replica)
+		}
+	}
+	src.SetMembers(roomName, members...)
+}
+
+// unlessMissed returns a failure, unless it is a miss that the trial keeps for its end.
+func (t *trial) unlessMissed(failed *failure, how circumstance) *failure {
+	if failed == nil || !failed.Miss || !t.goesOn {
+		return failed
+	}
+	failed.Detail, failed.ways = failed.Detail+"\nasked: "+string(how), []circumstance{how}
+	t.missed = cmp.Or(t.missed, failed)
+	return nil
 }
 
 // membersAt returns the members some rounds before the last. Only the last list counts, so any other will do before it.
@@ -248,13 +289,17 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 		return nil, fail(t.room, view, "an error", "%v", err)
 	}
 	report, failed = ask(ctx, src, q, t.room, t.judge, view)
-	if failed == nil && how == rebuilt {
+	if failed != nil {
+		return report, t.unlessMissed(failed, how)
+	}
+	if how == rebuilt {
 		failed = t.checkMarksAreUsed(ctx, src, q, report, view)
 	}
 	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until, or lies in a gap after a page.
 	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && report.Outcome != verdict.Agree &&
 		report.Reason != "disjoint" && (report.Reason != "earlier" || view.Until.IsZero()) && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
 		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
+		failed.Miss = report.Outcome == verdict.Refused
 	}
 	return report, failed
 }
@@ -538,11 +583,15 @@ func rankWithNoOrderlyReplica(t *testing.T, rooms uint64, pinned ...uint64) {
 	y := newTally(t)
 	y.each(t, rooms+uint64(len(pinned)), nth, "-rooms 1 -first %d", func(seed uint64) *failure {
 		room := newTrial(s, seed).anyStyle()
-		if !room.enact() {
-			return noRoom
+		for _, story := range []sim.Story{room.story, room.story.Opened(nil)} {
+			if room.story = story; !room.enact() {
+				return noRoom
+			}
+			if _, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following); failed != nil {
+				return failed
+			}
 		}
-		_, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following)
-		return failed
+		return nil
 	})
 }
 

@@ -145,3 +145,38 @@ func (p *plan) spoil(story sim.Story) {
 			`{"key":"k0","op":"put","ts":0,"value":"spoiled"}`, `{"key":"k4","n":1000,"op":"add"}`, `{"key":"untouched","n":1,"op":"add"}`))
 	}
 }
+
+// shareASnapshot has all the loads take the first snapshot of the first replica.
+func shareASnapshot(story sim.Story) {
+	story[0].Acts = slices.DeleteFunc(story[0].Acts, func(a sim.Act) bool { return a.Kind == sim.Save && a.Snapshot > 0 })
+	for _, part := range story {
+		for i := range part.Acts {
+			part.Acts[i].Snapshot = 0
+		}
+	}
+}
+
+// migrate has each load add a key. One replica may give it another value, and half of the rooms get any fault besides.
+func (p *plan) migrate(oneIsOdd bool) {
+	if p.IntN(2) == 0 {
+		p.fault(p.event())
+	}
+	first, odd := p.edit, p.IntN(p.Replicas)
+	p.edit = func(story sim.Story) {
+		if first != nil {
+			first(story)
+		}
+		for replica, part := range story {
+			unit := "px"
+			if oneIsOdd && replica == odd {
+				unit = "pt"
+			}
+			for i := range part.Acts {
+				if a := &part.Acts[i]; a.Kind == sim.Load {
+					a.ID, a.Migrates = history.ID{Origin: "migration", Seq: 1}, unit == "px"
+					a.Payload = []byte(`{"key":"unit","op":"put","ts":0,"value":"` + unit + `"}`)
+				}
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package truth_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -97,23 +98,18 @@ func (t *trial) captureLate(view truth.View) (c lateCapture, _ error) {
 		}
 		c.SetTail(roomName, replica, source.Closed)
 	}
-	c.SetMembers(roomName, t.room.Members...)
+	t.declare(c.Source, t.room.Members)
 	return c, nil
 }
 
-// unshift gives a report the positions of the whole logs.
-func (c lateCapture) unshift(r *verdict.Report) {
-	for _, named := range []*verdict.Culprit{r.Culprit, r.Lasting, r.Lead} {
-		if named == nil {
-			continue
-		}
-		for replica := range named.Positions {
-			named.Positions[replica] += c.shift[replica]
-		}
-		for i := 0; named.Between != nil && i < 2; i++ {
-			if named.Between[i] > 1 || i == 1 {
-				named.Between[i] += c.shift[named.Evidence.Pair[1]]
-			}
+// unshift gives a split the positions of the whole logs.
+func (c lateCapture) unshift(named *verdict.Culprit) {
+	for replica := range named.Positions {
+		named.Positions[replica] += c.shift[replica]
+	}
+	for i := 0; named.Between != nil && i < 2; i++ {
+		if named.Between[i] > 1 || i == 1 {
+			named.Between[i] += c.shift[named.Evidence.Pair[1]]
 		}
 	}
 }
@@ -135,77 +131,56 @@ func (t *trial) awaitsParent(view truth.View) bool {
 	})
 }
 
-// plainlyLate reports whether each log that begins late hears of an origin whose first event no log holds,
-// and changes nothing by an event that it had before.
-func (t *trial) plainlyLate(view truth.View) bool {
-	held := map[history.ID]bool{}
-	for _, replica := range t.room.Replicas {
-		for _, r := range t.room.Log(replica)[view.Expired[replica]:] {
-			held[r.ID] = true
-		}
-	}
-	for replica, gone := range view.Expired {
-		log, late := t.room.Log(replica), false
-		for _, r := range log[gone:] {
-			if r.Kind == history.Restore {
-				break
-			} else if r.Kind == history.Event && r.Changed() && slices.ContainsFunc(log[:gone], func(old history.Record) bool { return old.ID == r.ID }) {
-				return false
-			}
-			late = late || r.Kind == history.Event && slices.ContainsFunc(append(slices.Clip(r.Parents), r.ID), func(id history.ID) bool { return !held[history.ID{Origin: id.Origin, Seq: 1}] })
-		}
-		if !late {
-			return false
-		}
-	}
-	return true
-}
-
-// examineLate demands one answer, that the judge accepts, of a room whose capture began while it ran.
-func (t *trial) examineLate(ctx context.Context) *failure {
+// lateView has capture begin after about the same share of each log, one time in three with no restores.
+func (t *trial) lateView() truth.View {
 	view := t.retained()
 	maps.DeleteFunc(view.Expired, func(_ string, pos history.Pos) bool { return pos == 0 })
 	view.Late, view.Unplaced = true, t.IntN(3) == 0
-	if (view.Unplaced || t.style.Unaware) && t.awaitsParent(view) || view.Unplaced && !t.plainlyLate(view) {
-		return noRoom // those are also the records of a skip, or of a duplicate
-	}
+	return view
+}
+
+// examineLate demands one answer, that the judge accepts, of a room whose capture began while it ran.
+func (t *trial) examineLate(ctx context.Context, view truth.View) *failure {
 	var late lateCapture
 	capture := func() (_ *memory.Source, err error) {
 		late, err = t.captureLate(view)
 		return late.Source, err
 	}
-	return t.examineRenumbered(ctx, "begun late", view, capture, func(r *verdict.Report) { late.unshift(r) })
+	failed := t.examineRenumbered(ctx, view, capture, func(c *verdict.Culprit) { late.unshift(c) })
+	if failed != nil {
+		failed.ways = []circumstance{begunLate}
+	}
+	return failed
 }
 
-// examineRenumbered demands one answer, that the judge accepts once it has the real positions, of logs that leave some records out.
-func (t *trial) examineRenumbered(ctx context.Context, what string, view truth.View, capture func() (*memory.Source, error), unshift func(*verdict.Report)) *failure {
+// examineRenumbered demands one answer and a listing, which the judge accepts once they have the real positions, of logs that leave some records out.
+func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture func() (*memory.Source, error), unshift func(*verdict.Culprit)) (failed *failure) {
 	var first string
 	for _, how := range []circumstance{oracle, unswept, swept} {
-		src, err := capture()
-		q := query(t.room, view)
-		if q.Oracle, q.Pace = how == oracle, t.anyPace(); err == nil && how == swept {
-			sweeper := verdict.NewSweeper(src, src, t.room.Reducer)
-			sweeper.Pace = t.anyPace()
-			err = sweep(ctx, sweeper)
+		src, q := expect.Must(capture()), query(t.room, view)
+		q.Oracle, q.Pace = how == oracle, t.anyPace()
+		var listing verdict.Listing
+		if how == swept {
+			listing = expect.Must(listingOf(ctx, t.newSweeper(src)))
 		}
-		var report *verdict.Report
-		if err == nil {
-			report, err = verdict.Bisect(ctx, src, q)
-		}
+		report, err := verdict.Bisect(ctx, src, q)
 		if err != nil {
-			return fail(t.room, view, what+": an error", "%v\nasked: %s, unplaced %v", err, how, view.Unplaced)
+			return fail(t.room, view, "an error", "%v\nasked: %s", err, how)
 		}
-		unshift(report)
-		if m := t.judge.Check(report, view); m != nil {
-			return fail(t.room, view, what+": "+m.Class, "%s\nreport: %s\nasked: %s, unplaced %v", m.Detail, answer(report), how, view.Unplaced)
+		for _, named := range append([]*verdict.Culprit{report.Culprit, report.Lasting, report.Lead, report.Suspect}, listing.Splits...) {
+			if named != nil {
+				unshift(named)
+			}
 		}
-		if how == oracle {
-			first = answer(report)
-		} else if answer(report) != first {
-			return fail(t.room, view, what+": another answer "+string(how), "\n%s: %s\n%s: %s\nunplaced %v", oracle, first, how, answer(report), view.Unplaced)
+		failed = worse(failed, t.rejected(t.judge.Check(report, view), view, answer(report)+"\nasked: "+string(how)))
+		if first = cmp.Or(first, answer(report)); answer(report) != first {
+			failed = worse(failed, fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", oracle, first, how, answer(report)))
+		}
+		if how == swept {
+			failed = worse(failed, t.checkListing(listing, report, view))
 		}
 	}
-	return nil
+	return failed
 }
 
 func TestFeatures(t *testing.T) {
@@ -254,7 +229,7 @@ func TestLateCaptures(t *testing.T) {
 			if room.gaps || !room.enact() {
 				return noRoom
 			}
-			return room.examineLate(t.Context())
+			return room.examineLate(t.Context(), room.lateView())
 		})
 	}
 }
@@ -296,7 +271,7 @@ func examineLateSeed(t *testing.T, name string, seed uint64) {
 	if !room.enact() {
 		t.Fatal("the seed gives no room")
 	}
-	if failed := room.examineLate(t.Context()); failed != nil {
+	if failed := room.examineLate(t.Context(), room.lateView()); failed != nil {
 		t.Error(failed.String())
 	}
 }

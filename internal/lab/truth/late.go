@@ -1,8 +1,6 @@
 package truth
 
 import (
-	"bytes"
-	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -59,16 +57,6 @@ func (h *hearing) leftUnequal(p *pair) bool {
 	return slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
 		return h.mayPrecede(f) && slices.ContainsFunc(p.keys(f.event), func(key string) bool {
 			return h.gives(f.lineage.steps, key) && (p.unmatched[key] || !p.last(key).clean())
-		})
-	})
-}
-
-// precedingHides reports whether two lineages differ only by such skips, on keys that the skipper's records never give.
-func (h *hearing) precedingHides(p *pair) bool {
-	a, b := p.sides[0].logged, p.sides[1].logged
-	return !a.Equal(b) && all(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)), func(key string) bool {
-		return bytes.Equal(a[key], b[key]) || slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
-			return h.mayPrecede(f) && slices.Contains(p.keys(f.event), key) && !h.gives(f.lineage.steps, key)
 		})
 	})
 }

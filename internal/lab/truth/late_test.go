@@ -13,7 +13,7 @@ import (
 )
 
 // In one room both replicas skip u, and b skips its child s too. The other is healthy: both had u before
-// capture began, and b had s. They leave the same lines, so nothing may be named, and both agree.
+// capture began, and b had s. They leave the same lines, so both are refused until the logs give a hash.
 func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 	type acts = []sim.Act
 	after := func(parent, a sim.Act) sim.Act { a.Parents = []history.ID{parent.ID}; return a }
@@ -38,14 +38,14 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 		t.Fatalf("the records differ:\n%s\n%s", one, other)
 	}
 	agree := &verdict.Report{Outcome: verdict.Agree}
-	if m := truth.NewJudge(sim.Enact(skips, sim.Style{})).Check(agree, truth.View{}); m != nil {
-		t.Error(m)
+	if truth.NewJudge(sim.Enact(skips, sim.Style{})).Check(agree, truth.View{}) == nil {
+		t.Error("replicas that end unequal may agree")
 	}
 	room := &trial{plan: &plan{Rand: rand.New(rand.NewPCG(1, 1)), interval: 4}, story: skips}
 	room.enact()
 	if report, failed := room.askEach(t.Context(), truth.View{}, oracle, unswept, following); failed != nil {
 		t.Error(failed.String())
-	} else if report.Outcome != verdict.Agree {
+	} else if report.Reason != "earlier" {
 		t.Error(answer(report))
 	}
 	// It is another matter if b holds an ancestor of s, however far back, or if some log holds u.

@@ -130,6 +130,8 @@ func (j *Judge) newLineage(tip *sim.Moment) *lineage {
 		}
 	}
 	var unshown []*fault
+	first := moments[len(moments)-1]
+	beginsBlind := isRestore(first) && len(first.Writes) > 0 && !first.Record.Extra.Listed // a stored state, of which only the hash is given
 	known, allKnown := map[string]bool{}, false
 	for _, m := range slices.Backward(moments) {
 		e, first := none, none
@@ -167,7 +169,7 @@ func (j *Judge) newLineage(tip *sim.Moment) *lineage {
 			return true
 		})
 		if l.state.Write(m.Writes); all {
-			l.logged, allKnown = maps.Clone(l.state), true
+			l.logged, allKnown = maps.Clone(l.state), m.Record.Extra.Listed || !beginsBlind
 			delete(l.logged, sim.Unrecorded)
 		}
 		l.logged.Write(m.Record.Changes)

@@ -148,7 +148,7 @@ func (h *hearing) linked(l *lineage) []step {
 func (h *hearing) lossHides(p *pair) bool {
 	hidden := func(key string) bool {
 		compared := h.gives(h.linked(p.sides[0]), key) && h.gives(h.linked(p.sides[1]), key)
-		return !compared && h.Unplaced || !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+		return !compared && h.Unplaced && !h.showsALateStart() || !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
 			return h.lostDrift(f) && f.keys[0] == key && !h.room.OwnHash && all(f.lineage.steps[f.step:], func(s step) bool {
 				return s.Moment == nil || s.Record == nil || isEvent(s.Moment)
 			})

@@ -104,7 +104,7 @@ func (t *trial) captureMerged(m merge) (*memory.Source, error) {
 		}
 		src.SetTail(roomName, replica, source.Closed)
 	}
-	src.SetMembers(roomName, t.room.Members...)
+	t.declare(src, t.room.Members)
 	return src, nil
 }
 
@@ -115,20 +115,15 @@ func (t *trial) examineMerged(ctx context.Context) *failure {
 		return noRoom
 	}
 	view := truth.View{Gaps: []source.Range{source.Range(m)}, Merged: true}
-	return t.examineRenumbered(ctx, "merged", view, func() (*memory.Source, error) { return t.captureMerged(m) }, func(r *verdict.Report) { renumber(r, m.unshift) })
+	return t.examineRenumbered(ctx, view, func() (*memory.Source, error) { return t.captureMerged(m) }, m.renumber)
 }
 
-func renumber(r *verdict.Report, real func(replica string, pos history.Pos) history.Pos) {
-	for _, named := range []*verdict.Culprit{r.Culprit, r.Lasting, r.Lead} {
-		if named == nil {
-			continue
-		}
-		for replica, pos := range named.Positions {
-			named.Positions[replica] = real(replica, pos)
-		}
-		for i := 0; named.Between != nil && i < 2; i++ {
-			named.Between[i] = real(named.Evidence.Pair[1], named.Between[i])
-		}
+func (m merge) renumber(named *verdict.Culprit) {
+	for replica, pos := range named.Positions {
+		named.Positions[replica] = m.unshift(replica, pos)
+	}
+	for i := 0; named.Between != nil && i < 2; i++ {
+		named.Between[i] = m.unshift(named.Evidence.Pair[1], named.Between[i])
 	}
 }
 

@@ -21,10 +21,8 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if !known {
 		return nil, mistake("malformed", "no event is %v", c.ID)
 	}
-	for replica, pos := range c.Positions {
-		if !slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == replica && m.Record.Pos == pos }) {
-			return nil, mistake("a wrong position", "%s:%d is not %s", replica, pos, c.ID)
-		}
+	if m := h.checkPositions(c, e); m != nil {
+		return nil, m
 	}
 	if h.Until.Replica != "" && !h.cutAt(h.Until).has(e) {
 		return nil, mistake("a culprit past the range", "%s", c.ID)
@@ -46,7 +44,9 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	case c.Kind == verdict.Disputed && c.Replica != "":
 		return nil, mistake("malformed", "a disputed event has no replica")
 	case sided || c.Replica != "":
-		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return f.planted.Replica != c.Replica && !h.inheritsSkip(f, c.Replica) }); len(faults) == 0 {
+		if faults = slices.DeleteFunc(faults, func(f *fault) bool {
+			return f.planted.Replica != c.Replica && !h.inheritsSkip(f, c.Replica) && !h.loadedTheHole(f, c.Replica)
+		}); len(faults) == 0 {
 			return nil, mistake("an innocent replica for "+string(c.Kind), "%q", c.Replica)
 		}
 	}
@@ -64,6 +64,15 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return nil, mistake("wrong keys for "+string(c.Kind), "%v went wrong", faults[0].keys)
 	}
 	return meant, nil
+}
+
+func (h *hearing) checkPositions(c *verdict.Culprit, e int) *Mistake {
+	for replica, pos := range c.Positions {
+		if !slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == replica && m.Record.Pos == pos }) {
+			return mistake("a wrong position", "%s:%d is not %s", replica, pos, c.ID)
+		}
+	}
+	return nil
 }
 
 // inheritsSkip reports whether a replica went on without an event from a snapshot whose lineage has lost records. Nothing
@@ -149,6 +158,8 @@ func (h *hearing) divides(f *fault) bool {
 		case f.kind == verdict.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
 		case !other.hasLike(f) || h.endsEarly(f.lineage, other) || h.Unplaced: // a bound may fall between like faults, and a log's first record of an event may be its repeat
+			return true
+		case f.kind == verdict.Drift && h.changedOnLoadAtAnotherCut(f, other):
 			return true
 		case f.kind == verdict.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
@@ -312,6 +323,9 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 			})
 		}},
 		{"no split, though drift", func(f *fault) bool {
+			if c.Replica == "" && h.opensUnequal(f) {
+				return true
+			}
 			return h.divides(f) || len(c.Keys) == 0 && h.twinIsLost(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
 				return g.mingled(f, h.seesAll()) && (g.masks(g.step) || !h.seesAll()) ||
 					slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool {
@@ -356,7 +370,11 @@ func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
 func (h *hearing) leavesOpen(f *fault, replica string) bool {
 	if replica == "" {
 		before := lastRecord(f.planted.Prev) // a drift just after a restore with no hash leaves the records of one in its snapshot
-		return f.atStart || h.unsourced(f) || h.unwitnessed(f) || before != nil && isHashless(before) && before.Record.Extra.From.Pos == 0
+		if before != nil && isHashless(before) && (before.Record.Extra.From.Pos == 0 || loadsUnchecked(before)) {
+			return true
+		}
+		inASnapshot := h.changedByTwoLoaders(f) || h.unsourced(f) || slices.ContainsFunc(f.carriers, loadsUnchecked)
+		return f.atStart || inASnapshot || h.unwitnessed(f)
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {
@@ -365,6 +383,23 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 		}
 	}
 	return (f.atStart || h.unwitnessed(f)) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+}
+
+// loadsUnchecked reports whether a restore loads another replica's snapshot, at which that one gave no hash. A drift may then be either's.
+func loadsUnchecked(restore *sim.Moment) bool {
+	taken := lastRecord(restore.Prev)
+	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isHashless(taken))
+}
+
+// loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
+func (h *hearing) loadedTheHole(f *fault, replica string) bool {
+	if f.kind != verdict.Skipped {
+		return false
+	}
+	cameLater := slices.ContainsFunc(h.events[f.event].moments, func(m *sim.Moment) bool {
+		return m.Replica == f.planted.Replica && m.Record.Pos > f.planted.Record.Pos
+	})
+	return cameLater && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment != nil && s.Replica == replica })
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.

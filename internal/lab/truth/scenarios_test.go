@@ -168,6 +168,10 @@ var scenarios = []scenario{
 	{"a fault, with own hashes", anything, func(p *plan) { p.small(); p.upheaval(); p.fault(p.event()); p.style.OwnHash = true }},
 	{"state that only own hashes cover", anything, func(p *plan) { p.small(); p.upheaval(); p.edit, p.style.OwnHash = p.changeUnrecorded, true }},
 	{"a snapshot that is spoiled on the way", anything, func(p *plan) { p.small(); p.lives(); p.edit = p.spoil }},
+	{"all migrate one snapshot", anything, func(p *plan) { p.reloadTogether(); p.migrate(false) }},
+	{"all migrate one snapshot, one of them wrongly", anything, func(p *plan) { p.reloadTogether(); p.migrate(true) }},
+	{"each migrates in its own time", anything, func(p *plan) { p.restartInTurn(); p.migrate(false) }},
+	{"each migrates in its own time, one of them wrongly", anything, func(p *plan) { p.restartInTurn(); p.migrate(true) }},
 }
 
 // newPlan throws the dice for a scenario's room.
@@ -224,6 +228,24 @@ func (p *plan) lives() {
 		p.Lives = append(p.Lives, sim.Life{
 			Kind: pick(p, sim.Restart, sim.Rollback, sim.Resync), Event: at, Replica: replicas[0], Peer: replicas[1], Back: 1 + p.Uint64N(at),
 		})
+	}
+}
+
+// reloadTogether has every replica load the first one's state.
+func (p *plan) reloadTogether() {
+	p.Events = min(p.Events, 120)
+	at := p.event()
+	for replica := range p.Replicas {
+		p.Lives = append(p.Lives, sim.Life{Kind: sim.Resync, Event: at, Replica: replica})
+	}
+	p.edit = shareASnapshot
+}
+
+// restartInTurn has each replica load its own state, at any moment.
+func (p *plan) restartInTurn() {
+	p.Events = min(p.Events, 120)
+	for replica := range p.Replicas {
+		p.Lives = append(p.Lives, sim.Life{Kind: sim.Restart, Event: p.event(), Replica: replica})
 	}
 }
 

@@ -26,6 +26,9 @@ func (j *Judge) spoiled(l *lineage) (last, ever map[string]bool) {
 		}
 		if s.Moment != nil {
 			real.Write(s.Writes)
+			if isRestore(s.Moment) && s.Fault == "" { // the stored state
+				right.Write(s.Writes)
+			}
 			writes = append(writes, s.Writes...)
 		}
 		for _, c := range writes {

@@ -350,9 +350,12 @@ func (y *tiny) view(room *sim.Reality) (view truth.View, fits bool) {
 }
 
 // enact returns a nil room if the number stands for none.
-func (f *family) enact(schedules []schedule, number uint64) (*sim.Reality, truth.View) {
+func (f *family) enact(schedules []schedule, number uint64, opened bool) (*sim.Reality, truth.View) {
 	y := f.choose(schedules, &digits{rest: number})
 	if story := y.story(); story != nil {
+		if opened {
+			story = story.Opened(nil)
+		}
 		room := sim.Enact(story, y.Style)
 		if view, fits := y.view(room); fits {
 			return room, view
@@ -400,11 +403,17 @@ func TestTinyRooms(t *testing.T) {
 	}
 }
 
+// examine asks about a room twice: as its logs begin with an event, and as each opens with a restore of the empty state.
 func (f *family) examine(ctx context.Context, schedules []schedule, number uint64) *failure {
-	room, view := f.enact(schedules, number)
+	room, view := f.enact(schedules, number, false)
 	if room == nil {
 		return noRoom
 	}
+	opened, openedView := f.enact(schedules, number, true)
+	return worse(f.ask(ctx, room, view), f.ask(ctx, opened, openedView))
+}
+
+func (f *family) ask(ctx context.Context, room *sim.Reality, view truth.View) *failure {
 	src := &memory.Source{}
 	if f.loss == retention {
 		src.Interval = 1

@@ -1,0 +1,75 @@
+package truth_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+func (t *trial) newSweeper(src *memory.Source) *verdict.Sweeper {
+	sweeper := verdict.NewSweeper(src, src, t.room.Reducer)
+	sweeper.Pace = t.anyPace()
+	return sweeper
+}
+
+// listingOf sweeps all that there is, and returns a copy of what is then listed.
+func listingOf(ctx context.Context, sweeper *verdict.Sweeper) (listing verdict.Listing, _ error) {
+	if err := sweep(ctx, sweeper); err != nil {
+		return listing, err
+	}
+	idle, err := sweeper.Sweep(ctx, roomName) // a visit that finds new records may put its listing off
+	if err != nil {
+		return listing, err
+	}
+	return listing, json.Unmarshal(expect.Must(json.Marshal(idle.Listing)), &listing)
+}
+
+func describeListing(listing verdict.Listing) string {
+	var splits []string
+	for _, c := range listing.Splits[:min(8, len(listing.Splits))] {
+		splits = append(splits, fmt.Sprint(naming(c), " at ", c.Positions, " between ", c.Between, ";"))
+	}
+	return fmt.Sprint("listed ", splits, " ", listing.Unexplained)
+}
+
+// checkListing puts a listing to the judge, and demands the verdict's culprit of it.
+func (t *trial) checkListing(listing verdict.Listing, report *verdict.Report, view truth.View) *failure {
+	m := t.judge.CheckListing(listing, view)
+	isCulprit := func(c *verdict.Culprit) bool { return naming(c) == naming(report.Culprit) }
+	if m == nil && report.Culprit != nil && !slices.ContainsFunc(listing.Splits, isCulprit) {
+		m = &truth.Mistake{Class: "listing: it lacks the culprit", Miss: true}
+	}
+	return t.rejected(m, view, describeListing(listing)+"\nverdict: "+answer(report))
+}
+
+// examineListings judges what a sweeper lists as the logs grow, and once they have closed.
+// If some records have expired, it first sees the room after that.
+func (t *trial) examineListings(ctx context.Context, view truth.View) (failed *failure) {
+	view.Expired = maps.Clone(view.Expired)
+	src := &memory.Source{Interval: min(t.interval, 16)}
+	sweeper, sent, rounds := t.newSweeper(src), map[string]int{}, 1
+	if view.Expired == nil {
+		src.Interval, rounds = t.anyInterval(), 1+t.IntN(5)
+	}
+	for round := 1; round < rounds; round++ {
+		if expect.Check(t.grow(src, view, sent, round, rounds)); len(sent) > 0 {
+			listing := expect.Must(listingOf(ctx, sweeper))
+			failed = worse(failed, t.rejected(t.judge.CheckEarlyListing(listing, view), view, fmt.Sprint(describeListing(listing), "\nafter: ", sent)))
+		}
+	}
+	expect.Check(t.grow(src, view, sent, rounds, rounds))
+	expire(src, view)
+	listing := expect.Must(listingOf(ctx, sweeper))
+	report := expect.Must(verdict.Bisect(ctx, src, query(t.room, view)))
+	if failed = worse(failed, t.checkListing(listing, report, view)); failed != nil {
+		failed.ways = []circumstance{listed}
+	}
+	return failed
+}

@@ -1,0 +1,62 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// A migration is a drift that every loader is meant to make. It lasts only while a replica in use
+// has yet to make it, and the snapshot takes no side between two loaders that both changed a key.
+
+// changedOnLoad returns the restore in which a lineage changed a key of its snapshot, or nil.
+func (l *lineage) changedOnLoad(key string) *sim.Moment {
+	for _, s := range l.steps {
+		if s.Moment != nil && isRestore(s.Moment) && slices.Contains(s.Wrong, key) {
+			return s.Moment
+		}
+	}
+	return nil
+}
+
+// changedByTwoLoaders reports whether a drift came with a load, and another load changed that key too.
+func (h *hearing) changedByTwoLoaders(f *fault) bool {
+	return isRestore(f.planted) && slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		other := l.changedOnLoad(f.keys[0])
+		return other != nil && other != f.planted
+	})
+}
+
+// changedOnLoadAtAnotherCut reports whether a drift came with a load, and another lineage's like it at other events. They differed in between.
+func (h *hearing) changedOnLoadAtAnotherCut(f *fault, other *lineage) bool {
+	theirs := other.changedOnLoad(f.keys[0])
+	return isRestore(f.planted) && theirs != nil && !h.cut(theirs).equal(h.cut(f.planted))
+}
+
+// checkMigration rejects a report whose last word is a sound loader, though all that are in use have migrated.
+func (h *hearing) checkMigration(c *verdict.Culprit, s split) *Mistake {
+	if s.fault == nil || !s.fault.planted.Migrates || c.Healed != verdict.Unhealed || !h.seesAll() {
+		return nil
+	}
+	inUse, odd := 0, false
+	for _, l := range h.compared {
+		if !h.mayUse(l) {
+			continue
+		}
+		load := l.changedOnLoad(s.fault.keys[0])
+		if load == nil {
+			return nil
+		}
+		inUse, odd = inUse+1, odd || !load.Migrates
+	}
+	switch {
+	case inUse < 2 || h.withHeirs() != nil:
+		return nil
+	case !odd:
+		return mistake("not healed, though all have migrated", "%s", h.describe(s))
+	case c.Replica != "":
+		return mistake("a sound loader is named for an odd one", "%s", h.describe(s))
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+func (h *hearing) checkRefusal() *Mistake {
+	r := h.report
+	if gaps := h.gapsInRange(); len(gaps) > 0 {
+		missing := slices.DeleteFunc(slices.Clone(r.Missing), func(m verdict.Missing) bool { return m.From <= h.Expired[m.Replica] })
+		if r.Reason != source.Gap || !slices.EqualFunc(missing, gaps, func(m verdict.Missing, gap source.Range) bool {
+			return m.Replica == gap.Replica && m.From == gap.From && m.To != nil && *m.To == gap.To
+		}) {
+			return mistake("a refusal with other ranges", "the gaps are %v", gaps)
+		}
+		return nil
+	}
+	if !h.mayRefuse() {
+		return miss("a needless refusal as "+string(r.Reason), "%s", r.Detail)
+	}
+	return nil
+}
+
+func (h *hearing) mayRefuse() bool {
+	switch h.report.Reason {
+	case source.Gap:
+		return len(h.Gaps) > 0 && !h.Merged
+	case source.Expired:
+		return h.mayHaveDifferedBefore()
+	case source.Earlier:
+		return h.mayHaveDifferedBefore() || h.startIsUnknown()
+	case source.Undecided:
+		return h.sourceIsAGuess()
+	case source.Disjoint:
+		bounded := !h.Since.IsZero() || !h.Until.IsZero()
+		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
+	case source.Reducer:
+		return !h.room.TwoBuilds && len(h.faults(h.beliesReducer)) > 0
+	default:
+		return false
+	}
+}
+
+// mayHaveDifferedBefore reports whether a difference may go back to records that the view lacks.
+func (h *hearing) mayHaveDifferedBefore() bool {
+	switch {
+	case h.seesStart():
+		return false
+	case len(h.Gaps) > 0 && (!h.Merged || h.behindTheMerge()):
+		return true
+	case h.mayHideALastingSplit():
+		return true
+	}
+	return !h.provablySound() && !h.onlyFaultIsVisible() && !h.allFaultsAreVisible()
+}
+
+// mayHideALastingSplit reports whether a refusal gives a split that healed as its lead, while a replica in use lacks events whose records another has lost.
+func (h *hearing) mayHideALastingSplit() bool {
+	lacksLost := func(a, b *lineage) bool {
+		return slices.ContainsFunc(b.steps, func(s step) bool { return s.Moment != nil && s.event != none && !h.kept(s) && !a.counted.has(s.event) })
+	}
+	lead := h.report.Lead
+	return lead != nil && lead.Healed == verdict.Healed && h.anyPair(func(p *pair) bool {
+		return h.bothInUse(p) && (lacksLost(p.sides[0], p.sides[1]) || lacksLost(p.sides[1], p.sides[0]))
+	})
+}
+
+// startIsUnknown reports whether the answer depends on what a log with no opening restore had before it began.
+func (h *hearing) startIsUnknown() bool {
+	if suspect := h.report.Suspect; suspect != nil && suspect.Kind == verdict.Skipped {
+		e, _ := h.number(suspect.ID)
+		if len(h.faults(func(f *fault) bool { return f.event == e && h.restsOnAnEmptyStart(f) })) > 0 {
+			return true
+		}
+	}
+	switch {
+	case !h.Unplaced && !h.showsALateStart():
+		return false
+	case h.Unplaced && h.passesForBehind():
+		return true
+	}
+	return slices.ContainsFunc(h.compared, h.lacksAHash) || !h.flawless()
+}
+
+// sourceIsAGuess reports whether a suspect rests on which lineage a restore with no "from" goes on from.
+func (h *hearing) sourceIsAGuess() bool {
+	suspect := h.report.Suspect
+	if suspect == nil || suspect.Kind != verdict.Skipped && suspect.Kind != verdict.Duplicate {
+		return false
+	}
+	return h.Merged || h.Late && !h.Unplaced || slices.ContainsFunc(h.lineages, func(l *lineage) bool {
+		return slices.ContainsFunc(l.steps, func(s step) bool {
+			if !h.kept(s) || !isRestore(s.Moment) || lastRecord(s.Prev) == nil {
+				return false
+			}
+			return s.Record.Extra.From.Pos == 0 || h.Late && !h.kept(step{lastRecord(s.Prev), none})
+		})
+	})
+}
+
+func (h *hearing) checkLead() *Mistake {
+	if h.report.Lead == nil {
+		return nil
+	}
+	_, m := h.recognize(h.report.Lead)
+	return m.about("lead")
+}
+
+// checkSuspect demands that a suspect fits the records. It needn't be real.
+func (h *hearing) checkSuspect() *Mistake {
+	c := h.report.Suspect
+	if c == nil || c.Kind == verdict.Drift {
+		return nil
+	}
+	e, known := h.number(c.ID)
+	if !known {
+		return mistake("suspect: malformed", "no event is %v", c.ID)
+	}
+	recorded := func(s step) bool { return h.kept(s) && s.Record.ID == *c.ID }
+	fits := true
+	switch c.Kind {
+	case verdict.Skipped:
+		fits = h.endsEarly() || slices.ContainsFunc(h.compared, func(l *lineage) bool { return !slices.ContainsFunc(l.steps, recorded) })
+	case verdict.Duplicate:
+		fits = slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == c.Replica && m.Record.Changed() })
+	default:
+	}
+	if !fits {
+		return mistake("suspect: against the records", "%s %s on %s", c.Kind, c.ID, c.Replica)
+	}
+	return h.checkPositions(c, e).about("suspect")
+}
+
+// about says which part of an answer has a mistake, if there is one.
+func (m *Mistake) about(part string) *Mistake {
+	if m != nil {
+		m.Class = part + ": " + m.Class
+	}
+	return m
+}

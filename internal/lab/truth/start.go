@@ -1,0 +1,144 @@
+package truth
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// A log with no opening restore began empty, unless some record of the room shows otherwise.
+// Then it gets no agreement until it has given a hash of its whole state.
+
+// records returns the steps that have a record, of those which the records show to be a lineage's.
+func (h *hearing) records(l *lineage) []step {
+	return slices.DeleteFunc(slices.Clone(h.linked(l)), func(s step) bool { return s.Moment == nil || s.Record == nil })
+}
+
+// opens reports whether a lineage's records begin with a restore that says which events it had.
+// One with an empty cut says so only if its state is empty too.
+func (h *hearing) opens(l *lineage) bool {
+	records := h.records(l)
+	if len(records) == 0 || !isRestore(records[0].Moment) {
+		return false
+	}
+	first := records[0]
+	return !h.cut(first.Moment).empty() || len(first.Writes) == 0
+}
+
+// showsALateStart reports whether any log's records show that capture began in a running room.
+func (h *hearing) showsALateStart() bool { return slices.ContainsFunc(h.lineages, h.looksLate) }
+
+// looksLate reports whether a lineage's own records show that it had events before them.
+func (h *hearing) looksLate(l *lineage) bool {
+	switch {
+	case h.opens(l):
+		return false
+	case len(h.linked(l)) == len(l.steps):
+		return h.passesForLate(l) || h.findsASkippedKeyWritten(l)
+	}
+	return h.findsAValue(l) || h.followsAnUnheldEvent(l)
+}
+
+// findsASkippedKeyWritten reports whether a drift gave a value to a key of an event that a lineage lacks, before any record gave that key.
+func (h *hearing) findsASkippedKeyWritten(l *lineage) bool {
+	return slices.ContainsFunc(l.faults, func(drift *fault) bool {
+		return drift.atStart && slices.ContainsFunc(h.events, func(e *event) bool {
+			return !l.held.has(h.numbers[e.id]) && e.moments[0].Record.Change(drift.keys[0]) != nil
+		})
+	})
+}
+
+// findsAValue reports whether a lineage's first record of some key finds it written.
+func (h *hearing) findsAValue(l *lineage) bool {
+	given, empty := map[string]bool{}, sim.State{}
+	if h.room.Whole > 0 {
+		empty[history.WholeKey] = empty.WholeHash()
+	}
+	for _, s := range h.records(l) {
+		if !isEvent(s.Moment) {
+			continue
+		}
+		for _, c := range s.Record.Changes {
+			if !given[c.Key] && !bytes.Equal(c.Before, empty[c.Key]) {
+				return true
+			}
+			given[c.Key] = true
+		}
+	}
+	return false
+}
+
+// followsAnUnheldEvent reports whether a lineage hears of an origin whose first event was never captured.
+func (h *hearing) followsAnUnheldEvent(l *lineage) bool {
+	unheld := func(id history.ID) bool {
+		first, known := h.numbers[history.ID{Origin: id.Origin, Seq: 1}]
+		return !known || !slices.ContainsFunc(h.events[first].moments, func(m *sim.Moment) bool { return h.kept(step{m, first}) })
+	}
+	return slices.ContainsFunc(h.records(l), func(s step) bool {
+		return isEvent(s.Moment) && (unheld(s.Record.ID) || slices.ContainsFunc(s.Record.Parents, unheld))
+	})
+}
+
+// firstHash returns the first record in which a lineage gives a hash of its whole state, or nil.
+func (h *hearing) firstHash(l *lineage) *sim.Moment {
+	for _, s := range h.records(l) {
+		if !isEvent(s.Moment) || s.Record.Whole() {
+			return s.Moment
+		}
+	}
+	return nil
+}
+
+func (h *hearing) checkStarts() *Mistake {
+	if h.report.Outcome != verdict.Agree || !h.Unplaced && !h.seesAll() {
+		return nil
+	}
+	if h.whole != nil && !h.whole.hear(h.report, View{}).showsALateStart() { // the page only ends before a late parent
+		return nil
+	}
+	for _, l := range h.compared {
+		if l.inUse && h.firstHash(l) == nil && h.looksLate(l) && !h.wasLoaded(l) {
+			return mistake("agree on a late log with no hash", "%s", l.replica)
+		}
+	}
+	return nil
+}
+
+// wasLoaded reports whether another lineage's restore gives the hash of a state of this one.
+func (h *hearing) wasLoaded(l *lineage) bool {
+	own := h.records(l)
+	return slices.ContainsFunc(h.lineages, func(other *lineage) bool {
+		return slices.ContainsFunc(h.records(other), func(load step) bool {
+			return isRestore(load.Moment) && slices.ContainsFunc(own, func(s step) bool { return s.Moment == lastRecord(load.Prev) })
+		})
+	})
+}
+
+// lacksAHash reports whether a lineage with no opening restore has given no hash at events that all those in use have.
+func (h *hearing) lacksAHash(l *lineage) bool {
+	if h.opens(l) {
+		return false
+	}
+	hash := h.firstHash(l)
+	return hash == nil || slices.ContainsFunc(h.compared, func(other *lineage) bool { return h.mayUse(other) && !other.counted.covers(h.cut(hash)) })
+}
+
+// restsOnAnEmptyStart reports whether a skip leaves the records of a replica that had the event before its log began:
+// it has applied none of the event's ancestors, and gives neither the event's keys nor a hash of its state.
+func (h *hearing) restsOnAnEmptyStart(f *fault) bool {
+	l := f.lineage
+	if f.kind != verdict.Skipped || h.firstHash(l) != nil || h.ancestors(f.event).meets(l.held) {
+		return false
+	}
+	return !slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
+}
+
+// opensUnequal reports whether a drift came just after one log's opening restore, and another opens with it and no "from".
+// Those are the records of two replicas that start unequal.
+func (h *hearing) opensUnequal(f *fault) bool {
+	before := lastRecord(f.planted.Prev)
+	return before != nil && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
+}

@@ -1,0 +1,156 @@
+package truth_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// fleet is a source with a roll, on which recorders that never held the room may be silent. Each restore begins a run.
+type fleet struct {
+	*memory.Source
+	running []string // the replicas whose logs are open
+	silence error
+}
+
+var (
+	_ source.RollCaller = fleet{}
+	_ source.Musterer   = fleet{}
+)
+
+func (f fleet) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := f.Source.Head(ctx, room)
+	for i := range head.Logs {
+		l := &head.Logs[i]
+		l.Resumes = l.Restores
+		if f.silence != nil {
+			l.Unproved = l.Restores
+		}
+		if slices.Contains(f.running, l.Replica) {
+			l.Tail, l.Running = source.Live, true
+		}
+	}
+	return head, err
+}
+
+func (f fleet) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return f.Head(ctx, room)
+}
+
+func (f fleet) Muster(context.Context, string, source.Reach) error { return f.silence }
+
+// CallRoll waits for the silent, as a cluster's does.
+func (f fleet) CallRoll(context.Context, string) error {
+	if f.silence != nil {
+		time.Sleep(10 * time.Second)
+	}
+	return f.silence
+}
+
+func (f fleet) ask(ctx context.Context, q verdict.Query) (*verdict.Report, time.Duration) {
+	began := time.Now()
+	return expect.Must(verdict.Bisect(ctx, f, q)), time.Since(began)
+}
+
+func (t *trial) examineAmongStrangers(ctx context.Context) *failure {
+	failed := t.askAmongStrangers(ctx, truth.View{})
+	if page, found := t.paged(); found {
+		failed = worse(failed, t.askAmongStrangers(ctx, page))
+	}
+	return failed
+}
+
+// askAmongStrangers asks about a room, live and closed, with nobody silent and with each kind of silence.
+func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed *failure) {
+	var staying []string
+	for _, part := range t.story {
+		if !part.Left {
+			staying = append(staying, part.Replica)
+		}
+	}
+	src, q := expect.Must(t.capture(ctx, view, unswept)), query(t.room, view)
+	for _, running := range [][]string{nil, staying} {
+		want, usual := fleet{src, running, nil}.ask(ctx, q)
+		for _, silence := range []error{source.ErrUnheard, source.ErrLapsed, source.ErrFew, source.ErrCutOff} {
+			silent := fleet{src, running, silence}
+			got, took := silent.ask(ctx, q)
+			m := t.checkSilence(silent, view, want, got, took > usual)
+			text := fmt.Sprintf("%s (%s)\nwith nobody silent: %s\nsilence %d, running %v", answer(got), got.Detail, answer(want), source.SilenceOf(silence), running)
+			failed = worse(failed, t.rejected(m, view, text))
+		}
+	}
+	if failed != nil {
+		failed.ways = []circumstance{amongStrangers}
+	}
+	return failed
+}
+
+// checkSilence holds an answer among silent strangers against the one with nobody silent.
+func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report, waited bool) *truth.Mistake {
+	cutOff := source.SilenceOf(f.silence) > source.Killed
+	surely, maybe := t.judge.InUse()
+	closed := func(replica string) bool { return !slices.Contains(f.running, replica) }
+	agrees := want.Outcome == verdict.Agree && view.States == nil
+	refused := got.Reason == source.Unflushed
+	switch {
+	case !refused && want.Outcome == verdict.Refused && got.Reason == want.Reason:
+		return nil // it may withhold its lead
+	case !refused && answer(got) != answer(want):
+		return &truth.Mistake{Class: "another answer among strangers"}
+	case !refused && agrees && cutOff && slices.ContainsFunc(surely, closed):
+		return &truth.Mistake{Class: "agree past a close, with a recorder cut off"}
+	case refused && want.Culprit != nil && naming(got.Suspect) != naming(want.Culprit):
+		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
+	case t.hintsAtARun(f, view, want):
+		return nil
+	case refused && (!agrees || !cutOff || !slices.ContainsFunc(maybe, closed)):
+		return &truth.Mistake{Class: "a needless refusal as unflushed", Miss: true}
+	case waited && !refused:
+		return &truth.Mistake{Class: "a needless wait for a stranger", Miss: true}
+	}
+	return nil
+}
+
+// hintsAtARun reports whether a room's own records give a reason to look for a run that no node knows.
+func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool {
+	for _, c := range []*verdict.Culprit{want.Culprit, want.Lasting} {
+		if c != nil && t.anotherRunMayExplain(f, c) {
+			return true
+		}
+	}
+	if view.States != nil {
+		return false
+	}
+	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool { return !slices.Contains(f.running, b.Replica) })
+	enoughToServeIt := source.SilenceOf(f.silence) == source.Many
+	return leftBehind || enoughToServeIt && t.reloads()
+}
+
+// anotherRunMayExplain reports whether such a run may have applied a skipped event, or taken a snapshot that seems to have drifted.
+func (t *trial) anotherRunMayExplain(f fleet, c *verdict.Culprit) bool {
+	if c.Kind == verdict.Skipped {
+		return t.reloads() || !slices.Contains(f.running, c.Replica)
+	}
+	for replica, pos := range c.Positions {
+		if c.Kind == verdict.Drift && pos > 0 && t.room.At(history.Place{Replica: replica, Pos: pos}).Record.Kind == history.Restore {
+			return true
+		}
+	}
+	return false
+}
+
+// reloads reports whether the room has a restore besides its first ones.
+func (t *trial) reloads() bool {
+	return slices.ContainsFunc(t.story, func(part sim.Part) bool {
+		return slices.ContainsFunc(part.Acts, func(a sim.Act) bool { return a.Kind == sim.Load })
+	})
+}

@@ -1,0 +1,58 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// checkHealing judges all three answers. "Unknown" is a miss where the states allow only one of the others, and the records show that.
+func (h *hearing) checkHealing(c *verdict.Culprit, s split) *Mistake {
+	if c.Healed != verdict.HealingUnknown {
+		return h.checkHealedWithHeirs(c, s)
+	}
+	passes := func(answer verdict.Healing) bool {
+		sure := *c
+		sure.Healed = answer
+		return h.checkHealedWithHeirs(&sure, s) == nil
+	}
+	healed := passes(verdict.Healed)
+	if healed == passes(verdict.Unhealed) || h.hidesHealing(c, s) {
+		return nil
+	}
+	return miss("a needless doubt of healing", "healed is %v", healed)
+}
+
+// hidesHealing reports whether the records may fail to show what became of a split.
+func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
+	switch {
+	case !h.seesStart() && h.hasRestores(), h.Late:
+		return true // its wrong side may go on in a log whose start is lost
+	case c.Kind == verdict.Drift && len(c.Keys) == 0:
+		return h.planted() > 1 // only hashes show it, and another fault moves those too
+	}
+	// A restore that is wrong on the same key proves no healing.
+	return len(h.faults(func(f *fault) bool {
+		another := s.fault == nil || s.fault.planted != f.planted
+		return another && len(f.carriers) > 0 && (f.hashed() || slices.Contains(c.Keys, f.keys[0]))
+	})) > 0
+}
+
+func (h *hearing) hasRestores() bool {
+	return slices.ContainsFunc(h.lineages, func(l *lineage) bool {
+		return slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment != nil && isRestore(s.Moment) && s.Prev != nil })
+	})
+}
+
+// planted counts the room's faults: those that some moment has, and the skips.
+func (h *hearing) planted() int {
+	count := len(h.faults(func(f *fault) bool { return f.kind == verdict.Skipped }))
+	for _, moments := range h.room.Moments {
+		for _, m := range moments {
+			if m.Fault != "" {
+				count++
+			}
+		}
+	}
+	return count
+}
