@@ -4,7 +4,8 @@ groups:
     rules:
       - alert: SplitpointNewSplit
         # It goes by when a split was found, so no failed scrape or restart makes an old one look new.
-        # Leave it out if the sweepers post to Alertmanager themselves.
+        # Keep it if the sweepers post to Alertmanager too: it pages when their posts don't arrive.
+        # docs/alerts.md has an inhibit rule that keeps it quiet while they do.
         expr: time() - max(max_over_time(splitpoint_sweeper_newest_split_timestamp_seconds[10m])) < 600
         labels: {severity: page}
         annotations:
@@ -57,6 +58,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The sweeper {{ $labels.instance }} has splits that its webhook doesn't take. See its log."
+      - alert: SplitpointWebhookFailing
+        # One instance of Alertmanager can fail while another keeps the queue empty.
+        expr: increase(splitpoint_sweeper_webhook_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A webhook URL of the sweeper {{ $labels.instance }} keeps failing. Its log says which."
       - alert: SplitpointReplicaBehind
         expr: sum(splitpoint_sweeper_behind_rooms) > 0
         for: 15m

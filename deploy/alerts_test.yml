@@ -45,6 +45,7 @@ tests:
       - {series: splitpoint_sweeper_unexplained_rooms, values: 1x20}
       - {series: splitpoint_sweeper_unwatched_rooms, values: 1x20}
       - {series: splitpoint_sweeper_webhook_queue_age_seconds, values: 0+60x20}
+      - {series: splitpoint_sweeper_webhook_failures_total, values: 0+2x20}
       - {series: splitpoint_node_disk_free_bytes, values: 10x20}
       - {series: splitpoint_node_disk_size_bytes, values: 100x20}
     promql_expr_test:
@@ -55,4 +56,5 @@ tests:
           - {labels: '{alertname="SplitpointUnexplainedDifference"}', value: 1}
           - {labels: '{alertname="SplitpointUnwatchedReplica"}', value: 1}
           - {labels: '{alertname="SplitpointWebhookStuck"}', value: 1}
+          - {labels: '{alertname="SplitpointWebhookFailing"}', value: 1}
           - {labels: '{alertname="SplitpointDiskFilling"}', value: 1}

@@ -26,7 +26,8 @@ Run any number, anywhere, with the same flags: they share the rooms out, and tak
 over from one that stops. They keep nothing that they can't work out again.`,
 		Example: `  splitpoint sweeper --cluster ./prod/sweeper.json --metrics 127.0.0.1:7402
   splitpoint sweeper --cluster ./prod/sweeper.json --reducer-cmd 'node board.js' --room-cmd 'doc/=node doc.js'
-  splitpoint sweeper --cluster ./prod/sweeper.json --webhook http://127.0.0.1:9093/api/v2/alerts --webhook-format alertmanager`,
+  splitpoint sweeper --cluster ./prod/sweeper.json --webhook-format alertmanager \
+    --webhook http://am-1:9093/api/v2/alerts --webhook http://am-2:9093/api/v2/alerts`,
 		Args: cobra.NoArgs,
 	}
 	from, sweeper, service := addClusterFlag(cmd), addSweeperFlags(cmd, app), addServiceFlags(cmd, app)
@@ -56,7 +57,8 @@ func addSweeperFlags(cmd *cobra.Command, app *App) *sweeperFlags {
 
 // with fills in the options' reducers and webhook, for as long as work runs. It starts no process by itself.
 func (s *sweeperFlags) with(ctx context.Context, options *host.SweeperOptions, work func() error) (err error) {
-	if options.Post, options.PostGroups, err = s.webhook.open(); err != nil {
+	options.Delivery, err = s.webhook.open()
+	if err != nil {
 		return err
 	}
 	byPrefix := map[string]*reducerFlags{"": s.reducers}

@@ -46,7 +46,7 @@ that dies: 'splitpoint node --dir DIR/node-2' does. Logs are in DIR/*/log.`,
 			return err
 		}
 		options.Copies, options.Retention = settings.copies, settings.retention
-		options.SweeperArgs, options.Webhook = sweeper.args(), sweeper.webhook.url
+		options.SweeperArgs, options.Webhook = sweeper.args(), sweeper.webhook.variable()
 		options.Log = slog.New(slog.NewTextHandler(app.Stderr, nil))
 		survivePipes()
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,14 +17,13 @@ const defaultWebhookFormat = "split"
 
 // webhookFlags say where sweepers post splits, and how.
 type webhookFlags struct {
-	url, format, template string
-	headers               []string
+	format, template string
+	urls, headers    []string
 }
 
 func addWebhookFlags(cmd *cobra.Command) *webhookFlags {
 	w, flags := new(webhookFlags), cmd.Flags()
-	flags.StringVar(&w.url, "webhook", "", "post new splits as JSON to `URL` (default $"+launch.WebhookVariable+")")
-	w.url = os.Getenv(launch.WebhookVariable) // set apart from the flag, whose help would print it
+	flags.StringArrayVar(&w.urls, "webhook", nil, "post new splits as JSON to `URL`; repeat it for each instance of Alertmanager (default $"+launch.WebhookVariable+")")
 	flags.StringVar(&w.format, "webhook-format", defaultWebhookFormat, "the body's `FORMAT`: split, with a post for each, or alertmanager, with one for each group")
 	flags.StringVar(&w.template, "webhook-template", "", "post each group as the JSON in `FILE`, whose strings are Go templates")
 	flags.StringArrayVar(&w.headers, "webhook-header", nil, "send the header `'NAME: VALUE'`, in which ${VARIABLE} is taken from the environment; repeatable")
@@ -33,35 +31,61 @@ func addWebhookFlags(cmd *cobra.Command) *webhookFlags {
 	return w
 }
 
-// open returns what sweep.Options calls Post and PostGroups.
-func (w *webhookFlags) open() (post func(context.Context, []sweep.Finding) error, groups bool, err error) {
-	if w.url == "" {
-		if len(w.args()) > 0 {
-			return nil, false, usagef("the webhook has no URL: give --webhook or $%s", launch.WebhookVariable)
-		}
-		return nil, false, nil
+// variable returns the URLs as the environment gives them, with spaces in between. It is no flag's default, since the help would print it.
+func (w *webhookFlags) variable() string {
+	if len(w.urls) == 0 {
+		return os.Getenv(launch.WebhookVariable)
 	}
-	form, known := sweep.Forms[w.format]
-	if !known {
-		return nil, false, usagef("--webhook-format %q: want split or alertmanager", w.format)
+	var urls []string
+	for _, url := range w.urls {
+		urls = append(urls, strings.ReplaceAll(url, " ", "%20"))
 	}
-	if w.template != "" {
-		document, err := os.ReadFile(w.template)
-		if err == nil {
-			form, err = sweep.Template(document)
-		}
-		if err != nil {
-			return nil, false, fmt.Errorf("--webhook-template %q: %w", w.template, err)
-		}
+	return strings.Join(urls, " ")
+}
+
+func (w *webhookFlags) open() (sweep.Delivery, error) {
+	urls := strings.Fields(w.variable())
+	if len(urls) == 0 && len(w.args()) > 0 {
+		return sweep.Delivery{}, usagef("the webhook has no URL: give --webhook or $%s", launch.WebhookVariable)
+	}
+	form, err := w.form()
+	if err != nil {
+		return sweep.Delivery{}, err
+	}
+	if len(urls) > 1 && !form.Repeats { // only repeats make up for a post that one of them missed
+		return sweep.Delivery{}, usagef("the webhook has %d URLs: only --webhook-format alertmanager takes several", len(urls))
 	}
 	header, err := w.header()
 	if err != nil {
-		return nil, false, err
+		return sweep.Delivery{}, err
 	}
-	if post, err = sweep.Webhook(w.url, header, form); err != nil {
-		return nil, false, usageError{err}
+	delivery := sweep.Delivery{Groups: form.Groups, Repeats: form.Repeats}
+	for _, url := range urls {
+		receiver, err := sweep.Webhook(url, header, form)
+		if err != nil {
+			return sweep.Delivery{}, usageError{err}
+		}
+		delivery.Receivers = append(delivery.Receivers, receiver)
 	}
-	return post, form.Groups, nil
+	return delivery, nil
+}
+
+func (w *webhookFlags) form() (sweep.Form, error) {
+	form, known := sweep.Forms[w.format]
+	if !known {
+		return form, usagef("--webhook-format %q: want split or alertmanager", w.format)
+	}
+	if w.template == "" {
+		return form, nil
+	}
+	document, err := os.ReadFile(w.template)
+	if err == nil {
+		form, err = sweep.Template(document)
+	}
+	if err != nil {
+		return form, fmt.Errorf("--webhook-template %q: %w", w.template, err)
+	}
+	return form, nil
 }
 
 // header quotes no value in its errors, since those are often secrets.

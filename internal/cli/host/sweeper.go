@@ -29,9 +29,7 @@ type SweeperOptions struct {
 	Options
 	ClusterFile string
 	Reducers    map[string]reducer.Reducer // as in sweep.NewExaminer
-	// These are as in sweep.Options.
-	Post       func(context.Context, []sweep.Finding) error
-	PostGroups bool
+	Delivery    sweep.Delivery
 }
 
 // RunSweeper runs a sweeper until ctx ends. It is ready at once, whether or not a node is.
@@ -66,7 +64,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
 	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
 	sweeper := sweep.New(sweep.Options{
-		Cluster: nodes, Visit: examiner.Visit, Reducer: examiner.Name, Post: options.Post, PostGroups: options.PostGroups, Log: options.Log,
+		Cluster: nodes, Visit: examiner.Visit, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -72,18 +73,51 @@ func receive(t *testing.T) (url string, next func() (authorization, body string)
 	}
 }
 
+// startAlertmanager runs one with the documented route, which waits groupWait before it notifies onCall.
+func startAlertmanager(t *testing.T, addr, onCall, groupWait string) (kill func()) {
+	config := documented(t, "yaml", "  group_wait: "+groupWait+"\n  group_interval: 1s\nreceivers: [{name: on-call, webhook_configs: [{url: '"+onCall+"'}]}]\n")
+	alertmanager := exec.Command(installed(t, "prometheus-alertmanager"),
+		"--config.file", config, "--storage.path", t.TempDir(), "--web.listen-address", addr, "--cluster.listen-address=")
+	Check(alertmanager.Start())
+	kill = func() { _, _ = alertmanager.Process.Kill(), alertmanager.Wait() }
+	t.Cleanup(kill)
+	return kill
+}
+
+func TestAPageOutlivesRestartsOfAlertmanagerAndOfTheSweeper(t *testing.T) {
+	t.Parallel()
+	onCall, notified := receive(t)
+	hung := Must(net.Listen("tcp", "127.0.0.1:0")) // an instance that never answers
+	defer hung.Close()
+	addr := Must(launch.FreeAddrs(1))[0]
+	api := "http://" + addr + "/api/v2/alerts"
+	kill := startAlertmanager(t, addr, onCall, "50m")
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 1, Webhook: "http://" + hung.Addr().String() + " " + api, SweeperArgs: []string{"--webhook-format", "alertmanager"}})
+	run(t, 0, splitRoom("paged"), "record", "--complete", "--cluster", c.File)
+	eventually(t, "Alertmanager holds the alert", func() bool {
+		response, err := http.Get(api)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(body), `"room":"paged"`)
+	})
+	c.Sweepers[0].Stop() // which waits until the post is noted, so that only a repeat can bring the alert back
+	kill()
+	startAlertmanager(t, addr, onCall, "1s")
+	Check(c.Sweepers[0].Restart(t.Context()))
+	_, body := notified()
+	wantText(t, body, `"room":"paged"`)
+	wantText(t, body, `"status":"firing"`)
+}
+
 func TestABadDeployIsOneGroupInSplitsAndInAlertmanager(t *testing.T) {
 	t.Parallel()
 	const rooms = 300
 	onCall, notified := receive(t)
 	addr := Must(launch.FreeAddrs(1))[0]
-	config := documented(t, "yaml", "  group_wait: 1s\n  group_interval: 1s\nreceivers: [{name: on-call, webhook_configs: [{url: '"+onCall+"'}]}]\n")
-	alertmanager := exec.CommandContext(t.Context(), installed(t, "prometheus-alertmanager"),
-		"--config.file", config, "--storage.path", t.TempDir(), "--web.listen-address", addr, "--cluster.listen-address=")
-	if err := alertmanager.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = alertmanager.Wait() })
+	startAlertmanager(t, addr, onCall, "1s")
 
 	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: "http://" + addr + "/api/v2/alerts", SweeperArgs: []string{"--webhook-format", "alertmanager"}})
 	run(t, 0, badDeploy(rooms)+splitRoom("unrelated"), "record", "--complete", "--cluster", c.File)
@@ -133,6 +167,7 @@ func TestUpPassesATemplateAndHeadersOn(t *testing.T) {
 	url, next := receive(t)
 	dir := t.TempDir()
 	wantText(t, run(t, 2, "", "up", "--dir", dir, "--webhook", url, "--webhook-header", "A: ${NO_SUCH_VARIABLE}"), "NO_SUCH_VARIABLE")
+	wantText(t, run(t, 2, "", "up", "--dir", dir, "--webhook", url, "--webhook", url), "only --webhook-format alertmanager takes several")
 	up := serve(t, "up", "--dir", dir, "--nodes", "1", "--sweepers", "1",
 		"--webhook", url, "--webhook-template", documented(t, "json", ""), "--webhook-header", "Authorization: Bearer ${TOKEN}")
 	defer terminate(t, up)

@@ -34,16 +34,16 @@ type posting struct {
 	most  int // findings in a post that has it
 }
 
-// queue brings a file's postings in line with its splits and its ledger. It needs the file's turn, and s.mu.
+// queue brings a file's postings and alerts in line with its splits and its ledger. It needs the file's turn, and s.mu.
 func (s *Sweeper) queue(f *file) {
 	old := map[Incident]*posting{}
 	for _, p := range f.unposted {
 		old[p.Incident] = p
 	}
-	f.unposted = nil
+	f.unposted, f.alerts = nil, f.ledger.alerts()
 	for _, split := range append(f.ledger.owed(f.Splits), f.Splits...) {
 		e := f.ledger.entries[split.Incident]
-		if s.options.Post == nil || e == nil || e.Announced {
+		if !s.options.Delivery.enabled() || e == nil || e.Announced {
 			continue
 		}
 		if p := old[split.Incident]; p != nil {
@@ -99,7 +99,7 @@ func (s *Sweeper) duePosts(postedLately map[string]time.Time) (posts [][]*postin
 		}
 	}
 	slices.SortFunc(due, func(a, b *posting) int { return cmp.Or(a.tries-b.tries, a.due.Compare(b.due)) })
-	if !s.options.PostGroups {
+	if !s.options.Delivery.Groups {
 		return slices.Collect(slices.Chunk(due, 1))
 	}
 	for group, members := range partition(due, func(p *posting) string { return p.Group }) {
@@ -127,16 +127,19 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		return true
 	}
 	findings := make([]Finding, len(post))
+	alerts := map[*posting]*Finding{}
 	for i, p := range post {
 		findings[i] = p.Finding
+		if s.options.Delivery.Repeats {
+			// Found may be by a clock that is ahead, and Alertmanager rejects an alert that ends before it starts.
+			findings[i].FiresUntil = later(p.Found, time.Now()).Add(alertFor).Truncate(time.Second)
+			alerts[p] = new(findings[i])
+		}
 	}
-	calling, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if err := s.options.Post(calling, findings); err != nil {
-		s.postWarnings.Do(func() { s.options.Log.Warn("the webhook failed", "room", post[0].Room, "error", err) })
+	if err := s.postToAll(ctx, findings); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.status.WebhookFailures++; errors.Is(err, errTooLarge) {
+		if errors.Is(err, errTooLarge) {
 			for _, p := range post {
 				p.most = (len(post) + 1) / 2
 			}
@@ -147,13 +150,46 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		for _, p := range posted {
 			for incident, e := range l.entries {
 				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
-					e.Announced, e.Owed, l.unsaved = true, nil, true
+					e.Announced, e.Owed, e.Alert, l.unsaved = true, nil, alerts[p], true
 				}
 			}
 		}
 		return l.save(ctx, s.options.Cluster) // if it fails, the room's next visit saves it
 	})
 	return true
+}
+
+// postToAll returns once any receiver has taken the post, so that one which hangs holds up nothing. The other calls go on.
+func (s *Sweeper) postToAll(ctx context.Context, findings []Finding) (failures error) {
+	receivers := len(s.options.Delivery.Receivers)
+	answers := make(chan error, receivers)
+	for receiver := range receivers {
+		go func() { answers <- s.postTo(ctx, receiver, findings) }()
+	}
+	for range receivers {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// postTo logs a receiver by its number, since its URL is often a secret.
+func (s *Sweeper) postTo(ctx context.Context, receiver int, findings []Finding) error {
+	calling, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := s.options.Delivery.Receivers[receiver](calling, findings)
+	if err != nil && ctx.Err() == nil {
+		s.postWarnings.Do(func() {
+			s.options.Log.Warn("the webhook failed", "url", receiver+1, "room", findings[0].Room, "error", err)
+		})
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.status.WebhookFailures++
+	}
+	return err
 }
 
 // withLedgers uses the ledger of each room in a post. It returns the postings for which that worked, and that are still ours to post.

@@ -29,6 +29,7 @@ type file struct {
 	// Sweeper.mu guards the rest.
 	Report
 	unposted []*posting
+	alerts   []*Finding // as they were posted; never changed
 	notice   notice
 	serial   uint64 // of notice
 }
@@ -89,7 +90,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 {
 		return nil
 	}
-	if s.options.Post != nil && len(found) >= verdict.ListedSplits {
+	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
 		crowded = listed
 	}
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded)
@@ -214,7 +215,8 @@ func (s *Sweeper) countFiles(now time.Time) {
 		for _, p := range f.unposted {
 			status.Unposted, status.UnpostedFor = status.Unposted+1, max(status.UnpostedFor, now.Sub(p.Found))
 		}
-		if f.empty() && f.age() > reportTTL && s.rooms[room] == nil {
+		idle := f.empty() && f.age() > reportTTL && s.rooms[room] == nil
+		if idle && !slices.ContainsFunc(f.alerts, (*Finding).needsRepeats) {
 			delete(s.files, room)
 		}
 	}

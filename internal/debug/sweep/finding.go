@@ -48,6 +48,8 @@ type Finding struct {
 	Time   time.Time       `json:"time,omitzero"` // of the record that shows it
 	Found  time.Time       `json:"found"`
 	Cause
+	// FiresUntil is when its alert resolves. It is set in a post that will be repeated.
+	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
 }
 
 // Incident tells a room's findings apart.

@@ -17,14 +17,15 @@ import (
 
 // Form is what a webhook's receiver wants.
 type Form struct {
-	Groups bool // as Options.PostGroups
-	body   func([]Finding) (any, error)
+	Groups  bool // a post holds the findings of one cause
+	Repeats bool // the receiver forgets, and takes a repeat for the same alert
+	body    func([]Finding) (any, error)
 }
 
 // Forms are those that are built in, by name. They hold names, and nothing of a payload or a value.
 var Forms = map[string]Form{
 	"split":        {body: splitBody},
-	"alertmanager": {body: alertmanagerBody, Groups: true},
+	"alertmanager": {body: alertmanagerBody, Groups: true, Repeats: true},
 }
 
 func splitBody(findings []Finding) (any, error) {
@@ -37,10 +38,6 @@ func splitBody(findings []Finding) (any, error) {
 		Found time.Time `json:"found"`
 	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC()}, nil
 }
-
-// alertFor is how long an alert fires. It is sent only once, and Alertmanager's
-// default of five minutes could end it before its group's next notification.
-const alertFor = time.Hour
 
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
 // counts them across posts and sweepers, and takes a repeat for the same alert.
@@ -63,7 +60,7 @@ func alertmanagerBody(findings []Finding) (any, error) {
 				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + ".",
 				"command": bisectCommand(f.Room),
 			},
-			StartsAt: f.Found.UTC(), EndsAt: time.Now().Add(alertFor).UTC(),
+			StartsAt: f.Found.UTC(), EndsAt: f.FiresUntil.UTC(),
 		}
 	}
 	return alerts, nil

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -32,6 +33,9 @@ type entry struct {
 	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
 	// Owed is the finding, if it left a full list before it was posted.
 	Owed *Finding `cbor:",omitempty"`
+	// Alert is the finding as it was posted, while that needs repeats. Later records may
+	// restate the finding, and a repeat with other labels would page again.
+	Alert *Finding `cbor:",omitempty"`
 
 	inherited bool // another sweeper found it
 }
@@ -96,6 +100,15 @@ func (l *ledger) owed(listed []Finding) (owed []Finding) {
 	return owed
 }
 
+func (l *ledger) alerts() (alerts []*Finding) {
+	for _, e := range l.entries {
+		if e.Alert.needsRepeats() {
+			alerts = append(alerts, e.Alert)
+		}
+	}
+	return alerts
+}
+
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
 // A lasting one doesn't take that of one that is over, and that another record showed.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
@@ -103,7 +116,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
 		if again := e.Over && f.Healed != verdict.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again || !e.Over && f.explains(old) {
-			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
+			added.Found, added.Announced, added.Alert, added.inherited = e.Found, e.Announced, e.Alert, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)
 			return false
@@ -130,7 +143,7 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	for _, e := range stored.Entries {
 		if known := l.entries[e.Incident]; known != nil {
 			l.unsaved = l.unsaved || known.Announced && !e.Announced
-			known.Announced = known.Announced || e.Announced
+			known.Announced, known.Alert = known.Announced || e.Announced, cmp.Or(known.Alert, e.Alert)
 		} else {
 			e.inherited = true
 			l.entries[e.Incident] = &e
@@ -147,6 +160,9 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 	}
 	stored := storedLedger{Format: ledgerFormat}
 	for _, e := range l.entries {
+		if !e.Alert.needsRepeats() {
+			e.Alert = nil
+		}
 		stored.Entries = append(stored.Entries, *e)
 	}
 	l.version++

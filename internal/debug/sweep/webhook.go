@@ -14,8 +14,24 @@ import (
 
 var errTooLarge = errors.New("it answered that the post is too large")
 
-// Webhook returns an Options.Post that sends JSON in a form to an http or https URL.
-func Webhook(target string, header http.Header, form Form) (func(context.Context, []Finding) error, error) {
+// Receiver takes one post.
+type Receiver func(context.Context, []Finding) error
+
+// Delivery says where incidents are posted, and how.
+type Delivery struct {
+	// Receivers are the instances of one service. An incident is posted to all, and retried until one has taken it.
+	Receivers []Receiver
+	// Groups has a post hold findings that share a Group, and not one at a time.
+	Groups bool
+	// Repeats has each receiver told again while the incident's alert fires. Without it, one is
+	// told again only if a sweeper dies between a post and noting it on the nodes.
+	Repeats bool
+}
+
+func (d Delivery) enabled() bool { return len(d.Receivers) > 0 }
+
+// Webhook returns a Receiver that sends JSON in a form to an http or https URL.
+func Webhook(target string, header http.Header, form Form) (Receiver, error) {
 	if u, err := url.Parse(target); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the webhook must be an http or https URL")
 	}

@@ -28,6 +28,8 @@ type world struct {
 	admin   *cluster.Config
 	nodes   []*cluster.Config
 	stop    []func()
+	// alertmanagers, if there are any, take the place of the webhook.
+	alertmanagers []Receiver
 
 	mu          sync.Mutex
 	serial      uint64
@@ -193,21 +195,7 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 			}
 			return w.visit(s, name)
 		},
-		PostGroups: w.groups,
-		Post: func(ctx context.Context, post []Finding) error {
-			if w.hook != nil {
-				if err := w.hook(post); err != nil {
-					return err
-				}
-			}
-			w.mu.Lock()
-			w.posts = append(w.posts, post)
-			w.mu.Unlock()
-			if w.answerAfter > 0 {
-				return wait.For(ctx, w.answerAfter)
-			}
-			return nil
-		},
+		Delivery: w.delivery(),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -222,6 +210,28 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 	}
 	w.t.Cleanup(crash)
 	return s, crash, stop
+}
+
+func (w *world) delivery() Delivery {
+	if w.alertmanagers != nil {
+		return Delivery{Receivers: w.alertmanagers, Groups: true, Repeats: true}
+	}
+	return Delivery{Receivers: []Receiver{w.receive}, Groups: w.groups}
+}
+
+func (w *world) receive(ctx context.Context, post []Finding) error {
+	if w.hook != nil {
+		if err := w.hook(post); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	w.posts = append(w.posts, post)
+	w.mu.Unlock()
+	if w.answerAfter > 0 {
+		return wait.For(ctx, w.answerAfter)
+	}
+	return nil
 }
 
 func (w *world) visit(by *Sweeper, name string) (verdict.Swept, error) {

@@ -200,7 +200,7 @@ func (w *world) sweep() {
 	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
 	examiner.Pace = pace
 	sweep.New(sweep.Options{
-		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Post: w.checkFinding,
+		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Delivery: sweep.Delivery{Receivers: []sweep.Receiver{w.checkFinding}},
 		Visit: examiner.Sweep,
 	}).Run(w.ctx)
 }
