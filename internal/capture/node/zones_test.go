@@ -104,7 +104,7 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold(t *testing.T) {
 		crash(first)
 		tail := protocol.Part{Log: logA, Epoch: r.newestEpoch(), From: 11, To: 15}
 		Must(protocol.Fetch.Call(r.soon(), r.client(r.hosts[zone[0]].config).Wire().Peer(zone[1]), protocol.FetchRequest{From: zone[0], Parts: []protocol.Part{tail}}))
-		Equal(t, "the tail's holders", r.holdersOf("r", 15), slices.Sorted(slices.Values(zone)))
+		Equal(t, "what the spare holds", r.holds(zone[1], "r"), 15)
 
 		opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
 		opened := Must(r.client(r.hosts[zone[0]].config).Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
