@@ -272,6 +272,9 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	q.Pace = t.anyPace()
 	if q.Oracle, q.Exhaustive = how == oracle, how == exhaustive; how == reordered {
 		q.Replicas = t.shuffled(view.Replicas)
+		for _, blank := range t.room.Blank {
+			q.Replicas = append(q.Replicas, blank.Replica)
+		}
 	}
 	if how == commanded {
 		q.Reducer = commandOf(q.Reducer)
