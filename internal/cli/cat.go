@@ -62,7 +62,7 @@ func (l *listing) print(cmd *cobra.Command, args []string, pastMissing bool,
 			return err
 		}
 		for _, note := range list.Notes {
-			fmt.Fprintln(l.app.Stderr, "note:", note)
+			fmt.Fprintln(l.app.Stderr, "note:", render.Line(note))
 		}
 		bar := l.app.startQuietProgress(cmd.Name())
 		defer bar.Stop()

@@ -17,7 +17,8 @@ type silentRecorder struct {
 	Recorder string        `json:"recorder"` // as dump names it
 	For      time.Duration `json:"silent_ns"`
 	Logs     int           `json:"logs"`
-	// The first of them.
+	Killed   bool          `json:"killed"` // the nodes saw it end, so it holds up only answers with a hint of its runs
+	// The first of its logs.
 	Room    string `json:"room"`
 	Replica string `json:"replica"`
 }
@@ -34,9 +35,12 @@ func silentRecorders(logs []protocol.SilentLog, others ...protocol.Enrolled) []*
 		r.For, r.Logs = max(r.For, log.For), r.Logs+1
 	}
 	for _, e := range others {
-		if bySession[e.Session] == nil {
-			recorders = append(recorders, &silentRecorder{Recorder: hex.EncodeToString(e.Session[:4]), For: e.For})
+		r := bySession[e.Session]
+		if r == nil {
+			r = &silentRecorder{Recorder: hex.EncodeToString(e.Session[:4]), For: e.For}
+			recorders = append(recorders, r)
 		}
+		r.Killed = e.HungUp
 	}
 	slices.SortStableFunc(recorders, func(a, b *silentRecorder) int { return cmp.Compare(b.For, a.For) })
 	return recorders

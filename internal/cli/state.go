@@ -82,6 +82,9 @@ func (s *stateFlags) withPoints(cmd *cobra.Command, args []string, work func([]*
 					hash = p.Hash.String()
 				}
 				fmt.Fprintf(s.app.Stderr, "%s at a cut of %s: state hash %s\n", render.Name(logs[i].Replica), render.Count(p.Events, "event"), hash)
+				for _, note := range p.Notes {
+					fmt.Fprintln(s.app.Stderr, "note:", render.Line(note))
+				}
 			}
 			bar := s.app.startProgress("reading back")
 			defer bar.Stop()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,8 @@ how long ago the node last held all that its peers had for it. LEVEL is the high
 that its program knows: see "admin upgrade".
 
 A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
-that it has left open. Their rooms refuse as "unflushed". That is no fault of the
+that it has left open. Their rooms refuse as "unflushed". Even with none open, one that
+wasn't seen to be killed keeps closed rooms from "agree". That is no fault of the
 nodes, so it doesn't change the exit code.`,
 		Example: `  splitpoint status --cluster cluster.json
   splitpoint status --wait --timeout 10m && systemctl restart splitpoint-node`,
@@ -80,10 +82,19 @@ type clusterStatus struct {
 // addSilent takes the word of whichever nodes answer.
 func (s *clusterStatus) addSilent(ctx context.Context, c *client.Client) error {
 	var logs []protocol.SilentLog
+	var asking sync.WaitGroup
 	if slices.ContainsFunc(s.Nodes, func(n client.NodeHealth) bool { return n.Status != nil && n.Status.SilentLogs > 0 }) {
-		logs, _ = c.SilentLogs(ctx)
+		asking.Go(func() { logs, _ = c.SilentLogs(ctx) })
 	}
-	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs)
+	var up []string
+	for _, n := range s.Nodes {
+		if n.Status != nil {
+			up = append(up, n.Name)
+		}
+	}
+	absent := c.AbsentFrom(ctx, up)
+	asking.Wait()
+	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs, absent...)
 	return ctx.Err()
 }
 
@@ -134,11 +145,14 @@ func printHealth(w io.Writer, health clusterStatus) error {
 	if !health.Whole {
 		verdict = "not whole"
 	}
-	if _, err := fmt.Fprintf(w, "the cluster is %s, under map %d\n", verdict, health.Map); err != nil || health.SilentLogs == 0 {
+	if _, err := fmt.Fprintf(w, "the cluster is %s, under map %d\n", verdict, health.Map); err != nil || len(health.Silent) == 0 {
 		return err
 	}
 	const mostShown = 20
-	fmt.Fprintf(w, "\nopen logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs.\n", health.SilentLogs)
+	fmt.Fprintf(w, "\nsilent recorders that are waited for: %d. Answers that may lie with one are refused until it returns, or `seal --silent-for` excuses it.\n", len(health.Silent))
+	if health.SilentLogs > 0 {
+		fmt.Fprintf(w, "open logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs.\n", health.SilentLogs)
+	}
 	err := printSilent(w, health.Silent[:min(len(health.Silent), mostShown)])
 	if more := len(health.Silent) - mostShown; more > 0 {
 		fmt.Fprintf(w, "and %d more\n", more)

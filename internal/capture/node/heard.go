@@ -2,22 +2,31 @@ package node
 
 import "example.com/splitpoint/internal/cluster"
 
-// heardThrough is protocol.HeadReply.Heard. It leaves out the recorders that were killed, and those that only wait for their input.
-func (v *vouches) heardThrough(partition cluster.Partition) int64 {
+// heardThrough returns the times, in Unix microseconds, through which the roll's recorders have vouched for a partition, or
+// zero if one never has. The first leaves out the recorders that were killed, and those that only wait for their input.
+func (v *vouches) heardThrough(partition cluster.Partition) (running, all int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
 	if v.knocked > 0 && now-v.knocked < pokeAbsent { // a recorder of another version never vouches
-		return 0
+		return 0, 0
 	}
-	oldest := now
+	oldestRunning, oldest := now, now
 	for _, s := range v.sessions {
-		if s.enrolled && !s.turn.Excused() && !s.hungUp && (!s.waits || s.gone(now)) {
-			oldest = min(oldest, s.proofFor(&partition).vouched)
+		if !s.awaited() {
+			continue
+		}
+		vouched := s.proofFor(&partition).vouched
+		oldest = min(oldest, vouched)
+		if waitsForInput := s.waits && !s.gone(now); !s.hungUp && !waitsForInput {
+			oldestRunning = min(oldestRunning, vouched)
 		}
 	}
-	if oldest == 0 {
-		return 0
+	unixMicro := func(at moment) int64 {
+		if at == 0 {
+			return 0
+		}
+		return v.lastWall.Add(at - now).UnixMicro()
 	}
-	return v.lastWall.Add(oldest - now).UnixMicro()
+	return unixMicro(oldestRunning), unixMicro(oldest)
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -89,11 +88,6 @@ func (n *Node) excuse(ctx context.Context, _ *wire.Session, roll []protocol.Enro
 
 func (n *Node) copyRoll(ctx context.Context, peer *wire.Peer) error {
 	roll, err := ask(ctx, peer, protocol.ListRoll, nil)
-	if errors.Is(err, wire.ErrUnknownMethod) {
-		var first []protocol.FirstEnrolled
-		first, err = ask(ctx, peer, protocol.ListFirstRoll, protocol.None{})
-		roll = withTurns(first)
-	}
 	n.vouches.enrol(roll, false)
 	return err
 }
@@ -121,23 +115,4 @@ func (n *Node) tendRoll(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func (n *Node) listFirstRoll(context.Context, *wire.Session, protocol.None) (roll []protocol.FirstEnrolled, _ error) {
-	for _, e := range n.vouches.list(nil) {
-		roll = append(roll, protocol.FirstEnrolled{Session: e.Session, Spool: e.Seat.Spool, Idle: e.For, Excused: e.Turn.Excused()})
-	}
-	return roll, nil
-}
-
-// withTurns takes each for one that has hung up, until it calls. Its node couldn't tell, and waited for none as cut off.
-func withTurns(first []protocol.FirstEnrolled) (roll []protocol.Enrolled) {
-	for _, f := range first {
-		e := protocol.Enrolled{Session: f.Session, For: f.Idle, HungUp: true, Seat: protocol.Seat{Spool: f.Spool}}
-		if f.Excused {
-			e.Turn = e.Turn.Excuse()
-		}
-		roll = append(roll, e)
-	}
-	return roll
 }

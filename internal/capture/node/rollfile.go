@@ -198,3 +198,15 @@ func (f *rollFile) keep(ctx context.Context) {
 		_ = wait.For(ctx, time.Duration(len(roll))*restPerEntry)
 	}
 }
+
+// withTurns takes each for one that has hung up, until it calls. Its node couldn't tell, and waited for none as cut off.
+func withTurns(first []protocol.FirstEnrolled) (roll []protocol.Enrolled) {
+	for _, f := range first {
+		e := protocol.Enrolled{Session: f.Session, For: f.Idle, HungUp: true, Seat: protocol.Seat{Spool: f.Spool}}
+		if f.Excused {
+			e.Turn = e.Turn.Excuse()
+		}
+		roll = append(roll, e)
+	}
+	return roll
+}

@@ -30,9 +30,14 @@ type seam struct {
 // end is the earlier run's last position.
 func (s seam) end() history.Pos { return s.earlier.reach() + s.earlier.shift }
 
+// hasUndatedRun reports whether a retained run lies where a clock that nobody could check has put it.
+func (l *Log) hasUndatedRun() bool {
+	return slices.ContainsFunc(l.Runs, func(r *Run) bool { return r.Undated && r.counts() && r.reach()+r.shift > l.Expired })
+}
+
 // doubtfulSeams lists those at which the later run may have begun before the earlier one ended.
 func (l *Log) doubtfulSeams() (seams []seam) {
-	undated := slices.ContainsFunc(l.Runs, func(r *Run) bool { return r.Undated && r.counts() && r.reach()+r.shift > l.Expired })
+	undated := l.hasUndatedRun()
 	for i := 1; i < len(l.Pieces); i++ {
 		p, q := l.Pieces[i-1], l.Pieces[i]
 		r, next := p.Run, q.Run

@@ -15,7 +15,8 @@ import (
 // Point is a replica brought to a cut, which it may never have passed through.
 type Point struct {
 	replay.AtCut
-	Events uint64 // the size of the cut
+	Events uint64   // the size of the cut
+	Notes  []string // on what the replica's log may lack
 
 	forest   *lineage.Forest
 	life     *lineage.Life // that holds the last record which the cut needs
@@ -47,6 +48,40 @@ func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]
 	if err != nil {
 		return nil, err
 	}
+	points, err := matchWithin(ranges, logs, r, within)
+	if err != nil {
+		return nil, err
+	}
+	for i, p := range points {
+		p.Notes, err = notesWithin(ranges, logs[i].Replica)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return points, nil
+}
+
+// notesWithin is runNotes, for the part of a replica's log that lies in all its ranges.
+func notesWithin(ranges []*scope.Range, replica string) ([]string, error) {
+	log, err := ranges[0].Room.Log(replica)
+	if err != nil {
+		return nil, err
+	}
+	last, open := log.End, true
+	for _, bounds := range ranges {
+		if slices.Contains(bounds.Replicas, replica) {
+			part, err := bounds.Alone(log)
+			if err != nil {
+				return nil, err
+			}
+			last, open = min(last, part.Last()), open && part.Open
+		}
+	}
+	return runNotes(log, 1, last, open), nil
+}
+
+// matchWithin is Match, given the range of each bound.
+func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer, within []source.Bound) ([]*Point, error) {
 	forest, err := ranges[0].Lineages()
 	if err != nil {
 		return nil, err

@@ -56,7 +56,22 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	if until.IsZero() && (log.Tail == source.Silent || log.Tail == source.Sealed) {
 		l.Notes = append(l.Notes, fmt.Sprintf("the log was never closed, so the replica may have gone on past position %d", log.End))
 	}
+	l.Notes = append(l.Notes, runNotes(log, first, part.Last(), part.Open)...)
 	return l, nil
+}
+
+// runNotes says what is in doubt about the runs that make up a range of a log. An open range takes in whatever follows the log.
+func runNotes(log *timeline.Log, first, last history.Pos, open bool) (notes []string) {
+	if open {
+		last = log.End + 1
+	}
+	if pos, why := log.Unheard(first, last); pos > 0 {
+		notes = append(notes, fmt.Sprintf("replica %q may have an unheard run from position %d: %s", log.Replica, pos, why))
+	}
+	if log.Undated {
+		notes = append(notes, fmt.Sprintf("the runs of replica %q are in order by a clock that no node could check", log.Replica))
+	}
+	return notes
 }
 
 // Walk has walk visit the records, up to the first that is missing or past those too. Its error names all that is missing.

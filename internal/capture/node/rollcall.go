@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// rollCall asks every recorder to vouch for a partition.
+type rollCall struct {
+	partition cluster.Partition
+	began     moment
+}
+
+func (c rollCall) answeredBy(s *session) bool { return s.proofFor(&c.partition).vouched > c.began }
+
+// putOffBy reports whether a session has said, since the call, that it waits for its input.
+func (c rollCall) putOffBy(s *session) bool { return s.vouched > c.began && s.waits }
+
+// givesUpOn reports whether a session that hasn't answered has had its time.
+func (c rollCall) givesUpOn(s *session, now moment) bool {
+	waited, silent := now-c.began, now-s.last > protocol.MaxLag
+	switch {
+	case !s.connected() || c.putOffBy(s):
+		return silent || s.killed(now) || waited >= pokeAbsent
+	case silent: // it is frozen or cut off, and has already had as long as capture may lag
+		return waited >= echoWithin
+	case s.lapsed(c.partition, now): // it calls, but has long saved nothing here
+		return waited >= pokeAbsent
+	default:
+		return waited >= protocol.MaxLag
+	}
+}
+
+func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (reply protocol.RollReply, err error) {
+	v := n.vouches
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.excuseSucceeded(v.heirs()...)
+	call, roll := rollCall{partition, v.now()}, map[protocol.Session]*session{}
+	for id, s := range v.sessions {
+		if s.enrolled {
+			roll[id] = s
+			v.hurry(s, call.began)
+		}
+	}
+	for id, s := range roll {
+		for s.awaited() && !call.answeredBy(s) && !call.givesUpOn(s, v.now()) && ctx.Err() == nil {
+			v.await(ctx, s, pokeAbsent/6)
+		}
+		switch {
+		case !s.enrolled: // it was struck off meanwhile
+			continue
+		case call.answeredBy(s) || s.turn == protocol.Left:
+			reply.Present = append(reply.Present, id)
+			continue
+		case s.turn.Excused(): // another node may have heard it since, so its entry goes along
+			reply.Present = append(reply.Present, id)
+		case call.putOffBy(s):
+			reply.Absent, reply.Waiting = append(reply.Absent, id), append(reply.Waiting, id)
+		default:
+			reply.Absent = append(reply.Absent, id)
+		}
+		reply.Unheard = append(reply.Unheard, s.entry(id, v.now()))
+		if s.lapsed(partition, v.now()) {
+			reply.Lapsed = append(reply.Lapsed, id)
+		}
+	}
+	reply.Recorders, reply.OtherVersion = v.connected, v.awaitKnock(ctx, call.began)
+	return reply, ctx.Err()
+}

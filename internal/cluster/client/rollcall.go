@@ -1,0 +1,165 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrCutOff)
+
+// rollCall is what a room's nodes have said of one call.
+type rollCall struct {
+	roll
+	waiting map[protocol.Session]bool // for their input
+	leased  map[protocol.Session]bool // some node has heard them within protocol.Lease
+	fleet   int                       // the most recorders that one node is connected to
+}
+
+// addReply takes in one node's word. A recorder that has answered it is waited for no more than one that has left.
+func (c *rollCall) addReply(reply protocol.RollReply) {
+	unheard := roll{}
+	unheard.add(reply.Unheard...)
+	c.add(reply.Unheard...)
+	for _, session := range reply.Present {
+		if _, excused := unheard[session]; !excused {
+			c.roll[session] = protocol.Enrolled{Session: session, Turn: protocol.Left}
+		}
+	}
+	for _, session := range reply.Waiting {
+		c.waiting[session] = true
+	}
+	for _, session := range reply.Absent {
+		if !slices.Contains(reply.Lapsed, session) {
+			c.leased[session] = true
+		}
+	}
+	c.fleet = max(c.fleet, reply.Recorders)
+}
+
+// CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
+func (c *Client) CallRoll(ctx context.Context, room string) error {
+	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {
+		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
+	}
+	call := rollCall{roll: roll{}, waiting: map[protocol.Session]bool{}, leased: map[protocol.Session]bool{}}
+	nodes, answered := c.candidates(room), 0
+	pending := slices.Clone(nodes)
+	var failure error
+	var news []protocol.Enrolled // of a last node that has yet to answer
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	for r := range askAll(asking, c, nodes, protocol.MaxLag+patience, ask) {
+		pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node })
+		if r.err != nil {
+			failure = r.err
+			continue
+		}
+		if r.value.OtherVersion {
+			return errOtherVersion
+		}
+		call.addReply(r.value)
+		answered, news = answered+1, nil
+		if answered != len(nodes)-1 || len(pending) == 0 { // a recorder that can save reaches two nodes
+			continue
+		}
+		// The last node may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its list.
+		lingered := time.Now().Add(lingerFor)
+		news = c.newsOf(ctx, pending[0], call.roll)
+		if len(news) == 0 && len(call.awaited()) == 0 {
+			break
+		} else if len(news) == 0 {
+			time.AfterFunc(time.Until(lingered), stop)
+		}
+	}
+	for _, e := range news {
+		call.add(e)
+		if e.For <= protocol.Lease {
+			call.leased[e.Session] = true
+		}
+	}
+	switch {
+	case len(call.awaited()) > 0:
+		return cmp.Or(ctx.Err(), c.silenceIn(&call, room))
+	case answered == 0:
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
+	}
+	return ctx.Err()
+}
+
+// newsOf returns the entries of a node's roll that call for more waiting than those known. A node that is slow to list them counts as down.
+func (c *Client) newsOf(ctx context.Context, node string, known roll) []protocol.Enrolled {
+	ctx, cancel := context.WithTimeout(ctx, lingerFor)
+	defer cancel()
+	listed, _ := protocol.ListRoll.Call(ctx, c.wire.Peer(node), nil)
+	return slices.DeleteFunc(listed, func(e protocol.Enrolled) bool {
+		old, is := known[e.Session]
+		return e.Turn.Excused() || (is && e.Turn <= old.Turn)
+	})
+}
+
+// silenceIn ranks a call that some recorder hasn't answered. The error names
+// the command that stops the wait for those, and for no recorder that has called since.
+func (c *Client) silenceIn(call *rollCall, room string) error {
+	absent := call.awaited()
+	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return call.waiting[e.Session] })
+	if len(silent) == 0 {
+		return fmt.Errorf("%w (recorder %x, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Session[:4])
+	}
+	count := silentCount{fleet: call.fleet}
+	for _, e := range silent {
+		switch {
+		case e.HungUp:
+			count.killed++
+		case call.leased[e.Session]:
+			count.leased++
+		default:
+			count.lapsed++
+		}
+	}
+	who := fmt.Sprintf("recorder %x", silent[0].Session[:4])
+	if len(silent) > 1 {
+		who += fmt.Sprintf(" and %d more", len(silent)-1)
+	}
+	silence := max(silent[len(silent)-1].For.Truncate(time.Second), protocol.MaxLag)
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), who, silence)
+}
+
+// silentCount sorts the recorders that haven't answered, in a fleet of some size.
+type silentCount struct{ leased, lapsed, killed, fleet int }
+
+// rank returns the error that stands for a source.Silence.
+func (c *Client) rank(count silentCount, room string) error {
+	switch {
+	case count.leased > 0 && c.mayHide(count, room):
+		return source.ErrCutOff
+	case count.leased > 0:
+		return source.ErrFew
+	case count.lapsed > 0:
+		return source.ErrLapsed
+	case count.killed > 0:
+		return source.ErrUnheard
+	}
+	return nil
+}
+
+// mayHide reports whether those within their leases are enough to serve a room with no sign of that in its logs.
+func (c *Client) mayHide(count silentCount, room string) bool {
+	v, known := c.views.Peek(room)
+	if !known {
+		return true
+	}
+	enough := succession.Width(v.logs, v.heard)
+	if enough == succession.Wide { // a large fleet always has that many silent
+		enough = max(enough, count.fleet/protocol.Blackout)
+	}
+	return count.leased >= enough
+}

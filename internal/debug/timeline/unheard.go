@@ -1,0 +1,71 @@
+package timeline
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Unwritten reports whether a log has no writer, so that the replica may have gone on in a run that no node knows.
+func (l *Log) Unwritten() bool { return l.Tail == source.Closed || l.Inherited }
+
+// StartsInDoubt returns the positions, in order, at which a run begins that some recorder has not vouched since.
+func (l *Log) StartsInDoubt() []history.Pos {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Unproved, l.Unvouched))))
+}
+
+// Heard is Fresh, for replicas whose logs may be Unwritten, or have Unproved positions. It then calls the roll,
+// and if that finds the given silence or a worse, those logs read as silent.
+func (r *Room) Heard(replicas []string, refusing source.Silence) (*Room, error) {
+	named := func(l *Log) bool { return slices.Contains(replicas, l.Replica) }
+	inDoubt := func(l *Log) bool { return named(l) && (l.Unwritten() || len(l.Unproved) > 0) }
+	var silent error
+	if caller, can := r.src.(source.RollCaller); can && slices.ContainsFunc(r.Logs, inDoubt) {
+		reach := source.LastRun
+		if slices.ContainsFunc(r.Logs, func(l *Log) bool { return named(l) && l.Unwritten() }) {
+			reach = source.Now
+		}
+		silent = source.CallRoll(r.ctx, caller, r.Name, reach, refusing)
+	} else if !slices.ContainsFunc(r.Logs, func(l *Log) bool { return named(l) && l.Tail != source.Closed }) {
+		return r, nil
+	}
+	if silent != nil && !errors.Is(silent, source.ErrUnheard) {
+		return nil, fmt.Errorf("room %q: %w", r.Name, silent)
+	}
+	room, err := r.Fresh(replicas)
+	if err != nil {
+		return nil, err
+	}
+	room.silent = silent
+	for _, l := range room.Logs {
+		if inDoubt(l) && source.SilenceOf(silent) >= refusing {
+			l.Tail = source.Silent
+		}
+	}
+	return room, nil
+}
+
+// Unheard returns the first position within some bounds before which a silent recorder may hold
+// a run of the log, and what is known of that recorder. With all heard, or no such place, it returns zero.
+func (l *Log) Unheard(from, to history.Pos) (_ history.Pos, why string) {
+	places := l.StartsInDoubt()
+	if l.Unwritten() {
+		places = append(places, l.End+1)
+	}
+	i := slices.IndexFunc(places, func(pos history.Pos) bool { return from <= pos && pos <= to })
+	caller, can := l.Room.src.(source.RollCaller)
+	if i < 0 || !can {
+		return 0, ""
+	}
+	silent := l.Room.silent
+	if silent == nil {
+		silent = source.Glance(l.Room.ctx, caller, l.Room.Name)
+	}
+	if silent == nil {
+		return 0, ""
+	}
+	return places[i], silent.Error()
+}

@@ -1,0 +1,127 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// runsBeforeBadLoads lists the opening restores at which the report names a drift, though each
+// may be a faithful load of an unheard run's snapshot. That would blame the wrong replica, so any silence refuses.
+func (in *inquiry) runsBeforeBadLoads() (runs []unheardRun) {
+	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+		if c == nil || c.Kind != Drift || c.Between == nil {
+			continue
+		}
+		if at := (history.Place{Replica: c.Replica, Pos: c.Between[1]}); in.mayHaveLoadedUnheard(at) {
+			runs = append(runs, unheardRun{unflushedFrom(at.Replica, at.Pos), source.Killed, source.LastRun})
+		}
+	}
+	return runs
+}
+
+// mayHaveLoadedUnheard reports whether a place is a run's opening restore, and no provenance ties it to a record at hand.
+func (in *inquiry) mayHaveLoadedUnheard(at history.Place) bool {
+	log, err := in.extent.Log(at.Replica)
+	if err != nil || !slices.Contains(log.Resumes, at.Pos) {
+		return false
+	}
+	life := in.extent.At(at)
+	if life == nil || life.Source == nil {
+		return true
+	}
+	restore, err := log.At(at.Pos)
+	return err != nil || restore.Extra.Taken.Run == 0 || restore.Extra.From != life.From
+}
+
+// runsBetween lists the starts of the range's runs, where some recorder has not vouched since.
+func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
+	r := in.report
+	for _, l := range in.extent.logs {
+		for _, pos := range l.StartsInDoubt() {
+			inside, err := in.takesIn(l, pos)
+			if err != nil {
+				return nil, err
+			} else if !inside {
+				continue
+			}
+			refusing := onlyListed
+			_, unproved := slices.BinarySearch(l.Unproved, pos) // or else only killed recorders have not vouched since
+			if unproved && (r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)) {
+				refusing, err = in.refusingBefore(l.Log, pos)
+			}
+			if err != nil {
+				return nil, err
+			}
+			runs = append(runs, runBefore(l.Log, pos, refusing))
+		}
+	}
+	return runs, nil
+}
+
+// refusingBefore says how much silence it takes to suspect a run before the one that begins at a position.
+func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Silence, error) {
+	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
+	if life == nil || life.Base != pos || !slices.Contains(log.Resumes, pos) { // with no restore, nothing says where it began
+		return source.Few, nil
+	}
+	restore, err := log.At(pos)
+	switch {
+	case err != nil:
+		return 0, err
+	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
+		return source.Few, nil
+	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
+		return source.Many, nil
+	default:
+		return in.refusingUnsourced(life)
+	}
+}
+
+// refusingUnsourced is refusingBefore, for a life whose snapshot no record at hand has made.
+func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error) {
+	refusing := onlyListed // the first snapshots that are known of a room had to come from elsewhere
+	for _, other := range in.extent.Lives {
+		if beganEarlier := other.Size < life.Size || other.Log == life.Log && other.Base < life.Base; !beganEarlier {
+			continue
+		}
+		last, err := other.Last()
+		if err != nil || last.Cut.Filled().Size() >= life.Size {
+			return source.Many, err
+		}
+		refusing = source.Few // it has events beyond all earlier logs
+	}
+	return refusing, nil
+}
+
+// takesIn reports whether a run just before a position would lie in the range. A page has only its states' lineages, which their own content joins.
+func (in *inquiry) takesIn(l *log, pos history.Pos) (bool, error) {
+	if l.part == nil {
+		return false, nil
+	}
+	last := l.part.Last()
+	if l.part.Open || in.Until.Replica != l.Replica {
+		last++ // the next record lies outside, but such a run needn't
+	}
+	first, err := in.extent.bounds.First(l.Log)
+	return first <= pos && pos <= last, err
+}
+
+// mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.
+func (in *inquiry) mayUndo(l *log, pos history.Pos, c *Culprit) bool {
+	if c == nil || in.Quick && c.Replica != l.Replica {
+		return false
+	} else if at, applied := c.Positions[l.Replica]; applied && at < pos {
+		return false
+	}
+	at := c.Positions[c.Replica]
+	if c.Kind != Misapplied || at == 0 { // any other kind rests on the records before it
+		return true
+	}
+	before, err := in.extent.cutAt(c.Replica, at-1)
+	had, hadErr := in.extent.cutAt(l.Replica, pos-1)
+	return err != nil || hadErr != nil || !had.Contains(before)
+}

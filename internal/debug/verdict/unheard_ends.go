@@ -1,0 +1,171 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// runsOfTheLeftBehind lists, for an agreement, the ends of the replicas in use that lack
+// events and have no writer. That hints at a move, so any silence refuses.
+func (in *inquiry) runsOfTheLeftBehind() (runs []unheardRun) {
+	if in.report.Outcome != Agree {
+		return nil
+	}
+	unloaded := sync.OnceValue(in.unloadedTogether)
+	for _, l := range in.extent.logs {
+		if in.mayGoOn(l) && in.report.behindOf(l.Replica) != nil && !unloaded() {
+			runs = append(runs, runAfter(l.Log, source.Killed))
+		}
+	}
+	for _, l := range in.mayHaveReturned() {
+		lists := func(peer *log) bool { return peer.Running && slices.Contains(peer.Members, l.Replica) }
+		if slices.ContainsFunc(in.extent.logs, lists) && in.lacksEvents(l) {
+			runs = append(runs, runAfter(l, source.Killed))
+		}
+	}
+	return runs
+}
+
+// runsAfterEnds lists the ends of the replicas in use that have no writer, apart from those with a stronger hint.
+func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
+	unwritten := map[string]*timeline.Log{}
+	for _, l := range in.extent.logs {
+		if in.mayGoOn(l) {
+			unwritten[l.Replica] = l.Log
+		}
+	}
+	for _, run := range hinted {
+		delete(unwritten, run.Replica)
+	}
+	unloaded := sync.OnceValue(in.unloadedTogether)
+	for _, e := range in.extent.ends {
+		switch l := unwritten[e.life.Begins.Replica]; {
+		case l == nil || !e.inUse:
+		case in.report.Outcome == Agree: // a split that lasts may lie there, so no lease ends the wait
+			runs = append(runs, runAfter(l, source.Lapsed))
+		case !in.mayPrecedeCulprit(e): // it may only have healed there
+			runs = append(runs, runAfter(l, onlyListed))
+		case unloaded():
+			runs = append(runs, runAfter(l, source.Many))
+		default:
+			runs = append(runs, runAfter(l, source.Few))
+		}
+	}
+	for _, l := range in.mayHaveReturned() {
+		runs = append(runs, runAfter(l, source.Lapsed))
+	}
+	return runs
+}
+
+// mayGoOn reports whether the range takes in whatever follows a log that has no writer.
+func (in *inquiry) mayGoOn(l *log) bool { return len(in.States) == 0 && l.part.Open && l.Unwritten() }
+
+func (r *Report) behindOf(replica string) *Behind {
+	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
+		return &r.Behind[i]
+	}
+	return nil
+}
+
+// mayHaveReturned lists the closed logs that an agreement on the whole history leaves out for having expired, though they are members.
+func (in *inquiry) mayHaveReturned() (logs []*timeline.Log) {
+	x := in.extent
+	if in.report.Outcome != Agree || len(in.States) > 0 || !in.Until.IsZero() {
+		return nil
+	}
+	for _, replica := range x.departed {
+		l, err := x.Room.Log(replica)
+		if err == nil && l.Unwritten() && slices.Contains(x.Room.Members, replica) {
+			logs = append(logs, l)
+		}
+	}
+	return logs
+}
+
+// lacksEvents reports whether a log that isn't compared may end short of one that is.
+func (in *inquiry) lacksEvents(l *timeline.Log) bool {
+	own, err := in.extent.cutAt(l.Replica, l.End)
+	return err != nil || slices.ContainsFunc(in.extent.logs, func(peer *log) bool {
+		cut, err := in.extent.cutAt(peer.Replica, max(peer.stop, peer.Expired))
+		return err != nil || !own.Contains(cut)
+	})
+}
+
+// mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.
+func (in *inquiry) mayPrecedeCulprit(e *end) bool {
+	c, behind := in.report.Culprit, in.report.behindOf(e.life.Begins.Replica)
+	switch {
+	case c == nil || behind == nil || in.Quick:
+		return false
+	case c.ID == nil || e.cut == nil:
+		return true
+	default:
+		return behind.First != *c.ID && !e.cut.Has(e.cut.Origins().Dot(*c.ID))
+	}
+}
+
+// unloadedTogether reports whether all the replicas in use checked their states and closed at about one time.
+// That one lacks the last events is then no sign that it has moved.
+func (in *inquiry) unloadedTogether() bool {
+	var times []time.Time
+	for _, e := range in.extent.ends {
+		if !e.inUse {
+			continue
+		}
+		log := e.life.Log
+		if log.Tail != source.Closed || log.End <= log.Expired {
+			return false
+		}
+		last, err := log.At(log.End)
+		if err != nil || last.Kind != history.Check {
+			return false
+		}
+		times = append(times, timeOf(last))
+	}
+	return len(times) > 0 && slices.MaxFunc(times, time.Time.Compare).Sub(slices.MinFunc(times, time.Time.Compare)) < holeGrace
+}
+
+// missMembers refuses to agree over a replica that is left behind, and that a running peer lists as a member.
+// By that one's word it runs too, so it must be on a server that is on no roll.
+func (in *inquiry) missMembers() error {
+	if in.report.Outcome != Agree {
+		return nil
+	}
+	var missed *refusal
+	for _, run := range in.runsOfTheLeftBehind() {
+		for _, peer := range in.extent.logs {
+			if !peer.Running || !slices.Contains(peer.Members, run.Replica) {
+				continue
+			}
+			if missed == nil {
+				missed = &refusal{reason: source.Unflushed, detail: fmt.Sprintf(
+					"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
+					run.Replica, peer.Replica)}
+			}
+			missed.missing = append(missed.missing, run.Missing)
+			break
+		}
+	}
+	if missed == nil {
+		return nil
+	}
+	return missed
+}
+
+// withOpenEnds returns a head in which the logs with no writer read as silent, if a refusal misses what follows them.
+// A range that is whole in that head reaches past none of their closes, so no roll call refuses it for them.
+func withOpenEnds(head source.Head, missing []source.Missing) source.Head {
+	head.Logs = slices.Clone(head.Logs)
+	for i, l := range head.Logs {
+		if unwritten := l.Tail == source.Closed || l.Inherited; unwritten && slices.Contains(missing, unflushedFrom(l.Replica, l.End+1)) {
+			head.Logs[i].Tail = source.Silent
+		}
+	}
+	return head
+}

@@ -1,0 +1,77 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// runsBehindSkip lists where an unheard run may have applied an event that seems skipped. That makes it a late parent, in whatever range.
+func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
+	if c == nil || c.Kind != Skipped {
+		return nil
+	}
+	log, err := in.extent.Log(c.Replica)
+	if err != nil {
+		return nil
+	}
+	var shown history.Place
+	if claim, err := readProof(c); err == nil {
+		shown = claim.At[1]
+	}
+	refusing := in.refusingHole(shown, in.origins.Dot(*c.ID))
+	youngHole := refusing < source.Many
+	endsInHole := log.Unwritten() && c.Healed != Healed
+	reloaded := slices.ContainsFunc(in.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.Unproved) > 0 })
+	switch {
+	case !youngHole && len(in.States) > 0: // later records can't refuse a page
+	case endsInHole && in.report.behindOf(c.Replica) != nil && !in.unloadedTogether(): // it was left behind, which hints at a move
+		return []unheardRun{runAfter(log, source.Lapsed)}
+	case endsInHole:
+		return []unheardRun{runAfter(log, refusing)}
+	case log.Unwritten() && youngHole && reloaded: // it may have come back under another name
+		return []unheardRun{runAfter(log, refusing)}
+	case len(log.Unproved) > 0:
+		return []unheardRun{runBefore(log, log.Unproved[0], refusing)}
+	}
+	return nil
+}
+
+// refusingHole says how much silence keeps a hole from being called a skip. One that was young when
+// its records ended hints at a late parent, and then no lease convicts. An old one would be named in a live log too.
+func (in *inquiry) refusingHole(shown history.Place, event history.Dot) source.Silence {
+	if life := in.extent.At(shown); life != nil && holeLasted(life, shown.Pos, event) {
+		return source.Many
+	}
+	return source.Lapsed
+}
+
+// holeLasted reports whether a life, or one that goes on from it, has lacked an event for the grace by its own records, or does under a running writer.
+func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
+	log := life.Log
+	first, err := log.At(from)
+	last, lastErr := log.At(life.End)
+	held, heldErr := life.Last()
+	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(event) {
+		return false
+	}
+	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
+	if stillWritten || timeOf(last).Sub(timeOf(first)) >= holeGrace {
+		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
+	}
+	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && holeLasted(next, next.Base, event) })
+}
+
+// mayBeLate reports whether a recorder that is cut off may have applied a lead's skipped event.
+func (in *inquiry) mayBeLate(lead *Culprit) bool {
+	caller, can := in.src.(source.RollCaller)
+	runs := in.runsBehindSkip(lead)
+	if !can || len(runs) == 0 {
+		return false
+	}
+	return source.SilenceOf(source.CallRoll(in.ctx, caller, in.Room, source.Now, runs[0].refusing)) >= runs[0].refusing
+}
