@@ -43,7 +43,7 @@ func awaitReplicas(ctx context.Context, src source.Source, room string, work fun
 	if !can || !errors.Is(unknown, timeline.ErrNoReplica) {
 		return unknown
 	}
-	if err := caller.CallRoll(ctx, room); err != nil {
+	if err := source.CallRoll(ctx, caller, room, source.Now, source.Killed); err != nil {
 		return fmt.Errorf("%w, but %w", unknown, err)
 	}
 	return work()

@@ -150,7 +150,7 @@ func TestALateParentMayBeAppliedOnARecorderThatIsCutOff(t *testing.T) {
 }
 
 func TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped(t *testing.T) {
-	for arrives, want := range map[bool]string{true: "agree  []", false: "skipped on b [skipped]"} {
+	for arrives, want := range map[bool]string{true: "agree  []", false: "refused gap []"} {
 		withCluster(t, 3, func(r *rig) {
 			home, away := r.stayAway(2)
 			addOne(Must(home.Log("r", "b")), 3, 3)
@@ -413,7 +413,7 @@ func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 			n++
 			Check(Must(home.Log("r", "b")).Close())
 			addOne(Must(home.Log("r", "a")), n, n)
-			addOne(Must(home.Log("r", "b")), n, n)
+			applyFound(Must(home.Log("r", "b")), n, n-2) // it has skipped the second
 			r.flush(home)
 		}
 		reopen()
@@ -422,6 +422,7 @@ func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 			time.Sleep(6 * time.Second)
 			listed = len(Must(sweeper.Sweep(r.soon(), "r")).Splits)
 		}
+		Equal(r.T, "the roll was called", n > 3, true)
 		Equal(r.T, "a split is listed", listed > 0, true)
 	})
 }
@@ -497,6 +498,7 @@ func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {
 			addOne(Must(home.Log(room, "b")), 1, 1)
 			Check(Must(home.Log(room, "b")).Close())
 			r.flush(home)
+			Check(Must(home.Log(room, "b")).Restore(counterAt(1, 50)))
 			applyFound(Must(home.Log(room, "b")), 2, 50)
 			addOne(Must(home.Log(room, "a")), 2, 2)
 		}
@@ -517,8 +519,7 @@ func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {
 	})
 }
 
-func TestOpenBugALateParentIsListedIfItsLogClosedWithNoCheck(t *testing.T) {
-	OpenBug(t, "sweeper-pages-a-late-parent-on-a-cut-off-server-if-the-log-closed-with-no-check")
+func TestALateParentIsNotListedThoughItsLogClosedWithNoCheck(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
 		home, away := r.recorder("home"), r.recorder("away")
@@ -536,8 +537,7 @@ func TestOpenBugALateParentIsListedIfItsLogClosedWithNoCheck(t *testing.T) {
 	})
 }
 
-func TestOpenBugARollbackOnARecorderThatIsCutOffIsNotListed(t *testing.T) {
-	OpenBug(t, "rollback-on-a-cut-off-server-is-paged-as-a-duplicate")
+func TestARollbackOnARecorderThatIsCutOffIsNotListed(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
 		home, away := r.recorder("home"), r.recorder("away")

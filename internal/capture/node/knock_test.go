@@ -130,29 +130,50 @@ func TestWhatEndsTheWaitForARecorderOfAnotherVersion(t *testing.T) {
 	}
 }
 
-func TestOpenBugTwoOldRecordersOfOneOrigin(t *testing.T) {
-	OpenBug(t, "upgrade-agrees-over-a-paused-old-recorder")
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b")
-		pause, stop := r.knock(cluster.RoleRecorder), r.knock(cluster.RoleRecorder)
-		time.Sleep(3 * time.Second)
-		pause()
-		stop()
-		time.Sleep(time.Second)
-		r.recorder("old")
-		time.Sleep(time.Minute)
-		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
-	})
-}
-
-func TestOpenBugAnOldDebuggerThatKeepsTrying(t *testing.T) {
-	OpenBug(t, "upgrade-refuses-closed-rooms-after-old-programs-have-gone")
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b")
-		stop := r.knock(cluster.RoleRecorder | cluster.RoleReader)
-		time.Sleep(3 * time.Second)
-		stop()
-		time.Sleep(time.Minute)
-		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
-	})
+// A node learns only the address and the credential of a program that it can't speak with.
+// A recorder that is cut off stands for the spool of the old one, which is sent in the end.
+func TestNoNodeCanTellWhatKnocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		past func(r *rig, splits bool)
+		want string
+	}{
+		"an old debugger, or an old recorder with its credential": {want: "refused unflushed", past: func(r *rig, _ bool) {
+			defer r.knock(cluster.RoleRecorder | cluster.RoleReader)()
+			time.Sleep(3 * time.Second)
+		}},
+		"one old recorder that is replaced, or a second beside it that is paused": {want: "agree ", past: func(r *rig, splits bool) {
+			stop, pause := r.knock(cluster.RoleRecorder), func() {}
+			if splits {
+				pause = r.knock(cluster.RoleRecorder)
+			}
+			time.Sleep(3 * time.Second)
+			pause()
+			stop()
+			time.Sleep(time.Second)
+			r.recorder("old")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var known [2]string
+			for i, truth := range []string{"agree ", "misapplied on a"} {
+				withCluster(t, 3, func(r *rig) {
+					r.unload("a", "b")
+					r.cut("spool", "*")
+					splits := i == 1
+					if splits {
+						loadAndSplit(r.recorder("spool"))
+					}
+					c.past(r, splits)
+					time.Sleep(time.Minute)
+					known[i] = r.allKnown()
+					Equal(r.T, "the answer", r.answer(r.reader), c.want)
+					Check(r.reader.Excuse(r.soon(), Must(r.reader.Absent(r.soon(), 0))))
+					r.heal()
+					time.Sleep(10 * time.Second)
+					Equal(r.T, "the truth", r.answer(r.reader), truth)
+				})
+			}
+			Equal(t, "what the nodes know", known[1], known[0])
+		})
+	}
 }

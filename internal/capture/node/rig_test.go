@@ -46,18 +46,19 @@ type rig struct {
 
 // host is one node's machine.
 type host struct {
-	leap    atomic.Int64 // of its wall clock
-	config  *cluster.Config
-	fs      *vfs.MemFS
-	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
-	memory  int64               // if set, less than is usual
-	full    atomic.Bool
-	stalled atomic.Bool
-	node    *node.Node // nil while down
-	server  *wire.Server
-	conns   chan net.Conn
-	down    <-chan struct{}
-	stop    func()
+	leap     atomic.Int64 // of its wall clock
+	config   *cluster.Config
+	fs       *vfs.MemFS
+	wrap     func(vfs.FS) vfs.FS // if set, makes the disk faulty
+	memory   int64               // if set, less than is usual
+	noMuster bool                // it lacks that call, as a node of cfadaba does
+	full     atomic.Bool
+	stalled  atomic.Bool
+	node     *node.Node // nil while down
+	server   *wire.Server
+	conns    chan net.Conn
+	down     <-chan struct{}
+	stop     func()
 }
 
 // fillable is a disk that can be said to have no room.
@@ -143,7 +144,11 @@ func (r *rig) start(names ...string) {
 		now := func() time.Time { return time.Now().Add(time.Duration(h.leap.Load())) }
 		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
 		server := wire.NewServer(view, nil)
-		n.Register(server)
+		if h.noMuster {
+			node.RegisterWithoutMuster(n, server)
+		} else {
+			n.Register(server)
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
 		r.mu.Lock()

@@ -6,9 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
 )
 
 func TestARecorderThatOneNodeKnowsIsWaitedFor(t *testing.T) {
@@ -115,47 +121,120 @@ func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
 	})
 }
 
-// excuseOnOneNode has n0 excuse a recorder that goes on calling the others, and is then cut off with a split.
-func (r *rig) excuseOnOneNode() {
-	r.retain(time.Hour)
-	next := r.recorder("next")
-	r.save(next, "other", 1, 1, "x")
-	entry := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0]
-	r.unload("a", "b")
-	r.cut("n0", "n1", "n2", "next")
-	time.Sleep(15 * time.Second)
-	entry.Turn = entry.Turn.Excuse()
-	Must(protocol.Excuse.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.Enrolled{entry}))
-	time.Sleep(15 * time.Second)
-	r.cut("next", "*")
-	loadAndSplit(next)
-	time.Sleep(15 * time.Second)
-}
-
-func TestOpenBugARestartKeepsNoExcuseThatLaterCallsHaveUndone(t *testing.T) {
-	OpenBug(t, "restarted-node-keeps-an-excuse-that-later-calls-undid")
-	for _, restart := range []bool{false, true} {
-		withCluster(t, 3, func(r *rig) {
-			if r.excuseOnOneNode(); restart {
-				r.kill("n0")
-				r.start("n0")
-			}
-			r.healAllBut("next")
-			time.Sleep(time.Minute)
-			Equal(r.T, fmt.Sprint("the answer, with a restart: ", restart), r.answer(r.reader), "refused unflushed")
+// A recorder that one node has lost goes on calling the others, and is later cut off with a split.
+func TestOneNodeOfThreeExcusesNobody(t *testing.T) {
+	for name, rejoin := range map[string]func(r *rig){
+		"the node is joined again": func(r *rig) { r.healAllBut("next") },
+		"it restarts first":        func(r *rig) { r.kill("n0"); r.start("n0"); r.healAllBut("next") },
+		"it can make no calls": func(r *rig) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			delete(r.blocked, [2]string{"n1", "n0"})
+			delete(r.blocked, [2]string{"n2", "n0"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				next := r.recorder("next")
+				r.save(next, "other", 1, 1, "x")
+				r.unload("a", "b")
+				r.cut("n0", "n1", "n2", "next")
+				r.cut("reader", "n1", "n2")
+				time.Sleep(15 * time.Second)
+				absent, err := r.reader.Absent(r.soon(), 0)
+				Equal(r.T, "the node misses it", len(absent), 1)
+				Equal(r.T, "the listing fails", errors.Is(err, source.ErrUnavailable), true)
+				Equal(r.T, "the excuse fails", errors.Is(r.reader.Excuse(r.soon(), absent), source.ErrUnavailable), true)
+				r.mend("reader", "n1")
+				r.mend("reader", "n2")
+				time.Sleep(15 * time.Second)
+				r.cut("next", "*")
+				loadAndSplit(next)
+				time.Sleep(15 * time.Second)
+				rejoin(r)
+				time.Sleep(time.Minute)
+				Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+			})
 		})
 	}
 }
 
-func TestOpenBugACopiedExcuseOutranksNoLaterCall(t *testing.T) {
-	OpenBug(t, "excuse-that-is-learnt-late-outranks-later-calls")
+// freeze enrols a recorder that then keeps its connections open, and says nothing.
+func (r *rig) freeze() {
+	link := wire.NewClient(cluster.NewView(r.admin), wire.ClientOptions{Dial: r.dialer("frozen")})
+	r.Cleanup(func() { _ = link.Close() })
+	for _, node := range r.names() {
+		Must(protocol.Vouch.Call(r.soon(), link.Peer(node), protocol.VouchRequest{Session: protocol.Session{1}}))
+	}
+}
+
+func TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers(t *testing.T) {
+	only := func(log *recorder.Log, origin string) {
+		Check(log.Append(&recorder.Event{
+			ID: history.ID{Origin: origin, Seq: 1}, Payload: fmt.Appendf(nil, `{"op":"add","key":%q,"n":1}`, origin),
+			Changes: []history.Change{{Key: origin, After: counterAt(0, 1).Values["k"]}},
+		}))
+	}
+	for name, last := range map[string]func(a, b *recorder.Log){
+		"both have the same events": func(_, _ *recorder.Log) {},
+		"one is behind":             func(_, b *recorder.Log) { only(b, "x") },
+		"each lacks an event":       func(a, b *recorder.Log) { only(a, "x"); only(b, "y") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				rec := r.recorder("first")
+				a, b := Must(rec.Log("r", "a")), Must(rec.Log("r", "b"))
+				for n := 1; n <= 3; n++ {
+					addOne(a, n, n)
+					addOne(b, n, n)
+				}
+				last(a, b)
+				Check(rec.Close(r.soon()))
+				r.freeze()
+				time.Sleep(protocol.MaxLag + time.Second)
+				began, q := time.Now(), verdict.Query{Room: "r", Reducer: kv.Reducer{}}
+				report := Must(verdict.Bisect(r.soon(), r.reader, q))
+				Equal(r.T, "the reason", report.Reason, source.Unflushed)
+				Equal(r.T, "the range to ask for", fmt.Sprint(report.Whole), fmt.Sprint(&verdict.Range{Until: "a:3"}))
+				q.Until = source.Bound{Replica: "a", Pos: 3}
+				Equal(r.T, "its answer", Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, verdict.Agree)
+				Equal(r.T, "both took under a second on the fake clock", time.Since(began) < time.Second, true)
+			})
+		})
+	}
+}
+
+func TestANodeThatLacksTheMusterIsAskedInFull(t *testing.T) {
+	for _, old := range [][]string{{"n0"}, {"n1"}, {"n0", "n1", "n2"}} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			for _, name := range old {
+				r.hosts[name].noMuster = true
+			}
+			r.restartInTurn()
+			r.unload("a", "b")
+			Equal(r.T, fmt.Sprint(old, ", with all heard"), r.scoped(r.reader), "agree  0")
+			r.cut("n0", "n1", "n2")
+			r.cut("next", "n1", "n2")
+			loadAndSplit(r.recorder("next"))
+			time.Sleep(15 * time.Second)
+			Equal(r.T, fmt.Sprint(old, ", with a recorder that only n0 knows"), r.answer(r.reader), "refused unflushed")
+		})
+	}
+}
+
+func TestARecorderThatOneNodeHasLostCostsAnExportNoAgreement(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		r.excuseOnOneNode()
-		r.mu.Lock()
-		delete(r.blocked, [2]string{"n1", "n0"})
-		delete(r.blocked, [2]string{"n2", "n0"})
-		r.mu.Unlock()
+		for _, replica := range []string{"a", "b"} {
+			rec := r.recorder(replica)
+			addOne(Must(rec.Log("r", replica, "a", "b")), 1, 1)
+			Check(rec.Close(r.soon()))
+		}
+		r.recorder("far")
+		r.cut("far", "n0")
 		time.Sleep(time.Minute)
-		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+		Equal(r.T, "the source", r.scoped(r.reader), "agree  0")
+		Equal(r.T, "the export", r.scoped(r.exported()), "agree  0")
 	})
 }

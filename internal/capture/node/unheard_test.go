@@ -3,10 +3,12 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +24,7 @@ import (
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -219,5 +222,98 @@ func TestARecorderThatIsKilledAsItCallsHasHungUp(t *testing.T) {
 		if err := r.reader.CallRoll(r.soon(), "r"); !errors.Is(err, source.ErrUnheard) || errors.Is(err, source.ErrCutOff) {
 			r.Errorf("cut off: %v, in %v", errors.Is(err, source.ErrCutOff), err)
 		}
+	})
+}
+
+func TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold(t *testing.T) {
+	for name, past := range map[string]func(r *rig){
+		"a proxy has closed its connections": func(r *rig) { r.loadBehindClosedConnections(r.names()...) },
+		"it has half a line":                 func(r *rig) { r.queueing(hook.Live); r.unload("a", "b"); time.Sleep(time.Minute) },
+	} {
+		withCluster(t, 3, func(r *rig) {
+			past(r)
+			Equal(r.T, name, r.scoped(r.reader), "agree  2")
+		})
+	}
+}
+
+// notesOn returns what cat and replay, and what state and diff, note of replica b.
+func (r *rig) notesOn(src source.Source, until source.Bound) [2]string {
+	room := Must(timeline.Open(r.soon(), src, "r"))
+	replayer := replay.New(kv.Reducer{})
+	defer replayer.Close()
+	point := Must(inspect.Match([]*timeline.Log{Must(room.Log("b"))}, replayer, until))[0]
+	gist := func(notes []string) string {
+		said, _, _ := strings.Cut(strings.Join(notes, "; "), ":")
+		return said
+	}
+	return [2]string{gist(Must(inspect.List(room, "b", source.Bound{}, until)).Notes), gist(point.Notes)}
+}
+
+func unheardFrom(pos int) [2]string {
+	note := fmt.Sprintf(`replica "b" may have an unheard run from position %d`, pos)
+	return [2]string{note, note}
+}
+
+func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunPastAClose(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("first")
+		addOne(Must(rec.Log("r", "a")), 1, 1)
+		addOne(Must(rec.Log("r", "b")), 1, 99)
+		Check(rec.Close(r.soon()))
+		Equal(r.T, "with all heard", r.notesOn(r.reader, source.Bound{}), [2]string{})
+		crash(r.recorder("dead"))
+		time.Sleep(time.Minute)
+		for _, src := range []source.Source{r.reader, r.exported()} {
+			Equal(r.T, "the verdict", r.scoped(src), "misapplied on b 2")
+			Equal(r.T, "with no bound", r.notesOn(src, source.Bound{}), unheardFrom(2))
+			Equal(r.T, "past the close", r.notesOn(src, source.Bound{Time: time.Now().Add(-30 * time.Second)}), unheardFrom(2))
+			Equal(r.T, "up to it", r.notesOn(src, source.Bound{Replica: "b", Pos: 1}), [2]string{})
+		}
+	})
+}
+
+func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunBetweenTwo(t *testing.T) {
+	for _, killedFirst := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			home, dead := r.recorder("home"), r.recorder("dead")
+			addOne(Must(home.Log("r", "a")), 1, 1)
+			r.unload("b")
+			answer, notes := "agree  0", [2]string{}
+			if killedFirst {
+				crash(dead)
+				answer, notes = "agree  1", unheardFrom(2)
+			}
+			time.Sleep(15 * time.Second)
+			Check(Must(home.Log("r", "b")).Restore(counterAt(1, 1)))
+			time.Sleep(15 * time.Second)
+			crash(dead)
+			time.Sleep(15 * time.Second)
+			for _, src := range []source.Source{r.reader, r.exported()} {
+				Equal(r.T, "the verdict", r.scoped(src), answer)
+				Equal(r.T, "the readers' notes", r.notesOn(src, source.Bound{}), notes)
+			}
+		})
+	}
+}
+
+// The unheard run has every event before the culprit, and goes wrong by applying one of them again.
+func TestASplitSaysThatAnEarlierRepeatMayLieBetweenTwoRuns(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.recorder("away")
+		addOne(Must(home.Log("r", "a")), 1, 1)
+		r.unload("b")
+		r.cut("away", "*")
+		applyFound(Must(away.Log("r", "b")), 1, 1)
+		Check(Must(away.Log("r", "b")).Close())
+		time.Sleep(15 * time.Second)
+		Check(Must(home.Log("r", "b")).Restore(counterAt(1, 1)))
+		addOne(Must(home.Log("r", "b")), 2, 2)
+		addOne(Must(home.Log("r", "a")), 2, 99)
+		r.flush(home)
+		Equal(r.T, "during the cut", r.scoped(r.reader), "misapplied on a 1")
+		r.heal()
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "after it", r.scoped(r.reader), "duplicate on b 0")
 	})
 }

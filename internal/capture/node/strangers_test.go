@@ -11,8 +11,8 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
-// TestWhatTwoSilentRecordersCanHide has a room on three of x, y and z, which are heard, and p and q, which aren't.
-func TestWhatTwoSilentRecordersCanHide(t *testing.T) {
+// The room is on three of x, y and z, which are heard, and p and q, which aren't.
+func TestTwoSilentRecordersHideNoSplitOfAClosedRoom(t *testing.T) {
 	// A session loads the first n-1 events, applies the nth, and ends. On p that goes wrong.
 	type session struct {
 		servers, names string
@@ -22,13 +22,13 @@ func TestWhatTwoSilentRecordersCanHide(t *testing.T) {
 		later       []session
 		cut, healed string
 	}{
-		"nothing":                                 {[]session{{"yzx", "abc", 3}}, "agree  3", "agree  0"},
-		"one replica":                             {[]session{{"xpz", "abc", 3}}, "refused unflushed 0", "misapplied on b 0"},
-		"one replica of an older session":         {[]session{{"xpz", "abc", 3}, {"xyz", "abc", 4}}, "refused unflushed 0", "misapplied on b 0"},
-		"the same, with new names":                {[]session{{"xpz", "def", 3}, {"xyz", "ghi", 4}}, "refused gap 0", "misapplied on e 0"},
-		"a narrow session that the next loads":    {[]session{{"qp", "ab", 3}, {"xyz", "abc", 4}}, "refused unflushed 0", "misapplied on b 0"},
-		"limit: a narrow last session":            {[]session{{"qp", "ab", 3}}, "agree  3", "misapplied on b 0"},
-		"limit: a narrow session that is dropped": {[]session{{"qp", "ab", 3}, {"xyz", "abc", 3}}, "agree  3", "misapplied on b 0"},
+		"nothing":                              {[]session{{"yzx", "abc", 3}}, "refused unflushed 0", "agree  0"},
+		"one replica":                          {[]session{{"xpz", "abc", 3}}, "refused unflushed 0", "misapplied on b 0"},
+		"one replica of an older session":      {[]session{{"xpz", "abc", 3}, {"xyz", "abc", 4}}, "refused unflushed 0", "misapplied on b 0"},
+		"the same, with new names":             {[]session{{"xpz", "def", 3}, {"xyz", "ghi", 4}}, "refused gap 0", "misapplied on e 0"},
+		"a narrow session that the next loads": {[]session{{"qp", "ab", 3}, {"xyz", "abc", 4}}, "refused unflushed 0", "misapplied on b 0"},
+		"a narrow last session":                {[]session{{"qp", "ab", 3}}, "refused unflushed 0", "misapplied on b 0"},
+		"a narrow session that is dropped":     {[]session{{"qp", "ab", 3}, {"xyz", "abc", 3}}, "refused unflushed 0", "misapplied on b 0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, func(r *rig) {

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -22,7 +21,7 @@ func (r *rig) scoped(src source.Source) string {
 	return fmt.Sprint(r.answer(src), " ", len(Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Unheard))
 }
 
-func TestNoRecorderHoldsUpARoomWithNoHintPastItsLease(t *testing.T) {
+func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 	for name, fall := range map[string]func(r *rig){
 		"it is cut off":      func(r *rig) { r.recorder("next"); r.cut("next", "*") },
 		"its queue is stuck": func(r *rig) { r.queueing(hook.Host) },
@@ -38,7 +37,8 @@ func TestNoRecorderHoldsUpARoomWithNoHintPastItsLease(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		},
 	} {
-		for hinted, want := range map[bool]string{false: "agree  2", true: "refused unflushed 0"} {
+		for _, hinted := range []bool{false, true} {
+			const want = "refused unflushed 0"
 			t.Run(fmt.Sprint(name, hinted), func(t *testing.T) {
 				withCluster(t, 3, func(r *rig) {
 					if r.retain(time.Hour); hinted {
@@ -48,13 +48,16 @@ func TestNoRecorderHoldsUpARoomWithNoHintPastItsLease(t *testing.T) {
 					}
 					fall(r)
 					time.Sleep(time.Minute)
-					Equal(r.T, "within the lease", r.scoped(r.reader), "refused unflushed 0")
+					Equal(r.T, "within the lease", r.scoped(r.reader), want)
 					time.Sleep(pastTheLease)
 					Equal(r.T, "past it", r.scoped(r.reader), want)
 					Equal(r.T, "an export", r.scoped(r.exported()), want)
 					if name != "its queue is stuck" {
 						r.restartInTurn()
 						Equal(r.T, "after the nodes' restart", r.scoped(r.reader), want)
+						Equal(r.T, "recorders that status lists", len(r.reader.AbsentFrom(r.soon(), r.names())), 1)
+						r.excuseAbsent(1)
+						Equal(r.T, "once it is excused", r.scoped(r.reader), "agree  0")
 					}
 				})
 			})
@@ -83,44 +86,6 @@ func TestARoomThatIsLoadedAgainIsAnsweredPastTheLease(t *testing.T) {
 	})
 }
 
-func TestOneNodeOfThreeExcusesNobody(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.recorder("next")
-		r.cut("n0", "n1", "n2", "next")
-		r.cut("reader", "n1", "n2")
-		time.Sleep(15 * time.Second)
-		_, err := r.reader.Absent(r.soon(), 0)
-		Equal(r.T, "it is unavailable", errors.Is(err, source.ErrUnavailable), true)
-	})
-}
-
-func TestARunThatARestoreOfAllNodesHasLostBlamesNobody(t *testing.T) {
-	for _, restores := range []bool{false, true} {
-		withCluster(t, 3, func(r *rig) {
-			r.retain(time.Hour)
-			run := func(replica string, from, to int) {
-				rec := r.recorder("recorder")
-				if restores && from > 1 {
-					Check(Must(rec.Log("r", replica)).Restore(counterAt(from-1, from-1)))
-				}
-				for n := from; n <= to; n++ {
-					addOne(Must(rec.Log("r", replica)), n, n)
-				}
-				Check(rec.Close(r.soon()))
-			}
-			run("a", 1, 30)
-			run("b", 1, 10)
-			r.awaitWhole()
-			putBack := r.putAllBack(true)
-			run("b", 11, 20)
-			putBack()
-			run("b", 21, 30)
-			Equal(r.T, "the answers", r.watch()(), map[bool]string{false: "refused gap []", true: "agree  []"}[restores])
-			Equal(r.T, "an export", r.answer(r.exported()), map[bool]string{false: "refused gap", true: "agree "}[restores])
-		})
-	}
-}
-
 func TestNoLeaseMakesASkipOfALateParent(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
@@ -138,16 +103,4 @@ func TestNoLeaseMakesASkipOfALateParent(t *testing.T) {
 		time.Sleep(pastTheLease)
 		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
 	})
-}
-
-func TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold(t *testing.T) {
-	for name, past := range map[string]func(r *rig){
-		"a proxy has closed its connections": func(r *rig) { r.loadBehindClosedConnections(r.names()...) },
-		"it has half a line":                 func(r *rig) { r.queueing(hook.Live); r.unload("a", "b"); time.Sleep(time.Minute) },
-	} {
-		withCluster(t, 3, func(r *rig) {
-			past(r)
-			Equal(r.T, name, r.scoped(r.reader), "agree  2")
-		})
-	}
 }
