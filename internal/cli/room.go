@@ -43,10 +43,12 @@ func awaitReplicas(ctx context.Context, src source.Source, room string, work fun
 	if !can || !errors.Is(unknown, timeline.ErrNoReplica) {
 		return unknown
 	}
-	if err := source.CallRoll(ctx, caller, room, source.Now, source.Killed); err != nil {
-		return fmt.Errorf("%w, but %w", unknown, err)
+	silent := source.CallRoll(ctx, caller, room, source.Now, source.Killed)
+	err := work() // the recorders that did answer may have brought it
+	if silent != nil && errors.Is(err, timeline.ErrNoReplica) {
+		return fmt.Errorf("%w, but %w", unknown, silent)
 	}
-	return work()
+	return err
 }
 
 // findLogs looks replicas up by name. A member that was never captured is missing, not unknown.

@@ -403,17 +403,16 @@ func (c reopening) CallRoll(ctx context.Context, room string) error {
 func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
-		home, n := r.recorder("home"), 2
+		home, n := r.recorder("home"), 1
 		r.recorder("far")
 		r.cut("far", "n0", "n1") // so that those know no vouch of it, though it answers the roll
-		addOne(Must(home.Log("r", "a")), 1, 1)
-		addOne(Must(home.Log("r", "a")), 2, 2)
-		addOne(Must(home.Log("r", "b")), 1, 1)
+		r.unload("a", "b")
+		Check(Must(home.Log("r", "b")).Restore(counterAt(1, 51))) // a bad load, which is held for a roll call
 		reopen := func() {
 			n++
 			Check(Must(home.Log("r", "b")).Close())
 			addOne(Must(home.Log("r", "a")), n, n)
-			applyFound(Must(home.Log("r", "b")), n, n-2) // it has skipped the second
+			applyFound(Must(home.Log("r", "b")), n, 49+n)
 			r.flush(home)
 		}
 		reopen()
@@ -422,25 +421,33 @@ func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 			time.Sleep(6 * time.Second)
 			listed = len(Must(sweeper.Sweep(r.soon(), "r")).Splits)
 		}
-		Equal(r.T, "the roll was called", n > 3, true)
+		Equal(r.T, "the roll was called", n > 2, true)
 		Equal(r.T, "a split is listed", listed > 0, true)
 	})
 }
 
+// The query may overtake the openings, and so find only logs that have expired.
 func TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b", "c")
-		r.outlive()
-		home := r.recorder("home")
-		r.recorder("away")
-		r.cut("away", "*")
-		for _, replica := range []string{"a", "b"} {
-			log := Must(home.Log("r", replica))
-			Check(log.Restore(counterAt(1, 1)))
-			addOne(log, 2, 2)
-		}
-		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
-	})
+	for _, overtakes := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.unload("a", "b", "c")
+			r.outlive()
+			home := r.recorder("home")
+			r.recorder("away")
+			r.cut("away", "*")
+			r.cut("home", "*")
+			time.AfterFunc(time.Second/10, func() { r.mend("home", "*") })
+			for _, replica := range []string{"a", "b"} {
+				log := Must(home.Log("r", replica))
+				Check(log.Restore(counterAt(1, 1)))
+				addOne(log, 2, 2)
+			}
+			if !overtakes {
+				r.flush(home)
+			}
+			Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+		})
+	}
 }
 
 func TestASplitThatOneRunShowsIsListedWhileARecorderIsCutOff(t *testing.T) {

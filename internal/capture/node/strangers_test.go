@@ -144,3 +144,31 @@ func TestAReplicaThatLoadsAnUnheardFaultIsNotBlamed(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentStrangerHidesNoReplicaThatHasJustBegun(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, next := r.recorder("home"), r.recorder("next")
+		r.freeze()
+		addOne(Must(home.Log("r", "a")), 1, 1)
+		time.Sleep(15 * time.Second)
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "b")), 1, 99)
+		time.AfterFunc(time.Second/4, r.heal)
+		Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
+	})
+}
+
+func TestAStrangerThatHasJustFrozenHoldsUpNoSplitOfAReloadedRoom(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		r.freeze()
+		for replica, count := range map[string]int{"a": 2, "b": 99} {
+			Check(Must(home.Log("r", replica)).Restore(counterAt(1, 1)))
+			addOne(Must(home.Log("r", replica)), 2, count)
+		}
+		r.flush(home)
+		began := time.Now()
+		Equal(r.T, "the answer", r.scoped(r.reader), "misapplied on b 2")
+		Equal(r.T, "it took under a second on the fake clock", time.Since(began) < time.Second, true)
+	})
+}

@@ -317,3 +317,22 @@ func TestASplitSaysThatAnEarlierRepeatMayLieBetweenTwoRuns(t *testing.T) {
 		Equal(r.T, "after it", r.scoped(r.reader), "duplicate on b 0")
 	})
 }
+
+// Its last vouch keeps its log live for ten seconds, in any head that doesn't ask it again.
+func TestAHashMayLieWithAServerThatHasJustBeenCutOff(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		next, drop := r.behindProxy()
+		addOne(Must(home.Log("r", "a")), 1, 1)
+		addOne(Must(next.Log("r", "b")), 1, 1)
+		time.Sleep(15 * time.Second)
+		drop(r.names()...)
+		addOne(Must(home.Log("r", "a")), 2, 2)
+		addOne(Must(next.Log("r", "b")), 2, 99)
+		hash := func(count int) string { return Must(recorder.HashState(maps.All(counterAt(2, count).Values))).String() }
+		_, err := inspect.FindHashes(r.soon(), r.reader, inspect.AlertQuery{Room: "r", Hashes: [2]string{hash(2), hash(99)}})
+		if !errors.As(err, new(*source.MissingError)) {
+			r.Errorf("a hash that it has yet to send gives: %v", err)
+		}
+	})
+}
