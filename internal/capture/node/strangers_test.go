@@ -172,3 +172,37 @@ func TestAStrangerThatHasJustFrozenHoldsUpNoSplitOfAReloadedRoom(t *testing.T) {
 		Equal(r.T, "it took under a second on the fake clock", time.Since(began) < time.Second, true)
 	})
 }
+
+func TestASilentStrangerRefusesNoSkipForARoomsFirstRestores(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		r.freeze()
+		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+		Check(a.Restore(counterAt(1, 1)))
+		Check(b.Restore(counterAt(1, 1)))
+		addOne(a, 2, 2)
+		addOne(a, 3, 3)
+		applyFound(b, 3, 1)
+		Equal(r.T, "the answers", r.watch()(), "skipped on b [skipped]")
+	})
+}
+
+// A replica that lacks the last event hints at a move, unless the whole room was unloaded then.
+func TestARoomThatIsUnloadedAtOneTimeLeavesNoReplicaBehind(t *testing.T) {
+	for apart, want := range map[time.Duration]string{time.Second: "agree  2", time.Minute: "refused unflushed 0"} {
+		withCluster(t, 3, func(r *rig) {
+			home := r.recorder("home")
+			crash(r.recorder("dead"))
+			for i, replica := range []string{"a", "b"} {
+				log := Must(home.Log("r", replica))
+				for n := 1; n <= i+1; n++ {
+					addOne(log, n, n)
+				}
+				Must(log.Snapshot(counterAt(i+1, i+1)))
+				Check(log.Close())
+				time.Sleep(apart)
+			}
+			Equal(r.T, "the answer", r.scoped(r.reader), want)
+		})
+	}
+}

@@ -35,8 +35,12 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		return []unheardRun{runAfter(log, refusing)}
 	case log.Unwritten() && youngHole && reloaded: // it may have come back under another name
 		return []unheardRun{runAfter(log, refusing)}
-	case len(log.Unproved) > 0:
-		return []unheardRun{runBefore(log, log.Unproved[0], refusing)}
+	default:
+		for _, pos := range log.Unproved {
+			if youngHole || pos > 1 { // an old hole hints at nothing before the log, so runsBetween weighs that place
+				return []unheardRun{runBefore(log, pos, refusing)}
+			}
+		}
 	}
 	return nil
 }
