@@ -101,13 +101,23 @@ func TestALogThatOneEndLineLeavesOpenIsNotClosedByTheNext(t *testing.T) {
 	}
 }
 
-func TestOpenBugAHigherRepeatClosesNoLogWhoseLastLineWasTorn(t *testing.T) {
-	OpenBug(t, "higher-repeat-closes-a-log-whose-last-line-was-torn")
-	const end, torn = `{"room":"r","replica":"a","end":true}` + "\n", `{"room":"r","replica":"a","po` + "\n"
-	c := capture{t, t.TempDir()}
-	c.run(likes(1, 5), 0, "saved", "record")
-	c.pipe(likes(4, 4) + torn + end + likes(5, 5) + end)
-	c.run("", 0, "silent", "replicas", "r")
+func TestOnlyAPositionPastTheSavedOnesEndsTheDoubtOfATornLine(t *testing.T) {
+	const end = `{"room":"r","replica":"a","end":true}` + "\n"
+	for name, torn := range map[string]string{
+		"it names its log":              `{"room":"r","replica":"a","po` + "\n",
+		"it names its log, which ends":  `{"room":"r","replica":"a","po` + "\n" + end,
+		"it names no log":               `{"ro` + "\n",
+		"it names no log, and one ends": `{"ro` + "\n" + end,
+	} {
+		for last, tail := range map[int]string{5: "silent", 6: "closed"} {
+			t.Run(name+"/"+tail, func(t *testing.T) {
+				c := capture{t, t.TempDir()}
+				c.run(likes(1, 5), 0, "saved", "record")
+				c.pipe(likes(4, 4) + torn + likes(5, last) + end)
+				c.run("", 0, tail, "replicas", "r")
+			})
+		}
+	}
 }
 
 func TestAcknowledgementsEscapeControls(t *testing.T) {
