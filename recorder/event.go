@@ -40,7 +40,10 @@ type State struct {
 	// Cut holds, for each origin, the last event in the state. Check ignores it,
 	// and Snapshot works it out if it is nil.
 	Cut map[string]uint64
-	// Provenance is what Snapshot returned. In Restore it takes the place of Cut, unless it is another room's.
+	// Except lists, in any order, the events under Cut that the state lacks, such as one whose
+	// successor came first. Without it, applying such an event later looks like a repeat.
+	Except []Hole
+	// Provenance is what Snapshot returned. In Restore it takes the place of Cut and Except, unless it is another room's.
 	Provenance Provenance
 	// Values lists every key with its JSON value, which lets a report name the
 	// keys that differ. For a large state leave it nil, and give Hash.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cli/host"
@@ -48,6 +49,41 @@ func Example() {
 	check(rec.Close(context.Background()))
 	fmt.Println("saved:", room.Saved())
 	// Output: saved: 3
+}
+
+// A server lets the recorder check its replica's whole state, which it reads under the replica's own lock.
+func ExampleLog_Watch() {
+	dir, stop := startCluster()
+	defer stop()
+	rec, err := recorder.Open(recorder.Options{Cluster: filepath.Join(dir, "cluster.json"), Spool: filepath.Join(dir, "spool")})
+	check(err)
+	room, err := rec.Log("doc-42", "a")
+	check(err)
+
+	var (
+		mu    sync.Mutex
+		state = map[string][]byte{"likes": []byte(`{"count":6}`)}
+		steps uint64 // one more for each event and each restore
+	)
+	// The stored room has alice's first 7 events, except for her 5th.
+	check(room.Restore(&recorder.State{
+		Values: state,
+		Cut:    map[string]uint64{"alice": 7},
+		Except: []recorder.Hole{{Origin: "alice", First: 5, Last: 5}},
+	}))
+	steps++
+
+	reported := make(chan error, 1)
+	check(room.Watch(10*time.Minute, func(_ context.Context, report recorder.Report) {
+		mu.Lock()
+		defer mu.Unlock()
+		reported <- report(steps, &recorder.State{Values: state})
+	}))
+
+	check(<-reported)
+	check(rec.Close(context.Background()))
+	fmt.Println("saved:", room.Saved())
+	// Output: saved: 2
 }
 
 func check(err error) {

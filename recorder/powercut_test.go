@@ -2,6 +2,7 @@ package recorder_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -177,6 +178,33 @@ func TestNothingDurableTellsOfARunInItsFirstMoments(t *testing.T) {
 			w.expect("r", whole)
 		})
 	}
+}
+
+// So a power cut then leaves what a log leaves that stayed closed. Nothing of the run was acknowledged.
+func TestAPowerCutInARunsFirstMomentsLeavesItsLogAsItWas(t *testing.T) {
+	var pasts [][]string
+	for _, opens := range []bool{false, true} {
+		inWorld(t, 3, func(w *world) {
+			rec := w.start(recorder.Options{})
+			w.must(w.write(rec, "r", 1, 5).Close())
+			w.must(rec.Flush(w.soon()))
+			path, onDisk := w.spoolFile()
+			w.set(down, w.Map().Nodes...)
+			if opens {
+				Equal(w.T, "acknowledged", w.write(rec, "r", 6, 10).Saved(), history.Pos(0))
+			}
+			crash(rec)
+			w.must(os.WriteFile(path, onDisk, 0o600))
+			w.sendSpool()
+			w.expect("r", "1-5 closed")
+			var records []string
+			for pos := range history.Pos(5) {
+				records = append(records, w.line("r", "a", pos+1))
+			}
+			pasts = append(pasts, append(records, fmt.Sprint(len(w.log("r").runs), " runs")))
+		})
+	}
+	Equal(t, "what the nodes have", pasts[1], pasts[0])
 }
 
 func TestAHeadFromBeforeItsRunWasNamedIsNotTheFirstReleases(t *testing.T) {

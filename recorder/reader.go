@@ -110,6 +110,7 @@ func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 		r.flaws = append(r.flaws, flaw{w.errorAt(pos, e.tag, err), 1})
 		return nil
 	}
+	w.warnOfSeam(e, r.record.Kind)
 	return content
 }
 

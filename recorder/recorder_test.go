@@ -49,6 +49,9 @@ func (w *world) start(options recorder.Options) *recorder.Recorder {
 	if options.Destination = w.model; options.Spool == "" {
 		options.Spool = w.spool
 	}
+	if options.OnWarning == nil {
+		options.OnWarning = func(error) {}
+	}
 	// No node may be counted twice, or before it has answered.
 	options.OnSaved = func(l *recorder.Log, pos history.Pos) {
 		w.mu.Lock()
@@ -629,7 +632,7 @@ func TestASpoolOfVersion1(t *testing.T) {
 		w.must(errors.Join(err, os.WriteFile(w.spool+"/v1.spool", pinned, 0o600)))
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
 		w.expect("given", "1-10 20-21 closed")
-		w.expect("counted", "1-2 end 3 silent")
+		w.expect("counted", "1-2 end 3 silent") // that release spooled a kill and a missed event alike
 		got := string(lines.Append(nil, "given", "a", &w.log("given").records[21].Record, nil))
 		want := `{"room":"given","replica":"a","pos":21,"id":"a:21","parents":[],"payload":{"key":"k","n":1,"op":"add"},"before":{"k":20},"after":{"k":21}}` + "\n"
 		if members := w.log("counted").members; got != want || !slices.Equal(members, []string{"a", "b"}) {

@@ -1,6 +1,6 @@
 # A killed Go recorder of the first release leaves its logs unclosed, though its spool is sent
 
-Status: open
+Status: a limit
 
 **Found by:** a model tester
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause:** A spool of version 1 doesn't say how its run ended.
 
-**Why it is open:** In that release `Recorder.Stop`, for a server that had missed events, wrote just what a kill leaves: `wordClosed` at zero, and no flag. So one file stands for a whole run and for one with a hole at its end, and taking it for whole would give verdicts over the second. Close such recorders before the upgrade, or seal their logs after it.
+**Why the refusal is right:** In that release `Recorder.Stop`, for a server that had missed events, wrote just what a kill leaves: `wordClosed` at zero, and no flag. So one file stands for a whole run and for one with a hole at its end, and taking it for whole would give verdicts over the second. Close such recorders before the upgrade, or seal their logs after it.
 
-**Test:** `TestOpenBugAKilledRecorderOfTheFirstReleaseLeavesWholeLogs` in `recorder`, which is expected to fail.
+**Test:** `TestASpoolOfVersion1` in `recorder` wants the log unclosed. The refusal says that its end is unknown, which is true of both pasts.
 
 **Two pasts:** `TestTheFirstReleaseSpoolsAKillAndAMissedEventAlike` in `internal/lab/upgrade` runs that release, and finds the two files equal byte for byte.

@@ -1,0 +1,40 @@
+package recorder_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
+)
+
+// namedModel passes for the cluster that a spool was written for.
+type namedModel struct {
+	*model
+	id string
+}
+
+func (m namedModel) ID() string { return m.id }
+
+// cfadaba's `record` left the file when it was killed with no node up. It must never be written again.
+func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		time.Sleep(time.Until(time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC))) // the day after
+		packed := Must(os.ReadFile("testdata/cfadaba.spool.gz"))
+		w.must(os.WriteFile(w.spool+"/old.spool", Must(io.ReadAll(Must(gzip.NewReader(bytes.NewReader(packed))))), 0o600))
+		rec := Must(recorder.Open(recorder.Options{Spool: w.spool, Destination: namedModel{w.model, "cd74e43edc8adba9eddd3624bf4bf8a169e05a22"}}))
+		w.must(rec.Close(w.soon()))
+		time.Sleep(time.Minute)
+
+		w.expect("closed", "1-3 6-7 closed")
+		w.expect("open", "1-2 silent")
+		Equal(t, "the members", w.log("closed").members, []string{"a", "b"})
+		Equal(t, "the restore", w.line("open", "a", 1), `1,"restore":{"cut":{"a":1,"u":3},"except":[["u:2","u:2"]],"state":{"k":1},"from":{"replica":"b","pos":8}}}`)
+		Equal(t, "the event", w.line("open", "a", 2),
+			`2,"id":"a:2","parents":[],"payload":{"key":"k","long":12345678901234567890123,"n":1,"op":"add"},"before":{"k":1},"after":{"k":2}}`)
+	})
+}

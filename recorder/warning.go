@@ -1,0 +1,34 @@
+package recorder
+
+import (
+	"errors"
+	"log/slog"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/send/hook"
+)
+
+// ErrNoRestore is a warning, which a recorder gives once: see Options.OnWarning.
+var ErrNoRestore = errors.New("the log was opened again and given no Restore, so a fault near that place may get no verdict: call Log.Restore whenever a replica is loaded")
+
+func (l *Log) warn(cause error) {
+	err := &Error{Room: l.id.Room, Replica: l.id.Replica, Err: cause}
+	if notify := l.recorder.options.OnWarning; notify != nil {
+		notify(err)
+	} else {
+		slog.Warn("splitpoint recorder", "warning", err)
+	}
+}
+
+// warnOfSeam warns if an entry begins a run that only values join to the one before. Given positions join it by themselves.
+func (w *writer) warnOfSeam(e *entry, kind history.Kind) {
+	reopens := e.number == 1 && e.flags&entryCounted != 0 && w.after > 0
+	if !reopens || kind == history.Restore {
+		return
+	}
+	r := w.log.recorder
+	byOurHost := !w.recovered && r.options.Input == hook.Host
+	if byOurHost && !r.warnedOfSeam.Swap(true) {
+		w.log.warn(ErrNoRestore)
+	}
+}
