@@ -2,7 +2,7 @@
 # Writes a few rooms in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v7    # with splitpoint on the PATH, and as root: it mounts a tmpfs
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v8    # with splitpoint on the PATH, and as root: it mounts a tmpfs
 set -euo pipefail
 mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)

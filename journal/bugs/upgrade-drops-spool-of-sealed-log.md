@@ -8,6 +8,6 @@
 
 **Fix.** A run of that release is marked `Late` when a spool opens it again. Its fence is lifted once it has records past it. They then count like any late tail: they undo a seal, and with automatic positions they move that release's later runs too.
 
-**Test.** `TestUpgrade` in `internal/lab/upgrade`, rooms "sealed" and "sealed-by-number".
+**Test.** `TestUpgradeWithAllStopped` in `internal/lab/upgrade`, rooms "sealed" and "sealed-by-number".
 
 **Cost.** None. Tails that the first release superseded stay so, unless a spool brings them.

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -9,138 +8,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-const root = "../../.."
-
-// release is a folder with the two programs, built from one version.
-type release string
-
-func (r release) program(name string) string { return filepath.Join(string(r), name) }
-
-func shell(dir, script string, args ...string) error {
-	cmd := exec.Command("bash", append([]string{"-euo", "pipefail", "-c", script, "bash"}, args...)...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOWORK=off")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", script, err, out)
-	}
-	return nil
-}
-
-// build builds a commit, or with none the working tree.
-func build(t *testing.T, commit string) release {
-	out, source, server := t.TempDir(), root, "./internal/lab/upgrade/testdata/server"
-	if commit != "" {
-		source = t.TempDir()
-		if err := shell(root, `git archive "$1" | tar -x -C "$2" && cd "$2" && go list -deps ./cmd/splitpoint`, commit, source); err != nil {
-			t.Skipf("that release is not at hand: %v", err)
-		}
-		Check(os.CopyFS(filepath.Join(source, server), os.DirFS("testdata/server")))
-	}
-	Check(shell(source, `go build -trimpath -buildvcs=false -o "$1/" ./cmd/splitpoint "$2"`, out, server))
-	return release(out)
-}
-
-// site is a folder with a cluster and the servers' spools.
-type site struct {
-	*testing.T
-	dir string
-}
-
-func (s site) command(r release, program string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(s.Context(), r.program(program), args...)
-	cmd.Dir, cmd.Cancel = s.dir, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.Env = append(os.Environ(), "XDG_STATE_HOME="+s.dir, "SPLITPOINT_CLUSTER=c/cluster.json", "SPLITPOINT_LOCAL=", "SPLITPOINT_WEBHOOK=")
-	cmd.WaitDelay = time.Minute
-	return cmd
-}
-
-// run wants an exit code, and returns all that was printed.
-func (s site) run(r release, code int, args ...string) string {
-	s.Helper()
-	cmd := s.command(r, "splitpoint", args...)
-	out, _ := cmd.CombinedOutput()
-	if cmd.ProcessState.ExitCode() != code {
-		s.Fatalf("%q exits %d, want %d:\n%s", args, cmd.ProcessState.ExitCode(), code, out)
-	}
-	return string(out)
-}
-
-// up starts the nodes, and returns a function that kills the first and stops the others.
-func (s site) up(r release) (down func()) {
-	s.Helper()
-	var notes bytes.Buffer
-	cmd := s.command(r, "splitpoint", "up", "--dir", "c", "--no-sweeper")
-	cmd.Stderr = &notes
-	out := bufio.NewScanner(Must(cmd.StdoutPipe()))
-	Check(cmd.Start())
-	s.Cleanup(func() { _ = cmd.Wait() })
-	for out.Scan() {
-		if strings.HasPrefix(out.Text(), "ready") {
-			return func() {
-				pid := Must(strconv.Atoi(strings.TrimSpace(string(Must(os.ReadFile(filepath.Join(s.dir, "c/node-1/pid")))))))
-				Check(syscall.Kill(pid, syscall.SIGKILL))
-				Check(cmd.Cancel())
-				_ = cmd.Wait() // it may tell of the kill
-			}
-		}
-	}
-	s.Fatalf("the nodes don't start: %v\n%s", cmd.Wait(), &notes)
-	return nil
-}
-
-// server is a running testdata/server.
-type server struct {
-	site
-	cmd *exec.Cmd
-	in  io.Writer
-	out *bufio.Scanner
-}
-
-func (s site) start(r release, spool string) *server {
-	cmd := s.command(r, "server", "c/cluster.json", spool)
-	started := &server{s, cmd, Must(cmd.StdinPipe()), bufio.NewScanner(Must(cmd.StdoutPipe()))}
-	Check(cmd.Start())
-	s.Cleanup(func() { _ = cmd.Wait() })
-	return started
-}
-
-func (s *server) ask(line string) string {
-	Must(fmt.Fprintln(s.in, line))
-	s.out.Scan()
-	return s.out.Text()
-}
-
-func (s *server) do(lines ...string) {
-	s.Helper()
-	for _, line := range lines {
-		if answer := s.ask(line); answer != "<nil>" {
-			s.Fatalf("%s: %q", line, answer)
-		}
-	}
-}
-
-// leave stops a server that can't reach the nodes, so its records stay in its spool.
-func (s *server) leave() {
-	if answer := s.ask("stop 1"); answer == "<nil>" {
-		s.Fatal("an old recorder has saved to new nodes")
-	}
-	Check(s.cmd.Wait())
-}
-
-func (s *server) kill() {
-	Check(s.cmd.Process.Kill())
-	_ = s.cmd.Wait() // it tells of the kill
-}
-
-func TestUpgrade(t *testing.T) {
+// Releases before cfadaba speak another protocol, so all their programs stop before any of this one starts.
+func TestUpgradeWithAllStopped(t *testing.T) {
+	t.Parallel()
 	for _, commit := range []string{"fb16ec3", "34e9928"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
@@ -169,17 +46,16 @@ func (s site) upgradeCluster(old, now release) {
 	down = s.up(old)
 	s.run(old, 0, "seal", "sealed", "b", "--server", "--cluster", "c/admin.json")
 
-	down() // the nodes go first, and old recorders spool meanwhile
-	down = s.up(now)
-	first.do("count open b 11 20")
-	second.do("number killed b 11 20")
-
-	first.leave() // then the servers, one at a time
-	first = s.start(now, "first")
-	first.do("count open b 21 30", "count moving b 11 20", "close moving b", "flush 120")
+	down()
+	first.do("count open b 11 20", "count moving b 11 20", "close moving b")
 	time.Sleep(2 * time.Second) // the first release's records are dated to the millisecond, by a clock that nobody has checked
-	second.do("count moving b 21 30", "close moving b")
+	second.do("number killed b 11 20", "count moving b 21 30", "close moving b")
+	first.leave()
 	second.kill()
+
+	down = s.up(now)
+	first = s.start(now, "first")
+	first.do("count open b 21 30", "flush 120")
 	second = s.start(now, "second")
 	second.do("number killed b 21 30", "stop 120")
 	dead = s.start(now, "dead")
@@ -225,7 +101,6 @@ func TestAnOldSpoolAfterEmptyRunsIsStillRounded(t *testing.T) {
 		return cmd
 	}
 	s.up(old)()
-	s.up(now)
 	spooling := record(old, "old", "")
 	spooling.Stdin = nil
 	in := Must(spooling.StdinPipe())
@@ -239,6 +114,7 @@ func TestAnOldSpoolAfterEmptyRunsIsStillRounded(t *testing.T) {
 	time.Sleep(time.Second) // for the rest of that entry
 	Check(spooling.Process.Kill())
 	_ = spooling.Wait() // it tells of the kill
+	s.up(now)
 	Check(record(now, "new", line("a"), "--complete").Run())
 	for range 3 {
 		Check(record(now, "new", `{"room":"r","replica":"b","members":["a","b"]}`+"\n", "--complete").Run())

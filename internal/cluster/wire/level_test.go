@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+)
+
+func (r *rig) setLevel(level cluster.Level) {
+	m := r.view.Map().Next()
+	m.Level = level
+	Check(r.admin.Authority.Sign(m))
+	Check(r.view.Adopt(m.Signed()))
+}
+
+func TestAClientOfALowerLevelIsServedAndCounted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.server.Handle(custom, func(_ context.Context, from *Session, _ []byte) ([]byte, error) {
+			return []byte{byte(from.Level())}, nil
+		})
+		r.serve()
+		old := r.client(r.credential(cluster.RoleRecorder), ClientOptions{Unleveled: true})
+		for range 2 {
+			Equal(r.t, "an old program's level", Must(old.Peer("a").Call(r.t.Context(), custom, nil)), []byte{0})
+			Equal(r.t, "this one's", Must(r.peer(cluster.RoleRecorder).Call(r.t.Context(), custom, nil)), []byte{byte(cluster.TopLevel)})
+		}
+		Equal(r.t, "outdated callers", []int{r.server.Outdated(custom), r.server.Outdated(echo)}, []int{1, 0})
+		Check(old.Close())
+		synctest.Wait()
+		Equal(r.t, "once it has gone", r.server.Outdated(custom), 0)
+	})
+}
+
+func TestANodeBelowTheLevelIsNotServed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.setLevel(0)
+		r.server.Handle(custom, func(context.Context, *Session, []byte) ([]byte, error) { return nil, nil })
+		r.serve()
+		old := r.client(r.credential(cluster.RoleNode), ClientOptions{Unleveled: true}).Peer("a")
+		r.want(old, custom, 0, nil)
+		r.setLevel(1)
+		r.want(old, custom, 0, ErrUnreachable) // on the connection that it had
+		r.want(old, custom, 0, ErrUnreachable) // and on a new one
+	})
+}
+
+func TestANodeBelowTheLevelIsNotBelieved(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.serve()
+		peer := r.peer(cluster.RoleReader)
+		r.want(peer, echo, 1, nil)
+		r.setLevel(cluster.TopLevel + 1)
+		if _, err := peer.Call(r.t.Context(), echo, nil); err == nil || !strings.Contains(err.Error(), "older release") {
+			r.t.Errorf("got %v", err)
+		}
+	})
+}
