@@ -103,6 +103,7 @@ const (
 
 	// These are asked in ways of their own, which a specimen names.
 	begunLate      circumstance = "begun late"
+	merging        circumstance = "with a merge"
 	listed         circumstance = "of the sweeper"
 	amongStrangers circumstance = "among silent strangers"
 )

@@ -146,11 +146,7 @@ func (t *trial) examineLate(ctx context.Context, view truth.View) *failure {
 		late, err = t.captureLate(view)
 		return late.Source, err
 	}
-	failed := t.examineRenumbered(ctx, view, capture, func(c *verdict.Culprit) { late.unshift(c) })
-	if failed != nil {
-		failed.ways = []circumstance{begunLate}
-	}
-	return failed
+	return t.examineRenumbered(ctx, view, capture, func(c *verdict.Culprit) { late.unshift(c) }).asked(begunLate)
 }
 
 // examineRenumbered demands one answer and a listing, which the judge accepts once they have the real positions, of logs that leave some records out.

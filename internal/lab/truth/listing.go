@@ -27,6 +27,7 @@ func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
 func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View) (m *Mistake) {
 	for _, c := range listing.Splits {
 		h := j.hear(&verdict.Report{Lead: c}, view)
+		h.growing = true
 		if listing.WrongReducer {
 			h.report.Reason = "reducer"
 		}

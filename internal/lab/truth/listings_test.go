@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -25,6 +26,10 @@ func listingOf(ctx context.Context, sweeper *verdict.Sweeper) (listing verdict.L
 		return listing, err
 	}
 	idle, err := sweeper.Sweep(ctx, roomName) // a visit that finds new records may put its listing off
+	if err == nil && !idle.Due.IsZero() {     // a hole has yet to last
+		time.Sleep(time.Until(idle.Due))
+		idle, err = sweeper.Sweep(ctx, roomName)
+	}
 	if err != nil {
 		return listing, err
 	}
@@ -42,7 +47,9 @@ func describeListing(listing verdict.Listing) string {
 // checkListing puts a listing to the judge, and demands the verdict's culprit of it.
 func (t *trial) checkListing(listing verdict.Listing, report *verdict.Report, view truth.View) *failure {
 	m := t.judge.CheckListing(listing, view)
-	isCulprit := func(c *verdict.Culprit) bool { return naming(c) == naming(report.Culprit) }
+	isCulprit := func(c *verdict.Culprit) bool {
+		return fmt.Sprint(c.Kind, c.ID) == fmt.Sprint(report.Culprit.Kind, report.Culprit.ID)
+	}
 	if m == nil && report.Culprit != nil && !slices.ContainsFunc(listing.Splits, isCulprit) {
 		m = &truth.Mistake{Class: "listing: it lacks the culprit", Miss: true}
 	}
@@ -68,8 +75,5 @@ func (t *trial) examineListings(ctx context.Context, view truth.View) (failed *f
 	expire(src, view)
 	listing := expect.Must(listingOf(ctx, sweeper))
 	report := expect.Must(verdict.Bisect(ctx, src, query(t.room, view)))
-	if failed = worse(failed, t.checkListing(listing, report, view)); failed != nil {
-		failed.ways = []circumstance{listed}
-	}
-	return failed
+	return worse(failed, t.checkListing(listing, report, view)).asked(listed)
 }

@@ -114,8 +114,12 @@ func (t *trial) examineMerged(ctx context.Context) *failure {
 	if !found || t.style.Unaware && t.awaitsParent(truth.View{Expired: map[string]history.Pos{m.Replica: m.To}}) { // its cut would claim that parent
 		return noRoom
 	}
+	return t.examineMerge(ctx, m)
+}
+
+func (t *trial) examineMerge(ctx context.Context, m merge) *failure {
 	view := truth.View{Gaps: []source.Range{source.Range(m)}, Merged: true}
-	return t.examineRenumbered(ctx, view, func() (*memory.Source, error) { return t.captureMerged(m) }, m.renumber)
+	return t.examineRenumbered(ctx, view, func() (*memory.Source, error) { return t.captureMerged(m) }, m.renumber).asked(merging)
 }
 
 func (m merge) renumber(named *verdict.Culprit) {

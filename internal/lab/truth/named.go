@@ -374,7 +374,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			return true
 		}
 		inASnapshot := h.changedByTwoLoaders(f) || h.unsourced(f) || slices.ContainsFunc(f.carriers, loadsUnchecked)
-		return f.atStart || inASnapshot || h.unwitnessed(f)
+		return f.atStart || inASnapshot || h.growing && len(f.carriers) > 0 || h.unwitnessed(f)
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {

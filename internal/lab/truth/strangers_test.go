@@ -88,10 +88,7 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 			failed = worse(failed, t.rejected(m, view, text))
 		}
 	}
-	if failed != nil {
-		failed.ways = []circumstance{amongStrangers}
-	}
-	return failed
+	return failed.asked(amongStrangers)
 }
 
 // checkSilence holds an answer among silent strangers against the one with nobody silent.
