@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -12,6 +13,17 @@ import (
 type rollCall struct {
 	partition cluster.Partition
 	began     moment
+	muteAfter time.Duration // a recorder that holds a token so long, and makes no call, is frozen or cut off
+}
+
+// newRollCall needs v.mu. A sound recorder calls within four of its rounds, if only to say what it has
+// yet to save, and its rounds grow with the fleet. But on a saturated node its calls wait behind its packs.
+func (v *vouches) newRollCall(partition cluster.Partition, saturated bool) rollCall {
+	call := rollCall{partition: partition, began: v.now(), muteAfter: protocol.MaxLag}
+	if !saturated {
+		call.muteAfter = min(2*time.Second+2*v.pace(), protocol.MaxLag)
+	}
+	return call
 }
 
 func (c rollCall) answeredBy(s *session) bool { return s.proofFor(&c.partition).vouched > c.began }
@@ -21,11 +33,11 @@ func (c rollCall) putOffBy(s *session) bool { return s.vouched > c.began && s.wa
 
 // givesUpOn reports whether a session that hasn't answered has had its time.
 func (c rollCall) givesUpOn(s *session, now moment) bool {
-	waited, silent := now-c.began, now-s.last > protocol.MaxLag
+	waited := now - c.began
 	switch {
 	case !s.connected() || c.putOffBy(s):
-		return silent || s.killed(now) || waited >= pokeAbsent
-	case silent: // it is frozen or cut off, and has already had as long as capture may lag
+		return now-s.last > protocol.MaxLag || s.killed(now) || waited >= pokeAbsent
+	case s.hasHeldToken(c.muteAfter, now): // it gets a moment, in case it has just been resumed
 		return waited >= echoWithin
 	case s.lapsed(c.partition, now): // it calls, but has long saved nothing here
 		return waited >= pokeAbsent
@@ -35,11 +47,11 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 }
 
 func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (reply protocol.RollReply, err error) {
-	v := n.vouches
+	v, saturated := n.vouches, n.store.Saturated()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.excuseSucceeded(v.heirs()...)
-	call, roll := rollCall{partition, v.now()}, map[protocol.Session]*session{}
+	call, roll := v.newRollCall(partition, saturated), map[protocol.Session]*session{}
 	for id, s := range v.sessions {
 		if s.enrolled {
 			roll[id] = s

@@ -192,14 +192,16 @@ func TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers(t *testing.T)
 				last(a, b)
 				Check(rec.Close(r.soon()))
 				r.freeze()
-				time.Sleep(protocol.MaxLag + time.Second)
 				began, q := time.Now(), verdict.Query{Room: "r", Reducer: kv.Reducer{}}
 				report := Must(verdict.Bisect(r.soon(), r.reader, q))
 				Equal(r.T, "the reason", report.Reason, source.Unflushed)
 				Equal(r.T, "the range to ask for", fmt.Sprint(report.Whole), fmt.Sprint(&verdict.Range{Until: "a:3"}))
 				q.Until = source.Bound{Replica: "a", Pos: 3}
 				Equal(r.T, "its answer", Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, verdict.Agree)
-				Equal(r.T, "both took under a second on the fake clock", time.Since(began) < time.Second, true)
+				Equal(r.T, "on the fake clock, both came within 3 s of the freeze", time.Since(began) < 3*time.Second, true)
+				began = time.Now()
+				Equal(r.T, "the next answer", r.answer(r.reader), "refused unflushed")
+				Equal(r.T, "that took under a second", time.Since(began) < time.Second, true)
 			})
 		})
 	}
@@ -237,4 +239,22 @@ func TestARecorderThatOneNodeHasLostCostsAnExportNoAgreement(t *testing.T) {
 		Equal(r.T, "the source", r.scoped(r.reader), "agree  0")
 		Equal(r.T, "the export", r.scoped(r.exported()), "agree  0")
 	})
+}
+
+func TestAnExcuseDoesWithoutOneZoneOfThree(t *testing.T) {
+	for _, c := range []struct {
+		zones   int
+		down    []string
+		excuses bool
+	}{
+		{3, []string{"n0", "n3"}, true},
+		{3, []string{"n0", "n1"}, false},
+		{2, []string{"n0", "n2"}, false},
+	} {
+		withZones(t, c.zones, 3, func(r *rig) {
+			r.kill(c.down...)
+			err := r.reader.Excuse(r.soon(), []protocol.Enrolled{{Session: protocol.Session{1}}})
+			Equal(r.T, fmt.Sprintf("%+v", c), err == nil, c.excuses)
+		})
+	}
 }
