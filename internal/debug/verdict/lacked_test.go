@@ -68,6 +68,8 @@ func TestARestartOfALateLogMendsNothing(t *testing.T) {
 			a.secretly(c.resync)
 			a.log("restore", c.form)
 			run(5, "n+1", a, b)
+			p.want(t, "duplicate a:1 on a [k] healing unknown")
+			b.log("check", "hash")
 			p.want(t, c.want)
 		})
 	}
@@ -83,7 +85,7 @@ func TestABadRestartAfterASkip(t *testing.T) {
 			delete(b.state, "y")
 			b.log("restore", form)
 			b.apply(a.make("x+1"), a.make("y+1"))
-			p.want(t, "skipped a:2 on b [k]")
+			p.want(t, "skipped a:2 on b [k] healing unknown") // nothing ties that snapshot to the skipper
 		})
 	}
 }
@@ -276,6 +278,8 @@ func TestAResyncOfALateLogThatHadStatedItsHashHeals(t *testing.T) {
 	a.secretly("k=1")
 	a.log("restore", "hash")
 	run(5, "n+1", a, b)
+	p.want(t, "duplicate a:1 on a [k] healing unknown")
+	b.log("check", "hash")
 	p.want(t, "duplicate a:1 on a [k] healed")
 }
 
