@@ -329,12 +329,21 @@ func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstan
 			return nil, failed
 		}
 		if first = cmp.Or(first, report); answer(report) != answer(first) {
-			failed = fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", ways[0], answer(first), how, answer(report))
+			failed = t.twoAnswers(view, ways[0], first, how, report)
 			failed.ways = []circumstance{ways[0], how}
 			return nil, failed
 		}
 	}
 	return first, nil
+}
+
+// twoAnswers is the failure of a question that gets both. If both are refusals, it is only a miss.
+func (t *trial) twoAnswers(view truth.View, one circumstance, first *verdict.Report, other circumstance, second *verdict.Report) *failure {
+	failed := fail(t.room, view, "another answer "+string(other), "\n%s: %s\n%s: %s", one, answer(first), other, answer(second))
+	if first.Outcome == verdict.Refused && second.Outcome == verdict.Refused {
+		failed.Class, failed.Miss = "another refusal "+string(other), true
+	}
+	return failed
 }
 
 // examine asks about all of a room, and then about parts of it.

@@ -151,7 +151,7 @@ func (t *trial) examineLate(ctx context.Context, view truth.View) *failure {
 
 // examineRenumbered demands one answer and a listing, which the judge accepts once they have the real positions, of logs that leave some records out.
 func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture func() (*memory.Source, error), unshift func(*verdict.Culprit)) (failed *failure) {
-	var first string
+	var first *verdict.Report
 	for _, how := range []circumstance{oracle, unswept, swept} {
 		src, q := expect.Must(capture()), query(t.room, view)
 		q.Oracle, q.Pace = how == oracle, t.anyPace()
@@ -169,8 +169,8 @@ func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture 
 			}
 		}
 		failed = worse(failed, t.rejected(t.judge.Check(report, view), view, answer(report)+"\nasked: "+string(how)))
-		if first = cmp.Or(first, answer(report)); answer(report) != first {
-			failed = worse(failed, fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", oracle, first, how, answer(report)))
+		if first = cmp.Or(first, report); answer(report) != answer(first) {
+			failed = worse(failed, t.twoAnswers(view, oracle, first, how, report))
 		}
 		if how == swept {
 			failed = worse(failed, t.checkListing(listing, report, view))

@@ -20,20 +20,19 @@ func (t *trial) newSweeper(src *memory.Source) *verdict.Sweeper {
 	return sweeper
 }
 
-// listingOf sweeps all that there is, and returns a copy of what is then listed.
+// listingOf sweeps until no work is put off, and returns a copy of what is then listed.
 func listingOf(ctx context.Context, sweeper *verdict.Sweeper) (listing verdict.Listing, _ error) {
-	if err := sweep(ctx, sweeper); err != nil {
-		return listing, err
-	}
-	idle, err := sweeper.Sweep(ctx, roomName) // a visit that finds new records may put its listing off
-	if err == nil && !idle.Due.IsZero() {     // a hole has yet to last
-		time.Sleep(time.Until(idle.Due))
-		idle, err = sweeper.Sweep(ctx, roomName)
+	const mostVisits = 5 // a hole that is held back keeps it coming
+	last, err := verdict.Swept{Again: true}, sweep(ctx, sweeper)
+	for visit := 0; visit < mostVisits && last.Again && err == nil; visit++ {
+		time.Sleep(time.Until(last.Due))
+		last, err = sweeper.Sweep(ctx, roomName)
 	}
 	if err != nil {
 		return listing, err
 	}
-	return listing, json.Unmarshal(expect.Must(json.Marshal(idle.Listing)), &listing)
+	err = json.Unmarshal(expect.Must(json.Marshal(last.Listing)), &listing)
+	return listing, err
 }
 
 func describeListing(listing verdict.Listing) string {

@@ -33,7 +33,7 @@ func (h *hearing) lostDrift(f *fault) bool {
 
 // unwitnessed reports whether a view has lost what a drift's own log would show it by: the key's earlier value, the state beneath a hash, or a snapshot's source.
 func (h *hearing) unwitnessed(f *fault) bool {
-	unlinked := len(f.lineage.steps) - len(h.linked(f.lineage))
+	unlinked := len(f.lineage.steps) - len(h.sinceCapture(f.lineage))
 	return !h.seesStart() && (len(f.carriers) > 0 || !isEvent(f.shown) || !h.gives(f.lineage.steps[min(unlinked, f.step):f.step], f.keys[0]))
 }
 
@@ -99,20 +99,42 @@ func (h *hearing) uncaptured() *events {
 	return lost
 }
 
-// beganApart reports whether a drift may be how an opening restore shows what went wrong before the capture.
-// It names a replica only if that is where it went wrong, or all the others share it.
+// beganApart reports whether a drift may be how a snapshot from before the capture shows what had gone wrong by then.
+// It names a replica only if that one's snapshot was wrong, or those of all the others were.
 func (h *hearing) beganApart(c *verdict.Culprit) bool {
 	lost := h.uncaptured()
-	uncaptured := func(l *lineage) bool {
-		return slices.ContainsFunc(l.faults, func(f *fault) bool {
-			return f.planted.After < h.Expired[f.planted.Replica] || c.Replica == "" && (lost.covers(f.held) || lost.has(f.event))
-		})
+	beganWrong := func(l *lineage) bool {
+		before := l.steps[:len(l.steps)-len(h.sinceCapture(l))]
+		return slices.ContainsFunc(before, func(s step) bool { return s.Moment == nil || s.Fault != "" }) ||
+			c.Replica == "" && slices.ContainsFunc(l.faults, func(f *fault) bool { return lost.covers(f.held) || lost.has(f.event) })
 	}
-	if c.Between == nil || c.Between[0] > 1 || !slices.ContainsFunc(h.lineages, uncaptured) && !h.anyPair(h.orderMatters) || !h.fitsDamage(c, lost) {
+	switch {
+	case !h.reachesAnOldSnapshot(c) || !h.fitsDamage(c, lost):
 		return false
+	case h.anyPair(h.orderMatters):
+		return true
+	case c.Replica == "":
+		return slices.ContainsFunc(h.lineages, beganWrong)
 	}
-	return c.Replica == "" || h.anyPair(h.orderMatters) || all(h.lineages, func(l *lineage) bool { return l.replica == c.Replica || uncaptured(l) }) ||
-		slices.ContainsFunc(h.lineages, func(l *lineage) bool { return l.replica == c.Replica && uncaptured(l) })
+	wrong := map[string]bool{}
+	for _, l := range h.lineages {
+		wrong[l.replica] = wrong[l.replica] || beganWrong(l)
+	}
+	return wrong[c.Replica] || all(h.lineages, func(l *lineage) bool { return l.replica == c.Replica || wrong[l.replica] })
+}
+
+// reachesAnOldSnapshot reports whether a drift goes back to a log's opening, or lies at a restore of a state that wasn't captured.
+func (h *hearing) reachesAnOldSnapshot(c *verdict.Culprit) bool {
+	for replica, pos := range c.Positions {
+		if pos == 0 {
+			continue
+		}
+		shown := h.room.At(history.Place{Replica: replica, Pos: pos})
+		if taken := lastRecord(shown.Prev); isRestore(shown) && taken != nil && !h.kept(step{taken, none}) {
+			return true
+		}
+	}
+	return c.Between != nil && c.Between[0] <= 1
 }
 
 // passesForBehind reports whether a lineage had an event before its records begin, of which they never hear, and that another's hold.
@@ -136,8 +158,16 @@ func (h *hearing) passesForBehind() bool {
 
 // linked returns the steps that the records show to be a lineage's. Nothing ties a log that lacks its opening restore to its source.
 func (h *hearing) linked(l *lineage) []step {
+	if h.Unplaced {
+		return h.sinceCapture(l)
+	}
+	return l.steps
+}
+
+// sinceCapture returns a lineage's steps after the last of its records that a late capture missed.
+func (h *hearing) sinceCapture(l *lineage) []step {
 	for i, s := range slices.Backward(l.steps) {
-		if h.Unplaced && s.Moment != nil && s.Record != nil && !h.kept(s) {
+		if h.Late && s.Moment != nil && s.Record != nil && !h.kept(s) {
 			return l.steps[i+1:]
 		}
 	}

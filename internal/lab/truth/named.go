@@ -417,5 +417,6 @@ func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 // "from", nothing says that one had it from another, and the records are those of a room in which this one drifted.
 func (h *hearing) outvoted(replica string) bool {
 	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == replica || !l.mayBeInUse })
-	return !h.room.From && len(others) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
+	untraced := !h.room.From || h.Late || h.Merged
+	return untraced && len(others) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
 }

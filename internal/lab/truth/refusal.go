@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/internal/debug/verdict"
@@ -39,7 +40,8 @@ func (h *hearing) mayRefuse() bool {
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
 	case source.Reducer:
-		return !h.room.TwoBuilds && len(h.faults(h.beliesReducer)) > 0
+		room := cmp.Or(h.whole, h.Judge).hear(h.report, h.View) // the reducer's trial may use records past a page
+		return !h.room.TwoBuilds && len(room.faults(room.beliesReducer)) > 0
 	default:
 		return false
 	}
@@ -52,7 +54,7 @@ func (h *hearing) mayHaveDifferedBefore() bool {
 		return false
 	case len(h.Gaps) > 0 && (!h.Merged || h.behindTheMerge()):
 		return true
-	case h.mayHideALastingSplit():
+	case h.mayHideALastingSplit(), h.openingClaimsTheSuspect():
 		return true
 	}
 	return !h.provablySound() && !h.onlyFaultIsVisible() && !h.allFaultsAreVisible()
@@ -67,6 +69,16 @@ func (h *hearing) mayHideALastingSplit() bool {
 	return lead != nil && lead.Healed == verdict.Healed && h.anyPair(func(p *pair) bool {
 		return h.bothInUse(p) && (lacksLost(p.sides[0], p.sides[1]) || lacksLost(p.sides[1], p.sides[0]))
 	})
+}
+
+// openingClaimsTheSuspect reports whether only a late log's opening cut says that its replica had the event which it is suspected to repeat.
+func (h *hearing) openingClaimsTheSuspect() bool {
+	c := h.report.Suspect
+	if c == nil || c.Kind != verdict.Duplicate || !h.Late || h.Expired[c.Replica] == 0 {
+		return false
+	}
+	e, _ := h.number(c.ID)
+	return h.cutAt(verdict.Bound{Replica: c.Replica, Pos: h.Expired[c.Replica]}).has(e)
 }
 
 // startIsUnknown reports whether the answer depends on what a log with no opening restore had before it began.

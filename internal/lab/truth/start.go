@@ -20,6 +20,9 @@ func (h *hearing) records(l *lineage) []step {
 // opens reports whether a lineage's records begin with a restore that says which events it had.
 // One with an empty cut says so only if its state is empty too.
 func (h *hearing) opens(l *lineage) bool {
+	if !h.Unplaced && len(h.sinceCapture(l)) < len(l.steps) {
+		return true
+	}
 	records := h.records(l)
 	if len(records) == 0 || !isRestore(records[0].Moment) {
 		return false
