@@ -24,7 +24,8 @@ func TestTwoMovesWithALateParent(t *testing.T) {
 
 func TestOneHeirDoesNotGoOnForTwoThatEndedWithAHole(t *testing.T) {
 	const room = "a: x1-5 \n b: x1 x3 \n c: x1 x3 \n d: load=b:2/x:2 x2 x4-5"
-	newShell(t, newCounters(room)).expect("bisect r => 1 skipped event x:2")
+	newShell(t, newCounters(room)).expect(`bisect r --json => 3 "reason":"undecided".*"suspect":\{"id":"x:2","kind":"skipped"`)
+	newShell(t, newCounters(strings.Replace(room, "load=", "from=", 1))).expect("bisect r => 1 replica c skipped event x:2")
 	newShell(t, newCounters(room+"\n e: load=c:2/x:2 x2 x4-5")).expect("bisect r => 0")
 }
 
@@ -141,7 +142,8 @@ func TestAMoveWhileAnExpiredParentIsLateAgrees(t *testing.T) {
 func TestOneHeirDoesNotGoOnForAnotherThatNeverGetsTheParent(t *testing.T) {
 	const room = "a: x1-3 \n b: x1 x3 \n c: x1 x3 \n e: load=c:2/x:2 x2 \n "
 	for _, other := range []string{"d: load=b:2/x:2", "b: load=b:2/x:2"} {
-		newShell(t, newCounters(room+other)).expect("bisect r => 1 skipped event x:2")
+		newShell(t, newCounters(room+other)).expect(`bisect r --json => 3 "reason":"undecided".*"suspect":\{"id":"x:2","kind":"skipped"`)
+		newShell(t, newCounters(strings.ReplaceAll(room+other, "load=", "from="))).expect("bisect r => 1 replica b skipped event x:2")
 	}
 }
 
@@ -163,4 +165,8 @@ func TestTheLineOfAReplicaThatHasMovedKeepsNoOtherInUse(t *testing.T) {
 		c: x1-3 lists=a,b,c
 		e: from=c:3 lists=a,d,e
 		d: from=b:2/x:2 x2 lists=a,d,e`)).expect("bisect r => 0 \n bisect r --until T90 => 0")
+}
+
+func TestALateParentThatAnExpiredRestoreClaimsIsRefused(t *testing.T) {
+	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1 x3 from=b:2 x4 x2 x5-8 expire=4")).expect(`bisect r => 3 \(expired\)`)
 }

@@ -37,6 +37,9 @@ type Tally struct {
 	Holed  []HoledCut      // of the ended lanes that had skipped events
 	// Gauges has the first check or restore of each lane that began in a running room, and Listings the first that lists a blind lane's state.
 	Gauges, Listings []history.Place
+	// Ignored has the events that changed nothing in a lane that began in a running room, though the reducer applies them, and
+	// that it may have had before. Only a replica's first of each origin is kept, which is an ancestor of the others.
+	Ignored []IgnoredEvent `cbor:",omitempty"`
 	// Unrecorded is the encoded cut of the events that skips were placed without, as no log held them.
 	Unrecorded []byte
 	// Each of Loans is a lane, and the records that told it what it has skipped or when it drifted. A query without all of those mustn't know that.
@@ -45,6 +48,12 @@ type Tally struct {
 	Records       int64
 	Examined      int64 // events
 	Tried, Failed int64 // records that the screen replayed, and that the reducer didn't give
+}
+
+// IgnoredEvent is a record that either misapplied its event, or rightly dropped a redelivery.
+type IgnoredEvent struct {
+	ID history.ID
+	At history.Place
 }
 
 // HoledCut is the encoded cut of a lane that ended at some place.

@@ -3,8 +3,6 @@ package verdict_test
 import (
 	"maps"
 	"testing"
-
-	. "example.com/splitpoint/internal/base/expect"
 )
 
 // loadWhileAParentIsLate is a healthy room whose logs begin with no restore. While a:4 is late on b, b2 loads b's state with no "from".
@@ -28,10 +26,12 @@ func loadWhileAParentIsLate(stays, except bool) *play {
 }
 
 func TestALateParentThatAJoinersCutClaimsIsNoDuplicateInALateCapture(t *testing.T) {
-	loadWhileAParentIsLate(true, false).want(t, "agree")
+	p := loadWhileAParentIsLate(true, false)
+	p.wantDoubts(t, "earlier")
+	checkAll(p.actors...)
+	p.wantDoubts(t, "agree")
 }
 
-func TestOpenBugAMoveWithALateParentIsNoSkipInALateCapture(t *testing.T) {
-	OpenBug(t, "late-capture-move-with-a-late-parent-is-a-skip")
-	loadWhileAParentIsLate(false, true).want(t, "agree")
+func TestAMoveWithALateParentIsNoSkipInALateCapture(t *testing.T) {
+	loadWhileAParentIsLate(false, true).wantDoubts(t, "earlier; suspect skipped a:4 on b [likes]")
 }

@@ -37,7 +37,10 @@ func TestAnErrorThatCancelsAnUncapturedOneLeavesTheRecordsOfARedelivery(t *testi
 		return p
 	}
 	sameRecords(t, past(false), past(true))
-	past(true).want(t, "agree")
+	p := past(true)
+	p.wantDoubts(t, "earlier")
+	checkAll(p.actors...)
+	p.want(t, "agree")
 }
 
 // In one past the room is healthy. In the other no move ever lists a card in col0, and a's snapshot has it there all the same.

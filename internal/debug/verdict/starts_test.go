@@ -50,7 +50,7 @@ func TestASpoiledSnapshotWithNoSourceIsNamedIfTwoOutvoteIt(t *testing.T) {
 }
 
 func TestADriftBeforeThePeersFirstRecordIsNoAgreement(t *testing.T) {
-	for payload, want := range map[string]string{"k<0": "earlier", "k+1": "drift [k] between [0 1]"} {
+	for payload, want := range map[string]string{"k<0": "earlier", "k+1": "earlier; suspect drift [k] between [0 1]"} {
 		p, a, b := newPlay()
 		run(1, "k=1", a, b)
 		beginCapture(a)
@@ -60,7 +60,7 @@ func TestADriftBeforeThePeersFirstRecordIsNoAgreement(t *testing.T) {
 		beginCapture(b)
 		b.log("restore", "state")
 		run(5, "n+1", a, b)
-		p.want(t, want)
+		p.wantDoubts(t, want)
 	}
 }
 
@@ -113,6 +113,7 @@ func TestASplitLastsPastAGapAndARestore(t *testing.T) {
 }
 
 func TestLogsThatBeganInARunningRoom(t *testing.T) {
+	const onceChecked = "agree, once both have given their hashes"
 	for _, c := range []struct {
 		name, want string
 		story      func(a, b *actor)
@@ -142,7 +143,7 @@ func TestLogsThatBeganInARunningRoom(t *testing.T) {
 			b.log("check", "hash")
 			run(100, "n+1", a, b)
 		}},
-		{"a first event has no parent", "agree", func(a, b *actor) {
+		{"a first event has no parent", onceChecked, func(a, b *actor) {
 			a.heads = nil
 			first := a.makeAs("lee", "n+1")
 			beginCapture(a, b)
@@ -150,7 +151,7 @@ func TestLogsThatBeganInARunningRoom(t *testing.T) {
 			b.apply(a.makeAs("lee", "n+1"))
 			run(5, "n+1", a, b)
 		}},
-		{"a first event has no parent, and a new key", "agree", func(a, b *actor) {
+		{"a first event has no parent, and a new key", onceChecked, func(a, b *actor) {
 			a.heads = nil
 			first := a.makeAs("lee", "new+1")
 			beginCapture(a, b)
@@ -158,16 +159,16 @@ func TestLogsThatBeganInARunningRoom(t *testing.T) {
 			b.apply(a.makeAs("lee", "new+1"))
 			run(5, "n+1", a, b)
 		}},
-		{"another log has all that came before", "agree", func(a, b *actor) {
+		{"another log has all that came before", onceChecked, func(a, b *actor) {
 			beginCapture(b)
 			run(5, "n+1", a, b)
 		}},
-		{"the same, and its first key is new", "agree", func(a, b *actor) {
+		{"the same, and its first key is new", onceChecked, func(a, b *actor) {
 			beginCapture(b)
 			run(1, "new+1", a, b)
 			run(5, "n+1", a, b)
 		}},
-		{"a repeat is rightly ignored", "agree", func(a, b *actor) {
+		{"a repeat is rightly ignored", onceChecked, func(a, b *actor) {
 			again := b.makeAs("kim", "n+1")
 			beginCapture(a, b)
 			a.apply(again)
@@ -179,7 +180,7 @@ func TestLogsThatBeganInARunningRoom(t *testing.T) {
 			run(1, "n+1", a, b)
 			b.botch(a.makeAs("kim", "n+1"), "n+0")
 		}},
-		{"a write was in flight", "agree", func(a, b *actor) {
+		{"a write was in flight", onceChecked, func(a, b *actor) {
 			flying := a.make("n+5")
 			beginCapture(a, b)
 			a.apply(b.make("n+3"))
@@ -194,7 +195,11 @@ func TestLogsThatBeganInARunningRoom(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			p, a, b := newPlay()
 			run(40, "n+1", a, b)
-			c.story(a, b)
+			if c.story(a, b); c.want == onceChecked {
+				p.wantDoubts(t, "earlier")
+				checkAll(a, b)
+				c.want = "agree"
+			}
 			p.want(t, c.want)
 		})
 	}
@@ -379,7 +384,8 @@ func TestALateLogIsNotBlamedBeforeItFindsAKeyWritten(t *testing.T) {
 	beginCapture(b)
 	run(1, "y=1", a, b)
 	run(1, "x=2", a, b)
-	p.want(t, "agree", verdict.Query{Until: at("b:1")})
+	p.want(t, "earlier", verdict.Query{Until: at("b:1")})
+	Equal(t, "with no suspect", doubts(ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:1")})), "earlier")
 }
 
 func TestAReplicaThatRestartsEmptyHasSkippedWhatItHeld(t *testing.T) {

@@ -66,7 +66,11 @@ var hardRooms = []hardRoom{
 	{"long", "%d events", 2_000_000, func(s *script, n int) { s.long(s.join(3), n) }},
 	{"holes", "%d events whose numbers have holes", 500_000, func(s *script, n int) {
 		s.stride = 2
-		s.long(s.join(3), n)
+		replicas := s.join(3)
+		s.long(replicas, n)
+		for _, r := range replicas { // no log holds an origin's first event, so only hashes show that they began alike
+			s.write(r, history.Record{Kind: history.Check, Extra: &history.Extra{State: r.hash}})
+		}
 	}},
 	{"gaps", "%d gaps in one log", 10_000, func(s *script, n int) {
 		replicas := s.join(3)

@@ -1,0 +1,133 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+)
+
+// This file has the gate's premises about restores. One with no `from` is linked to its source by a guess.
+// And its cut may be a plain version vector, which claims a parent that is still on its way.
+
+// sameSnapshot is the premise of a drift between two logs that both open in a running room, at different cuts.
+// Each may have come there by its own uncaptured events, and any fault among those leaves the same records.
+func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
+	guessed := f.guessBehind(found)
+	if guessed == nil || guessed.Base != 1 {
+		return nil, nil
+	}
+	root := guessed.Root()
+	opensLate := root.Attached || root.Restored() && root.Base == 1
+	if !opensLate || guessed.Size == root.Size || !f.unconvicted(found) {
+		return nil, nil
+	}
+	return earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: `from` on the second one's restore settles it",
+		root.Begins.Replica, guessed.Begins.Replica), nil
+}
+
+// snapshotsHadTheirCuts is the premise of a drift between two states that only their cuts say should be equal.
+// If either goes on to change by an event that its restore claimed, that event may have been the difference.
+func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
+	var states [2]history.Place
+	if guessed := f.guessBehind(found); guessed != nil {
+		states = [2]history.Place{guessed.Begins, guessed.From}
+	} else if found.Kind == judge.UnequalStart {
+		states = found.At
+	} else {
+		return nil, nil
+	}
+	for _, repeat := range f.repeats {
+		at := repeat.Shown()
+		follows := f.leadsTo(states[0], at) || f.leadsTo(states[1], at)
+		if !follows || len(found.Keys) > 0 && !overlap(found.Keys, repeat.Keys) {
+			continue
+		}
+		original, err := f.original(&finding{Split: repeat})
+		if err != nil {
+			return nil, err
+		} else if original.Replica != at.Replica {
+			return undecided("the restore of replica %q claims event %s, which it went on to apply at position %d: `except` on that restore settles it", at.Replica, repeat.ID, at.Pos), nil
+		}
+	}
+	return nil, nil
+}
+
+// hadItBefore is the premise of a duplicate that the replica's state had the event already.
+func (f *findings) hadItBefore(found *finding) (*refusal, error) {
+	if found.Kind != judge.Duplicate {
+		return nil, nil
+	}
+	original, err := f.original(found)
+	if err != nil {
+		return nil, err
+	}
+	// A late parent that commutes leaves no difference. One that doesn't is the culprit of an order split, so its event is rightly named.
+	at, healed := found.Shown(), f.healed(found)
+	if original.Replica == "" && healed {
+		r := earlier("only a cut says that replica %q had event %s before position %d, and it may have come late: `except` on a restore settles it", at.Replica, found.ID, at.Pos)
+		_ = f.blameRetention(r) // it returns r
+		return r, nil
+	}
+	for life := f.extent.At(at); life != nil && life != f.extent.At(original); life = life.Source {
+		lacked, err := f.mayHaveLacked(life, f.origins.Dot(found.ID), healed)
+		if err != nil {
+			return nil, err
+		} else if lacked {
+			return undecided("the restore at position %d of replica %q may have lacked event %s: `from` settles it", life.Base, life.Begins.Replica, found.ID), nil
+		}
+	}
+	return nil, nil
+}
+
+// mayHaveLacked reports whether a life's snapshot may be from a place that lacked an event which it went on to apply.
+func (f *findings) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless bool) (bool, error) {
+	unnamed, err := life.SourceUnnamed()
+	if !unnamed || err != nil {
+		return false, err
+	}
+	if life.Guessed || harmless && life.Root().Blind() { // its true source may not be on record
+		return true, nil
+	}
+	return life.MayComeFromOneWithout(dot)
+}
+
+// noHeirGotIt is the premise of a skip in a log that has ended: its replica didn't go on under another name, and apply the event there.
+func (f *findings) noHeirGotIt(found *finding) (*refusal, error) {
+	return f.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
+		if e.continued { // the judge has followed it
+			return nil, nil
+		}
+		if stays, err := f.staysListed(e.life.Log); stays || err != nil {
+			return nil, err
+		}
+		heirs, err := e.life.MayGoOnIn()
+		if err != nil {
+			return nil, err
+		}
+		hole := history.NewCut(f.origins)
+		hole.Add(l.dot)
+		for _, heir := range heirs {
+			late, err := f.sequel().Applies(heir, hole)
+			if err != nil {
+				return nil, err
+			} else if late.Size() > 0 {
+				return undecided("replica %q may have moved to %q, which applied event %s: `from` on that restore settles it",
+					e.life.Begins.Replica, heir.Begins.Replica, f.origins.ID(l.dot)), nil
+			}
+		}
+		return nil, nil
+	})
+}
+
+// repeatsAmong returns the records that applied an event again, by their lineage's cut, and changed something.
+func repeatsAmong(incidents []*judge.Incident) (repeats []*judge.Split) {
+	for _, incident := range incidents {
+		if incident.Unpaired {
+			repeats = append(repeats, incident.Splits[0])
+		}
+	}
+	slices.SortFunc(repeats, (*judge.Split).Compare)
+	return repeats
+}
