@@ -1,6 +1,6 @@
 # `bisect` agreed after a replica had moved to a server that was cut off
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester that checked clients' histories.
 
@@ -23,4 +23,4 @@ Two mistakes in who answers for whom were found on the way. A recorder that star
 
 **Residue.** A server that has never reached a node, where no running peer lists the replica. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past with that server and one without. The nodes have the same rolls, claims and records in both, and the right answers are `misapplied` and `agree`. To refuse both is to refuse for good every room that a replica has left. A recorder could wait for a node before it starts, but then a cut in capture would stop the product.
 
-**Expected to fail.** `TestOpenBugAMoveToAServerThatNoNodeHasHeard` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** An answer covers the logs that it names, to the ends that it names. That is true of this `agree` in both pasts.

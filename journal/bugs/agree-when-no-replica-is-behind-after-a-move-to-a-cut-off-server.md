@@ -1,6 +1,6 @@
 # `bisect` agreed on a closed room that was loaded again on paused servers
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester that checked clients' histories.
 
@@ -16,4 +16,6 @@ Status: fixed, with a residue
 
 **What failed on the way.** A connection's end could overtake the last call on it, and the killed recorder then passed for cut off (`TestARecorderThatIsKilledAsItCallsHasHungUp`). So it did once the nodes that had seen its end had restarted, until the others were told too (`TestANodeThatMissedAKillLearnsOfItBeforeTheOthersRestart`). And `tools/faultcheck`, which keeps cutting off recorders, called these refusals needless. The nodes hold the same in its rooms as in the find's, so no product can satisfy both. Its judge now allows this one refusal, while its own log shows a recorder to be cut off.
 
-**Residue.** A cut that closes [all of a recorder's connections](one-reset-connection-makes-a-silent-recorder-pass-for-killed.md) at once, as a failing proxy before it does, reaches the nodes as the same bytes as a kill. `TestNoNodeCanTellAnEndThatItMissedFromACut` plays both pasts. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. The same holds for a `record` that answers, but waits for its input: any idle writer that buffers by blocks leaves half a line, and would refuse every closed room. `TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed` and `TestOpenBugAClosedRoomInAHalfWrittenLine` show these, and are expected to fail.
+**Residue.** A cut that closes [all of a recorder's connections](one-reset-connection-makes-a-silent-recorder-pass-for-killed.md) at once, as a failing proxy before it does, reaches the nodes as the same bytes as a kill. `TestNoNodeCanTellAnEndThatItMissedFromACut` plays both pasts. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. The same holds for a `record` that answers, but waits for its input: any idle writer that buffers by blocks leaves half a line, and would refuse every closed room.
+
+**[Rule](../unheard-runs.md).** Both now get `agree` with the closed ends under `unheard`: `TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold`.

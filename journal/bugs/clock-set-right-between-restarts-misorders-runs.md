@@ -1,6 +1,6 @@
 # A clock that was set right between a crash and the restart misplaced a run
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester that reproduced the project's known issues.
 
@@ -20,4 +20,4 @@ The claim still says that the run is undated. All of that log's counted runs mus
 
 **Residue.** After a reboot, on macOS, or on a file system with no extended attributes, nothing links the two clocks. A run at true time 10 by a clock 5 s fast, and one at 15 by a right clock, leave the same spool, and belong on either side of a run at 12. `TestNoSpoolTellsAFastClockFromALaterRunAfterAReboot` plays two such pasts. Such a run stays where its clock put it: the room is refused where the values don't join, and runs that begin with restores aren't compared.
 
-**Expected to fail.** `TestOpenBugAnUndatedRunLiesInTheWrongPlace` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** Such a run blames nobody, and reports and readers note that its order is unchecked: `TestAnUndatedRunInTheWrongPlaceBlamesNobodyAndIsNoted`.

@@ -1,6 +1,6 @@
 # Nodes that copy an excuse drop a recorder that they have met since
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the last fixes.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** [A later call undoes an excuse](excuse-at-a-higher-turn-hides-a-later-call.md) if it came after the node learnt of that. A copied excuse is so newer than every call, and only the node that first had it can undo it. An excuse would have to carry its age, also [on the disk](restarted-node-keeps-an-excuse-that-later-calls-undid.md).
 
-**Fix.** None was tried, for lack of time.
+**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves.
 
-**Test.** `TestOpenBugACopiedExcuseOutranksNoLaterCall` in `internal/capture/node`, which is expected to fail.
+**Test.** `TestOneNodeOfThreeExcusesNobody` in `internal/capture/node`.
 
-**Cost.** None known.
+**Cost.** `seal --silent-for` fails with two nodes of three down.

@@ -1,6 +1,6 @@
 # A fork at the edge of retention comes and goes
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** the fault simulation: seed 100053437 fails about one run in ten, also on 34e9928.
 
@@ -12,4 +12,4 @@ Status: fixed, with a residue
 
 **Residue.** It still changes when the one home that keeps the fork is down or cut off. No fix is possible for readers that do without a node. Nodes can't expire at one instant, so there is a time when one of three has, and a time when two have. Whatever a reader makes of one answer of each kind, in one of those times another pair of nodes gives it the other answer. `TestNoReaderCanTellWhatASilentNodeHasExpired` plays both pasts. Going by the node that has expired most would only move that time, and let one wrong clock hide acknowledged records. Both answers are true of the range that they name.
 
-**Expected to fail.** `TestOpenBugAForkThatHasExpiredOnSomeNodesComesAndGoes` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** An answer covers the range that it names, and where retention begins may depend on who answers.

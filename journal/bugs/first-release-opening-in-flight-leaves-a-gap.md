@@ -1,6 +1,6 @@
 # In an upgrade from the first release, a log that was being opened gets a false gap
 
-Status: open
+Status: a limit
 
 **Found by.** A model tester of the operator's tools.
 
@@ -10,6 +10,4 @@ Status: open
 
 **Fix.** Given up. That spool holds neither the epoch nor the session that the claim has. So the same records are left if another server opened the log and died with its records unsent, and there the gap is real. `seal` ends the empty run.
 
-**Test.** `TestOpenBugAnOpeningInFlightAtTheUpgradeLeavesNoGap` in `internal/cluster/succession`, which is expected to fail.
-
-**Cost.** None known.
+**Test.** `TestAnOpeningInFlightAtTheUpgradeIsTheTwinOfALostRun` in `internal/cluster/succession` has the claims of both pasts, and the seal.

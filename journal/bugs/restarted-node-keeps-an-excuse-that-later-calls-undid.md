@@ -1,6 +1,6 @@
 # A node that restarts keeps an excuse that a recorder's later calls had undone
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the last fixes.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** [A later call undoes an excuse](excuse-at-a-higher-turn-hides-a-later-call.md) if it came after the node learnt of that. The stored roll doesn't keep that time, so after a restart it is the present.
 
-**Fix.** None was tried, for lack of time.
+**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves.
 
-**Test.** `TestOpenBugARestartKeepsNoExcuseThatLaterCallsHaveUndone` in `internal/capture/node`, which is expected to fail.
+**Test.** `TestOneNodeOfThreeExcusesNobody` in `internal/capture/node`.
 
-**Cost.** None known.
+**Cost.** `seal --silent-for` fails with two nodes of three down.

@@ -1,6 +1,6 @@
 # After a restore of all nodes, a live recorder's closed run was lost with no gap
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester of the cluster and its backups.
 
@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **Residue.** The runs of a recorder that has ended since the backup, and those before a recorder's last 32,768. Nothing then tells of them: the nodes hold the same as if they had never been, and the restore has lost every copy.
 
-**Expected to fail.** `TestOpenBugARunOfARecorderThatEndedSinceTheBackup` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** Only values join two runs, so the next run gets `gap`, or with a restore a verdict on what remains: `TestARunThatARestoreOfAllNodesHasLostBlamesNobody`. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` plays both pasts.

@@ -1,6 +1,6 @@
 # A rollback on a server that is cut off is posted as a duplicate
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the last fixes.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The sweeper holds back no `duplicate` for a roll call, since [holding all of them](cut-off-server-stops-the-posts-of-unrelated-splits.md) lost real pages. It would have to hold just one whose two applications lie on either side of a run's start, and a split doesn't keep the place of the first.
 
-**Fix.** None was tried, for lack of time.
+**[Rule](../unheard-runs.md).** Only values join two runs. The rollback leaves one that differs across the seam, so the sweeper lists only `misapplied` from there to the next restore.
 
-**Test.** `TestOpenBugARollbackOnARecorderThatIsCutOffIsNotListed` in `internal/capture/node`, which is expected to fail.
+**Test.** `TestARollbackOnARecorderThatIsCutOffIsNotListed` in `internal/capture/node`.
 
-**Cost.** None known.
+**Cost.** Real skips and drifts just after a seam may be refused.

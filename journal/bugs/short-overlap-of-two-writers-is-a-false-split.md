@@ -1,6 +1,6 @@
 # Two writers that overlapped for half a second gave a false `duplicate`
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester that reproduced the project's known issues.
 
@@ -22,4 +22,4 @@ The sweeper's cheap way of following a log didn't see a seam turn into `chain` a
 
 **Residue.** Writers with no common key whose stamps overlap by under 0.1 s. Take one past in which they overlap by 20 ms, and one with a clean handover to a server whose clock is 40 ms slow and whose calls take longer than that. Claims, stamps and values are the same in both, and the first is a fork while the second is whole. `TestNoNodeCanTellAShortOverlapFromASlowClock` plays both.
 
-**Expected to fail.** `TestOpenBugWritersThatOverlapByLessThanClocksMayDiffer` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** Only values join two runs, so an overlap that no clock shows blames nobody: `TestWritersThatOverlapByLessThanClocksMayDifferBlameNobody`. `cat` shows one run after the other.

@@ -1,6 +1,6 @@
 # The sweeper pages for a late parent that was applied on a cut-off server, if the old log closed with no check
 
-Status: open
+Status: fixed
 
 **Found by** a model tester of the fixes to the roll.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The sweeper [waits for the roll](late-parent-applied-on-a-cut-off-server-is-called-skipped.md) only where such a log ends with a check.
 
-**Why it is open.** There was no time. `logsInDoubt` could take any log with no writer that ends in the hole. That holds back every real skip in a closed room while any recorder is cut off, and had yet to be run against the checkers of the listing.
+**[Rule](../unheard-runs.md).** A hole that was young where a log with no writer ends is held back while any recorder is cut off, and no lease ends that. The room is listed as differing.
 
-**Test.** `TestOpenBugALateParentIsListedIfItsLogClosedWithNoCheck` in `internal/capture/node`, which is expected to fail.
+**Test.** `TestALateParentIsNotListedThoughItsLogClosedWithNoCheck` and `TestNoLeaseMakesASkipOfALateParent` in `internal/capture/node`.
+
+**Cost.** A real skip at such an end waits for the seal.

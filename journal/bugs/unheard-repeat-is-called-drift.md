@@ -1,6 +1,6 @@
 # A repeat in a run that no node knew was called a `drift`
 
-Status: open
+Status: fixed; the residue is a limit
 
 **Found by** a model tester that reproduced the project's known issues.
 
@@ -16,4 +16,4 @@ Status: open
 
 **Cost.** Such a drift is refused while any recorder is silent.
 
-**Expected to fail.** `TestOpenBugARepeatOnAServerThatNoNodeHasHeard` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** An answer covers the runs that have reached the nodes. This `drift` names no event, and is true in both pasts.

@@ -1,6 +1,6 @@
 # During an upgrade, `bisect` agreed once an old recorder was paused
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester of the fixes to the cluster.
 
@@ -18,4 +18,4 @@ Status: fixed, with a residue
 
 **Residue.** Old recorders that share an address and a credential count as one, so the upgrade of one excuses another that is paused just then. One that is paused or cut off from before the nodes' upgrade is [a server that has never reached a node](agree-over-unheard-move.md).
 
-**Expected to fail.** `TestOpenBugTwoOldRecordersOfOneOrigin` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** It concerns only releases before cfadaba, whose recorders never call. `TestNoNodeCanTellWhatKnocks` plays both pasts. Stop all such recorders of one address before starting a new one.

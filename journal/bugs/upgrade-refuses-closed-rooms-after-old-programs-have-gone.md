@@ -1,6 +1,6 @@
 # After an upgrade, closed rooms stayed refused though no old program ran
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester of the fixes to the nodes.
 
@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **Residue.** An old debugger or sweeper that keeps trying for a second with a credential that may record leaves the nodes the same handshakes as an old recorder that is then paused. To take both for a debugger brings the false `agree` back, which is worse. A successor that starts first also ends no wait if the old recorder leaves no spool, or stops over a minute later; there was no time for that. The refusal names the `seal --silent-for` that ends it.
 
-**Expected to fail.** `TestOpenBugAnOldDebuggerThatKeepsTrying` in `internal/capture/node`.
+**[Rule](../unheard-runs.md).** It concerns only releases before cfadaba. `TestNoNodeCanTellWhatKnocks` plays both pasts, and the refusal is true in each.

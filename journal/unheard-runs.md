@@ -1,0 +1,41 @@
+# Runs that no node knows
+
+`Recorder.Log` waits for neither network nor disk, so a run that no node knows is always possible. cfadaba met that by having every recorder vouch, and failed both ways. One frozen server got nine pages in ten refused, in rooms that it never held. And a run that was lost, overlapped or misplaced still got a healthy replica named, since no roll shows those.
+
+Four rules replace the cases. An answer covers the runs that have reached the nodes, and lists under `unheard` where another could lie. The more a room's own records hint at one, the less silence refuses. Only values join two runs. No minority excuses a recorder.
+
+## Who is waited for
+
+| Option | Result |
+| --- | --- |
+| Every recorder, for every closed or reloaded log | In a model fleet of 30 with four silent, 1,260 of 1,950 queries about rooms that none of those held were refused. Nine in ten took at most 4.5 s. |
+| Nobody, unless there is a hint | Some 500 lines fewer, by estimate. But 20 more of the roll's 71 tests fail, and a room that split 12 s ago on a paused server agrees. |
+| A lease in place of kills, heirs and excuses | On paper: every kill refuses closed rooms for five minutes, and hints lapse into false culprits. |
+| Hints, a lease, and a count of the silent against the room's width | 0 of 1,959 refused with provenance, and 61 of 1,895 without; 0.11 s. But a last session on fewer servers, all silent, got `agree` over a split that lasts. |
+| **The same, but any recorder that is cut off refuses `agree` past a close** | That false `agree` is gone. Of 209 such queries with provenance in `TestFleet`, 31 are refused: all its closed healthy rooms, and no split or page. Without provenance, 10 of 184 more are, all bad loads. |
+
+A count alone doesn't scale, since 4,000 recorders always have three silent. The 2% is a judgement. With 3 of 30 silent the count refuses again.
+
+What is left is said in the report: a stay on a silent server that a resync has ended gets `agree` with `unheard`, and a split may not be the earliest.
+
+## What a call costs
+
+The full call had every recorder vouch for each query: 1,900 vouches a second on a node with 400 recorders and five queries a second, and 7,900 with 4,000. `Muster` shares tokens, waits for nobody overdue, and asks only since the room's last opening where that is enough. It stays under 1,000. A closed room's `agree` then takes 0.5 s at 400 recorders, and 4.9 s at 4,000.
+
+A muster calls a recorder silent if any one node does, so only the full call may refuse. That at first took 8 s after a freeze, until the connection timed out. Refusing on the muster was rejected: a recorder that one node has lost would refuse every closed room. The node instead gives up on one that holds a token for 2 s without any call, since a sound one calls within four rounds even when it is behind. On real processes that is 1.6 s against 8.1 s. The price is a refusal during a pause of 2 to 10 s that was waited out before.
+
+Notes alone ask only who has been silent for ten seconds, which waits for nobody.
+
+## Seams
+
+In 2,000 healthy model rooms with a lost, overlapping or swapped run, 1,801 had a false culprit or lead. None has once a value that differs across a run's start is a `gap`. Of real faults soon after such a start, all `misapplied` and `duplicate` are still named, and 24% of skips and 37% of drifts are refused. Hosts that restore at each load have no seams.
+
+A run can't name its predecessor, which may be on a server that is cut off. An epoch for restores of all nodes would miss those that no node notices.
+
+## What failed on the way
+
+- A muster took a node of cfadaba, which lacks the call, for one that is down, and so missed a recorder that it alone knew.
+- An export kept the muster's word, and refused for good where its source agreed.
+- An excuse that failed for lack of nodes stayed on the one that it had reached, and gave a false `agree` after that node's restart. The client now lists the rolls first. A partition within that one round trip can still leave it there; ending that needs excuses that carry their age, on disk too.
+- With a stranger silent, an unknown replica was refused though the same call had just brought its log.
+- A test failed 2 runs in 12, and then none in 62. Holding up the openings by a millisecond made it fail each time: the query overtook them, and called the room `expired`. A room with nothing retained now calls the roll, as an unknown one does.
