@@ -15,6 +15,8 @@ These were weighed by reasoning, and only the last was built.
 
 The comparison and the append share the log's lock. In `TestACheckNeverLiesAtAnotherStatesPosition` a host with no lock at all reports 3,000 times while it applies, and each check that is kept has its position's state.
 
+On a real cluster, with two replicas of 300 events that were watched every 20 ms, a healthy room agreed and a quiet change to one key was a `drift`. Logs that began late with no restore agreed, and unwatched were refused as `earlier`.
+
 The first check waits for the log's first record. Before that the state is tied to no events, and a replica that is still fetching its snapshot would state that it is empty.
 
 The warning for a reopened log with no `Restore` has a callback of its own. Hosts that follow the docs may take any `OnError` for a loss.

@@ -27,7 +27,7 @@ The prototype took three real nodes through an upgrade at about 400 records a se
 | Two do | 20,110 | 22 s |
 | The admin dies after the vote | 12,050 | 25 s |
 
-It waits for conditions and times nothing, so it shows that saving goes on with each node down, and not how slow it gets.
+All of them passed five times of five when run at once on two cores of a busy machine. It waits for conditions and times nothing, so it shows that saving goes on with each node down, and not how slow it gets.
 
 ## What it doesn't show
 

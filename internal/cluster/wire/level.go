@@ -2,7 +2,9 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 )
@@ -27,13 +29,24 @@ func levelOf(first header) cluster.Level {
 	return cluster.Level(first.code)
 }
 
+var errOldNode = errors.New("it runs an older release")
+
 // checkLevel refuses a node that doesn't know the cluster's level, which then counts as down.
 // Its own folder can't be relied on to stop it, since an empty one has no version.
 func (l *link) checkLevel() error {
 	if level := l.view.Map().Level; l.remote.Role&cluster.RoleNode != 0 && l.remoteLevel < level {
-		return fmt.Errorf("it runs an older release, of level %d, and the cluster is at level %d", l.remoteLevel, level)
+		return fmt.Errorf("%w, of level %d, and the cluster is at level %d", errOldNode, l.remoteLevel, level)
 	}
 	return nil
+}
+
+// isRepeat reports whether a connection's end needn't be logged. An old node tries again ten times a second.
+func (s *Server) isRepeat(cause error) bool {
+	if !errors.Is(cause, errOldNode) {
+		return false
+	}
+	minute := time.Now().Unix() / 60
+	return s.oldNodeMinute.Swap(minute) == minute
 }
 
 // Outdated counts the open connections on which a program of a lower level than the server's has called m.

@@ -17,9 +17,8 @@ var plantedVerdict = fmt.Sprint("split b misapplied u:", plantedAt)
 func TestRollingUpgrade(t *testing.T) {
 	const closedRoom = planted + "-and-closed"
 	f := startFleet(t, func(f *fleet) {
-		killed := f.start(f.old, "killed")
-		killed.do("count spooled a 1 20")
-		killed.kill()
+		f.leaveSpool(f.old, "old-spool")
+		f.leaveSpool(f.now, "new-spool")
 	})
 	f.recordWhole(f.old, closedRoom)
 	stranger := f.start(f.old, "stranger")
@@ -28,8 +27,11 @@ func TestRollingUpgrade(t *testing.T) {
 	f.awaitListed(f.old, closedRoom)
 
 	f.rollNodes()
-	sweeper.stop(syscall.SIGTERM)
-	f.startSweeper(f.now)
+	for _, r := range []release{f.now, f.old, f.now} {
+		sweeper.stop(syscall.SIGTERM)
+		sweeper = f.startSweeper(r)
+		f.awaitListed(r, closedRoom)
+	}
 	f.awaitStatus("level 0, and every node is ready")
 	f.admin(f.now, 0, "at level 1", "upgrade")
 	f.awaitStatus("the cluster is at level 1\nrecorders of an older release: 2\n")
@@ -37,9 +39,8 @@ func TestRollingUpgrade(t *testing.T) {
 	f.admin(f.old, 2, "older than the cluster", "set", "--retention", "10d")
 	f.tryToGoBack("n3")
 
-	heir := f.start(f.now, "killed")
-	heir.do("count spooled a 21 30", "stop 120")
-	Equal(t, "the records of the log that was in an old spool", len(f.cat(f.now, "spooled", "a", "--until", "a:30")), 30)
+	f.continueSpool(f.now, "old-spool")
+	f.continueSpool(f.old, "new-spool")
 	f.awaitListed(f.now, closedRoom)
 
 	// A page, while a node is dead and a server that never had the room is frozen.
@@ -119,6 +120,19 @@ func (f *fleet) recordWhole(r release, room string) {
 	cmd := f.command(r, "splitpoint", "record", "--complete")
 	cmd.Stdin = strings.NewReader(lines.String())
 	f.spawn(cmd).awaitExit(0, "")
+}
+
+// leaveSpool is for when no node is up. The spool's folder is named for its room.
+func (f *fleet) leaveSpool(r release, room string) {
+	killed := f.start(r, room)
+	killed.do("count " + room + " a 1 20")
+	killed.kill()
+}
+
+func (f *fleet) continueSpool(r release, room string) {
+	f.Helper()
+	f.start(r, room).do("count "+room+" a 21 30", "stop 120")
+	Equal(f.T, "the records of "+room, len(f.cat(f.now, room, "a", "--until", "a:30")), 30)
 }
 
 func (f *fleet) startSweeper(r release) *daemon {
