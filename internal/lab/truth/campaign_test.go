@@ -601,7 +601,7 @@ func rankWithNoOrderlyReplica(t *testing.T, rooms uint64, pinned ...uint64) {
 				return noRoom
 			}
 			if _, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following); failed != nil {
-				return failed
+				return room.shrink(t.Context(), fmt.Sprint("ranking-", seed), failed)
 			}
 		}
 		return nil

@@ -36,6 +36,9 @@ func TestTwinsOfAnExpiredRestartThatClaimsALateParent(t *testing.T) {
 		}
 		expect.Equal(t, "a duplicate passes", truth.NewJudge(room).Check(duplicate("b"), lost) == nil, i == 0)
 		texts[i] = retainedLines(room, lost, false)
+		got := askAbout(t, story, style, truth.View{Expired: map[string]history.Pos{"b": 3}})
+		expect.Equal(t, "the reason", got.Reason, "expired")
+		expect.Equal(t, "a lead", got.Lead, nil)
 	}
 	if !slices.Equal(texts[0], texts[1]) {
 		t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
@@ -84,8 +87,7 @@ func TestPinnedLateParents(t *testing.T) {
 	}
 }
 
-func TestOpenBugAnExpiredClaimMakesNoFalseDuplicate(t *testing.T) {
-	expect.OpenBug(t, "expired-claim-makes-a-late-parent-a-duplicate")
+func TestAnExpiredClaimMakesNoFalseDuplicate(t *testing.T) {
 	for _, seed := range []uint64{1320, 70153, 9000023} {
 		examineSeed(t, "parents_that_come_late_among_lives", seed)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
@@ -93,4 +94,38 @@ func TestASkipPastAPageExcusesNoDrift(t *testing.T) {
 
 func TestAWrongReducersMarksMakeNoLogLate(t *testing.T) {
 	examineSeed(t, "a_shared_fault_and_another_on_its_key", 24000017)
+}
+
+// askAbout returns the one answer that a story gets, which the judge has accepted.
+func askAbout(t *testing.T, story sim.Story, style sim.Style, view truth.View) *verdict.Report {
+	t.Helper()
+	room := &trial{plan: &plan{Rand: rand.New(rand.NewPCG(1, 1)), interval: 1, style: style}, story: story}
+	room.enact()
+	report, failed := room.askEach(t.Context(), view, oracle, unswept)
+	if failed != nil {
+		t.Fatal(failed.String())
+	}
+	return report
+}
+
+// Replica b counts one too many before its log begins, and then ignores an add. A healthy one that got that add again leaves the same records.
+func TestALateCaptureWithAnErrorThatCancelsAnOlderOneAgreesOnlyAfterChecks(t *testing.T) {
+	examineLateSeed(t, "two_errors_cancel", 40074)
+	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "k"), write(id("x", 3), "add", "j")
+	twice := x1
+	twice.Slip, twice.Other = sim.Mistaken, []byte(`{"key":"k","n":2,"op":"add"}`)
+	for want, last := range map[string][]sim.Act{"refused earlier": nil, "agree": {{Kind: sim.Inspect}}} {
+		story := storyOf([][]sim.Act{append([]sim.Act{x1, x2, x3}, last...), append([]sim.Act{twice, ignored(x2), x3}, last...)})
+		room := &trial{plan: &plan{Rand: rand.New(rand.NewPCG(1, 1))}, story: story}
+		room.enact()
+		view := begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
+		report := expect.Must(verdict.Bisect(t.Context(), expect.Must(room.captureLate(view)), query(room.room, view)))
+		report.Suspect = nil
+		expect.Equal(t, "the answer", answer(report), want)
+	}
+}
+
+// A log that lacks an origin's first event, and finds its key written, may have begun after it.
+func TestAPageWhoseDriftPassesForALateStartIsRefused(t *testing.T) {
+	examineSeed(t, "a_shared_fault_and_another_on_its_key", 25000085)
 }

@@ -6,11 +6,6 @@ import (
 	"example.com/splitpoint/internal/base/expect"
 )
 
-func TestOpenBugALateCaptureAgreesOverAnErrorThatCancelsAnOlderOne(t *testing.T) {
-	expect.OpenBug(t, "late-capture-agrees-over-an-error-that-cancels")
-	examineLateSeed(t, "two_errors_cancel", 40074)
-}
-
 func TestOpenBugASplitLivesOnInAnHeirWhoseStartExpiredFirst(t *testing.T) {
 	expect.OpenBug(t, "heir-whose-start-expires-first-passes-for-a-healing")
 	examineSeed(t, "a_bug_that_comes_back_after_restores", 8000028)
@@ -36,9 +31,4 @@ func TestOpenBugAHealthyBoardAgreesAtTheEdgeOfRetention(t *testing.T) {
 func TestOpenBugASkipsPositionsAreTheSameHoweverItIsAsked(t *testing.T) {
 	expect.OpenBug(t, "positions-of-a-skip-depend-on-the-way-of-asking")
 	examineSeed(t, "a_fault_among_lives", 11000120)
-}
-
-func TestOpenBugAPageNamesADriftBeforeAKeysFirstUse(t *testing.T) {
-	expect.OpenBug(t, "page-takes-a-drift-for-a-late-start")
-	examineSeed(t, "a_shared_fault_and_another_on_its_key", 25000085)
 }

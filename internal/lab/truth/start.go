@@ -18,17 +18,13 @@ func (h *hearing) records(l *lineage) []step {
 }
 
 // opens reports whether a lineage's records begin with a restore that says which events it had.
-// One with an empty cut says so only if its state is empty too.
+// An empty cut doesn't, since a product that has no cut gives that too.
 func (h *hearing) opens(l *lineage) bool {
 	if !h.Unplaced && len(h.sinceCapture(l)) < len(l.steps) {
 		return true
 	}
 	records := h.records(l)
-	if len(records) == 0 || !isRestore(records[0].Moment) {
-		return false
-	}
-	first := records[0]
-	return !h.cut(first.Moment).empty() || len(first.Writes) == 0
+	return len(records) > 0 && isRestore(records[0].Moment) && !h.cut(records[0].Moment).empty()
 }
 
 // showsALateStart reports whether any log's records show that capture began in a running room.
@@ -40,7 +36,7 @@ func (h *hearing) looksLate(l *lineage) bool {
 	case h.opens(l):
 		return false
 	case len(h.linked(l)) == len(l.steps):
-		return h.passesForLate(l) || h.findsASkippedKeyWritten(l)
+		return h.passesForLate(l) || !isRestore(h.records(l)[0].Moment) && h.findsASkippedKeyWritten(l)
 	}
 	return h.findsAValue(l) || h.followsAnUnheldEvent(l)
 }

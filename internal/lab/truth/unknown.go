@@ -28,6 +28,8 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 	switch {
 	case !h.seesStart() && h.hasRestores(), h.Late:
 		return true // its wrong side may go on in a log whose start is lost
+	case h.Merged && h.mergeHides(c.Keys):
+		return true
 	case c.Kind == verdict.Drift && len(c.Keys) == 0:
 		return h.planted() > 1 // only hashes show it, and another fault moves those too
 	}
@@ -36,6 +38,16 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 		another := s.fault == nil || s.fault.planted != f.planted
 		return another && len(f.carriers) > 0 && (f.hashed() || slices.Contains(c.Keys, f.keys[0]))
 	})) > 0
+}
+
+// mergeHides reports whether nothing says what a merge left of some keys: no record gives
+// them from there on, and a hash can't, since something else went wrong too.
+func (h *hearing) mergeHides(keys []string) bool {
+	given := slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		merge := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
+		return merge >= 0 && slices.ContainsFunc(keys, func(key string) bool { return h.room.Listed || h.gives(l.steps[merge:], key) })
+	})
+	return !given && (h.room.Whole > 0 || h.planted() > 1 || h.anyPair(h.orderMatters))
 }
 
 func (h *hearing) hasRestores() bool {

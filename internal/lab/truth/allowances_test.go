@@ -1,0 +1,107 @@
+package truth_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+func classOf(m *truth.Mistake) string {
+	if m == nil {
+		return ""
+	}
+	return m.Class
+}
+
+// Each rule of the judge is tried on both of its sides.
+func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
+	type (
+		acts    = []sim.Act
+		culprit = verdict.Culprit
+	)
+	var (
+		x1, x2, x3        = write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
+		save, load, check = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}, sim.Act{Kind: sim.Inspect}
+		open              = sim.Act{Kind: sim.Open}
+		migrate           = sim.Act{Kind: sim.Load, Migrates: true, Payload: []byte(`{"key":"unit","n":1,"op":"add"}`)}
+		odd               = sim.Act{Kind: sim.Load, Payload: []byte(`{"key":"unit","n":2,"op":"add"}`)}
+		late              = begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
+		traced            = sim.Style{From: true, Checked: true, Listed: true}
+		agree             = verdict.Report{Outcome: verdict.Agree}
+	)
+	skipOf := func(a sim.Act) *culprit { return &culprit{Kind: verdict.Skipped, ID: &a.ID, Replica: "b"} }
+	refused := func(reason source.Reason, suspect *culprit) verdict.Report {
+		return verdict.Report{Outcome: verdict.Refused, Reason: reason, Suspect: suspect}
+	}
+	loaded := func(replica string, healed verdict.Healing) verdict.Report {
+		r := driftIn("unit", replica, 0, 1, nil)
+		r.Culprit.Healed = healed
+		return r
+	}
+	unsure := culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: verdict.HealingUnknown}
+	const needless = "a needless refusal as "
+	for name, c := range map[string]struct {
+		style  sim.Style
+		room   []acts
+		view   truth.View
+		report verdict.Report
+		class  string // none if the report is right
+	}{
+		"late logs agree with no hash": {room: []acts{{x1, x2}, {x1, x2}}, view: late, report: agree, class: "agree on a late log with no hash"},
+		"late logs agree over a split": {room: []acts{{x1, x2}, {ignored(x1), x2}}, view: late, report: agree, class: "agree, though they end unequal"},
+		"late logs agree with hashes":  {room: []acts{{x1, x2, check}, {x1, x2, check}}, view: late, report: agree},
+		"late logs are refused":        {room: []acts{{x1, x2}, {x1, x2}}, view: late, report: refused(source.Earlier, nil)},
+		"late logs are refused with hashes": {
+			room: []acts{{x1, x2, check}, {x1, x2, check}}, view: late, report: refused(source.Earlier, nil), class: needless + "earlier",
+		},
+		"a skip rests on an empty start": {room: []acts{{x1, x2}, {x2}}, report: refused(source.Earlier, skipOf(x1))},
+		"a skip follows an opening restore": {
+			room: []acts{{open, x1, x2}, {open, x2}}, report: refused(source.Earlier, skipOf(x1)), class: needless + "earlier",
+		},
+		"a skip follows its own ancestor": {
+			room: []acts{{x1, x2, x3}, {x1, x3}}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",
+		},
+		"a skipper may have moved": {room: []acts{{x1, x2, x3}, {x1, x3, save}, {load, x2}}, report: refused(source.Undecided, skipOf(x2))},
+		"a skipper says that it moved": {
+			style: traced, room: []acts{{x1, x2, x3}, {x1, x3, save}, {load, x2}}, report: refused(source.Undecided, skipOf(x2)), class: needless + "undecided",
+		},
+		"every log has the suspect's event": {
+			room: []acts{{x1, x2, x3}, {x1, x2, x3}}, view: late, report: refused(source.Earlier, skipOf(x2)), class: "suspect: against the records",
+		},
+		"whole logs leave a healing unknown": {
+			room: []acts{{x1, x2}, {ignored(x1), x2}}, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+		},
+		"a shared migration heals": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Healed)},
+		"a shared migration lasts": {
+			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Unhealed), class: "not healed, though all have migrated",
+		},
+		"the odd loader is named": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("d", verdict.Unhealed)},
+		"a sound loader is named": {
+			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("b", verdict.Unhealed), class: "a sound loader is named for an odd one",
+		},
+	} {
+		expect.Equal(t, name, classOf(truth.NewJudge(sim.Enact(storyOf(c.room), c.style)).Check(&c.report, c.view)), c.class)
+	}
+}
+
+func TestWrongListingsAreCaught(t *testing.T) {
+	x := write(id("x", 1), "add", "k")
+	healthy := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x}, []sim.Act{x}))
+	split := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x}, []sim.Act{ignored(x)}))
+	named := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Misapplied, ID: &x.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true}}}
+	differing := verdict.Listing{Unexplained: "they differ"}
+	var all truth.View
+
+	expect.Equal(t, "a real split", classOf(split.CheckListing(named, all)), "")
+	expect.Equal(t, "a false one", classOf(healthy.CheckListing(named, all)), "listing: a false misapplied")
+	expect.Equal(t, "a false one on the way", classOf(healthy.CheckEarlyListing(named, all)), "early listing: a false misapplied")
+	expect.Equal(t, "a real difference", classOf(split.CheckListing(differing, all)), "")
+	expect.Equal(t, "a false difference", classOf(healthy.CheckListing(differing, all)), "listing: equal replicas are said to differ")
+	named.Splits[0].Healed = verdict.Healed
+	expect.Equal(t, "a false healing", classOf(split.CheckListing(named, all)), "listing: healed, though never equal again")
+}
