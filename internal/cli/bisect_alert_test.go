@@ -2,11 +2,9 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"example.com/splitpoint/history"
-	. "example.com/splitpoint/internal/base/expect"
 )
 
 // pageOf is the command for a's and b's hashes, each given as its counts of x and y.
@@ -62,20 +60,6 @@ func TestLaterRecordsDoNotRefuseAPageOverASkip(t *testing.T) {
 			newShell(t, newCounters("a: y1 x1-5 \n b: y1 "+b)).expect(pageOf(3, 1, 2, 1) + " --around T3" + want)
 		})
 	}
-}
-
-const lostLateParent = "a: y1 x1-3 z1 \n b: y1 x1 x3 x2~ y2"
-
-func TestAPageCannotTellALostLateParentFromASkip(t *testing.T) {
-	records := func(script string) string { return string(Must(os.ReadFile(newShell(t, newCounters(script)).file))) }
-	if records(lostLateParent) != records("a: y1 x1-3 z1 \n b: y1 x1 x3 z1~ y2") {
-		t.Error("the records of the two pasts differ")
-	}
-}
-
-func TestOpenBugAPageCallsALostLateParentSkipped(t *testing.T) {
-	OpenBug(t, "page-calls-a-lost-late-parent-skipped")
-	newShell(t, newCounters(lostLateParent)).expect(pageOf(3, 1, 2, 1) + " --around T3 => 0 b lacks event x:2")
 }
 
 func TestALagIsNotBlamedOnADriftThatCameAfterACheck(t *testing.T) {

@@ -494,7 +494,10 @@ func (r *boundedRoom) checkSuggestions() {
 	Check(json.Unmarshal([]byte(out), &first))
 	for _, step := range first.Next {
 		args := strings.Fields(strings.Replace(step.Command, " --local "+file, "", 1))[1:]
-		code, out, notes := r.run(file, append(args, "--json")...)
+		if args[0] != "cat" { // which prints nothing else
+			args = append(args, "--json")
+		}
+		code, out, notes := r.run(file, args...)
 		var next verdict.Report
 		if args[0] == "bisect" && code != 2 {
 			Check(json.Unmarshal([]byte(out), &next))

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // splitsRows is how much of each list is shown without --all.
@@ -75,11 +76,11 @@ func printSplits(w io.Writer, summary sweep.Summary, all, grouped bool) error {
 	out := &tables{Writer: bufio.NewWriter(w), all: all}
 	if grouped {
 		printTable(out, "SPLITS\tROOMS\tKIND\tBUILDS\tPAYLOAD\tSERVERS\tFIRST FOUND\tSTART FROM", summary.Groups, func(g sweep.Group) []string {
-			return []string{comma(g.Splits), comma(g.Rooms), nameCell(string(g.Kind)), buildsCell(g.Cause), shapeCell(g.Cause), serversCell(g.Servers), timeCell(g.First), nameCell(g.Room)}
+			return []string{comma(g.Splits), comma(g.Rooms), render.Kind(g.Kind, g.Readings), buildsCell(g.Cause), shapeCell(g.Cause), serversCell(g.Servers), timeCell(g.First), nameCell(g.Room)}
 		})
 	}
 	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD\tKEYS", summary.Splits, func(f sweep.Finding) []string {
-		return []string{nameCell(f.Room), nameCell(string(f.Kind)), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), buildsCell(f.Cause), shapeCell(f.Cause), render.Names(f.Keys)}
+		return []string{nameCell(f.Room), render.Kind(f.Kind, f.Readings), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), buildsCell(f.Cause), shapeCell(f.Cause), keysCell(f)}
 	})
 	printTable(out, "ROOM\tREPLICA BEHIND\tEVENTS\tFIRST\tSINCE", summary.Behind, func(l sweep.Laggard) []string {
 		return []string{nameCell(l.Room), nameCell(l.Replica), comma(int(l.Events)), nameCell(l.First), timeCell(l.Since)}
@@ -122,6 +123,13 @@ func nameCell(name string) string    { return render.Name(cmp.Or(name, "-")) }
 func shapeCell(c sweep.Cause) string { return render.Line(cmp.Or(c.Payload, "-")) }
 func timeCell(t time.Time) string    { return t.UTC().Format(time.RFC3339) }
 
+func keysCell(f sweep.Finding) string {
+	if f.ShownBy == verdict.ByOwnHash {
+		return "(only own hashes differ)"
+	}
+	return render.Names(f.Keys)
+}
+
 // buildsCell puts the build at fault first.
 func buildsCell(c sweep.Cause) string {
 	others := render.Names(slices.DeleteFunc(slices.Clone(c.Builds), func(build string) bool { return build == c.Build }))
@@ -162,6 +170,9 @@ func (app *App) explainSweepers(summary sweep.Summary) error {
 	}
 	fmt.Fprintf(app.Stderr, "%s in %s; %s at work, %v behind.\n", render.Count(len(summary.Splits), "split"),
 		render.Count(len(rooms), "room"), render.Count(len(summary.Sweepers), "sweeper"), all.Lag.Round(time.Second))
+	if unlisted := sweep.CountUnlisted(summary.Splits); unlisted > 0 {
+		fmt.Fprintf(app.Stderr, "The list leaves out %s, since it has at most %d of a room.\n", render.Count(unlisted, "more split"), verdict.ListedSplits)
+	}
 	if all.Starting {
 		fmt.Fprintln(app.Stderr, "The list may be incomplete: a sweeper has taken rooms over, and is still going through them.")
 	}

@@ -62,7 +62,7 @@ func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*verdict.Report,
 	if other.worth() <= recheck.worth() {
 		recheck.Fixed, recheck.Fix, recheck.Original = other.Fixed, other.Fix, other.Original
 	} else if other.worth() == mended {
-		recheck.Fix = "it mends the lasting split, but not the one that had healed: " + recheck.Fix
+		recheck.Fix = "it mends the lasting split, but not the earlier one: " + recheck.Fix
 	}
 	return report, recheck, nil
 }
@@ -99,6 +99,7 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.
 	case report.Outcome == verdict.Split:
 		recheck.Rechecked = append(recheck.Rechecked, proofs[report.Culprit.Kind])
 		report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
+		report.Unheard, report.Begins = original.Unheard, original.Begins
 	case report.Outcome == verdict.Agree && recheck.worth() != mended:
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
 		report.Outcome, report.Reason = verdict.Refused, source.Reducer
@@ -113,7 +114,7 @@ func (c *Case) taken() []string {
 	}
 	switch c.Report.Culprit.Kind {
 	case verdict.Skipped:
-		taken = append(taken, "That the replica never applied the event.")
+		taken = append(taken, "That the replica had not applied the event by the end of the range.")
 	case verdict.Drift:
 		taken = append(taken, "That no record in between explains the change.")
 	case verdict.Order:

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // The lanes' grid, in pixels. A box is 62 by 36, as page.html draws it.
@@ -16,6 +17,8 @@ const (
 	marginTop   = 84
 	halfBox     = 18
 	letterWidth = 9
+	// labelLetterWidth is of the smaller, proportional letters of a window's label.
+	labelLetterWidth = 7
 )
 
 // drawing is a scene laid out for page.html.
@@ -36,7 +39,7 @@ type box struct {
 	stop *inspect.Stop
 }
 
-func draw(scene *inspect.Scene) *drawing {
+func draw(scene *inspect.Scene, c *verdict.Culprit) *drawing {
 	d := &drawing{Height: marginTop + (len(scene.Lanes)-1)*laneHeight + 2*halfBox}
 	rows := make([][]box, len(scene.Lanes))
 	left, focusColumn := 0, 0
@@ -63,6 +66,9 @@ func draw(scene *inspect.Scene) *drawing {
 			X: x, Y: y + 5, Path: fmt.Sprintf("M%d %dH%d", x+14, y, d.Width-14),
 			Text: shorten(lane.Replica, 16), Title: Name(lane.Replica),
 		})
+		if lane.Replica == inspect.Drifter(c) {
+			d.bracket(rows[i], c)
+		}
 	}
 	if scene.Match != nil {
 		d.cut(rows)
@@ -84,7 +90,7 @@ func boxes(lane inspect.Lane) []box {
 		next = stop.Pos + 1
 		b := box{shape{Class: string(stop.Role), Text: stopName(stop.Record), Under: fmt.Sprint(stop.Pos), Title: stopTitle(stop.Record)}, stop}
 		if stop.Role == inspect.Absent {
-			b.Under, b.Title, next = "skipped", eventName(&stop.ID)+" was never applied here", stop.Pos
+			b.Under, b.Title, next = "skipped", eventName(&stop.ID)+" had not been applied here", stop.Pos
 		} else if stop.Matched && stop.Role == inspect.Bystander {
 			b.Class = "matched"
 		}

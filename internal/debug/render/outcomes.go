@@ -1,7 +1,6 @@
 package render
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -17,7 +16,7 @@ func outcomes(c *verdict.Culprit, width int) (facts []fact) {
 		}
 		var values []string
 		for _, key := range c.Keys[:min(len(c.Keys), 3)] {
-			if slices.Contains(result.Replicas, c.Replica) && slices.Contains(assumed(c), key) {
+			if slices.Contains(result.Replicas, c.Replica) && slices.Contains(c.AssumedKeys(), key) {
 				values = append(values, Name(key)+" is not listed")
 			} else if value, listed := result.After[key]; listed {
 				values = append(values, Name(key)+" is "+Value(value, width/2))
@@ -34,47 +33,4 @@ func outcomes(c *verdict.Culprit, width int) (facts []fact) {
 		facts = append(facts, fact{Name: "outcome", Text: "and " + Count(more, "other") + ", which --json lists"})
 	}
 	return facts
-}
-
-// assumed returns the keys whose values the culprit's record doesn't give.
-func assumed(c *verdict.Culprit) (keys []string) {
-	for _, value := range c.Evidence.Values {
-		if value.Assumed {
-			keys = append(keys, value.Key)
-		}
-	}
-	return keys
-}
-
-// minority warns where most replicas are against the reducer, since it may be the reducer that has the bug.
-func minority(c *verdict.Culprit) string {
-	var with, against []string
-	for _, result := range c.Outcomes {
-		if isExpected(result, c) {
-			with = append(with, result.Replicas...)
-		} else {
-			against = append(against, result.Replicas...)
-		}
-	}
-	switch {
-	case c.Kind != verdict.Misapplied || len(against) <= max(len(with), 1):
-		return ""
-	case len(with) == 0:
-		return "No replica recorded what the reducer gives. Check that it is the build that you trust."
-	default:
-		return fmt.Sprintf("The reducer sides with a minority: %s, against %s. Check that it is the build that you trust.", Names(with), Names(against))
-	}
-}
-
-func isExpected(result verdict.Result, c *verdict.Culprit) bool {
-	for _, value := range c.Evidence.Values {
-		after, listed := result.After[value.Key]
-		if !listed {
-			after = value.Before
-		}
-		if orAbsent(after) != orAbsent(value.Expected) {
-			return false
-		}
-	}
-	return len(c.Evidence.Values) > 0 || !slices.Contains(result.Replicas, c.Replica)
 }

@@ -44,7 +44,7 @@ func (v *Verdict) HTML(w io.Writer) error {
 	}
 	p := page{story: v.story(pageWidth), Style: template.CSS(pageStyle), Replicas: Names(v.Replicas)}
 	if v.Scene != nil {
-		p.Splits[0].Lanes = draw(v.Scene)
+		p.Splits[0].Lanes = draw(v.Scene, v.Leading())
 	}
 	if v.Outcome != verdict.Split {
 		p.Extents, p.Folded = extents(v.Report)

@@ -61,7 +61,8 @@ func (s *Sweeper) publish(f *file) {
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
 
 // fileSplits takes in the splits that a visit found. Unless they are complete, those listed so far stay as they are.
-func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdict.Culprit, complete bool) error {
+func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.Listing, complete bool) error {
+	culprits := listing.Splits
 	s.mu.Lock()
 	f := s.files[room]
 	if len(culprits) > 0 {
@@ -81,6 +82,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	kept := len(found)
 	for _, c := range culprits {
 		split := findingOf(room, c)
+		split.Unlisted = listing.Unlisted
 		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident) }) {
 			found = split.addTo(found)
 		}

@@ -48,6 +48,9 @@ type Finding struct {
 	Time   time.Time       `json:"time,omitzero"` // of the record that shows it
 	Found  time.Time       `json:"found"`
 	Cause
+	ShownBy string `json:"cause,omitempty"` // drift: own_hash, check or restore, unless an event showed it
+	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
+	Unlisted int `json:"unlisted,omitempty"`
 	// FiresUntil is when its alert resolves. It is set in a post that will be repeated.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
 }
@@ -67,10 +70,13 @@ type Incident struct {
 
 // Cause is what the findings of one bug tend to share, besides their kind.
 type Cause struct {
-	Group   string   `json:"group"`             // a digest of the kind and the rest
+	Group   string   `json:"group"`             // a digest of the kind, the builds and the payload
 	Build   string   `json:"build,omitempty"`   // of the replica at fault
 	Builds  []string `json:"builds,omitempty"`  // of all that applied the event
 	Payload string   `json:"payload,omitempty"` // its shape
+	// Readings lists, the kind first, what may have happened if the kind isn't sure. A Group has those of any of its findings.
+	// They are no part of the digest, since one bad deploy is a minority in some rooms and a majority in others.
+	Readings []verdict.Reading `json:"readings,omitempty"`
 }
 
 const maxFindingKeys, maxFindingBuilds = 4, 16
@@ -78,7 +84,7 @@ const maxFindingKeys, maxFindingBuilds = 4, 16
 func findingOf(room string, c *verdict.Culprit) Finding {
 	f := Finding{
 		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
-		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c),
+		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c), ShownBy: c.Cause,
 	}
 	if !c.Time.IsZero() {
 		f.Shown = c.Time.UnixNano()
@@ -107,7 +113,7 @@ func logsOf(c *verdict.Culprit) string {
 }
 
 func causeOf(c *verdict.Culprit) Cause {
-	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds)), Payload: c.Evidence.Shape}
+	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds)), Payload: c.Evidence.Shape, Readings: c.Readings}
 	for _, outcome := range c.Outcomes {
 		cause.Builds = append(cause.Builds, outcome.Builds...)
 	}
@@ -189,6 +195,7 @@ func groupsOf(findings []Finding) []Group {
 	groups := []Group{}
 	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
 		g := Group{Kind: members[0].Kind, Cause: members[0].Cause, Tally: tallyOf(members)}
+		g.Readings = readingsOf(members)
 		for replica, blaming := range partition(members, func(f Finding) string { return f.Replica }) {
 			g.Servers = append(g.Servers, Server{replica, tallyOf(blaming)})
 		}
@@ -197,6 +204,25 @@ func groupsOf(findings []Finding) []Group {
 	}
 	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Group, b.Group)) })
 	return groups
+}
+
+func readingsOf(findings []Finding) (readings []verdict.Reading) {
+	for i := range findings {
+		for _, reading := range findings[i].Readings {
+			if !slices.Contains(readings, reading) {
+				readings = append(readings, reading)
+			}
+		}
+	}
+	return readings
+}
+
+// CountUnlisted counts the incidents for which the lists of some findings' rooms have no place.
+func CountUnlisted(findings []Finding) (total int) {
+	for _, inRoom := range partition(findings, func(f Finding) string { return f.Room }) {
+		total += slices.MaxFunc(inRoom, func(a, b Finding) int { return a.Unlisted - b.Unlisted }).Unlisted
+	}
+	return total
 }
 
 func tallyOf(findings []Finding) Tally {

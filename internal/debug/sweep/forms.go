@@ -34,9 +34,13 @@ func splitBody(findings []Finding) (any, error) {
 		Format int    `json:"format"`
 		Room   string `json:"room"`
 		Incident
-		Keys  []string  `json:"keys"`
-		Found time.Time `json:"found"`
-	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC()}, nil
+		Keys     []string          `json:"keys"`
+		Found    time.Time         `json:"found"`
+		Healed   verdict.Healing   `json:"healed"`
+		Readings []verdict.Reading `json:"readings,omitempty"`
+		ShownBy  string            `json:"cause,omitempty"`
+		Unlisted int               `json:"unlisted,omitempty"`
+	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted}, nil
 }
 
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
@@ -57,7 +61,7 @@ func alertmanagerBody(findings []Finding) (any, error) {
 				"incident": fmt.Sprintf("%x.%d", f.Shown, f.Nth),
 			},
 			Annotations: map[string]string{
-				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + ".",
+				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + andUnlisted(f.Unlisted) + ".",
 				"command": bisectCommand(f.Room),
 			},
 			StartsAt: f.Found.UTC(), EndsAt: f.FiresUntil.UTC(),
@@ -67,13 +71,21 @@ func alertmanagerBody(findings []Finding) (any, error) {
 }
 
 func headline(kind verdict.Kind, c Cause) string {
+	what := render.Kind(kind, c.Readings)
 	switch {
 	case c.Build != "":
-		return fmt.Sprintf("%s, on build %s", kind, render.Name(c.Build))
+		return fmt.Sprintf("%s, on build %s", what, render.Name(c.Build))
 	case len(c.Builds) > 0:
-		return fmt.Sprintf("%s, on %s", kind, render.Names(c.Builds))
+		return fmt.Sprintf("%s, on %s", what, render.Names(c.Builds))
 	}
-	return string(kind)
+	return what
+}
+
+func andUnlisted(incidents int) string {
+	if incidents == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (and %s, too many to post)", render.Count(incidents, "more incident"))
 }
 
 func bisectCommand(room string) string {
@@ -90,6 +102,8 @@ type templateData struct {
 	Builds               []string
 	Payload, Room, First string
 	Splits, Rooms        int
+	Unlisted             int
+	Readings             []verdict.Reading
 	Servers              []Server
 	Findings             []templateFinding
 }
@@ -97,13 +111,14 @@ type templateData struct {
 // templateFinding lets a template ask `if .Healed`, which holds only where the records prove it.
 type templateFinding struct {
 	Finding
-	Healed bool
+	Healed  bool
+	Healing string // yes, no or unknown
 }
 
 func templateFindings(findings []Finding) []templateFinding {
 	all := make([]templateFinding, len(findings))
 	for i, f := range findings {
-		all[i] = templateFinding{f, f.Healed == verdict.Healed}
+		all[i] = templateFinding{f, f.Healed == verdict.Healed, f.Healed.String()}
 	}
 	return all
 }
@@ -121,9 +136,10 @@ func Template(document []byte) (Form, error) {
 		if err := decoder.Decode(&value); err != nil {
 			return nil, err
 		}
-		g := groupsOf(findings)[0]
+		g, unlisted := groupsOf(findings)[0], CountUnlisted(findings)
 		return expand(value, execute, &templateData{
-			Summary: fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)),
+			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)) + andUnlisted(unlisted),
+			Readings: g.Readings, Unlisted: unlisted,
 			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings),
 		})

@@ -33,7 +33,7 @@ func TestWebhook(t *testing.T) {
 	if err := post("/ok"); err != nil {
 		t.Fatal(err)
 	}
-	Equal(t, "body", <-posted, `{"format":1,"room":"\"r\"","kind":"misapplied","id":"a:4","replica":"b","keys":["k"],"found":"1970-01-01T00:00:00Z"}`)
+	Equal(t, "body", <-posted, `{"format":1,"room":"\"r\"","kind":"misapplied","id":"a:4","replica":"b","keys":["k"],"found":"1970-01-01T00:00:00Z","healed":false}`)
 	if post("/moved") == nil {
 		t.Error("a redirect passed for delivery")
 	}

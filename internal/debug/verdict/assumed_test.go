@@ -53,6 +53,9 @@ func TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed(t *testing.T) {
 		twins = append(twins, linesOf(p))
 		c := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit
 		Equal(t, "the culprit", fmt.Sprint(c.Kind, c.Evidence.Values[0].Key, c.Evidence.Values[0].Assumed), fmt.Sprint(verdict.Misapplied, "card", true))
+		for _, c := range []*verdict.Culprit{c, p.sweep(t, p.capture()).Splits[0]} {
+			Equal(t, "its readings", fmt.Sprintln(c.Replica, c.Readings, c.Assumed), "b [misapplied drift] true\n")
+		}
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
@@ -74,6 +77,10 @@ func TestAMinorityThatTheReducerSidesWithIsInTheReport(t *testing.T) {
 		twins = append(twins, linesOf(p))
 		given := reducer.Func("given", compute)
 		Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: given})), "misapplied kim:6 on a [k] at [a:6 b:6 c:6] a+b/kv{k:-2} c/kv{k:5}")
+		src := p.capture()
+		for _, c := range []*verdict.Culprit{ask(t, src, verdict.Query{Reducer: given}).Culprit, sweep(t, verdict.NewSweeper(src, src, given)).Splits[0]} {
+			Equal(t, "its readings", fmt.Sprint(c.Readings), "[misapplied reducer]")
+		}
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
@@ -118,6 +125,9 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
 		sweep(t, verdict.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
 		Equal(t, "swept", gist(ask(t, src, q)), "agree")
+		notes := strings.Join(ask(t, src, q).Notes, " ")
+		Equal(t, "it says what it assumes", strings.Contains(notes, "assumed to hold no split under this one: --exhaustive"), true)
+		Equal(t, "the replicas end equal", a.hash(), b.hash())
 		q.Exhaustive = true
 		Equal(t, "exhaustive", gist(ask(t, src, q)), "misapplied a:1 on b [k] healed unwitnessed")
 	}

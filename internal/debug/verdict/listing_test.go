@@ -208,15 +208,16 @@ func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	Equal(t, "those that last", got, want)
 }
 
-func TestOpenBugEachIncidentOfABurstIsHandedToTheSweeper(t *testing.T) {
-	OpenBug(t, "burst-of-incidents-is-posted-only-in-part")
+func TestABurstsIncidentsAreListedOrCounted(t *testing.T) {
 	p, a, b := newPlay()
 	for range 2 * verdict.ListedSplits {
 		b.botch(a.make("cursor=1"), "cursor=7")
 		b.apply(a.make("cursor=2"))
 		run(2*pace, "n+1", a, b)
 	}
-	Equal(t, "incidents", len(p.sweep(t, p.capture()).Splits), 2*verdict.ListedSplits)
+	swept := p.sweep(t, p.capture())
+	Equal(t, "listed", len(swept.Splits), verdict.ListedSplits)
+	Equal(t, "incidents", len(swept.Splits)+swept.Unlisted, 2*verdict.ListedSplits)
 }
 
 func TestAReplicaThatHasMovedSinceItsGapIsNotListed(t *testing.T) {

@@ -47,6 +47,7 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 	if len(f.States) == 0 {
 		return r
 	}
+	f.mayHaveComeLate = append(f.mayHaveComeLate, found)
 	report.Notes = append(report.Notes, r.detail+". It is assumed to have skipped it")
 	return nil
 }

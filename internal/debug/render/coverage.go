@@ -1,0 +1,71 @@
+package render
+
+import (
+	"fmt"
+
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// tellCoverage says where an answer's knowledge ends.
+func (v *Verdict) tellCoverage(s *story) {
+	s.add("Sealed: the end of the log is unknown", sealed(v.Logs)...)
+	s.add("Unheard: a recorder is silent, and this answer doesn't cover what it may hold", unheard(v.Unheard)...)
+	s.add("Where the range begins", beginnings(v.Begins)...)
+	s.add("Last checks of the whole state", lastChecks(v.LastChecks)...)
+}
+
+func sealed(logs []verdict.Log) (lines []string) {
+	for _, log := range logs {
+		for _, pos := range log.SealedAfter {
+			lines = append(lines, fmt.Sprintf("Replica %s was sealed after position %d. What it applied before it went on elsewhere was never captured.", Name(log.Replica), pos))
+		}
+		if log.Sealed {
+			lines = append(lines, fmt.Sprintf("Replica %s has left. What it applied after position %d was never captured.", Name(log.Replica), log.To))
+		}
+	}
+	return fold(lines, "more seal")
+}
+
+func unheard(places []verdict.Missing) (lines []string) {
+	for _, m := range places {
+		lines = append(lines, fmt.Sprintf("Replica %s may have a run there that belongs at position %d.", Name(m.Replica), m.From))
+	}
+	return fold(lines, "more replica")
+}
+
+func beginnings(all []verdict.Beginning) []string {
+	if len(all) == 0 {
+		return nil
+	}
+	place := func(b verdict.Beginning) string {
+		if b.Pos == nil {
+			return Name(b.Replica) + " nowhere in the range"
+		}
+		return fmt.Sprintf("%s by position %d", Name(b.Replica), *b.Pos)
+	}
+	return []string{
+		"Older records have expired. Each replica has all the events that the others have lost: " + someOf(all, place) + ".",
+		"The range begins at the first match from there on. A split that had healed by then may not show.",
+	}
+}
+
+func lastChecks(all []verdict.LastCheck) (lines []string) {
+	someUnchecked := false
+	for _, last := range all {
+		name := Name(last.Replica)
+		switch {
+		case last.Pos == nil:
+			lines = append(lines, fmt.Sprintf("Replica %s has none in positions %d-%d.", name, last.Unchecked[0], last.Unchecked[1]))
+		case last.Unchecked == nil:
+			lines = append(lines, fmt.Sprintf("Replica %s at position %d, where its range ends.", name, *last.Pos))
+		default:
+			lines = append(lines, fmt.Sprintf("Replica %s at position %d, of %d.", name, *last.Pos, last.Unchecked[1]))
+		}
+		someUnchecked = someUnchecked || last.Unchecked != nil
+	}
+	lines = fold(lines, "more replica")
+	if someUnchecked {
+		lines = append(lines, "A drift that no check follows shows only once a record gives its key.")
+	}
+	return lines
+}

@@ -1,0 +1,59 @@
+package render
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// Kind names a kind of split together with its other readings, for a list or an alert.
+func Kind(kind verdict.Kind, readings []verdict.Reading) string {
+	words := []string{string(kind)}
+	for _, other := range otherReadings(readings) {
+		switch other {
+		case verdict.OrReducer:
+			words = append(words, "wrong reducer")
+		case verdict.OrLateParent:
+			words = append(words, "late parent")
+		default:
+			words = append(words, string(other))
+		}
+	}
+	return Line(strings.Join(words, " or "))
+}
+
+func otherReadings(all []verdict.Reading) []verdict.Reading { return all[min(len(all), 1):] }
+
+// addReadings puts a culprit's other readings in its headline, and explains each.
+func (s *split) addReadings(c *verdict.Culprit) {
+	for _, other := range otherReadings(c.Readings) {
+		switch other {
+		case verdict.OrDrift:
+			s.Headline += ", or had drifted before it"
+			s.Actual.Means += ", or is assumed to have held"
+			s.Doubts = append(s.Doubts, fmt.Sprintf("The record of %s doesn't list %s, so the value that was last recorded there is assumed. "+
+				"A drift that took a key out of the event's reach leaves the same records, and then the event is innocent. A check that lists the state decides it.", Name(c.Replica), Names(c.AssumedKeys())))
+			s.Meaning = fmt.Sprintf("If it held what its records had left, %s got another outcome than the reducer gives.", Name(c.Replica))
+		case verdict.OrReducer:
+			s.Headline += ", or the reducer is wrong on it"
+			s.Doubts = append(s.Doubts, minority(c))
+		case verdict.OrLateParent:
+			if c.Kind == verdict.Skipped {
+				s.Headline += ", or applied it only after that hash"
+			} else {
+				s.Headline += ", or a parent only came late"
+			}
+			s.Doubts = append(s.Doubts, "Records after that hash are missing. If they hold the parent, it only came late. Either way its lack is why the two hashes differ.")
+		}
+	}
+}
+
+func minority(c *verdict.Culprit) string {
+	const advice = "Check that it is the build that you trust."
+	with, against := c.Sides()
+	if len(with) == 0 {
+		return "No replica recorded what the reducer gives. " + advice
+	}
+	return fmt.Sprintf("The reducer sides with a minority: %s, against %s. If it shares their bug, the fault is on %[1]s. %[3]s", Names(with), Names(against), advice)
+}

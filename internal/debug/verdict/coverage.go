@@ -1,0 +1,138 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// This file says how far an answer reaches: where its range begins after expiry, and up to where
+// checks rule out a drift. It decides nothing, so a record that can't be read only leaves an entry out.
+
+// checkSearch is how many records back a check is sought in a log whose lane the pass has let go.
+const checkSearch = 256
+
+// LastCheck is where a replica in use last gave its whole state, or the hash of that.
+// A drift after it shows only once a record gives the key.
+type LastCheck struct {
+	Replica string       `json:"replica"`
+	Pos     *history.Pos `json:"pos"` // nil if there is none, as far back as Unchecked reaches
+	// Unchecked is the first and the last of the range's records that no check follows.
+	Unchecked *[2]history.Pos `json:"unchecked,omitempty"`
+}
+
+// Beginning is the position by which a replica has every event that has expired on another.
+// The range begins at the first match at which each side is that far.
+type Beginning struct {
+	Replica string       `json:"replica"`
+	Pos     *history.Pos `json:"pos"` // nil if it doesn't get that far in the range
+}
+
+func (f *findings) describeCoverage() {
+	f.report.Begins = f.beginnings()
+	if f.report.Outcome == Agree {
+		f.report.LastChecks = fromEach(f.inUse, f.lastCheck)
+	}
+}
+
+// fromEach asks about all the lineages at once, and keeps the answers that it gets, in their order.
+func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
+	byEnd := make(map[*end]*T, len(ends))
+	var noting sync.Mutex
+	_ = each(ends, func(e *end) error {
+		answer := ask(e)
+		noting.Lock()
+		defer noting.Unlock()
+		byEnd[e] = answer
+		return nil
+	})
+	for _, e := range ends {
+		if byEnd[e] != nil {
+			answers = append(answers, *byEnd[e])
+		}
+	}
+	return answers
+}
+
+func (f *findings) lastCheck(e *end) *LastCheck {
+	first := e.life.FirstRecord()
+	if e.pos < first {
+		return nil
+	}
+	checked, known := f.lastChecks[e.place()]
+	if !known {
+		records, err := e.life.Log.Suffix(max(first, e.pos-min(e.pos, checkSearch-1)), e.pos)
+		if err != nil || len(records) == 0 {
+			return nil
+		}
+		first = records[0].Pos
+		for _, record := range records {
+			if givesWholeState(record) {
+				checked = record.Pos
+			}
+		}
+	}
+	last := &LastCheck{Replica: e.life.Log.Replica}
+	if checked >= first {
+		last.Pos, first = &checked, checked+1
+	}
+	if first <= e.pos {
+		last.Unchecked = &[2]history.Pos{first, e.pos}
+	}
+	return last
+}
+
+func givesWholeState(e *timeline.Entry) bool {
+	if e.Whole() {
+		return len(e.Changes) > 0
+	}
+	return e.Kind != history.Event
+}
+
+// beginnings returns nothing unless it is retention that bounds the range.
+func (f *findings) beginnings() []Beginning {
+	lost, reachesExpiry := history.NewCut(f.origins), false
+	for _, e := range f.extent.ends {
+		if root := e.life.Root(); root.Start == timeline.AfterExpiry && e.lost != nil {
+			first, err := f.extent.bounds.First(root.Log)
+			lost, reachesExpiry = lost.Union(e.lost), reachesExpiry || err == nil && first <= root.FirstRecord()
+		}
+	}
+	if !reachesExpiry {
+		return nil
+	}
+	all := fromEach(f.inUse, func(e *end) *Beginning {
+		at, err := firstHolding(e.life, e.pos, lost)
+		switch {
+		case err != nil:
+			return nil
+		case at.Replica == "":
+			return &Beginning{Replica: e.life.Log.Replica}
+		}
+		return &Beginning{at.Replica, &at.Pos}
+	})
+	// Lineages that were copied from one log begin at one place in it.
+	slices.SortStableFunc(all, func(a, b Beginning) int { return cmp.Compare(a.Replica, b.Replica) })
+	return slices.CompactFunc(all, func(a, b Beginning) bool {
+		return a.Replica == b.Replica && a.Pos != nil && b.Pos != nil && *a.Pos == *b.Pos
+	})
+}
+
+// firstHolding returns the first place of a lineage at which it has all of some events, or none.
+func firstHolding(life *lineage.Life, through history.Pos, events *history.Cut) (history.Place, error) {
+	var stretches []end
+	for ; life != nil; life, through = life.Source, life.From.Pos {
+		stretches = append(stretches, end{life: life, pos: through})
+	}
+	for _, s := range slices.Backward(stretches) {
+		pos, cut, err := s.life.LastInside(events, s.life.Base)
+		if err != nil || cut != nil && pos <= s.pos {
+			return s.life.Place(pos), err
+		}
+	}
+	return history.Place{}, nil
+}
