@@ -1,6 +1,6 @@
 # `bisect` agrees while a split waits in the buffer of the program that writes to `record`
 
-Status: open
+Status: a stated limit
 
 **Found by:** a model tester who reproduced the project's known limits
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause:** `record` vouches once its pipe is empty at a line's end.
 
-**Why it is open:** Two pasts give `record` the same bytes at the same times. In one, b has applied ten more events, wrongly, and holds their lines. In the other, b never received them. The first needs a refusal, and the second needs `agree` with b behind. Only the writer can tell them apart, by flushing or by a new kind of line that every idle writer would have to send, without which all existing writers' rooms would be refused.
-
-**Test:** `TestOpenBugASplitInTheWritersBufferIsNoAgreement` in `internal/cli`, which is expected to fail.
+**Why it stays:** Two pasts give `record` the same bytes at the same times. In one, b has applied ten more events, wrongly, and holds their lines. In the other, b never received them. The first needs a refusal, and the second needs `agree` with b behind. Only the writer can tell them apart, by flushing or by a new kind of line that every idle writer would have to send, without which all existing writers' rooms would be refused.
 
 **Two pasts:** `TestRecordCannotTellWhatItsWriterBuffers` in `internal/cli`.
+
+**The ruling.** An answer covers the logs to the ends that it names. `TestAnAgreementEndsWhereAWritersBufferBegins` in `internal/cli` plays both pasts through a live `record`. The heading "late, or a message was lost" was untrue in one of them, so it has a third cause: "not logged yet".

@@ -1,6 +1,6 @@
 # Of a burst of incidents in one room, only the listed ones are posted
 
-Status: open
+Status: a stated limit
 
 **Found by.** A model tester of the sweeper's fixes. It is what [that fix](third-lasting-split-in-a-burst-is-never-posted.md) leaves.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Fix.** None was built. Each listed split is proved by replays and lies in the book that every query reads, so the list can't simply grow. The sweeper would need a place in the room's incidents up to which it has posted, though late records can put new ones before it.
 
-**Test.** `TestOpenBugEachIncidentOfABurstIsHandedToTheSweeper` in `internal/debug/verdict`, which is expected to fail.
-
 **Cost.** None known.
+
+**The ruling.** 64 posts, and a count of the rest in `splits` and in each form of post. `TestABurstsIncidentsAreListedOrCounted` in `internal/debug/verdict` has the count, and `TestEachFormSaysWhatIsNotSureAndWhatIsNotPosted` in `internal/debug/sweep` the posts.

@@ -1,6 +1,6 @@
 # An innocent cascade is called `misapplied` after a drift
 
-Status: open
+Status: a stated limit
 
 **Found by.** A model tester, from a limit that the docs stated.
 
@@ -10,4 +10,6 @@ Status: open
 
 **Fix.** None for the kind and the event. The replica is right in both pasts. The report now marks the key's value as `assumed`, and its text says that it may be a drift. The find's script passes on that text, but the event is still named.
 
-**Test.** `TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed` in `internal/debug/verdict` has the two pasts. `TestOpenBugADivertedCascadeIsADrift` asks for the other answer.
+**Test.** `TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed` in `internal/debug/verdict` has the two pasts.
+
+**The ruling.** [Every report gives both readings](../two-readings.md): "misapplied, or had drifted before it", with `assumed` on the culprit. The twin test asserts that of `bisect` and of the sweeper.

@@ -1,6 +1,6 @@
 # Two decimals that round to one double get `agree`
 
-Status: open
+Status: a stated limit
 
 **Found by.** A model that went through [the documented limits](../documented-limits.md#numbers-of-16-and-17-digits).
 
@@ -10,6 +10,6 @@ Status: open
 
 **Fix.** None was built. For most such pairs the two pasts leave the same records. For this one a narrower rule would do, but stored chains and hashes rest on the present one. A product with such decimals must write them as strings.
 
-**Test.** `TestOpenBugDecimalsThatRoundToOneDoubleDiffer` in `internal/cli`, which is expected to fail.
-
 **Cost.** None known.
+
+**The ruling.** They are one number by definition. `TestDecimalsThatRoundToOneDoubleAreOneNumber` in `internal/cli` shows equal records, and that `own_hash` tells the two apart.

@@ -1,6 +1,6 @@
 # A log whose only new record was a broken line stayed closed
 
-Status: fixed, with a residue
+Status: a stated limit
 
 **Found by** a model tester that read the code, as a lead.
 
@@ -16,6 +16,6 @@ Status: fixed, with a residue
 
 **Residue.** A closed log that no later line names. The broken line may be any closed log's in the cluster, or none's, and the input is the same.
 
-**Expected to fail.** `TestOpenBugABrokenLineOfAClosedLogThatNoLaterLineNames` in `internal/cli`.
-
 **Two pasts.** The residue is undecidable: `TestRecordCannotTellWhoseABrokenLineWas` in `internal/cli`. To refuse both would take every closed room of the cluster, for good.
+
+**The ruling.** `record` names the line and exits 2, the log stays closed, and `bisect` names the ends that it compared: `TestABrokenLineThatNamesNoLogFailsRecordAndLeavesClosedLogsAsTheyEnded` in `internal/cli`.

@@ -1,6 +1,6 @@
 # Marks of another reducer hide a split
 
-Status: open
+Status: a stated limit
 
 **Found by.** A model tester, from a limit that the docs stated.
 
@@ -10,4 +10,6 @@ Status: open
 
 **Fix.** None is right in every past, and the find's script still shows it. In one past the replicas run the sweeper's reducer and nothing went wrong, so the swept `agree` is right and the unswept culprit is false. In the other they run the query's, and one got an event wrong. The records, the marks and both reducers are the same. To drop the marks would make the two answers alike, and wrong in the first past, which is the usual one: a deploy changes what an operation does, and every older room would list a false split. A report that rests on the work of a reducer with another name now says so.
 
-**Test.** `TestTwoReducersLeaveTwoPastsOfOneRoom` has the two pasts. `TestAReportSaysThatItRestsOnAnotherReducersMarks` in `internal/debug/verdict` checks that note. `TestOpenBugMarksOfAnotherReducerChangeNoAnswer` shows the bug.
+**Test.** `TestTwoReducersLeaveTwoPastsOfOneRoom` has the two pasts. `TestAReportSaysThatItRestsOnAnotherReducersMarks` in `internal/debug/verdict` checks that note.
+
+**The ruling.** `agree` stays, with its note. The twin test asserts that the replicas end equal in both pasts, and that the report says what it assumes.

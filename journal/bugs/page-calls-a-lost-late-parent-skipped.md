@@ -1,6 +1,6 @@
 # A page names a skip, though the parent came later in records that are lost
 
-Status: open
+Status: a stated limit
 
 **Found by.** The authors of [another fix](later-kill-refuses-a-page-over-a-skip.md).
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Two pasts leave these records: the lost one is the parent, or another event.
 
-**Fix.** None is possible while later records can't refuse a page. `TestAPageCannotTellALostLateParentFromASkip` shows the two pasts.
-
-**Test.** `TestOpenBugAPageCallsALostLateParentSkipped` in `internal/cli`.
+**Fix.** None is possible while later records can't refuse a page. `TestAPageGivesBothReadingsOfAParentThatMayHaveComeLater` in `internal/cli` shows the two pasts.
 
 **Cost.** None known.
+
+**The ruling.** [The report gives both readings](../two-readings.md), and says "had not applied it at that hash", which is true in both pasts.

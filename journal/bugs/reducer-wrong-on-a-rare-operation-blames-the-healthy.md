@@ -1,6 +1,6 @@
 # A reducer that shares the wrong replica's bug blames a healthy one
 
-Status: open
+Status: a stated limit
 
 **Found by.** A model tester, from a limit that the docs stated.
 
@@ -10,4 +10,6 @@ Status: open
 
 **Fix.** None. The find's script still shows it.
 
-**Test.** `TestAMinorityThatTheReducerSidesWithIsInTheReport` in `internal/debug/verdict` has the two pasts. `TestOpenBugAReducerWithTheWrongReplicasBugBlamesNoOther` asks for the other answer.
+**Test.** `TestAMinorityThatTheReducerSidesWithIsInTheReport` in `internal/debug/verdict` has the two pasts.
+
+**The ruling.** The event is sure and its reading isn't, so [every report gives both](../two-readings.md): "misapplied, or the reducer is wrong on it". The twin test asserts that of `bisect` and of the sweeper.

@@ -1,6 +1,6 @@
 # `--until` on another replica's position passed over a gap at that very cut
 
-Status: open
+Status: a stated limit
 
 Fixed for gaps, and for live or unreachable tails. The residue is undecidable, with two pasts.
 
@@ -18,6 +18,8 @@ Fixed for gaps, and for live or unreachable tails. The residue is undecidable, w
 
 **What failed on the way.** To refuse every verdict there breaks `TestRangesAndRefusals`, "lost after until", which demands the split. So a split is named, with a note on the gap. A repeat in that gap may rank before it.
 
-**Residue.** A log that is silent from that cut on still counts as whole through it, and the report has a note that says so. A repeat that its dead recorder never sent leaves the same records as a healthy room, as `TestASilentTailAtTheCutOfUntilLeavesTwoPasts` shows. That room has to agree: `docs/recording.md` promises that `bisect --until` answers for what is saved of an open log. `TestOpenBugARepeatInASilentTailAtTheCutOfUntil` is expected to fail.
+**Residue.** A log that is silent from that cut on still counts as whole through it, and the report has a note that says so. A repeat that its dead recorder never sent leaves the same records as a healthy room, as `TestAnAgreementUnderUntilEndsAtASilentLogsLastRecord` shows. That room has to agree: `docs/recording.md` promises that `bisect --until` answers for what is saved of an open log.
 
 To refuse both was tried, by adding `source.Silent` beside `source.Unreachable` in `Range.On`. It breaks that promise, and `TestRecordKeepsWhatCameBeforeABadLine`, for every idle room whose recorders have died.
+
+**The ruling.** Under `--until`, a silent log that has all the cut's events ends at its last saved record, and the report says so.

@@ -39,12 +39,12 @@ func beginnings(all []verdict.Beginning) []string {
 	}
 	place := func(b verdict.Beginning) string {
 		if b.Pos == nil {
-			return Name(b.Replica) + " nowhere in the range"
+			return Name(b.Replica) + " not within the range"
 		}
 		return fmt.Sprintf("%s by position %d", Name(b.Replica), *b.Pos)
 	}
 	return []string{
-		"Older records have expired. Each replica has all the events that the others have lost: " + someOf(all, place) + ".",
+		"Older records have expired. The replicas have all the events that any has lost: " + someOf(all, place) + ".",
 		"The range begins at the first match from there on. A split that had healed by then may not show.",
 	}
 }

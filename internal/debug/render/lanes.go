@@ -149,6 +149,15 @@ func (b box) plays() bool {
 	return b.stop != nil && b.stop.Kind == history.Event && (b.stop.Role != inspect.Bystander || b.stop.Focus)
 }
 
+// pastMatch counts a check or a restore that showed the split, although it adds no event to the matching cut.
+func (b box) pastMatch() bool {
+	if b.stop == nil {
+		return false
+	}
+	showsSplit := b.stop.Kind != history.Event && b.stop.Focus && b.stop.Role != inspect.Bystander
+	return !b.stop.Matched || showsSplit
+}
+
 // cut draws a line through the lanes, just before each one's first event outside the matching cut.
 func (d *drawing) cut(rows [][]box) {
 	var points []string
@@ -157,7 +166,7 @@ func (d *drawing) cut(rows [][]box) {
 			continue
 		}
 		x, y := row[len(row)-1].X+columnWidth/2, row[0].Y
-		if j := slices.IndexFunc(row, func(b box) bool { return b.stop != nil && !b.stop.Matched }); j >= 0 {
+		if j := slices.IndexFunc(row, box.pastMatch); j >= 0 {
 			x = row[j].X - columnWidth/2
 		}
 		top := y - halfBox - 12

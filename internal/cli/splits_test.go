@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer/kv"
+)
+
+func TestSplitsShowsWhatIsNotSure(t *testing.T) {
+	readings := sweep.Cause{Readings: []verdict.Reading{"misapplied", verdict.OrReducer}}
+	summary := sweep.Summary{
+		Groups: []sweep.Group{{Kind: verdict.Misapplied, Cause: readings}},
+		Splits: []sweep.Finding{
+			{Room: "r", Incident: sweep.Incident{Kind: verdict.Misapplied}, Cause: readings, Unlisted: 3},
+			{Room: "r", Incident: sweep.Incident{Kind: verdict.Drift}, ShownBy: verdict.ByOwnHash, Healed: verdict.HealingUnknown, Unlisted: 3},
+		},
+		Sweepers: []sweep.Status{{}},
+	}
+	var text strings.Builder
+	Check(printSplits(&text, summary, false, true))
+	Check((&App{Stderr: &text}).explainSweepers(summary))
+	const want = `(?s)\n0 +0 +misapplied or wrong reducer.*\nr +misapplied or wrong reducer.*\nr +drift[^\n]* unknown [^\n]*only own hashes.*leaves out 3 more splits`
+	if !regexp.MustCompile(want).MatchString(text.String()) {
+		t.Errorf("splits printed\n%s", &text)
+	}
+}
+
+func TestARefusedRoomIsListedIfItsReplicasDiffer(t *testing.T) {
+	const movedOrSkipped = "a: x1-4 check \n b: x1 x3-4 check \n c: x1 x3-4 check \n d: load=b:3/x:2 x2"
+	const sealedInAHole = "a: x1-4 y1 check \n b: x1 x3-4 sealed \n"
+	for script, differ := range map[string]bool{
+		movedOrSkipped:                      true,
+		sealedInAHole + "c: x1-4 y1! check": true,
+		sealedInAHole + "c: x1-4 y1 check":  false, // b has left, perhaps with x:2 on its way
+	} {
+		room := newCounters(script)
+		if code, text := newShell(t, room).run("bisect r"); code == 0 {
+			t.Fatalf("%s\n%s", script, text)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			sweeper := verdict.NewSweeper(room, room, kv.Reducer{})
+			var swept verdict.Swept
+			for range 3 { // a hole is judged once it has had its grace
+				swept = Must(sweeper.Sweep(t.Context(), "r"))
+				time.Sleep(15 * time.Second)
+			}
+			for _, c := range swept.Splits {
+				Equal(t, "a suspect is listed as a split", c.Kind == verdict.Skipped, false)
+			}
+			Equal(t, script+" is listed", len(swept.Splits) > 0 || swept.Unexplained != "", differ)
+		})
+	}
+}
