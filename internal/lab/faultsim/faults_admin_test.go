@@ -47,7 +47,7 @@ func (s *spell) change(edit membership.Edit) *cluster.Map {
 func (s *spell) addNode() {
 	name := nodeName(s.nodes)
 	config := Must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
-	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Credential: config.ID}))))
+	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Zone: s.zoneOf(name), Credential: config.ID}))))
 }
 
 // drainNode then gives the node its rooms back, or removes it.
@@ -72,6 +72,7 @@ func (s *spell) loseNode() {
 	node, _ := s.adminFile.Map.Node(h.name)
 	if s.chance() {
 		s.change(membership.RemoveLost(node))
+		s.locked(func() { s.removedAsLost = true })
 		h.retire()
 		return
 	}

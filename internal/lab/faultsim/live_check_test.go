@@ -276,7 +276,8 @@ func (room *liveRoom) isBug(c *verdict.Culprit) bool {
 func (r *replica) due(outcome verdict.Outcome, asked time.Time) []*liveRecord {
 	return slices.DeleteFunc(slices.Clone(r.records), func(record *liveRecord) bool {
 		lagging := outcome == verdict.Split && !before(record.acked, asked) && !before(record.offered, asked.Add(-mostLag))
-		return lagging || !before(record.offered, asked) || !r.knowable(record.run, asked)
+		awaited := outcome == verdict.Agree && record.run.process.isAwaited(asked)
+		return lagging || !before(record.offered, asked) || (!awaited && !r.knowable(record.run, asked))
 	})
 }
 

@@ -45,8 +45,9 @@ func across(side, rest []string) (routes []route) {
 
 // process is one life of a program on a machine.
 type process struct {
-	machine string
-	dead    atomic.Bool
+	firstSaved time.Time // if it is a recorder; guarded by world.mu
+	machine    string
+	dead       atomic.Bool
 }
 
 func newNetwork(random *rand.Rand) *network {

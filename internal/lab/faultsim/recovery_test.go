@@ -94,6 +94,30 @@ func (w *world) recover() bool {
 	return true
 }
 
+// awaitNewsOfLoss is for a cluster that is down to two nodes after one was removed as lost. Its recorders have to
+// declare their runs again, and a single node saves nothing. A fresh vouch shows that they have.
+func (w *world) awaitNewsOfLoss() {
+	if len(w.members()) > 2 || !w.removedAsLost {
+		return
+	}
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	for _, room := range w.roomNames() {
+		_, err := nodes.FreshHead(w.ctx, room, nil)
+		w.detail("the recorders of %s have been asked to vouch: %v", room, err)
+	}
+}
+
+func (w *world) roomNames() (names []string) {
+	for _, r := range w.rooms {
+		names = append(names, r.name)
+	}
+	for _, r := range w.liveRooms {
+		names = append(names, r.name)
+	}
+	return names
+}
+
 // checkEveryRoom demands all that is owed, and a verdict wherever nothing is missing.
 func (w *world) checkEveryRoom(when string) {
 	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
@@ -136,6 +160,10 @@ func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) 
 		return false
 	}
 	for _, m := range append(log.Missing, source.Missing{Range: source.Range{From: log.End + 1, To: l.end()}}) {
+		// The host has been told that the rest of this gap can't be filled. checkMissing sees that none of it was acknowledged.
+		if refused := l.lowest(m.From, m.To, func(e *entry) bool { return e.inGap }); refused > 0 && m.Reason == source.Gap {
+			m.To = refused - 1
+		}
 		if pos := l.lowest(m.From, m.To, owed); pos > 0 {
 			w.violate(liveness, "%s, %v lacks %d, which a recorder accepted: %+v", when, l, pos, log)
 		}

@@ -22,13 +22,15 @@ import (
 type sabotage struct {
 	breaks promise
 	suits  func(*schedule) bool // picks the schedules that are likely to show it
+	first  uint64               // of their seeds, if that isn't 1
 
-	oneCopy, lyingDisks, forgetfulReducer, onlyBisect bool
-	editHead                                          func(*client.Client, string, *source.Log)
+	countsNodes, oneCopy, lyingDisks, forgetfulReducer, onlyBisect bool
+	editHead                                                       func(*client.Client, string, *source.Log)
 }
 
 var sabotages = map[string]sabotage{
 	"acknowledge on one copy": {breaks: promise1, oneCopy: true},
+	"acknowledge in one zone": {breaks: promise1, countsNodes: true, first: firstZoned},
 	"skip fsync":              {breaks: promise1, lyingDisks: true},
 	"replay at random":        {breaks: promise2, forgetfulReducer: true},
 	"miss healed splits":      {breaks: promise3, onlyBisect: true},
@@ -72,7 +74,7 @@ func TestBrokenSystemsAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			broken := sabotages[name]
-			for seed, tries := uint64(1), 0; tries < mostTries; seed++ {
+			for seed, tries := cmp.Or(broken.first, 1), 0; tries < mostTries; seed++ {
 				if broken.suits != nil && !broken.suits(newSchedule(seed)) {
 					continue
 				}

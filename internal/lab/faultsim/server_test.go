@@ -12,7 +12,6 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/send/hook"
-	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -64,9 +63,14 @@ func (s *server) start() {
 		}
 	}
 	s.recorder = Must(recorder.Open(recorder.Options{
-		Destination: s.sabotage.destination(uplink.Cluster(s.recorderFile, s.network.dialer(p))),
+		Destination: s.sabotage.destination(s.destination(p)),
 		Spool:       s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
-		OnSaved: func(log *recorder.Log, pos history.Pos) { alive(func() { s.onSaved[log](pos) }) },
+		OnSaved: func(log *recorder.Log, pos history.Pos) {
+			alive(func() {
+				p.noteSaved()
+				s.onSaved[log](pos)
+			})
+		},
 		OnError: func(err error) { alive(func() { s.failed(err) }) },
 	}))
 }
@@ -99,7 +103,11 @@ func (s *server) failed(err error) {
 			return true
 		}
 		// A power cut may take a record and spare a later one, which makes it a gap before it can be sent again.
-		return w.contested || (errors.Is(err, recorder.ErrInGap) && w.at(failure.Pos).torn && unacked(w.at(failure.Pos)))
+		if errors.Is(err, recorder.ErrInGap) && w.at(failure.Pos).torn && unacked(w.at(failure.Pos)) {
+			w.at(failure.Pos).inGap = true
+			return true
+		}
+		return w.contested
 	})
 	if !expected && (failure.Room != erasedRoom || !errors.Is(err, recorder.ErrErased)) && (!failure.Recovered || !s.torn) {
 		s.violate(liveness, "%s fails a log that has no other writer: %v", s.name, err)
@@ -238,6 +246,7 @@ func (w *writer) feed(now time.Duration) {
 				w.stumble(err)
 				return
 			}
+			w.openings++
 			r := &run{writer: w}
 			w.run, w.closed, s.onSaved[w.log] = r, false, func(pos history.Pos) { s.acknowledged(r, pos) }
 		}
@@ -247,7 +256,7 @@ func (w *writer) feed(now time.Duration) {
 		}
 		switch err := w.log.AppendRecord(w.version(w.next, w.twin)); {
 		case err == nil:
-			e.accepted, e.owed = true, true
+			e.accepted, e.owed, e.taker = true, true, s.running
 			w.run.waiting = append(w.run.waiting, w.next)
 		case errors.Is(err, recorder.ErrSpoolFull):
 			s.detail("%s has no room for %v at %d", s.name, w.ledger, w.next)

@@ -141,15 +141,17 @@ func (q *question) checkCulprit() {
 		}
 	}
 	c := q.report.Culprit
-	named := func(s *sim.Split) bool {
-		return c.ID != nil && *c.ID == *s.ID && string(c.Kind) == string(s.Kind) && c.Replica == s.Replica
-	}
+	named := func(s *sim.Split) bool { return isSplit(c, s) }
 	switch {
 	case c == nil && len(visible) > 0:
 		q.violate(promise3, "%v on %s, at %v, is missed: %v", earliest[0].ID, earliest[0].Replica, earliest[0].Positions, q)
 	case c != nil && !slices.ContainsFunc(earliest, named):
 		q.violate(promise3, "a false culprit, or not the earliest: %v", q)
 	}
+}
+
+func isSplit(c *verdict.Culprit, s *sim.Split) bool {
+	return c.ID != nil && *c.ID == *s.ID && string(c.Kind) == string(s.Kind) && c.Replica == s.Replica
 }
 
 // checkFinding holds the sweeper to promise 3 too.
@@ -246,6 +248,9 @@ func (q *question) checkRefusal() {
 	default:
 		q.violate(promise4, "a refusal for a false reason: %v", q)
 	}
+	if r.Lead != nil && !slices.ContainsFunc(q.room.truth.Splits, func(s *sim.Split) bool { return isSplit(r.Lead, s) }) {
+		q.violate(promise3, "a false lead, %s %v on %s: %v", r.Lead.Kind, r.Lead.ID, r.Lead.Replica, q)
+	}
 	for _, m := range r.Missing {
 		missing := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From}, Reason: m.Reason}
 		if m.To != nil {
@@ -266,8 +271,11 @@ func (q *question) checkFresh(l *ledger, covered history.Pos) {
 	} else if q.report.Outcome == verdict.Split {
 		needed = max(acked, l.highest(func(e *entry) bool { return e.owed && before(e.last, q.asked.Add(-mostLag)) }))
 	}
+	agreesToNow := q.report.Outcome == verdict.Agree && q.until.IsZero()
 	switch {
 	case covered >= needed:
+	case agreesToNow && !l.sealed && !l.contested && l.at(needed).taker.isAwaited(q.asked):
+		q.violate(promise5, "%v had reached %d on a recorder that the nodes know, but: %v", l, needed, q)
 	case covered >= acked && (l.sealed || l.contested || slices.Contains(l.closedAt, covered)):
 		// Nobody can know that a closed log goes on until its next writer has reached the cluster.
 		q.tally.EndedAtClose++

@@ -50,6 +50,7 @@ type world struct {
 	lostAt             time.Time       // when the victim last lost data
 	raised             time.Time       // when the retention became longer than any schedule
 	rotten, everRotten bool
+	removedAsLost      bool // is the victim
 	erased             bool // is erasedRoom
 	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
@@ -99,10 +100,12 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		if w.erased {
 			w.checkErased()
 		}
+		w.awaitNewsOfLoss()
 		last := oneOf(s.randomFor("last loss"), w.members()...)
 		w.note("%s is lost", last.name)
 		last.powerOff(0)
 		w.checkEveryRoom("after recovery and the loss of " + last.name)
+		w.checkBesideASilentStranger()
 	}
 
 	for _, server := range w.servers {
@@ -119,7 +122,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 func (w *world) startCluster() {
 	m := &cluster.Map{Retention: w.retention}
 	for i := range w.nodes {
-		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1"})
+		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1", Zone: w.zoneOf(nodeName(i))})
 	}
 	admin, nodes, err := cluster.Create(m)
 	Check(err)
