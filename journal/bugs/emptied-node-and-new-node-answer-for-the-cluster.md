@@ -1,6 +1,6 @@
 # An emptied node and a new one answered for the whole cluster
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by:** a model tester of the nodes and the operator's tools
 
@@ -16,4 +16,12 @@ Status: fixed, with a residue
 
 **What failed on the way:** Taking every node but the map's last for one that has run, since a move waits for all nodes. A test adds two at once. Going by the map that the node started from fails at its next restart, when it has stored the newer one.
 
-**Residue:** If a cluster of three has never moved a room, and two of its nodes start with their first folders while the third is down, they answer as a new cluster until it returns. It is shown by `TestOpenBugTwoFirstFoldersAnswerAsANewCluster` in `internal/capture/node`. Their disks are those of a first start with one node missing, which must be answered. `TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost` plays both pasts, compares all that the two start from, and shows that they take the records back once the third returns.
+## Two first folders of three
+
+If a cluster of three had never moved a room, and two of its nodes started with their first folders while the third was down, they answered as a new cluster. Under the first map each counted as filled, and so vouched for the other. Their disks are those of a first start with one node missing.
+
+**Rule:** No minority speaks for the cluster. A node with no past vouches for no peer until it has joined, so a cluster begins only once one node has heard all the others. Both pasts are `unavailable`, and save nothing.
+
+**Test:** `TestTwoFirstFoldersWaitForTheThirdNodeAsAFirstStartDoes` plays both, and shows that the two take the records back once the third returns.
+
+**Cost:** A cluster's first start needs every node, once.

@@ -1,6 +1,6 @@
 # A node's first folder voted from an empty disk
 
-Status: fixed, with a residue
+Status: fixed, with a limit
 
 **Found by:** a model tester of the operator's tools
 
@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **What failed on the way:** Nothing.
 
-**Residue:** A node that began a cluster alone, and is brought back from its first folder, answers a client whose file is as old from its empty disk until a peer reaches it. It is shown by `TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld` in `internal/capture/node`. Its disk and all that it hears are those of a first start, which must be answered. `TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart` plays both pasts, and compares all that the node starts from.
+**Limit:** A node that began a cluster alone, and is brought back from its first folder, answers a client whose file is as old from its empty disk until a peer reaches it. Its disk and all that it hears are those of a first start, which must be answered. `TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart` plays both pasts, and compares all that the node starts from.

@@ -1,6 +1,6 @@
 # A node started on another node's data
 
-Status: fixed, with a residue
+Status: fixed, with a limit
 
 **Found by:** a model tester of the operator's tools
 
@@ -38,4 +38,4 @@ With no peer ready the node took the folder for its own, and its peers copied th
 
 **What failed on the way:** On paper, withholding its witness too: two emptied peers would then start as a new cluster beside the only copy.
 
-**Residue:** In a cluster of two, a node that starts on another cluster's backup from release 34e9928 or before answers from it until its peer is up. In any cluster it keeps that backup if all its peers are empty, or one of them is down and the others are. It is shown by `TestOpenBugAnotherClustersOldBackupPassesWhileAllPeersAreDown` in `internal/capture/node`. Those releases stored nothing that depends on the cluster's keys, so its own cluster could have written the same bytes, and then the node must answer, since one node may be lost. `TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown` starts two clusters' nodes on the same bytes. Peers that are empty know no more than one that is down.
+**Limit:** In a cluster of two, a node that starts on another cluster's backup from release 34e9928 or before answers from it until its peer is up. In any cluster it keeps that backup if all its peers are empty, or one of them is down and the others are. Those releases stored nothing that depends on the cluster's keys, so its own cluster could have written the same bytes, and then the node must answer, since one node may be lost. `TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown` starts two clusters' nodes on the same bytes. Peers that are empty know no more than one that is down.

@@ -1,6 +1,6 @@
 # A node whose whole folder was put back hid a saved split
 
-Status: fixed, with a residue
+Status: fixed, with a limit
 
 **Found by:** a model tester who checked recorded histories
 
@@ -18,4 +18,6 @@ A rollback beneath the file system, as of a virtual machine's disk, leaves no su
 
 **What failed on the way:** The time of change alone was rejected on paper: a recursive `chown`, which some hosts do at every mount, would make each restart wait for every peer.
 
-**Residue:** If a node's disk is rolled back beneath the file system, as from a volume's snapshot, while a record's other holder is down and no peer that is up has heard from the node since, queries can miss that record until the holder returns. It is shown by `TestOpenBugARollbackBeneathTheFileSystemWithNoWitnessUp` in `internal/capture/node`.
+**Limit:** If a node's disk is rolled back beneath the file system, as from a volume's snapshot, while a record's other holder is down and no peer that is up has heard from the node since, queries can miss that record until the holder returns.
+
+Both holders are then out, which is more than the one lost node that is promised. Whoever restores a volume knows better than the node, and says so by deleting `data.wear`: the node then waits for every peer. That step worked only where the new file got another inode number or time of birth, so a store with a past and no such file is now behind by rule. `TestARestoredVolumeWhoseWearFileIsDeletedWaitsForEveryPeer` failed without that.
