@@ -1,0 +1,69 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/launch"
+)
+
+// An upgraded cluster of six nodes loses two zones for a while, and then the third for good, with the recorders.
+func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
+	t.Parallel()
+	f := &fleet{site: site{t, t.TempDir()}, old: build(t, "cfadaba"), now: build(t, ""), nodes: map[string]*daemon{}}
+	nodes, args := []string{"a1", "a2", "b1", "b2", "c1", "c2"}, []string{"init", "--dir", "c"}
+	for i, addr := range Must(launch.FreeAddrs(len(nodes))) {
+		args = append(args, fmt.Sprintf("%s=%s@%s", nodes[i], addr, nodes[i][:1]))
+	}
+	kill := func(names ...string) {
+		for _, name := range names {
+			f.nodes[name].stop(syscall.SIGKILL)
+		}
+	}
+	f.run(f.old, 0, args...)
+	f.startNodes(f.now, nodes...)
+	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
+	f.awaitSaving()
+	f.admin(f.now, 0, "at level 1", "upgrade")
+
+	kill("b1", "c1") // two homes of some rooms, which then need a spare
+	f.awaitSaving()
+	f.startNodes(f.now, "b1")
+	kill("c2")
+	f.awaitSaving()
+
+	kill("b1", "b2")
+	given := map[[2]string]int{}
+	f.eachLog(func(w *writer, room string) { given[[2]string{w.replica, room}], _ = w.progress(room) })
+	time.Sleep(3 * time.Second) // in which nothing may happen
+	for _, w := range f.writers {
+		w.stop(syscall.SIGKILL)
+	}
+	for _, name := range nodes[:2] {
+		kill(name)
+		Check(os.RemoveAll(filepath.Join(f.dir, "c", name, "data")))
+	}
+	f.startNodes(f.now, nodes...)
+	f.awaitWhole()
+	f.eachLog(func(w *writer, room string) {
+		_, saved := w.progress(room)
+		if last := given[[2]string{w.replica, room}]; saved > last {
+			t.Errorf("one zone has acknowledged positions %d-%d of %s on %s", last+1, saved, room, w.replica)
+			return
+		}
+		Equal(t, "the records of "+room+" on "+w.replica, len(f.cat(f.now, room, w.replica, "--until", fmt.Sprint(w.replica, ":", saved))), saved)
+	})
+}
+
+func (f *fleet) eachLog(visit func(w *writer, room string)) {
+	for _, w := range f.writers {
+		for _, room := range rooms {
+			visit(w, room)
+		}
+	}
+}
