@@ -60,7 +60,7 @@ func (c *copier) close() (err error) {
 	return err
 }
 
-// fetch is for a log that is being opened, which waits for no turn.
+// fetch is for a log that is being opened or a pack that is being saved, so it waits for no turn.
 func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.Incarnations, error) {
 	return n.acknowledge(func() error {
 		parts, err := n.copier.stillLacking(request.Parts)

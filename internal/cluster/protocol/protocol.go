@@ -5,10 +5,10 @@
 // # Where facts lie
 //
 // A room's Candidates are its homes and the next two nodes in its order.
-// A fact is saved once candidates in two domains have fsynced it (one, on a cluster of
-// one node). A domain is a zone where the homes lie in three, and otherwise a node.
-// A reader hears from all candidates but
-// one, so it meets every saved fact, and never waits for one faulty node.
+// A fact is saved once candidates in two domains have fsynced it (one, on a
+// cluster of one node). A domain is a zone where the homes lie in three, and
+// otherwise a node. A reader hears from all candidates but one, so it meets
+// every saved fact, and never waits for one faulty node.
 //
 // # Runs
 //

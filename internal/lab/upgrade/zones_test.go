@@ -40,7 +40,7 @@ func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
 	kill("b1", "b2")
 	given := map[[2]string]int{}
 	f.eachLog(func(w *writer, room string) { given[[2]string{w.replica, room}], _ = w.progress(room) })
-	time.Sleep(3 * time.Second) // in which nothing may happen
+	time.Sleep(10 * time.Second) // with most nodes down, recorders turn to spares after four
 	for _, w := range f.writers {
 		w.stop(syscall.SIGKILL)
 	}
