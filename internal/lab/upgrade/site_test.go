@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,7 +65,9 @@ func build(t *testing.T, commit string) release {
 
 func compile(commit, out string) error {
 	source, server := root, "./internal/lab/upgrade/testdata/server"
-	if commit != "" {
+	if commit == "" {
+		statSources()
+	} else {
 		source = out + "-source"
 		if err := shell(root, `mkdir "$2" && git archive "$1" | tar -x -C "$2" && cd "$2" && go list -deps ./cmd/splitpoint`, commit, source); err != nil {
 			return fmt.Errorf("%w: %w", errNotAtHand, err)
@@ -73,6 +76,19 @@ func compile(commit, out string) error {
 		Check(os.CopyFS(filepath.Join(source, server), os.DirFS("testdata/server")))
 	}
 	return shell(source, `go build -trimpath -buildvcs=false -o "$1/" ./cmd/splitpoint "$2"`, out, server)
+}
+
+// statSources tells the cache of `go test` that the result depends on the program, which the tests build but don't import.
+func statSources() {
+	Check(filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
+		if entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules") {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, ".go") {
+			_, _ = os.Stat(path)
+		}
+		return nil
+	}))
 }
 
 // site is a folder with a cluster and the servers' spools.
