@@ -192,7 +192,8 @@ func (c *comparison) restores(at history.Place) bool {
 
 // startsApart reports whether two drifts are only what logs with no opening restore first found in a key.
 func (c *comparison) startsApart(x, y drift) bool {
-	return c.begins(0, x) && c.begins(1, y)
+	bothRestore := c.restores(x.step.At) && c.restores(y.step.At) // then each has changed a snapshot
+	return c.begins(0, x) && c.begins(1, y) && !bothRestore
 }
 
 func (c *comparison) begins(side int, d drift) bool {

@@ -46,7 +46,8 @@ func (c *comparison) compareHidden() {
 		})
 	}
 	// A check may show only the trace of a drift that was overwritten, if no record says what the key was before.
-	equal := totals[0] != totals[1] && c.endEqual()
+	later := laterFinds(hidden)
+	equal := (totals[0] != totals[1] || later[0] != later[1]) && c.endEqual(later)
 	mended := equal && c.mend(hidden)
 	for side, own := range hidden {
 		// To undo a change that the other side shares is to part from it.
@@ -126,13 +127,24 @@ func (c *comparison) sums() [2]uint64 {
 	return sums
 }
 
+// laterFinds adds up the drifts that each side's events have shown since its first hidden change.
+func laterFinds(hidden [2][]Hidden) (later [2]uint64) {
+	for side, own := range hidden {
+		if len(own) > 0 {
+			later[side] = own[0].Later
+		}
+	}
+	return later
+}
+
 // endEqual reports whether the state hashes are known to be equal at the end.
-func (c *comparison) endEqual() bool {
+// The sums count a side's later finds twice, if those were parts of its hidden change.
+func (c *comparison) endEqual(later [2]uint64) bool {
 	if c.unsure || c.whole() || !c.gauged() {
 		return false
 	}
 	sums := c.sums()
-	return sums[0] == sums[1]
+	return slices.Contains([]uint64{0, later[0], -later[1], later[0] - later[1]}, sums[0]-sums[1])
 }
 
 // mend heals the pair's incidents, once changes that only checks have shown have undone just what those left.

@@ -183,20 +183,21 @@ func (f *findings) traced(from, to history.Place) bool {
 	return !f.extent.expired(from)
 }
 
-// voices counts the replicas for which one side of a split speaks: those that began as a root did may pass for its copies.
+// voices counts the replicas for which one side of a split speaks.
 func (f *findings) voices(p party) int {
-	var copies func(life *lineage.Life) int
-	copies = func(life *lineage.Life) int {
-		n := 1
-		for _, next := range life.Copies {
-			if next.Compared && !next.Sure && next.From == life.Begins && next.Log != life.Log {
-				n += copies(next)
-			}
-		}
-		return n
-	}
 	if life := f.extent.At(p.At[p.side]); p.Kind == judge.UnequalStart && life != nil {
-		return copies(life)
+		return len(beganAlike(life))
 	}
 	return 1
+}
+
+// beganAlike returns a life, and those of other logs that pass for its copies only because they began as it did.
+func beganAlike(life *lineage.Life) []*lineage.Life {
+	lives := []*lineage.Life{life}
+	for _, next := range life.Copies {
+		if next.Compared && next.Inferred && next.From == life.Begins && next.Log != life.Log {
+			lives = append(lives, beganAlike(next)...)
+		}
+	}
+	return lives
 }

@@ -13,23 +13,37 @@ import (
 // replayedAtOnce is how many events of a whole state are given to the reducer together.
 const replayedAtOnce = 256
 
-// whereItArose returns a split as it is, unless it is the drift of a whole state at a restore, and the loader
-// holds just what the reducer makes of its source's events. Then the source misapplied one, and its snapshot
-// left that out. Both lineages share those records, so the judge had no reason to replay them. See also coldDrift and beforeTheLoader.
+// whereItArose returns the split to name for one that the judge found. They differ where a snapshot has carried a fault from one replica to another.
 func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
-	if split.Kind == judge.Earlier {
-		return f.coldDrift(split, incident)
-	} else if split.Kind != judge.Drift || f.extent.expired(split.Shown()) {
-		return split, nil
-	}
 	shown := split.Shown()
 	life := f.extent.At(shown)
-	if life != nil && life.Source != nil && life.Guessed && shown == life.Begins {
-		return f.beforeTheLoader(split, incident, life)
-	}
-	if life == nil || life.Source == nil || !life.Sure || shown.Pos > life.Base+1 || f.extent.expired(life.From) {
+	switch {
+	case split.Kind == judge.Earlier:
+		return f.coldDrift(split, incident)
+	case split.Kind == judge.Skip:
+		return f.whoSkipped(split, incident)
+	case split.Kind != judge.Drift || f.extent.expired(shown):
+		return split, nil
+	case life == nil || life.Source == nil || shown.Pos > life.Base+1: // no load shows it
 		return split, nil
 	}
+	whole, err := life.Whole()
+	switch {
+	case err != nil:
+		return nil, err
+	case whole && (life.Sure || life.Guessed) && !f.extent.expired(life.From):
+		return f.beforeTheWholeLoad(split, incident, life)
+	case life.Guessed && shown == life.Begins:
+		return f.beforeTheLoader(split, incident, life)
+	}
+	return split, nil
+}
+
+// beforeTheWholeLoad returns the drift of a whole state at a restore as it is, unless the loader holds just what the reducer
+// makes of its source's events. Then the source misapplied one, and the snapshot left that out. Both lineages share
+// those records, so the judge had no reason to replay them.
+func (f *findings) beforeTheWholeLoad(split *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+	shown := split.Shown()
 	wrong, known := f.spoilers[shown]
 	if !known {
 		var err error
@@ -41,8 +55,11 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 		}
 		f.spoilers[shown] = wrong
 	}
-	if wrong == nil {
+	switch {
+	case wrong == nil && life.Sure:
 		return f.unlessOlder(split, incident, life)
+	case wrong == nil:
+		return split, nil
 	}
 	at := history.Place{Replica: wrong.Log.Replica, Pos: wrong.Pos}
 	arose := &judge.Split{Kind: judge.Misapplied, Side: split.Side, ID: wrong.ID, Keys: []string{history.WholeKey}, Witnessed: true, Aside: split.Aside}

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -13,8 +14,8 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// While only one replica is captured, nothing is compared with its records. The next log to open
-// is taken for its copy, so a fault from that time shows only as a drift of the opening restore.
+// A fault is no split while no other log holds a sound record of its event. A log that opens later with no `from`
+// is taken for a copy of the faulty one, so the fault shows only as a drift of that opening restore.
 
 // mending is a key that a lineage would have had otherwise, but for a fault that its own records show.
 type mending struct {
@@ -33,9 +34,6 @@ type fault struct {
 // beforeTheLoader returns a drift as it is, unless it is that of a snapshot whose source is a guess, and
 // the loader holds just what the source would have but for a fault. Then that fault is the split.
 func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
-	if slices.ContainsFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Log != life.Source.Log && other.Size < life.Size }) {
-		return drift, nil
-	}
 	mended, err := f.mend(life)
 	if err != nil {
 		return nil, err
@@ -52,13 +50,43 @@ func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident,
 			first = m.fault
 		}
 	}
-	source := incident.Sides[1-drift.Side]
-	if first == nil || change != drift.Change || !f.extent.At(source).Through(source.Pos, first.at) {
+	if first == nil || change != drift.Change {
 		return drift, nil
 	}
+	at, err := f.sameFault(first, incident.Sides[1-drift.Side])
+	if at.Pos == 0 || err != nil {
+		return drift, err
+	}
 	arose := &judge.Split{Kind: first.kind, Side: 1 - drift.Side, ID: first.id, Keys: first.keys, Change: drift.Change, Witnessed: true, Aside: drift.Aside}
-	arose.At[arose.Side] = first.at
+	arose.At[arose.Side] = at
 	return arose, nil
+}
+
+// sameFault returns a lineage's record of a fault, or nothing. It may have got the event just as wrong by itself, since the source is a guess.
+func (f *findings) sameFault(wrong *fault, end history.Place) (history.Place, error) {
+	life := f.extent.At(end)
+	switch {
+	case life.Through(end.Pos, wrong.at):
+		return wrong.at, nil
+	case life == nil || wrong.kind != judge.Misapplied:
+		return history.Place{}, nil
+	}
+	at, err := locate(life, wrong.id, end.Pos+1)
+	if at.Pos == 0 || err != nil {
+		return history.Place{}, err
+	}
+	own, failed := f.extent.Entry(at)
+	theirs, err := f.extent.Entry(wrong.at)
+	alike := func(x, y history.Change) bool {
+		return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
+	}
+	switch {
+	case failed != nil || err != nil:
+		return history.Place{}, cmp.Or(failed, err)
+	case own.Build() != theirs.Build() || !bytes.Equal(own.Payload, theirs.Payload) || !slices.EqualFunc(own.Changes, theirs.Changes, alike):
+		return history.Place{}, nil
+	}
+	return at, nil
 }
 
 // keptByTheLoader reports whether a fault that only a loader's drift shows still has the two apart on one key. Each key heals by itself.

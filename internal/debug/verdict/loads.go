@@ -1,0 +1,237 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// load is a restore that isn't the state which its source held, or which the others began with.
+type load struct {
+	life *lineage.Life
+	// drifts show what it changed. There are none if all the compared lineages have that change.
+	drifts  []*finding
+	changes map[string]*judge.Split // by key, as far as those drifts give keys
+	hidden  bool                    // it may have changed other keys too
+
+	// differsFrom has the other replicas' loads that left another state than this one did.
+	differsFrom map[*load]bool
+	standing    standing
+}
+
+// loads finds a room's loads. It reads a restore only when asked about it, since a room may have thousands.
+type loads struct {
+	*findings
+	known  []*load
+	byLife map[*lineage.Life]*load // nil for a life that began just as its source was
+}
+
+// findLoads gives each drift the load that it shows, if any.
+func (f *findings) findLoads() error {
+	x := &loads{findings: f, byLife: map[*lineage.Life]*load{}}
+	f.loads = x
+	for _, found := range f.all {
+		if root := f.extent.At(found.blamed); found.Kind == judge.UnequalStart && root != nil && root.Start == timeline.Restored {
+			// Two others say what it should have begun with.
+			found.load = x.add(root)
+			found.load.drifts = append(found.load.drifts, found)
+		}
+		life := f.restoreThatShows(found)
+		if life == nil {
+			continue
+		}
+		if faithful, _, err := f.compareWithSource(life); err != nil {
+			return err
+		} else if faithful { // it lists what its source's hash hid
+			continue
+		}
+		if x.byLife[life] == nil {
+			x.add(life).hidden = false
+		}
+		x.byLife[life].take(found)
+	}
+	for _, found := range f.all {
+		if found.Kind != judge.Drift || found.load != nil || len(found.Keys) == 0 {
+			continue
+		}
+		l, err := x.lastToChange(found.Keys[0], f.extent.At(found.blamed), found.Left)
+		if err != nil {
+			return err
+		} else if l != nil {
+			l.take(found)
+		}
+	}
+	return nil
+}
+
+// restoreThatShows returns the life whose restore shows a drift, or nil. The next event stands for a whole restore that has no hash.
+func (f *findings) restoreThatShows(found *finding) *lineage.Life {
+	life := f.extent.At(found.blamed)
+	switch {
+	case found.Kind != judge.Drift || life == nil || life.Source == nil:
+		return nil
+	case found.blamed == life.Begins:
+		return life
+	case found.blamed.Pos > life.Base+1 || found.Left == life.Begins:
+		return nil
+	}
+	if whole, _ := life.Whole(); !whole { // the checker meets any error again
+		return nil
+	}
+	return life
+}
+
+// lastToChange returns a lineage's last load that may have changed a key since its last record, or nil. Such a restore gave only a hash.
+func (x *loads) lastToChange(key string, life *lineage.Life, left history.Place) (*load, error) {
+	for ; life != nil && life != x.extent.At(left); life = life.Source {
+		l, err := x.of(life)
+		if err != nil {
+			return nil, err
+		}
+		if l != nil && (l.hidden || l.changes[key] != nil) {
+			return l, nil
+		}
+	}
+	return nil, nil
+}
+
+// of returns the load with which a life began, or nil.
+func (x *loads) of(life *lineage.Life) (*load, error) {
+	if l, known := x.byLife[life]; known || life.Source == nil {
+		return l, nil
+	}
+	x.byLife[life] = nil
+	_, changed, err := x.compareWithSource(life)
+	if !changed || err != nil {
+		return nil, err
+	}
+	// A running hash misses a drift, so the next faithful snapshot differs from it too.
+	sourceDrifted := slices.ContainsFunc(x.all, func(found *finding) bool {
+		return found.Kind == judge.Drift && found.load == nil && x.extent.At(found.blamed) == life.Source && found.blamed.Pos <= life.From.Pos
+	})
+	if sourceDrifted {
+		return nil, nil
+	}
+	return x.add(life), nil
+}
+
+func (x *loads) add(life *lineage.Life) *load {
+	l := &load{life: life, changes: map[string]*judge.Split{}, hidden: true, differsFrom: map[*load]bool{}}
+	x.byLife[life], x.known = l, append(x.known, l)
+	return l
+}
+
+func (l *load) take(found *finding) {
+	found.load, l.drifts = l, append(l.drifts, found)
+	for _, s := range found.sightings {
+		if len(s.Keys) == 0 {
+			l.hidden = true
+		} else if l.changes[s.Keys[0]] == nil {
+			l.changes[s.Keys[0]] = s.Split
+		}
+	}
+}
+
+// compareWithSource holds the hash of a life's restore against the one that its source's records give there.
+// It is neither faithful nor changed if either is unknown.
+func (f *findings) compareWithSource(life *lineage.Life) (faithful, changed bool, _ error) {
+	restore, err := f.extent.Entry(life.Begins)
+	if err != nil {
+		return false, false, err
+	}
+	whole, err := life.Whole()
+	if err != nil {
+		return false, false, err
+	}
+	if whole {
+		held, err := f.extent.Left(history.WholeKey, life.From)
+		if err != nil || !held.Known || !restore.Whole() || len(restore.Changes) == 0 {
+			return false, false, err
+		}
+		faithful = held.Hash == lineage.Hash(history.WholeKey, restore.Changes[0].After)
+		return faithful, !faithful, nil
+	}
+	held, err := life.Source.Log.ProgressAt(life.From.Pos)
+	if err != nil || f.unhashed(&end{life: life.Source, pos: life.From.Pos}) {
+		return false, false, err
+	}
+	faithful = held.State == restore.Extra.State
+	return faithful, !faithful, nil
+}
+
+// valueLoaded returns what a load's snapshot should have held in a key that it changed.
+func (x *loads) valueLoaded(l *load, key string) (lineage.Value, error) {
+	drift := l.changes[key]
+	restore, err := x.extent.Entry(l.life.Begins)
+	if err != nil {
+		return lineage.Value{}, err
+	} else if restore.Extra.Listed && !restore.Whole() {
+		return lineage.Value{Hash: lineage.Hash(key, lineage.After(restore, key)) - drift.Change, Known: true}, nil
+	}
+	earlier, err := x.lastToChange(key, l.life.Source, drift.Left)
+	switch {
+	case err != nil || earlier != nil:
+		return lineage.Value{}, err
+	case drift.Left.Replica == "": // no record had written it
+		return lineage.Value{Known: true}, nil
+	}
+	return x.extent.Left(key, drift.Left)
+}
+
+// overlaps reports whether two loads may have changed one key.
+func (l *load) overlaps(other *load) bool {
+	for key := range l.changes {
+		if other.changes[key] != nil {
+			return true
+		}
+	}
+	return l.hidden || other.hidden
+}
+
+// driftedAlike reports whether another lineage in use has come as far as a drift that a restore or a check shows, and doesn't differ
+// by it from one that has it. So it has made that change itself, as all do that migrate a snapshot.
+func (f *findings) driftedAlike(wrong *end, found *finding) bool {
+	if found.Kind != judge.Drift || found.ID.Seq != 0 && found.load == nil {
+		return false
+	}
+	shown, err := f.extent.cutAt(found.blamed.Replica, found.blamed.Pos)
+	if err != nil { // nothing unread heals
+		return false
+	}
+	mayShow := found.showsIn()
+	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+		cut, err := f.cutOf(e)
+		startsAreKnown := e.life.Root() == wrong.life.Root() || !e.life.Root().Blind() && !wrong.life.Root().Blind()
+		if e == wrong || err != nil || !startsAreKnown || !cut.Filled().Contains(shown) {
+			return false
+		}
+		return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return mayShow(i) && f.between(i, e, wrong) })
+	})
+}
+
+// showsIn returns a test of whether an incident still has two lineages apart on what may be a key of this drift.
+func (found *finding) showsIn() func(*judge.Incident) bool {
+	keys, hidden := map[string]bool{}, false
+	for _, s := range found.sightings {
+		if len(s.Keys) == 0 {
+			hidden = true
+		} else {
+			keys[s.Keys[0]] = true
+		}
+	}
+	return func(i *judge.Incident) bool {
+		if i.Healed() || i.Splits[0].Aside {
+			return false
+		}
+		return slices.ContainsFunc(i.Damage, func(key string) bool { return keys[key] }) ||
+			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool { return s.Kind == judge.Drift && (hidden || len(s.Keys) == 0) })
+	}
+}
+
+// driftsAlike reports whether a lineage in use has made a drift's changes itself.
+func (f *findings) driftsAlike(e *end, found *finding) bool {
+	return e.inUse && f.driftedAlike(e, found)
+}
