@@ -58,15 +58,16 @@ func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
 		visits [][]*verdict.Culprit
 		posts  int
 	}{
-		"after another's skip":                  {[][]*verdict.Culprit{{skip("a")}, {repeat(1, false)}}, 2},
-		"after its own skip":                    {[][]*verdict.Culprit{{skip("b")}, {repeat(2, false)}}, 2},
-		"on another replica":                    {[][]*verdict.Culprit{{skip("a")}, {skip("b")}}, 2},
-		"beside the first":                      {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
-		"in the same second":                    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
-		"once the first has expired unhealed":   {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
-		"not if it is listed again":             {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(1, false)}}, 1},
-		"once the first has expired":            {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
-		"not if another record shows the first": {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
+		"after another's skip":                     {[][]*verdict.Culprit{{skip("a")}, {repeat(1, false)}}, 2},
+		"after its own skip":                       {[][]*verdict.Culprit{{skip("b")}, {repeat(2, false)}}, 2},
+		"on another replica":                       {[][]*verdict.Culprit{{skip("a")}, {skip("b")}}, 2},
+		"beside the first":                         {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
+		"in the same second":                       {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
+		"once the first has expired unhealed":      {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
+		"healed, once the first has left the list": {[][]*verdict.Culprit{{repeat(1, true)}, nil, {repeat(2, true)}}, 2},
+		"not if it is listed again":                {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(1, false)}}, 1},
+		"once the first has expired":               {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
+		"not if another record shows the first":    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withWorld(t, func(w *world) {

@@ -31,6 +31,7 @@ type entry struct {
 	Found     time.Time `json:"found"`
 	Announced bool      // the webhook has taken it
 	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
+	Gone      bool      `cbor:",omitempty"` // it is no longer listed
 	// Owed is the finding, if it left a full list before it was posted.
 	Owed *Finding `cbor:",omitempty"`
 	// Alert is the finding as it was posted, while that needs repeats. Later records may
@@ -63,7 +64,8 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
 			fresh = append(fresh, f)
 		}
-		l.setOver(l.entries[f.Incident], f.Healed == verdict.Healed)
+		l.set(&l.entries[f.Incident].Over, f.Healed == verdict.Healed)
+		l.set(&l.entries[f.Incident].Gone, false)
 		l.entries[f.Incident].Owed = nil
 	}
 	for _, f := range crowded {
@@ -72,7 +74,8 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		}
 	}
 	for _, e := range unlisted {
-		l.setOver(e, true)
+		l.set(&e.Over, true)
+		l.set(&e.Gone, true)
 	}
 	if excess := len(l.entries) - maxEntries; excess > 0 {
 		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })
@@ -87,7 +90,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 	return fresh, err
 }
 
-func (l *ledger) setOver(e *entry, over bool) { e.Over, l.unsaved = over, l.unsaved || e.Over != over }
+func (l *ledger) set(flag *bool, to bool) { *flag, l.unsaved = to, l.unsaved || *flag != to }
 
 // owed returns the unposted findings that are no longer listed, the oldest first.
 func (l *ledger) owed(listed []Finding) (owed []Finding) {
@@ -110,12 +113,14 @@ func (l *ledger) alerts() (alerts []*Finding) {
 }
 
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
-// A lasting one doesn't take that of one that is over, and that another record showed.
+// If another record showed the old one, that must not have left the list before now, or have healed while this one lasts.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if again := e.Over && f.Healed != verdict.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again || !e.Over && f.explains(old) {
+		ended := e.Gone || e.Over && f.Healed != verdict.Healed
+		again := ended && old.Shown != 0 && old.Shown != f.Shown
+		if f.restates(old) && !again || !e.Over && f.explains(old) {
 			added.Found, added.Announced, added.Alert, added.inherited = e.Found, e.Announced, e.Alert, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)
