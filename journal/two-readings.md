@@ -24,3 +24,9 @@ The readings are not part of a group's digest. One bad deploy is a minority in s
 **The beginning.** After expiry the report gives the position by which each lineage has every event that any has lost. That is one search of checkpoints for each, and is left out when `--since` begins later.
 
 **Suspects.** A suspect was told in a culprit's words under another title, with "the damage is still there". Its headline starts with "perhaps", its columns take no side, and it says nothing of healing.
+
+## A refused room that no list had
+
+Two logs that began late stated different hashes at the same events. `bisect` refused, and `splits` had nothing. Only the end of a pass compares such hashes, and the sweeper ends a copy of its pass only on news. So a late log's first check counts as news. `TestARefusedRoomIsListedIfItsReplicasDiffer` failed without that. In `TestLateCaptures -rooms 8 -first 880000` it added no false listing: 2 before, and 2 after.
+
+Two guesses were wrong. Comparing the last records of logs that end in their first check mended only those, and not logs that go on. And a sealed log with a young hole should not be listed: its replica has left, and the parent may have been in flight.

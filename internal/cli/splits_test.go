@@ -36,14 +36,20 @@ func TestARefusedRoomIsListedIfItsReplicasDiffer(t *testing.T) {
 	const movedOrSkipped = "a: x1-4 check \n b: x1 x3-4 check \n c: x1 x3-4 check \n d: load=b:3/x:2 x2"
 	const sealedInAHole = "a: x1-4 y1 check \n b: x1 x3-4 sealed \n"
 	for script, differ := range map[string]bool{
-		movedOrSkipped:                      true,
-		sealedInAHole + "c: x1-4 y1! check": true,
-		sealedInAHole + "c: x1-4 y1 check":  false, // b has left, perhaps with x:2 on its way
+		movedOrSkipped: true,
+		"a: x1_ y1_ y2-4 hash \n b: x1!_ y1_ y2-4 hash":         true,
+		"a: x1_ y1_ y2-4 hash y5 \n b: x1!_ y1_ y2-4 hash y5":   true,
+		"a: x1_ y1_ y2-4 hash \n b: x1_ y1_ y2-4 hash":          false,
+		"a: x1_ y1_ y2-4 hash \n b: x1_ y1_ y2-3 hash":          false,
+		"p: x1~ y1-2~ \n a: load=p:2 y2-4 \n b: load=p:3! y3-4": true,
+		sealedInAHole + "c: x1-4 y1! check":                     true,
+		sealedInAHole + "c: x1-4 y1 check":                      false, // b has left, perhaps with x:2 on its way
 	} {
 		room := newCounters(script)
-		if code, text := newShell(t, room).run("bisect r"); code == 0 {
+		if code, text := newShell(t, room).run("bisect r"); code == 0 && differ {
 			t.Fatalf("%s\n%s", script, text)
 		}
+		var listed bool
 		synctest.Test(t, func(t *testing.T) {
 			sweeper := verdict.NewSweeper(room, room, kv.Reducer{})
 			var swept verdict.Swept
@@ -54,7 +60,10 @@ func TestARefusedRoomIsListedIfItsReplicasDiffer(t *testing.T) {
 			for _, c := range swept.Splits {
 				Equal(t, "a suspect is listed as a split", c.Kind == verdict.Skipped, false)
 			}
-			Equal(t, script+" is listed", len(swept.Splits) > 0 || swept.Unexplained != "", differ)
+			listed = len(swept.Splits) > 0 || swept.Unexplained != ""
 		})
+		if listed != differ {
+			t.Errorf("listed is %t for\n%s", listed, script)
+		}
 	}
 }
