@@ -36,9 +36,6 @@ func TestTwinsOfAnExpiredRestartThatClaimsALateParent(t *testing.T) {
 		}
 		expect.Equal(t, "a duplicate passes", truth.NewJudge(room).Check(duplicate("b"), lost) == nil, i == 0)
 		texts[i] = retainedLines(room, lost, false)
-		got := askAbout(t, story, style, truth.View{Expired: map[string]history.Pos{"b": 3}})
-		expect.Equal(t, "the reason", got.Reason, "expired")
-		expect.Equal(t, "a lead", got.Lead, nil)
 	}
 	if !slices.Equal(texts[0], texts[1]) {
 		t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])

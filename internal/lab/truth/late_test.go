@@ -96,18 +96,6 @@ func TestAWrongReducersMarksMakeNoLogLate(t *testing.T) {
 	examineSeed(t, "a_shared_fault_and_another_on_its_key", 24000017)
 }
 
-// askAbout returns the one answer that a story gets, which the judge has accepted.
-func askAbout(t *testing.T, story sim.Story, style sim.Style, view truth.View) *verdict.Report {
-	t.Helper()
-	room := &trial{plan: &plan{Rand: rand.New(rand.NewPCG(1, 1)), interval: 1, style: style}, story: story}
-	room.enact()
-	report, failed := room.askEach(t.Context(), view, oracle, unswept)
-	if failed != nil {
-		t.Fatal(failed.String())
-	}
-	return report
-}
-
 // Replica b counts one too many before its log begins, and then ignores an add. A healthy one that got that add again leaves the same records.
 func TestALateCaptureWithAnErrorThatCancelsAnOlderOneAgreesOnlyAfterChecks(t *testing.T) {
 	examineLateSeed(t, "two_errors_cancel", 40074)

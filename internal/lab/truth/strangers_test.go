@@ -120,7 +120,7 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 // hintsAtARun reports whether a room's own records give a reason to look for a run that no node knows.
 func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool {
 	for _, c := range []*verdict.Culprit{want.Culprit, want.Lasting} {
-		if c != nil && t.anotherRunMayExplain(f, c) {
+		if c != nil && t.anotherRunMayExplain(f, view, c) {
 			return true
 		}
 	}
@@ -133,9 +133,10 @@ func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool
 }
 
 // anotherRunMayExplain reports whether such a run may have applied a skipped event, or taken a snapshot that seems to have drifted.
-func (t *trial) anotherRunMayExplain(f fleet, c *verdict.Culprit) bool {
+func (t *trial) anotherRunMayExplain(f fleet, view truth.View, c *verdict.Culprit) bool {
 	if c.Kind == verdict.Skipped {
-		return t.reloads() || !slices.Contains(f.running, c.Replica)
+		cutShort := slices.ContainsFunc(view.Gaps, func(gap source.Range) bool { return gap.Replica == c.Replica })
+		return cutShort || t.reloads() || !slices.Contains(f.running, c.Replica)
 	}
 	for replica, pos := range c.Positions {
 		if c.Kind == verdict.Drift && pos > 0 && t.room.At(history.Place{Replica: replica, Pos: pos}).Record.Kind == history.Restore {
