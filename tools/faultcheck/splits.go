@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 )
@@ -62,7 +63,7 @@ func (p *probe) listSplits(ctx context.Context) []lead {
 
 // judgeListings demands that every planted split is listed in time, and nothing else in the probe's rooms.
 func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) (findings []finding) {
-	listed := map[string]time.Time{}
+	listed, differing := map[string]time.Time{}, map[string]time.Time{}
 	var last time.Time
 	for _, e := range entries {
 		if e.Listing == nil {
@@ -73,6 +74,7 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			switch r := rooms[l.Room]; {
 			case r == nil: // someone else's room
 			case l.Kind == differs && r.Culprit != nil && !r.mayBeLate(): // true, but it must be named
+				differing[l.Room] = e.At
 			case !l.names(r.Culprit) && (l.Kind != differs || r.Culprit == nil):
 				findings = append(findings, finding{falseLead, e.At, fmt.Sprintf("%s; the truth is %s", encode(l), encode(r.truth))})
 			case listed[l.Room].IsZero():
@@ -80,6 +82,9 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			}
 		}
 	}
+	cuts := cutsOf(rooms)
+	slices.SortFunc(cuts, func(a, b [2]time.Time) int { return a[0].Compare(b[0]) })
+	overdue := func(from, to time.Time) bool { return to.Sub(from)-phases.outage(from, to) > maxUnlisted }
 	for name, r := range rooms {
 		from, saved := r.faultSaved()
 		if !saved || r.Culprit == nil {
@@ -92,8 +97,11 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 		} else {
 			to = last
 		}
-		if wait := to.Sub(from); wait-phases.outage(from, to) > maxUnlisted {
-			findings = append(findings, finding{unlisted, from, fmt.Sprintf("%s (%s) was unlisted for %v; listed in the end: %t", name, r.Writer, wait, found)})
+		if at, differs := differing[name]; differs && !overdue(from, at) && r.endsInYoungHole() {
+			from = pastCuts(from, cuts)
+		}
+		if overdue(from, to) {
+			findings = append(findings, finding{unlisted, from, fmt.Sprintf("%s (%s) was unlisted for %v; listed in the end: %t", name, r.Writer, to.Sub(from), found)})
 		}
 	}
 	return findings
@@ -106,6 +114,27 @@ func (l lead) names(c *culprit) bool {
 
 // mayBeLate says whether the room's skip leaves the same records as a parent that came after its recorder's last word.
 func (r *roomStory) mayBeLate() bool { return r.Culprit.Kind == skipped && r.Writer == silent }
+
+// endsInYoungHole says whether the skipping replica's log ends within the lag of the hole's first record.
+// The event may then be a late parent, which it applied on a recorder that is cut off.
+func (r *roomStory) endsInYoungHole() bool {
+	if r.Culprit.Kind != skipped {
+		return false
+	}
+	sent := r.log(r.Culprit.Replica).sent
+	shown, reached := sent.reached(r.Shows[r.Culprit.Replica])
+	return reached && sent[len(sent)-1].at.Sub(shown) < maxLag
+}
+
+// pastCuts returns the first time, from some time on, that maxUnlisted follows with no recorder cut off. The cuts are in order of their starts.
+func pastCuts(from time.Time, cuts [][2]time.Time) time.Time {
+	for _, cut := range cuts {
+		if cut[0].Before(from.Add(maxUnlisted)) && cut[1].After(from) {
+			from = cut[1]
+		}
+	}
+	return from
+}
 
 // faultSaved returns when all that shows the fault had been acknowledged, if it ever was.
 func (r *roomStory) faultSaved() (at time.Time, saved bool) {

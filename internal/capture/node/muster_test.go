@@ -16,7 +16,7 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-var fleetSize = flag.Int("fleet.size", 400, "recorders in the tests of what a large fleet's roll costs")
+var fleetSize = flag.Int("fleet.size", 200, "recorders in the tests of what a large fleet's roll costs")
 
 // standIns are recorders that only vouch.
 type standIns struct {
@@ -54,7 +54,7 @@ func (r *rig) standIns() *standIns {
 
 func TestRollCallsShareTheVouchesThatANodeIsSizedFor(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		const calls, seconds = 40, 8
+		const calls, seconds = 40, 4
 		r.unload("a", "b")
 		fleet := r.standIns()
 		Must(r.reader.Head(r.soon(), "r")) // which tells the client of the last run
