@@ -89,8 +89,7 @@ func (c *comparison) agreedSince(side int, at history.Place) bool {
 
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
-	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
-	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || !c.gauged() || !c.pair.Unseen && (c.sides[0].Root.At == c.sides[1].Root.At || !c.blind()) {
+	if !c.sumsMayTellMore() {
 		for split, provisional := range c.provisional {
 			if provisional && (len(split.Keys) > 0 || !c.followsRoot(split)) {
 				split.Kind = Earlier
@@ -116,6 +115,22 @@ func (c *comparison) compareSums() {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}
+
+// sumsMayTellMore reports whether the state hashes can show a difference that the keys haven't.
+func (c *comparison) sumsMayTellMore() bool {
+	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
+	switch x, y := c.sides[0], c.sides[1]; {
+	case slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting):
+		return false // they differ anyway
+	case c.unsure || x.Whole || y.Whole || !c.gauged():
+		return false // they don't stand for the states
+	case c.pair.Unseen:
+		return true
+	case x.Root.At == y.Root.At: // two copies of a log that had stated no hash may each have stated another since
+		return x.Offset != y.Offset
+	}
+	return c.blind()
 }
 
 // sums returns the state hashes at the end, with every drift that is known.

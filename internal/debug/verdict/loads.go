@@ -191,6 +191,11 @@ func (l *load) overlaps(other *load) bool {
 	return l.hidden || other.hidden
 }
 
+// hasFellow reports whether another replica's load may have changed a key of this one's.
+func (x *loads) hasFellow(l *load) bool {
+	return slices.ContainsFunc(x.known, func(other *load) bool { return other.life.Log != l.life.Log && l.overlaps(other) })
+}
+
 // driftedAlike reports whether another lineage in use has come as far as a drift that a restore or a check shows, and doesn't differ
 // by it from one that has it. So it has made that change itself, as all do that migrate a snapshot.
 func (f *findings) driftedAlike(wrong *end, found *finding) bool {

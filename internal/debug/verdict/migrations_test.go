@@ -130,3 +130,35 @@ func TestACopyAtTheSameCutWithNoFromHasTheRecordsOfASecondVoice(t *testing.T) {
 	past(false, true).want(t, "drift on z [unit] between [0 1]")
 	past(true, true).want(t, "drift [unit] between [0 1]")
 }
+
+func TestLoadersOfALogWithNoHashAgreeOnlyIfTheirOwnHashesDo(t *testing.T) {
+	for change, want := range map[string]string{"unit=1": "agree", "unit=2": "earlier"} {
+		for _, form := range []string{"state", "hash"} {
+			p, a, b := newPlay()
+			run(2, "k+1", a, b)
+			beginCapture(a, b)
+			run(2, "n+1", a, b)
+			b.restores(a, change, form, true)
+			a.restores(a, "unit=1", form, true)
+			run(2, "n+1", a, b)
+			p.want(t, want)
+		}
+	}
+}
+
+func TestALoaderIsNotOutvotedWhileAnotherDiffersFromTheGuessedSourceToo(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	for _, name := range []string{"c", "d"} {
+		a.log("check", "state")
+		p.cast(name).restores(a, "k=1", "state", false)
+		run(1, "n+1", a, b)
+	}
+	src := p.capture()
+	src.SetMembers(room, namesOf(p.actors)...)
+	report, swept := p.askEveryWay(t, src)
+	Equal(t, "listed splits", len(swept.Splits), 2)
+	for _, c := range append(swept.Splits, report.Culprit) {
+		Equal(t, "a split", spell(c), "drift [k] between [0 1]")
+	}
+}

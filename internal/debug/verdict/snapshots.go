@@ -39,6 +39,8 @@ func (f *findings) convicts(found *finding) (bool, error) {
 		return l.standing == outvoted, nil
 	case f.unconvicted(found):
 		return false, nil
+	case l.life.Guessed && f.loads.hasFellow(l): // then not all the others agree with its source
+		return false, nil
 	}
 	if copied, err := f.mayBeTheCopy(l); copied || err != nil {
 		return false, err
