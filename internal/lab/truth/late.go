@@ -52,15 +52,6 @@ func (j *Judge) markPreceding(p *pair) {
 	}
 }
 
-// leftUnequal reports whether such a skip has left a key of a pair unequal, which the skipper's records give.
-func (h *hearing) leftUnequal(p *pair) bool {
-	return slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
-		return h.mayPrecede(f) && slices.ContainsFunc(p.keys(f.event), func(key string) bool {
-			return h.gives(f.lineage.steps, key) && (p.unmatched[key] || !p.last(key).clean())
-		})
-	})
-}
-
 // onward returns the record at a place, and those with which its replica goes on from there, through restores and moves.
 // It stops short of a snapshot that brings some event.
 func (j *Judge) onward(from history.Place, lacked history.ID) []*sim.Moment {

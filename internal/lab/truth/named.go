@@ -306,6 +306,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })
+	const innocent = "an innocent replica for drift"
 	for _, sieve := range []struct {
 		class string
 		keeps func(*fault) bool
@@ -315,7 +316,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 			keyed := isEvent(f.shown) && !f.atStart && h.seesStart() && len(f.carriers) == 0 && h.room.Whole == 0 // its own log gives the key
 			return len(c.Keys) == 0 && !keyed || slices.Contains(c.Keys, f.keys[0])
 		}},
-		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
+		{innocent, func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
 		{"a drift in another place", func(f *fault) bool {
 			return h.leavesOpen(f, c.Replica) || h.unsourced(f) || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
 				around := func(pos history.Pos) bool { return c.Between[0] <= pos && pos < c.Between[1] }
@@ -335,6 +336,9 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		}},
 	} {
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
+			if c.Replica == "" && sieve.class == innocent {
+				return nil, miss("no replica for a drift that its own log shows", "%v", c.Keys)
+			}
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)
 		}
 	}
@@ -359,10 +363,13 @@ func (h *hearing) mayCopy(restore *sim.Moment, source string) bool {
 		slices.ContainsFunc(h.room.Moments[source], func(m *sim.Moment) bool { return h.cut(m).equal(cut) })
 }
 
-// suspects returns the moments on a replica that a drift may be put down to. No log
-// can tell whether one came before or with a snapshot whose source logged no check.
+// suspects returns the moments on a replica that a drift may be put down to. No log can tell whether one came
+// before or with a snapshot whose source logged no check. Then another replica that loads it isn't convicted.
 func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
-	return slices.DeleteFunc(append(h.carriers(f), f.planted), func(m *sim.Moment) bool { return m.Replica != replica })
+	traced := !h.unsourced(f) && !h.lostDrift(f)
+	return slices.DeleteFunc(append(h.carriers(f), f.planted), func(m *sim.Moment) bool {
+		return m.Replica != replica || traced && m != f.planted && loadsUnchecked(m)
+	})
 }
 
 // leavesOpen reports whether a drift that its own log doesn't show may be given with this replica:

@@ -83,19 +83,33 @@ func (h *hearing) openingClaimsTheSuspect() bool {
 
 // startIsUnknown reports whether the answer depends on what a log with no opening restore had before it began.
 func (h *hearing) startIsUnknown() bool {
-	if suspect := h.report.Suspect; suspect != nil && suspect.Kind == verdict.Skipped {
-		e, _ := h.number(suspect.ID)
-		if len(h.faults(func(f *fault) bool { return f.event == e && h.restsOnAnEmptyStart(f) })) > 0 {
-			return true
-		}
-	}
 	switch {
+	case len(h.faults(h.isSuspectOnAnEmptyStart)) > 0, h.ownHashesBeginApart():
+		return true
 	case !h.Unplaced && !h.showsALateStart():
 		return false
 	case h.Unplaced && h.passesForBehind():
 		return true
 	}
-	return slices.ContainsFunc(h.compared, h.lacksAHash) || !h.flawless()
+	if len(h.faults(restsOnTheStart)) > 0 || slices.ContainsFunc(h.compared, func(l *lineage) bool { return l.hidesDrift }) {
+		return true
+	}
+	// It may doubt that nothing lasts, but not withhold a split.
+	return slices.ContainsFunc(h.compared, h.lacksAHash) && (h.report.Lead != nil || len(h.visible()) == 0)
+}
+
+// restsOnTheStart reports whether a fault leaves the records of a sound replica that had other events before its log began.
+func restsOnTheStart(f *fault) bool {
+	switch f.kind {
+	case verdict.Skipped:
+		return true
+	case verdict.Drift:
+		return f.atStart || !isEvent(f.shown)
+	case verdict.Misapplied:
+		return !f.planted.Record.Changed() // as if it were delivered again
+	default:
+		return false
+	}
 }
 
 // sourceIsAGuess reports whether a suspect rests on which lineage a restore with no "from" goes on from.

@@ -125,14 +125,25 @@ func (h *hearing) lacksAHash(l *lineage) bool {
 	return hash == nil || slices.ContainsFunc(h.compared, func(other *lineage) bool { return h.mayUse(other) && !other.counted.covers(h.cut(hash)) })
 }
 
-// restsOnAnEmptyStart reports whether a skip leaves the records of a replica that had the event before its log began:
-// it has applied none of the event's ancestors, and gives neither the event's keys nor a hash of its state.
-func (h *hearing) restsOnAnEmptyStart(f *fault) bool {
-	l := f.lineage
-	if f.kind != verdict.Skipped || h.firstHash(l) != nil || h.ancestors(f.event).meets(l.held) {
+// isSuspectOnAnEmptyStart reports whether the report suspects a fault which leaves
+// the records of a sound replica that had one more event before its log began.
+func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
+	l, suspect := f.lineage, h.report.Suspect
+	if suspect == nil || suspect.Kind != f.kind {
 		return false
 	}
-	return !slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
+	switch f.kind {
+	case verdict.Skipped: // unless it gives the event's keys, or a hash of its state
+		shown := h.firstHash(l) != nil || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
+		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
+	case verdict.Drift: // if that event would explain the first that is seen of the key
+		return slices.ContainsFunc(h.events, func(e *event) bool {
+			explains := f.atStart && e.moments[0].Record.Change(f.keys[0]) != nil || f.hashed() && f.shown == h.firstHash(l)
+			return explains && h.mayHaveHad(l, h.numbers[e.id])
+		})
+	default:
+		return false
+	}
 }
 
 // opensUnequal reports whether a drift came just after one log's opening restore, and another opens with it and no "from".
@@ -140,4 +151,22 @@ func (h *hearing) restsOnAnEmptyStart(f *fault) bool {
 func (h *hearing) opensUnequal(f *fault) bool {
 	before := lastRecord(f.planted.Prev)
 	return before != nil && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
+}
+
+// mayHaveHad reports whether a lineage has no opening restore, and no record of an event or of any of its ancestors.
+func (h *hearing) mayHaveHad(l *lineage, e int) bool {
+	opened := l.steps[0].Moment != nil && isRestore(l.steps[0].Moment)
+	return !opened && !l.held.has(e) && !h.ancestors(e).meets(l.held)
+}
+
+// ownHashesBeginApart reports whether a suspect is a drift that own hashes show from the
+// start, while a lineage lacks an event that it may have had then. No record says what those cover.
+func (h *hearing) ownHashesBeginApart() bool {
+	c := h.report.Suspect
+	if c == nil || c.Kind != verdict.Drift || !h.room.OwnHash || c.Between[0] > 0 {
+		return false
+	}
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return slices.ContainsFunc(h.events, func(e *event) bool { return h.mayHaveHad(l, h.numbers[e.id]) })
+	})
 }

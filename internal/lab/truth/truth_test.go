@@ -119,7 +119,8 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b"})},
 		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b", Healed: verdict.Healed}), class: "healed, though never equal again"},
 		{room: skipping, report: agree, class: "agree despite a skipped fault"},
-		{room: sim.Enact(copied, sim.Style{From: true}), report: split(onB)}, // no log can tell
+		{room: sim.Enact(copied, sim.Style{From: true}), report: split(onB), class: "an innocent replica for drift"},
+		{room: sim.Enact(copied, sim.Style{From: true}), report: split(but(onB, func(c *culprit) { c.Replica = "" }))}, // no log can tell
 		{room: sim.Enact(copied, sim.Style{From: true, Checked: true}), report: split(onB), class: "an innocent replica for drift"},
 		{room: lagging, report: behind(u2.ID, 2)},
 		{room: lagging, report: agree, class: "behind leaves one out"},

@@ -51,6 +51,12 @@ func drifted(replica string, from, to history.Pos) verdict.Report {
 	return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
 }
 
+// unfollowed returns a report that doesn't say whether its culprit has healed.
+func unfollowed(r verdict.Report) verdict.Report {
+	r.Culprit.Healed = verdict.HealingUnknown
+	return r
+}
+
 // storyOf gives the parts to a, b and so on.
 func storyOf(parts [][]sim.Act) (story sim.Story) {
 	for at, part := range parts {
@@ -109,7 +115,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		"a check fails for a key that is never used, or for one that drifts again": {
 			rooms:  [2][]acts{{{drift("c", "j"), check, drift("d", "k"), set}, {set}}, {{drift("c", "k"), check, drift("d", "k"), set}, {set}}},
 			opaque: true,
-			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
 		},
 		"a check fails for a key that is never used, or for one that drifts again beside such a key": {
 			rooms: [2][]acts{
@@ -117,7 +123,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), check, set}, {set}},
 			},
 			opaque: true,
-			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
 		},
 		"the same, and a check after its use fails as that one did": {
 			rooms: [2][]acts{
@@ -125,7 +131,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), check, set, check}, {set}},
 			},
 			opaque: true,
-			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
 		},
 		"the same, and the checks after its use fail for such a key": {
 			rooms: [2][]acts{
@@ -133,13 +139,13 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), set, check, check}, {set}},
 			},
 			opaque: true,
-			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
 		},
 		"a restore is spoiled, or its source had drifted and shows that only with another drift": {
 			style:  sim.Style{From: true},
 			rooms:  [2][]acts{{{x, save, drift("d", "i"), y, check}, {spoiled, y}}, {{x, mutated, save, drift("d", "i"), y, check}, {load, y}}},
 			opaque: true,
-			right:  drifted("b", 0, 1), wrong: drifted("b", 1, 2),
+			right:  drifted("", 0, 1), wrong: drifted("b", 1, 2),
 		},
 		"a check fails for a key that is never used, or for one whose earlier records are lost on both sides": {
 			rooms: [2][]acts{
@@ -157,7 +163,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 				{{drift("c", "k"), check, drift("e", "i"), drift("b", "j"), check, drift("d", "k"), drift("g", "j"), w, set, check}, {w, set}},
 			},
 			opaque: true,
-			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
 		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
 			style: sim.Style{Listed: true, From: true},
@@ -204,17 +210,17 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 		k1, k2, j, i     = drift("c", "k"), drift("d", "k"), drift("e", "j"), drift("f", "i")
 		from             = sim.Style{From: true}
 	)
-	const noSplit, healed = "no split, though drift", "not healed, though equal again"
+	const noSplit, innocent, healed = "no split, though drift", "an innocent replica for drift", "not healed, though equal again"
 	for name, c := range map[string]struct {
 		style   sim.Style
 		room    []acts
 		replica string // whose first record a wrong report names
 		class   string
 	}{
-		"two hashes show the same two drifts":           {from, []acts{{x, j, i, save, y, check}, {load, y}}, "b", noSplit},
-		"a record gives the drift that is shared":       {from, []acts{{x, j, save, i, y, check, setJ}, {load, y, setJ}}, "b", noSplit},
-		"a record gives the drift that isn't shared":    {from, []acts{{x, j, save, i, y, check, setI}, {load, y, setI}}, "b", noSplit},
-		"the source shows its second drift too":         {sim.Style{Listed: true, From: true}, []acts{{k1, x, check, k2, save, setK}, {load, setK}}, "b", noSplit},
+		"two hashes show the same two drifts":           {from, []acts{{x, j, i, save, y, check}, {load, y}}, "", noSplit},
+		"a record gives the drift that is shared":       {from, []acts{{x, j, save, i, y, check, setJ}, {load, y, setJ}}, "b", innocent},
+		"a record gives the drift that isn't shared":    {from, []acts{{x, j, save, i, y, check, setI}, {load, y, setI}}, "b", innocent},
+		"the source shows its second drift too":         {sim.Style{Listed: true, From: true}, []acts{{k1, x, check, k2, save, setK}, {load, setK}}, "", noSplit},
 		"the other replica never had the restore's cut": {sim.Style{}, []acts{{x, j, save, y, saveNext, loadIt, setI}, {load, setI, y}}, "b", noSplit},
 		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
 		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},

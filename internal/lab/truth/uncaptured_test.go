@@ -146,7 +146,7 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 		},
 		"two kept records show whose drift it is": {
 			room: []acts{{x1, x2, x3}, {x1, x2, extra, x3}}, view: expired,
-			report: driftIn("k", "", 2, 3, nil), class: "an innocent replica for drift",
+			report: driftIn("k", "", 2, 3, nil), class: "no replica for a drift that its own log shows",
 		},
 		"the own hashes were equal there": {
 			style: sim.Style{OwnHash: true}, room: []acts{{x1, x2, x3}, {x1, x2, {Kind: sim.Mutate}, x3}},
