@@ -12,7 +12,7 @@ Four rules replace the cases. An answer covers the runs that have reached the no
 | Nobody, unless there is a hint | Some 500 lines fewer, by estimate. But 20 more of the roll's 71 tests fail, and a room that split 12 s ago on a paused server agrees. |
 | A lease in place of kills, heirs and excuses | On paper: every kill refuses closed rooms for five minutes, and hints lapse into false culprits. |
 | Hints, a lease, and a count of the silent against the room's width | 0 of 1,959 refused with provenance, and 61 of 1,895 without; 0.11 s. But a last session on fewer servers, all silent, got `agree` over a split that lasts. |
-| **The same, but any recorder that is cut off refuses `agree` past a close** | That false `agree` is gone. Of 209 such queries with provenance in `TestFleet`, 31 are refused: all its closed healthy rooms, and no split or page. Without provenance, 10 of 184 more are, all bad loads. |
+| **The same, but any recorder that is cut off refuses `agree` past a close** | That false `agree` is gone. Of 209 such queries with provenance in `TestFleet` with 30 servers and 40 rooms, 31 are refused: all its closed healthy rooms, and no split or page. Without provenance, 10 of 184 more are, all bad loads. |
 
 A count alone doesn't scale, since 4,000 recorders always have three silent. The 2% is a judgement. With 3 of 30 silent the count refuses again.
 
@@ -31,6 +31,19 @@ Notes alone ask only who has been silent for ten seconds, which waits for nobody
 In 2,000 healthy model rooms with a lost, overlapping or swapped run, 1,801 had a false culprit or lead. None has once a value that differs across a run's start is a `gap`. Of real faults soon after such a start, all `misapplied` and `duplicate` are still named, and 24% of skips and 37% of drifts are refused. Hosts that restore at each load have no seams.
 
 A run can't name its predecessor, which may be on a server that is cut off. An epoch for restores of all nodes would miss those that no node notices.
+
+## The week, and faults under load
+
+Each was run once, on a busy machine.
+
+| Run | cfadaba | With these rules |
+| --- | --- | --- |
+| `bench week --seed 71`, stable names, 704 pages | 0 refused | 0 refused |
+| Seed 72, 714 pages | 0 refused | 1 refused as `unflushed`, also with pod names. A later build refused none, and it wasn't traced. |
+
+Both get one page of seed 71 judged wrong, for a real `misapplied` event that the judge doesn't count among its causes.
+
+`tools/faultcheck`, with a node paused and one killed, found skips that were never named: short closed logs end in young holes, and it always has a recorder cut off. That is the rule's price, so its judge now wants such a room listed as differing in time, and named within 30 s of the cuts. That run's load was three times what the nodes could save. It also had five splits listed late, and a closed room refused while the load's senders were 80 s behind. At 30,000 records a second no promise was broken.
 
 ## What failed on the way
 
