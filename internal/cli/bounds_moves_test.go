@@ -29,9 +29,12 @@ func TestAStateThatMovesOutOfSightStaysInUse(t *testing.T) {
 							bisect r %[1]s --until a:3 --json => 1 "healed":false`, names))
 					}
 				}
-				s.expect(`
-					bisect r a b --since T600 => 3 earlier
-					bisect r a c --since T600 => 0`)
+				s.expect("bisect r a b --since T600 => 3 earlier")
+				if export == "export r --since T600" { // the file knows only that some split is older
+					s.expect("bisect r a c --since T600 => 3 a split may lie before the file's range")
+				} else {
+					s.expect("bisect r a c --since T600 => 0")
+				}
 			}
 		})
 	}

@@ -188,9 +188,9 @@ func reportGist(r *verdict.Report) string {
 	if r == nil {
 		return "a wrong call"
 	}
-	text := fmt.Sprintf("%s %s %s, lasting %s", r.Outcome, r.Reason, culpritGist(r.Culprit), culpritGist(r.Lasting))
-	if r.Culprit != nil && r.Culprit.Healed == verdict.Healed {
-		text += ", healed"
+	text := fmt.Sprintf("%s %s %s, lasting %s, suspect %s", r.Outcome, r.Reason, culpritGist(r.Culprit), culpritGist(r.Lasting), culpritGist(r.Suspect))
+	if r.Culprit != nil {
+		text += ", healed: " + r.Culprit.Healed.String()
 	}
 	return text
 }
@@ -295,7 +295,7 @@ func TestAnExportGivesItsSourcesAnswerOrRefuses(t *testing.T) {
 
 // In these rooms a file agreed where its source didn't, lacked its own --since, or took a time past its end for a wrong call.
 func TestAnExportAnswersForAnyTwoReplicas(t *testing.T) {
-	for _, seed := range []uint64{100857, 101405, 101845, 200012, 201989} {
+	for _, seed := range []uint64{100857, 101405, 101845, 200012, 201989, 250215, 250568, 250635} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 3).checkExports() })
 	}
 }
@@ -303,6 +303,7 @@ func TestAnExportAnswersForAnyTwoReplicas(t *testing.T) {
 // The program that exports a room seldom has its reducer.
 func TestAnExportNeedsNoReducer(t *testing.T) {
 	t.Run("a split that heals across the bound", func(t *testing.T) { newBoundedRoom(t, 2056, 2).checkExportsWithNoReducer() })
+	t.Run("an older split across a restore", func(t *testing.T) { newBoundedRoom(t, 250560, 2).checkExportsWithNoReducer() })
 	t.Run("any", func(t *testing.T) { eachBoundedRoom(t, 2, (*boundedRoom).checkExportsWithNoReducer) })
 }
 
@@ -519,4 +520,8 @@ func (r *boundedRoom) checkSuggestions() {
 			r.t.Errorf("after %v, %q suggests %v, which exits %d: %.300s%s", boundArgs(q), step.Why, args, code, out, notes)
 		}
 	}
+}
+
+func TestNoDiffIsSuggestedForARestorePastThePairsCommonEvents(t *testing.T) {
+	newBoundedRoom(t, 250476, 2).checkSuggestions()
 }

@@ -23,7 +23,7 @@ import (
 
 const (
 	magic   = "splitpoint export\n"
-	version = 2 // version 1 has no window
+	version = 3 // version 1 has no window; version 2 no seams, and neither Window.Inherits nor Window.Roll
 
 	trailerBytes = frame.HeadSize + 8
 )

@@ -1,8 +1,10 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -22,21 +24,91 @@ func (f *findings) healing(found *finding) Healing {
 	case !healed:
 		return Unhealed
 	case f.mayLiveOn(found):
-		if f.skippedStill(found) {
+		if slices.ContainsFunc(found.sightings, f.seenToLiveOn) {
 			return Unhealed
 		}
 		return HealingUnknown
-	case slices.ContainsFunc(f.inUse, f.unhashed): // a report in which all has healed says that the replicas end equal
-		return HealingUnknown
+	case found.Kind == judge.Skip && slices.ContainsFunc(found.sightings, f.otherKeysDiffer):
+		return Unhealed
 	}
 	return Healed
 }
 
-// skippedStill reports whether a replica is seen to lack a skipped event after a snapshot too.
-func (f *findings) skippedStill(skip *finding) bool {
-	return skip.Kind == judge.Skip && slices.ContainsFunc(f.all, func(again *finding) bool {
-		return again.Kind == judge.Skip && again.ID == skip.ID && again.blamed.Replica == skip.blamed.Replica && !f.healed(again)
+// otherKeysDiffer reports whether two lineages still differ on a key of a skipped event, as they have since an unknown start.
+// The skip doesn't list such a key, since that start or another skip took the blame for it.
+func (f *findings) otherKeysDiffer(skip sighting) bool {
+	event, err := f.retained(skip.At[1-skip.Side])
+	if event == nil {
+		return err != nil // nothing unread heals
+	}
+	return slices.ContainsFunc(event.Changes, func(c history.Change) bool {
+		return !slices.Contains(skip.Keys, c.Key) && !bytes.Equal(c.Before, c.After) && slices.ContainsFunc(f.damagers(c.Key), func(i *judge.Incident) bool {
+			fromStart := f.beginsWith(i, skip.Shown()) || i.Splits[0].Kind == judge.Earlier
+			return fromStart && f.owners(i, 0).inUse && f.owners(i, 1).inUse
+		})
 	})
+}
+
+// beginsWith reports whether an incident goes back to a record that is a snapshot of unknown source.
+func (f *findings) beginsWith(incident *judge.Incident, restore history.Place) bool {
+	life := f.extent.At(restore)
+	return life != nil && life.Source == nil && life.Begins == restore && slices.Contains(incident.Splits[0].At[:], restore)
+}
+
+// seenToLiveOn reports whether a lineage whose start is unknown is seen to have kept a damaged key wrong.
+func (f *findings) seenToLiveOn(s sighting) bool {
+	for _, wrong := range s.unhealedSides() {
+		for _, heir := range f.inUse {
+			keeps := func(key string) bool { return f.keepsDamage(heir, s.incident, wrong, key) }
+			if f.mayInherit(heir, s, wrong) && slices.ContainsFunc(s.incident.Damage, keeps) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// keepsDamage is seenToLiveOn for one lineage and key. The key still differs, and either the lineage first gave it just as the
+// wrong side left it, or it is that replica's own and has differed from its start. What can't be read proves nothing.
+func (f *findings) keepsDamage(heir *end, incident *judge.Incident, wrong int, key string) bool {
+	if strings.HasPrefix(key, anyKey) {
+		return false
+	}
+	left := func(at history.Place) (hash uint64, known bool) {
+		value, err := f.extent.Left(key, at)
+		return value.Hash, err == nil && value.Known
+	}
+	damaged, known := left(incident.Sides[wrong])
+	first, given := left(heir.life.Root().Begins)
+	if !given {
+		find, err := f.firstFind(heir, key)
+		first, given = find.hash, err == nil && find.at.Pos > 0
+	}
+	inherited := known && given && first == damaged
+	start := heir.life.Root().Begins
+	sameLog := start.Replica == incident.Sides[wrong].Replica
+	last, _ := left(heir.place())
+	return slices.ContainsFunc(f.inUse, func(right *end) bool {
+		if !f.holds(right, incident, 1-wrong) {
+			return false
+		} else if sound, known := left(right.place()); inherited && known && last == damaged {
+			return sound != damaged
+		}
+		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool {
+			return f.between(i, heir, right) && (inherited || sameLog && f.beginsWith(i, start))
+		})
+	})
+}
+
+// unhealedSides returns the sides that may be wrong, if the two were never seen to be equal again.
+func (s sighting) unhealedSides() []int {
+	switch {
+	case s.incident.Healed() || s.Aside:
+		return nil
+	case s.side == judge.Neither:
+		return []int{0, 1}
+	}
+	return []int{s.side}
 }
 
 // masked reports whether only hashes show a split, and a later fault has moved them. They then differ whether it healed or not.
@@ -54,24 +126,30 @@ func (f *findings) masked(found *finding) bool {
 // mayLiveOn reports whether a split passes for healed only because its wrong side seems abandoned, though a snapshot may have kept the damage.
 func (f *findings) mayLiveOn(found *finding) bool {
 	return slices.ContainsFunc(found.effects, f.mayLiveOn) || slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		switch {
-		case s.incident.Healed() || s.Aside:
-			return false
-		case s.side == judge.Neither:
-			return f.mayKeep(found, s, 0) || f.mayKeep(found, s, 1)
-		}
-		return f.mayKeep(found, s, s.side)
+		return slices.ContainsFunc(s.unhealedSides(), func(wrong int) bool { return f.mayKeep(found, s, wrong) })
 	})
 }
 
 // mayKeep is mayLiveOn for one side of one sighting.
 func (f *findings) mayKeep(found *finding, s sighting, wrong int) bool {
+	if !f.owners(s.incident, wrong).inUse && f.mayMoveUnseen(s.incident.Sides[wrong]) {
+		return true
+	}
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		if e.inUse {
 			return f.mayInherit(e, s, wrong) || f.unstated(e, s.incident.Sides[wrong])
 		}
 		return f.holds(e, s.incident, wrong) && !f.mended(e, found, s.Split, 0) && f.badlyReplaced(e.life, s.incident.Damage)
 	})
+}
+
+// mayMoveUnseen reports whether the state at a log's end may have gone on in another log, of which no record is kept.
+func (f *findings) mayMoveUnseen(at history.Place) bool {
+	life := f.extent.At(at)
+	if life == nil || life.Replaced || len(f.States) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.End <= l.Expired })
 }
 
 // mayInherit reports whether a lineage whose start is unknown may hold a split's wrong side.
@@ -141,8 +219,9 @@ func (f *findings) unstated(e *end, after history.Place) bool {
 
 // badlyReplaced reports whether a life ended in a restore that was wrong on a damaged key too, and so on up to one whose drift lasts.
 func (f *findings) badlyReplaced(life *lineage.Life, damage []string) bool {
+	keyless := strings.HasPrefix(damage[0], anyKey)
 	damaged := func(s sighting) bool {
-		return !s.incident.Healed() && (len(s.Keys) == 0 || slices.Contains(damage, s.Keys[0]))
+		return !s.incident.Healed() && (len(s.Keys) == 0 || keyless || slices.Contains(damage, s.Keys[0]))
 	}
 	for life = life.Next(); life != nil; life = life.Next() {
 		i := slices.IndexFunc(f.all, func(drift *finding) bool {

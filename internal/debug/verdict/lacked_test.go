@@ -68,7 +68,6 @@ func TestARestartOfALateLogMendsNothing(t *testing.T) {
 			a.secretly(c.resync)
 			a.log("restore", c.form)
 			run(5, "n+1", a, b)
-			p.want(t, "duplicate a:1 on a [k] healing unknown")
 			b.log("check", "hash")
 			p.want(t, c.want)
 		})
@@ -85,7 +84,7 @@ func TestABadRestartAfterASkip(t *testing.T) {
 			delete(b.state, "y")
 			b.log("restore", form)
 			b.apply(a.make("x+1"), a.make("y+1"))
-			p.want(t, "skipped a:2 on b [k] healing unknown") // nothing ties that snapshot to the skipper
+			p.want(t, "skipped a:2 on b [k]"+map[string]string{"hash": " healing unknown"}[form]) // no record gives k again
 		})
 	}
 }
@@ -184,7 +183,7 @@ func TestTwoThatShareAFaultOutvoteNoLoader(t *testing.T) {
 	beginCapture(c)
 	c.log("restore", "state")
 	run(3, "k+1", a, b, c)
-	p.want(t, "drift [k] between [0 1]")
+	p.want(t, "misapplied c:1 on a [k]")
 }
 
 // The merge has the parent's effect, so the hash has changed by more than the lost key.
@@ -198,7 +197,7 @@ func TestABadMergeOfALateParentIsNoLastingSkip(t *testing.T) {
 		delete(b.state, "y")
 		b.log("restore", form)
 		b.apply(a.make("x+1"), a.make("y+1"))
-		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && r.Culprit.Healed != verdict.Healed {
+		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && r.Culprit.Healed == verdict.Unhealed {
 			t.Errorf("by its %s it got %s", form, gist(r))
 		}
 	}
