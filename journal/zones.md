@@ -27,7 +27,7 @@ Those of cfadaba run for days after `admin upgrade`. A node knows them by the le
 | Spares refuse each spilled run | Two refusals of a run end its log, and a room has two spares. |
 | Spares fail any pack with a spilled run | A pack mixes those with runs of which the node is a home. They fail too, and the node counts as failing, so its own rooms spill to further nodes, which fail in turn. With a zone down that can stop all saving. |
 | Only spares are held back | With `--copies 4` two homes share a zone. |
-| **Chosen.** A zone's first candidate acknowledges by itself. Any other stores the pack, asks a candidate in another zone to fetch the spilled runs, and refuses the pack unless one has. | Two acknowledgements come from two zones, or one stands for two. An old recorder saves whenever two zones can reach each other, also with two of a room's homes dead. |
+| **Chosen.** A zone's first candidate acknowledges by itself. Any other stores the pack, asks a candidate in another zone to fetch the spilled runs, and refuses the pack unless one has. | Two acknowledgements come from two zones, or one stands for two. An old recorder saves whenever candidates in two zones can reach each other, also with two of a room's homes dead. |
 
 It uses the call that openings already had. The cost is two more round trips and a small block for each spilled run, for old recorders only. Their other runs cost a hash of the room's name. A refused pack is stored all the same, so each retry during a long outage of two zones is written again.
 
@@ -36,6 +36,11 @@ It uses the call that openings already had. The cost is two more round trips and
 | Check | Result |
 | --- | --- |
 | Six processes, two zones stopped, 60 rooms, then the third zone's disks lost | No room acknowledged, with this recorder or cfadaba's. With all zones up cfadaba's saved all 60, and none was lost. |
-| The fault simulation's schedules in zones, one of whose two recorders counts nodes | See below. If that recorder hides its level, the audit of the disks fails in the second schedule. |
+| The same, with this recorder on cfadaba's nodes | None acknowledged, and all 60 with all zones up. |
+| 2,000 rooms of two replicas, 40 rounds of an event each, with all nodes up, with two dead in two zones, and with a zone frozen. One run on a busy machine. | A round's median was 0.14 to 0.15 s in each case, with either recorder, and its most 0.31 s. Every room's first log was whole after one zone's disks were then lost. |
+| The same with a zone frozen and one more node dead | Either recorder saved 1,689 rooms. A sixth of all rooms then have living candidates in one zone only. |
+| 1,200 new schedules of the fault simulation in zones, one of whose two recorders counts nodes | None failed. If that recorder hides its level, the audit of the disks fails in the second schedule. |
+
+The test on real processes first waited 3 s for a lone zone to acknowledge, and so passed with the rule taken out: with most nodes down, a recorder turns to spares only after 4 s.
 
 Readers still count nodes, so a zone's outage refuses many rooms as `unavailable`.
