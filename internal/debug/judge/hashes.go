@@ -142,6 +142,17 @@ func (c *comparison) sums() [2]uint64 {
 	return sums
 }
 
+// addToSum counts in a side's state hash a drift that only made it alike with a blind side. Its running hash misses that too.
+func (c *comparison) addToSum(s *stretch, side int, d drift) {
+	switch {
+	case c.sides[side].Root.Sight >= Attached: // its first stated hash may take that in
+	case s.last:
+		c.moved[side] += d.found - d.left
+	default:
+		c.pair.Drifted[side] += d.found - d.left
+	}
+}
+
 // laterFinds adds up the drifts that each side's events have shown since its first hidden change.
 func laterFinds(hidden [2][]Hidden) (later [2]uint64) {
 	for side, own := range hidden {

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -39,7 +40,7 @@ func (f *findings) blame() {
 		for side := range 2 {
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
-			if p := (party{found, side}); !silent && f.voices(p) == 1 && f.outvote(opponents(p), opponents) && !f.seconded(p) {
+			if p := (party{found, side}); !silent && len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -60,24 +61,26 @@ func (f *findings) blame() {
 	f.merge(unsure, overlapping)
 }
 
-// outvote reports whether some parties speak for two replicas or more, and have no other opponent than their common one.
-func (f *findings) outvote(against []party, opponents func(party) []party) bool {
-	splits := map[*finding]bool{}
+// outvote reports whether a party's opponents speak for two other replicas or more, and have no other opponent.
+func (f *findings) outvote(accused party, opponents func(party) []party) bool {
+	against, splits := opponents(accused), map[*finding]bool{}
 	for _, p := range against {
 		splits[p.finding] = true
 	}
 	// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
 	// So have two of one replica, whose snapshots may both be from before its records.
-	heard, replicas, voices := map[history.Place]bool{}, map[string]bool{}, 0
+	heard, voices := map[history.Place]bool{}, map[string]bool{}
 	for _, p := range against {
-		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] && !replicas[p.At[p.side].Replica] {
-			voices, heard[since], replicas[p.At[p.side].Replica] = voices+f.voices(p), true, true
+		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] && !voices[p.At[p.side].Replica] {
+			heard[since] = true
+			maps.Copy(voices, f.voices(p))
 		}
 		if !f.traced(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
 			return false
 		}
 	}
-	return voices >= 2
+	delete(voices, accused.At[accused.side].Replica)
+	return len(voices) >= 2
 }
 
 // seconded reports whether a third replica may hold what one side of an unequal start does, though it began at another cut.
@@ -183,12 +186,15 @@ func (f *findings) traced(from, to history.Place) bool {
 	return !f.extent.expired(from)
 }
 
-// voices counts the replicas for which one side of a split speaks.
-func (f *findings) voices(p party) int {
+// voices returns the replicas for which one side of a split speaks.
+func (f *findings) voices(p party) map[string]bool {
+	replicas := map[string]bool{p.At[p.side].Replica: true}
 	if life := f.extent.At(p.At[p.side]); p.Kind == judge.UnequalStart && life != nil {
-		return len(beganAlike(life))
+		for _, alike := range beganAlike(life) {
+			replicas[alike.Begins.Replica] = true
+		}
 	}
-	return 1
+	return replicas
 }
 
 // beganAlike returns a life, and those of other logs that pass for its copies only because they began as it did.

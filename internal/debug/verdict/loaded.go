@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"cmp"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -37,6 +38,33 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 		return f.beforeTheLoader(split, incident, life)
 	}
 	return split, nil
+}
+
+// explainOwnHashesAtRestores puts own hashes that first differ at a restore down to what its recorded state differs by.
+// A running hash takes no notice of a restore, so the judge saw only the own hashes differ.
+func (f *findings) explainOwnHashesAtRestores() {
+	shown := map[history.Place]*finding{}
+	for _, incident := range f.incidents {
+		for _, s := range incident.Splits {
+			found, life := f.bySplit[s], f.extent.At(s.Shown())
+			if s.Kind != judge.Drift || s.Aside || found == nil {
+				continue
+			}
+			first := shown[s.Shown()] == nil || found.Compare(shown[s.Shown()].Split) < 0
+			if life != nil && life.Begins == s.Shown() && first {
+				shown[s.Shown()] = found
+			}
+		}
+	}
+	for _, own := range f.all {
+		cause := cmp.Or(shown[own.At[0]], shown[own.At[1]])
+		if own.Kind != judge.OwnDrift || cause == nil {
+			continue
+		}
+		if outlasts := f.lasts(own) && !f.lasts(cause); !outlasts {
+			own.cause = cmp.Or(f.trace(own), cause.cause, f.trace(cause), cause)
+		}
+	}
 }
 
 // beforeTheWholeLoad returns the drift of a whole state at a restore as it is, unless the loader holds just what the reducer

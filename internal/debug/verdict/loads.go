@@ -238,5 +238,7 @@ func (found *finding) showsIn() func(*judge.Incident) bool {
 
 // driftsAlike reports whether a lineage in use has made a drift's changes itself.
 func (f *findings) driftsAlike(e *end, found *finding) bool {
-	return e.inUse && f.driftedAlike(e, found)
+	return e.inUse && slices.ContainsFunc(f.inUse, func(wrong *end) bool {
+		return wrong.life.Through(wrong.pos, found.blamed) && f.driftedAlike(wrong, found)
+	})
 }
