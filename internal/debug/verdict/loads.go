@@ -235,10 +235,3 @@ func (found *finding) showsIn() func(*judge.Incident) bool {
 			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool { return s.Kind == judge.Drift && (hidden || len(s.Keys) == 0) })
 	}
 }
-
-// driftsAlike reports whether a lineage in use has made a drift's changes itself.
-func (f *findings) driftsAlike(e *end, found *finding) bool {
-	return e.inUse && slices.ContainsFunc(f.inUse, func(wrong *end) bool {
-		return wrong.life.Through(wrong.pos, found.blamed) && f.driftedAlike(wrong, found)
-	})
-}
