@@ -399,9 +399,10 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 		return failed
 	}
 	if got.Outcome != want.Outcome || naming(got.Culprit) != naming(want.Culprit) || naming(got.Lasting) != naming(want.Lasting) {
-		return fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
+		failed = fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
+		failed.Miss = got.Outcome == verdict.Refused // of other records, so it contradicts nothing
 	}
-	return nil
+	return failed
 }
 
 // padsASkip reports whether some log has the padding of an event, and not the event.

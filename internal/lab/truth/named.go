@@ -403,8 +403,8 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 	if f.kind != verdict.Skipped {
 		return false
 	}
-	cameLater := slices.ContainsFunc(h.events[f.event].moments, func(m *sim.Moment) bool {
-		return m.Replica == f.planted.Replica && m.Record.Pos > f.planted.Record.Pos
+	cameLater := slices.ContainsFunc(h.room.Moments[f.planted.Replica], func(m *sim.Moment) bool {
+		return isEvent(m) && m.Record.ID == h.events[f.event].id && m.Record.Pos > f.planted.Record.Pos
 	})
 	return cameLater && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment != nil && s.Replica == replica })
 }

@@ -133,8 +133,10 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 		return false
 	}
 	switch f.kind {
-	case verdict.Skipped: // unless it gives the event's keys, or a hash of its state
-		shown := h.firstHash(l) != nil || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
+	case verdict.Skipped: // unless it gives the event's keys, or a hash that its events explain
+		hash := h.firstHash(l)
+		explained := hash != nil && !slices.ContainsFunc(l.faults, func(drift *fault) bool { return drift.shown == hash })
+		shown := explained || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
 		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
 	case verdict.Drift: // if that event would explain the first that is seen of the key
 		return slices.ContainsFunc(h.events, func(e *event) bool {
