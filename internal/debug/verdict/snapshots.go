@@ -20,10 +20,35 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) erro
 	if !convicted {
 		c.Replica = ""
 	}
-	if l := found.load; l != nil && l.standing != upheld && found.blamed == l.life.Begins {
-		return f.showRival(l, c, claim)
+	l := found.load
+	if l == nil || found.blamed != l.life.Begins {
+		return nil
 	}
-	return nil
+	if l.life.Guessed {
+		f.dropGuessedKeys(l, c, claim)
+	}
+	if l.standing == upheld { // it is a split only against the replicas that haven't migrated
+		return nil
+	}
+	return f.showRival(l, c, claim)
+}
+
+// dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
+// The snapshot may have come from that one, with those keys unchanged.
+func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *claim) {
+	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
+	byAnEvent := func(s *judge.Split) bool {
+		return s.Kind != judge.Drift && s.ID.Seq != 0 && slices.ContainsFunc(s.At[:], inSource)
+	}
+	guessed := func(key string) bool {
+		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
+	}
+	c.Keys = slices.DeleteFunc(c.Keys, guessed)
+	for i, w := range slices.Backward(claim.From) {
+		if guessed(w.Key) {
+			claim.From, claim.Left = slices.Delete(claim.From, i, i+1), slices.Delete(claim.Left, i, i+1)
+		}
+	}
 }
 
 // convicts reports whether a drift is the fault of the replica whose record shows it.

@@ -173,3 +173,14 @@ func TestASpoiledRestoreAndItsCopyWithNoFromNameNeither(t *testing.T) {
 		p.wantEverywhere(t, "drift on "+name+" [k] between [1 2]", p.actors[0], p.actors[2])
 	}
 }
+
+func TestAGuessedSourceLendsADriftNoKeyOnWhichTheReplicasDiffered(t *testing.T) {
+	p, a, b := newPlay()
+	b.botch(a.make("k+1"), "k+5")
+	run(1, "n+1", a, b)
+	p.cast("c").restores(b, "k=7 n=9", "state", false)
+	src := p.capture()
+	src.SetMembers(room, "a", "b", "c")
+	_, swept := p.askEveryWay(t, src)
+	Equal(t, "the last listed split", spell(swept.Splits[len(swept.Splits)-1]), "drift [n] between [0 1]")
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer/kv"
+)
+
+func TestAPageWaitsForTheLogOfANewMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before, after := newCounters("a: y1 x1-3"), newCounters("a: y1 x1-3 \n b: y1 x1 x3")
+		before.SetMembers("r", "a", "b")
+		before.SetTail("r", "a", source.Live)
+		src := &changing{Source: before, after: after}
+		defer time.AfterFunc(3*time.Second, func() { src.changed.Store(true) }).Stop()
+
+		hash := func(x int) string { return hashOfCounts(map[string]int{"x": x, "y": 1}).String() }
+		page := &bisectCall{
+			app: &App{Stderr: io.Discard}, from: &sourceFlags{}, hashes: []string{"a=" + hash(3), "b=" + hash(2)},
+			query: verdict.Query{Room: "r", Reducer: kv.Reducer{}},
+		}
+		v := Must(page.judgeAlert(t.Context(), src))
+		Equal(t, "the outcome "+string(v.Reason), v.Outcome, verdict.Split)
+		Equal(t, "the culprit", v.Culprit.ID.String(), "x:2")
+	})
+}
