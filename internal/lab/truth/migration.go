@@ -28,6 +28,20 @@ func (h *hearing) changedByTwoLoaders(f *fault) bool {
 	})
 }
 
+// followsAChangedLoad reports whether a drift may be part of a load that changed its snapshot and gave only a hash: no record between gives its key.
+func (f *fault) followsAChangedLoad() bool {
+	for _, s := range slices.Backward(f.lineage.steps[:f.step]) {
+		switch {
+		case s.Moment == nil || s.Record == nil:
+		case s.Record.Change(f.keys[0]) != nil:
+			return false
+		case isRestore(s.Moment) && s.Fault != "":
+			return !s.Record.Extra.Listed
+		}
+	}
+	return false
+}
+
 // changedOnLoadAtAnotherCut reports whether a drift came with a load, and another lineage's like it at other events. They differed in between.
 func (h *hearing) changedOnLoadAtAnotherCut(f *fault, other *lineage) bool {
 	theirs := other.changedOnLoad(f.keys[0])

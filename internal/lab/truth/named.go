@@ -380,7 +380,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 		if before != nil && isHashless(before) && (before.Record.Extra.From.Pos == 0 || loadsUnchecked(before)) {
 			return true
 		}
-		inASnapshot := h.changedByTwoLoaders(f) || h.unsourced(f) || slices.ContainsFunc(f.carriers, loadsUnchecked)
+		inASnapshot := h.changedByTwoLoaders(f) || f.followsAChangedLoad() || h.unsourced(f) || slices.ContainsFunc(f.carriers, loadsUnchecked)
 		return f.atStart || inASnapshot || h.growing && len(f.carriers) > 0 || h.unwitnessed(f)
 	}
 	others := map[string]bool{}
