@@ -23,7 +23,7 @@ func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
 		want            int
 	}{"it comes": {true, false, 0}, "it doesn't": {false, false, 1}, "nor do sweepers last": {false, true, 1}} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+			w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
 			w.SetTail(room, "b", source.Live)
 			s := w.sweeper(w)
 			visit := func() verdict.Swept {
@@ -53,7 +53,7 @@ func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
 
 func TestAHoleInAGrowingLogIsListedSoonAfterItsGraceByCallsWhenDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+		w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
 		w.SetTail(room, "b", source.Live)
 		s, began := w.sweeper(w), time.Now()
 		for seq := 3; time.Since(began) < 14*time.Second; seq++ {

@@ -67,31 +67,17 @@ func (f *findings) keptPastTheSeal(sealed *lineage.Life, skip *finding) (bool, e
 	if next == nil || f.healed(skip) {
 		return false, nil
 	}
-	for _, key := range skip.Keys {
+	uses, err := firstUses(next, skip.Keys)
+	if err != nil {
+		return false, err
+	}
+	for key, first := range uses {
 		left, err := f.extent.Left(key, sealed.Place(sealed.End))
 		if err != nil {
 			return false, err
-		}
-		found, given, err := firstValue(next, key)
-		if err != nil {
-			return false, err
-		} else if given && left.Known && found == left.Hash {
+		} else if left.Known && hashFound(first, key) == left.Hash {
 			return true, nil
 		}
 	}
 	return false, nil
-}
-
-// firstValue returns the hash of what a restored life's first records find in a key.
-func firstValue(life *lineage.Life, key string) (hash uint64, given bool, _ error) {
-	for e, err := range life.Log.Scan(life.Base, min(life.End, life.Base+firstRecords)) {
-		if err != nil {
-			return 0, false, err
-		}
-		isEvent := e.Kind == history.Event
-		if e.Change(key) != nil || !isEvent && e.Extra.Listed {
-			return lineage.Hash(key, valueIn(e, key, isEvent)), true, nil
-		}
-	}
-	return 0, false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // This file has the gate's premises about restores. One with no `from` is linked to its source by a guess.
@@ -19,12 +20,26 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 		return nil, nil
 	}
 	root := guessed.Root()
-	opensLate := root.Attached || root.Restored() && root.Base == 1
-	if !opensLate || guessed.Size == root.Size || !f.unconvicted(found) {
+	if guessed.Size == root.Size || !f.unconvicted(found) {
 		return nil, nil
+	}
+	if late, err := f.mayOpenLate(root, found.Keys); !late || err != nil {
+		return nil, err
 	}
 	return earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: `from` on the second one's restore settles it",
 		root.Begins.Replica, guessed.Begins.Replica), nil
+}
+
+// mayOpenLate reports whether a root's log opens in a running room, or finds a value in some keys that it hasn't written.
+func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) {
+	if root.Attached || root.Start != timeline.Born {
+		return root.Attached || root.Restored() && root.Base == 1, nil
+	}
+	s := f.searchStart(root.Begins)
+	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
+		return true, err
+	}
+	return s.beganWith(keys, history.Place{})
 }
 
 // snapshotsHadTheirCuts is the premise of a drift between two states that only their cuts say should be equal.
@@ -63,10 +78,9 @@ func (f *findings) hadItBefore(found *finding) (*refusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A late parent that commutes leaves no difference. One that doesn't is the culprit of an order split, so its event is rightly named.
-	at, healed := found.Shown(), f.healed(found)
-	if original.Replica == "" && healed {
-		r := earlier("only a cut says that replica %q had event %s before position %d, and it may have come late: `except` on a restore settles it", at.Replica, found.ID, at.Pos)
+	at, healed := found.Shown(), f.healed(found) // a late parent that commutes leaves no difference
+	if original.Replica == "" {
+		r := earlier("only a cut says that replica %q had event %s before position %d, so it may be a parent that came late: the record of its first application would settle it", at.Replica, found.ID, at.Pos)
 		_ = f.blameRetention(r) // it returns r
 		return r, nil
 	}
@@ -87,10 +101,58 @@ func (f *findings) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless b
 	if !unnamed || err != nil {
 		return false, err
 	}
-	if life.Guessed || harmless && life.Root().Blind() { // its true source may not be on record
+	uncaptured := life.Root().Blind() || life.Base == 1 // its true source may not be on record
+	if life.Guessed || harmless && uncaptured {
 		return true, nil
 	}
 	return life.MayComeFromOneWithout(dot)
+}
+
+// repeatedAlone is the premise of a duplicate that has healed: the other side didn't repeat the event too, and so was wrong alike.
+// The judge can't tell that if only the other's opening cut has the event.
+func (f *findings) repeatedAlone(found *finding) (*refusal, error) {
+	if found.Kind != judge.Duplicate || !f.healed(found) {
+		return nil, nil
+	}
+	var other history.Place
+	for _, s := range found.sightings {
+		other = s.incident.Sides[1-s.Side]
+		life := f.extent.At(other)
+		alike := func(repeat *judge.Split) bool { return repeat.ID == found.ID && life.Through(life.End, repeat.Shown()) }
+		if life == nil || !life.Root().Restored() || !slices.ContainsFunc(f.repeats, alike) {
+			return nil, nil
+		}
+		if first, err := life.Root().First(); err != nil || !first.Cut.Has(f.origins.Dot(found.ID)) {
+			return nil, err
+		}
+	}
+	return earlier("replica %q may have repeated event %s alike, and its records don't go back to the first time", other.Replica, found.ID), nil
+}
+
+// copiedTheHole is the premise of a skip that leaves no difference, and whose hole stays only in snapshots whose cuts claim the event.
+// With no `from` such a snapshot may as well be from a replica that had it.
+func (f *findings) copiedTheHole(found *finding) (*refusal, error) {
+	if found.Kind != judge.Skip {
+		return nil, nil
+	}
+	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed }) && !f.healed(found) {
+		return nil, nil
+	}
+	return f.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
+		for life := e.life; life != nil && life.Through(life.Base, l.shown); life = life.Source {
+			unnamed, err := life.SourceUnnamed()
+			if err != nil {
+				return nil, err
+			}
+			first, err := life.First()
+			if err != nil {
+				return nil, err
+			} else if unnamed && first.Cut.Has(l.dot) {
+				return undecided("the restore at position %d of replica %q may have had event %s, as its cut says: `from` settles it", life.Base, life.Begins.Replica, found.ID), nil
+			}
+		}
+		return nil, nil
+	})
 }
 
 // noHeirGotIt is the premise of a skip in a log that has ended: its replica didn't go on under another name, and apply the event there.

@@ -5,7 +5,6 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // In one past b moves while a:1 is late, and that doesn't commute with b:1. In the other b2 loads a's state, and repeats a:1.
@@ -49,22 +48,20 @@ func TestAJoinerWhoseSnapshotFitsOneWithoutTheEventIsNoDuplicate(t *testing.T) {
 }
 
 // Either b's opening snapshot lacks the parent that its cut claims, or b had ignored that, and now applies it again.
-func TestACutAloneProvesNoDuplicateThatLeavesNoDifference(t *testing.T) {
-	p, a, b := newPlay()
-	run(15, "k+1", a, b)
-	parent := deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"}
-	p.numbers["u"]++
-	child := b.makeAs("u", "j+1")
-	b.log("restore", "state")
-	run(20, "n+1", a, b)
-	a.apply(parent, child)
-	b.apply(parent)
-	run(5, "k+1", a, b)
-	p.want(t, "agree")
-	src := p.capture()
-	src.Expire(room, "a", 32)
-	src.Expire(room, "b", 32)
-	Equal(t, "once the restore has expired", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired; suspect duplicate u:1 on b [k] healed")
+func TestACutAloneProvesNoDuplicate(t *testing.T) {
+	past := func(repeated bool) *play {
+		p, a, b := newPlay()
+		if parent := a.makeAs("u", "k+1"); repeated {
+			b.botch(parent, "")
+		}
+		b.makeAs("u", "j+1")
+		beginCapture(b)
+		b.log("restore", "hash")
+		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"})
+		return p
+	}
+	sameRecords(t, past(true), past(false))
+	past(false).wantDoubts(t, "earlier; suspect duplicate u:1 on b [k]")
 }
 
 // In one past b's snapshot is spoiled. In the other a misapplies an event before its own log begins.
@@ -87,7 +84,7 @@ func TestOpeningSnapshotsAtDifferentCutsProveNoDrift(t *testing.T) {
 	sameRecords(t, spoiled, misapplied)
 	spoiled.wantDoubts(t, "earlier; suspect drift [k] between [0 1]")
 	restore["from"] = object{"replica": "a", "pos": 4}
-	spoiled.wantDoubts(t, "drift on b [k] between [0 1]")
+	spoiled.wantDoubts(t, "drift [k] between [0 1]")
 }
 
 func TestASnapshotThatClaimsALateParentIsNoDuplicateNorDrift(t *testing.T) {

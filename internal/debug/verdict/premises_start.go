@@ -32,35 +32,121 @@ func (f *findings) capturedLate() bool {
 
 // lackedItAtTheStart is the premise of a skip that the replica hadn't applied the event before its log began.
 func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
-	root := f.unstarted(found.Shown())
-	if found.Kind != judge.Skip || root == nil {
+	s := f.searchStart(found.Shown())
+	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
-	s := &startSearch{findings: f, root: root, life: f.extent.At(found.Shown())}
-	for _, proves := range []func(*finding) (bool, error){s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart} {
+	for _, proves := range []func(*finding) (bool, error){s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart} {
 		if proved, err := proves(found); proved || err != nil {
 			return nil, err
 		}
 	}
-	return s.refuse("replica %q may have applied event %s before its log began", root.Begins.Replica, found.ID), nil
+	return s.refuseFor(found.ID), nil
 }
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
 func (f *findings) beganEmpty(found *finding) (*refusal, error) {
 	for side, at := range found.At {
-		root := f.unstarted(at)
-		if root == nil || !driftsFromTheStart(found.Split, side, root) {
+		s := f.searchStart(at)
+		if s == nil || !driftsFromTheStart(found.Split, side, s.root) {
 			continue
 		}
-		s := &startSearch{findings: f, root: root, life: f.extent.At(at)}
 		if f.capturedLate() {
-			return s.refuse("replica %q may not have been empty when its log began", root.Begins.Replica), nil
+			return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
 		}
-		id, err := s.mayHaveHad(found)
+		if r, err := s.doubtEmpty(found); r != nil || err != nil {
+			return r, err
+		}
+		// If the other side began with a value too, it may be the one that had an event more.
+		seen := found.sightings[0]
+		other := f.searchStart(seen.incident.Sides[count(seen.At[0] == at)])
+		if other == nil {
+			continue
+		}
+		if held, err := other.beganWith(found.Keys, history.Place{}); err != nil {
+			return nil, err
+		} else if held {
+			return other.doubtEmpty(found)
+		}
+	}
+	return nil, nil
+}
+
+// doubtEmpty returns the refusal of a drift that some event from before the log would explain, or nil.
+func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
+	id, err := s.mayHaveHad(drift)
+	if id.Seq == 0 || err != nil {
+		return nil, err
+	}
+	return s.refuseFor(id), nil
+}
+
+// noRedelivery is the premise of a split with a record that changed nothing. That was right, if the replica had applied the event before its log began.
+func (f *findings) noRedelivery(found *finding) (*refusal, error) {
+	if !slices.Contains([]judge.Kind{judge.Misapplied, judge.Disputed, judge.Order}, found.Kind) {
+		return nil, nil
+	}
+	for i, at := range slices.Concat(found.At[:], found.WithAt[:]) {
+		side, s := i%2, f.searchStart(at)
+		if s == nil || clears(found.Split, side) {
+			continue
+		}
+		e, err := f.retained(at)
 		if err != nil {
 			return nil, err
-		} else if id.Seq != 0 {
-			return s.refuse("replica %q may have applied event %s before its log began", root.Begins.Replica, id), nil
+		} else if e == nil || e.Changed() {
+			continue
+		}
+		if again, err := s.mayBeRedelivery(e, found, found.At[1-side]); again || err != nil {
+			return s.refuseFor(f.origins.ID(e.Dot)), err
+		}
+	}
+	return nil, nil
+}
+
+// mayBeRedelivery reports whether the lineage began with what an ignored event may have left, and that has no captured ancestor.
+func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other history.Place) (bool, error) {
+	// A redelivery leaves no difference. Where one lasts, it takes a value that only this side began with, and a late log has those everywhere.
+	if s.healed(found) && (s.root.Attached || !e.Whole()) { // even an empty whole state has a hash
+		other = history.Place{}
+	} else if s.root.Attached {
+		return false, nil
+	}
+	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
+		return false, err
+	}
+	if _, err := s.captureAfterOpening(); err != nil {
+		return false, err
+	}
+	follows, err := s.descends(e)
+	return !follows, err
+}
+
+// matchedInTruth is the premise of an order split that has healed, in a log that began late. That may have had an
+// event which the other side applies only afterwards, and then the two never differed with the same events.
+func (f *findings) matchedInTruth(found *finding) (*refusal, error) {
+	if found.Kind != judge.Order || !f.healed(found) {
+		return nil, nil
+	}
+	for side, at := range found.At {
+		s, other := f.searchStart(at), found.At[1-side]
+		if s == nil || !s.root.Attached || f.extent.At(other) == nil {
+			continue
+		}
+		uncaptured, err := s.root.LackedFirsts()
+		if err != nil {
+			return nil, err
+		}
+		then, err := f.extent.At(other).Log.ProgressAt(other.Pos)
+		if err != nil {
+			return nil, err
+		}
+		last, err := f.extent.At(other).Last()
+		if err != nil {
+			return nil, err
+		}
+		if last.Cut.Without(then.Cut).Intersect(uncaptured).Size() > 0 {
+			return s.refuse("replica %q may have begun with events that %q applied only after %s", at.Replica, other.Replica, found.ID), nil
 		}
 	}
 	return nil, nil
@@ -71,6 +157,8 @@ func driftsFromTheStart(s *judge.Split, side int, root *lineage.Life) bool {
 	switch {
 	case s.Kind == judge.OwnDrift:
 		return s.Agreed[side] == root.Begins && root.Start == timeline.Born
+	case s.Kind == judge.UnequalStart:
+		return root.Start == timeline.Born
 	case s.Kind != judge.Drift || s.Side != side:
 		return false
 	case len(s.Keys) == 0: // only a hash shows it

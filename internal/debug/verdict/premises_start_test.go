@@ -27,7 +27,7 @@ func TestASkipOfAFirstEventLeavesTheRecordsOfALateLog(t *testing.T) {
 	skips.wantDoubts(t, want)
 	report := ask(t, skips.capture(), skips.page(a, b))
 	Equal(t, "a page", doubts(report), want)
-	Equal(t, "the words", report.Detail, `replica "b" may have applied event a:1 before its log began: an opening restore settles it, also an empty one`)
+	Equal(t, "the words", report.Detail, `replica "b" may have applied event a:1 before its log began: an opening restore settles it, with the cut of all that the replica had`)
 }
 
 func TestASuspectIsNoLeadBeforeAGap(t *testing.T) {
@@ -137,8 +137,10 @@ func TestAHealedSplitDoesNotVouchForTheRestOfALateLog(t *testing.T) {
 	run(1, "k=0", a, b)
 	b.botch(a.make("k=1"), "k=9")
 	run(1, "k=2", a, b)
-	p.wantDoubts(t, "earlier; lead misapplied a:1 on b [k] healed")
+	ahead := a.make("n+1")
 	checkAll(a, b)
+	p.wantDoubts(t, "earlier; lead misapplied a:1 on b [k] healed")
+	b.apply(ahead)
 	p.wantDoubts(t, "misapplied a:1 on b [k] healed")
 }
 
@@ -165,7 +167,7 @@ func TestASplitAfterWhatMayBeARedeliveryIsOnlyALead(t *testing.T) {
 
 func TestTheSearchForAFirstCheckEndsAtALimitThatItNames(t *testing.T) {
 	p, a, b := firstEventUnrecorded(true)
-	run(17_000, "n+1", a, b)
+	run(4200, "n+1", a, b)
 	report := Must(verdict.Bisect(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}))
-	Equal(t, report.Detail+" names the limit", strings.Contains(report.Detail, "among the 16384 first records"), true)
+	Equal(t, report.Detail+" names the limit", strings.Contains(report.Detail, "among the 4096 first records"), true)
 }

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -49,6 +50,15 @@ func (p *play) wantDoubts(t *testing.T, want string) {
 func (p *play) page(a, b *actor) verdict.Query {
 	last := func(a *actor) history.Place { return history.Place{Replica: a.name, Pos: history.Pos(len(a.records))} }
 	return verdict.Query{Reducer: p.reducer(), States: []history.Place{last(a), last(b)}}
+}
+
+// spaceOut dates each log's records, so far apart.
+func (p *play) spaceOut(step time.Duration) {
+	for _, a := range p.actors {
+		for i, line := range a.records {
+			line["time"] = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(i) * step)
+		}
+	}
 }
 
 // checkAll has each replica that is given state its hash.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -299,6 +300,7 @@ func TestAFaultOnABusyKeyIsNamedInLogsWithNoRestore(t *testing.T) {
 			}
 			return round == 50 && fault(b, d)
 		})
+		p.spaceOut(time.Second)
 		p.want(t, want)
 	}
 }

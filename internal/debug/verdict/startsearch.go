@@ -12,53 +12,158 @@ import (
 
 // A search gives up after so much reading, and its refusal then names the limit.
 const (
-	firstRecords    = 1 << 14 // of a life, in search of its first check or its first use of a key
+	firstRecords    = 1 << 12 // of a life, in search of its first check or its first use of a key
 	ancestorLookups = 1 << 10 // events, in search of an ancestor that the lineage has applied
 )
 
 // startSearch looks for what the records prove about the start of a lineage with no opening restore.
 type startSearch struct {
 	*findings
-	root, life *lineage.Life // where the lineage begins, and where it shows a split
+	root, life *lineage.Life // where the lineage begins, and where it shows a split, or the last restart of that
 
-	follows map[history.Dot]bool // the answers of followsStart so far
-	limit   string               // that the search has run into
+	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began
+	follows  map[history.Dot]bool // the answers of followsStart so far
+	limit    string               // that the search has run into
+}
+
+// searchStart returns a search for the lineage of a place, or nil if a restore says which events that began with.
+func (f *findings) searchStart(at history.Place) *startSearch {
+	root := f.unstarted(at)
+	if root == nil {
+		return nil
+	}
+	life := f.extent.At(at)
+	for life.Restart() != nil {
+		life = life.Restart()
+	}
+	return &startSearch{findings: f, root: root, life: life}
+}
+
+func (s *startSearch) refuseFor(id history.ID) *refusal {
+	return s.refuse("replica %q may have applied event %s before its log began", s.root.Begins.Replica, id)
 }
 
 func (s *startSearch) refuse(format string, args ...any) *refusal {
 	r := earlier(format, args...)
-	r.detail += s.limit + ": an opening restore settles it, also an empty one"
+	r.detail += s.limit + ": an opening restore settles it, with the cut of all that the replica had"
 	return r
 }
 
-// cameLater reports whether a skipped event descends from one that the lineage has a record of, where nothing hints at a late start.
-// After such a hint that is too little: the record may be of a redelivery, or of a parent that came late.
-func (s *startSearch) cameLater(skip *finding) (bool, error) {
-	if s.capturedLate() || s.differedFromTheStart(nil) {
+// restoreLackedIt reports whether a skip shows after a restore whose cut hadn't heard of the event.
+func (s *startSearch) restoreLackedIt(skip *finding) (bool, error) {
+	life := s.extent.At(skip.Shown())
+	if !life.Restored() {
 		return false, nil
 	}
+	first, err := life.First()
+	return err == nil && !first.Cut.Reaches(s.origins.Dot(skip.ID)), err
+}
+
+// cameLater reports whether a skipped event descends from one that the lineage has a record of.
+// After a hint at a late start, the first records don't count: they may be of parents that came late, or again.
+func (s *startSearch) cameLater(skip *finding) (bool, error) {
 	event, err := s.retained(skip.At[1-skip.Side])
 	if event == nil || event.Kind != history.Event {
 		return false, err
 	}
+	opening, err := s.readOpening()
+	if err != nil {
+		return false, err
+	}
+	hinted, err := s.hintsAtLateStart(skip)
+	if err != nil {
+		return false, err
+	}
+	through, doubted := skip.Shown(), opening.early
+	if !hinted {
+		through.Pos, doubted = s.extent.At(through).End, history.NewCut(s.origins)
+		for _, e := range opening.idle {
+			doubted.Add(e.Dot)
+		}
+	}
+	applied, err := s.extent.At(through).Log.ProgressAt(through.Pos)
+	if err != nil {
+		return false, err
+	}
+	s.captured = applied.Cut.Without(doubted)
 	return s.descends(event)
+}
+
+// hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
+func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
+	if s.capturedLate() || s.differedFromTheStart(nil) {
+		return true, nil
+	}
+	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
+		return true, err
+	}
+	return s.beganWith(skip.Keys, skip.At[1-skip.Side])
+}
+
+// beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
+func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error) {
+	own, err := firstUses(s.root, keys)
+	if err != nil {
+		return false, err
+	}
+	var theirs map[string]*timeline.Entry
+	if root := s.unstarted(other); root != nil && root != s.root {
+		if theirs, err = firstUses(root, keys); err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(keys, func(key string) bool {
+		value := hashFound(own[key], key)
+		return value != 0 && value != hashFound(theirs[key], key)
+	}), nil
+}
+
+// firstUses returns the first of a life's first records to give each of some keys. It leaves out those that none gives.
+func firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
+	uses := map[string]*timeline.Entry{}
+	for e, err := range life.Log.Scan(life.FirstRecord(), min(life.End, life.Base+firstRecords)) {
+		if err != nil || len(uses) == len(keys) {
+			return uses, err
+		}
+		listsAll := e.Kind != history.Event && e.Extra.Listed
+		for _, key := range keys {
+			if uses[key] == nil && (listsAll || e.Change(key) != nil) {
+				uses[key] = e
+			}
+		}
+	}
+	return uses, nil
+}
+
+// hashFound returns the hash of what a record finds in a key. It is zero for an absent key, and for no record.
+func hashFound(e *timeline.Entry, key string) uint64 {
+	if e == nil {
+		return 0
+	}
+	return lineage.Hash(key, valueIn(e, key, e.Kind == history.Event))
 }
 
 // valuesShowTheLack reports whether the lineage gives a key that a skipped event changes, and had nothing unexplained in it.
 // The event would have left its mark there, had it come before the log began.
 func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
-	// The judge drops a late log's first differences if they pass, as they do where it had the event all along.
-	if s.capturedLate() && s.healed(skip) {
+	// A late log explains none of its first values. And the judge drops a first difference from one if that passes.
+	if s.root.Attached || s.capturedLate() && s.healed(skip) {
 		return false, nil
 	}
+	alike := skip.At[1-skip.Side] // a value that both began with isn't the event's, unless it came again to the other
+	if event, err := s.retained(alike); event == nil {
+		return false, err
+	} else if !event.Changed() || s.capturedLate() {
+		alike = history.Place{}
+	}
+	if marked, err := s.beganWith(skip.Keys, alike); marked || err != nil {
+		return false, err
+	}
 	for _, key := range skip.Keys {
-		if s.differedFromTheStart([]string{key}) {
-			continue
-		}
 		erased, err := s.mayBeErased(skip, key)
 		if err != nil {
 			return false, err
-		} else if erased {
+		} else if erased || s.differedFromTheStart([]string{key}) {
 			continue
 		}
 		if given, err := s.gives(key, skip.Shown()); given || err != nil {
@@ -68,15 +173,37 @@ func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
 	return false, nil
 }
 
-// gives reports whether some lineage through a place has a record of a key.
+// gives reports whether a state that surely goes back to the root has a record of a key, before a place or after it.
 func (s *startSearch) gives(key string, through history.Place) (bool, error) {
-	left, err := s.extent.Left(key, through)
+	places := []history.Place{through}
 	for _, e := range s.extent.ends {
-		if err == nil && left.At.Pos == 0 && e.life.Through(e.pos, through) {
-			left, err = s.extent.Left(key, e.place())
+		if e.life.Through(e.pos, through) {
+			places = append(places, e.place())
 		}
 	}
-	return left.At.Pos > 0, err
+	for _, at := range places {
+		left, err := s.extent.Left(key, at)
+		if err != nil {
+			return false, err
+		} else if left.At.Pos == 0 {
+			continue
+		}
+		if sure, err := surelyFromRoot(s.extent.At(left.At)); sure || err != nil {
+			return sure, err
+		}
+	}
+	return false, nil
+}
+
+// surelyFromRoot reports whether each restore in a life's lineage is a restart, or names its source.
+// Any other is linked by a running hash, which fits only if the root began empty.
+func surelyFromRoot(life *lineage.Life) (bool, error) {
+	for ; life.Source != nil; life = life.Source {
+		if unnamed, err := life.SourceUnnamed(); err != nil || unnamed && life.Log != life.Source.Log {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // mayBeErased reports whether a skip that has healed may have been no more than a key's absence: an event that the lineage lacks removes the key.
@@ -121,18 +248,19 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	if s.root.Start != timeline.Born {
 		return false, nil
 	}
-	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
-		if err != nil {
-			return false, err
-		} else if e.Kind != history.Event {
-			return s.runningHashIs(e, e.Pos-1)
-		}
+	if check, fits, err := s.firstHash(); check != nil || err != nil {
+		return fits, err
 	}
 	if s.root.End > firstRecords {
 		s.limit += fmt.Sprintf(", and no check is among the %d first records that are searched", firstRecords)
 		return false, nil
 	}
 	for _, copied := range s.root.Copies {
+		if sure, err := surelyFromRoot(copied); err != nil {
+			return false, err
+		} else if !sure {
+			continue
+		}
 		restore, err := s.extent.Entry(copied.Begins)
 		if err != nil {
 			return false, err
@@ -144,85 +272,77 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	return false, nil
 }
 
+// firstHash returns the first check of keys among the root's first records, or nil, and whether it fits an empty start.
+func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
+	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
+		if err != nil || e.Whole() {
+			return nil, false, err
+		} else if e.Kind != history.Event {
+			fits, err := s.runningHashIs(e, e.Pos-1)
+			return e, fits, err
+		}
+	}
+	return nil, false, nil
+}
+
 func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bool, error) {
 	running, err := s.root.Log.ProgressAt(pos)
 	return err == nil && !stated.Whole() && running.State == stated.Extra.State, err
 }
 
-// mayHaveHad returns an event that would explain a drift from the empty state, had the replica applied it before its log began, or nothing.
-func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
-	explains := func(e *timeline.Entry) bool { return len(drift.Keys) == 0 || touches(e, drift.Keys) }
-	for _, other := range s.all { // it got that event again, and rightly did nothing
-		if other.Kind != judge.Misapplied || s.unstarted(other.Shown()) != s.root {
+// opening is what a root's first records show.
+type opening struct {
+	early *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
+	idle  []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+}
+
+func (s *startSearch) readOpening() (opening, error) {
+	o := opening{early: history.NewCut(s.origins)}
+	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
+	seen, beganWith := history.NewCut(s.origins), map[string]bool{}
+	for _, e := range records {
+		inherited := false
+		for _, c := range e.Changes {
+			if _, used := beganWith[c.Key]; !used {
+				beganWith[c.Key] = hashFound(e, c.Key) != 0
+			}
+			inherited = inherited || beganWith[c.Key]
+		}
+		if e.Kind != history.Event || !seen.Add(e.Dot) {
 			continue
 		}
-		e, err := s.retained(other.Shown())
-		if err != nil {
-			return history.ID{}, err
-		} else if e != nil && !e.Changed() && explains(e) {
-			return other.ID, nil
+		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {
+			o.early.Add(e.Dot)
+		}
+		if inherited && !e.Changed() {
+			o.idle = append(o.idle, e)
 		}
 	}
-	firsts, err := s.lackedFirsts()
-	if err != nil {
-		return history.ID{}, err
-	}
-	for _, id := range firsts {
-		for dot := s.origins.Dot(id); ; dot.Seq++ {
-			follows, err := s.followsStart(dot)
-			if err != nil || s.limit != "" {
-				return s.origins.ID(dot), err
-			}
-			event, err := s.recordOf(dot)
-			if err != nil {
-				return history.ID{}, err
-			} else if follows || event == nil {
-				break
-			} else if explains(event) {
-				return s.origins.ID(dot), nil
-			}
-		}
-	}
-	return history.ID{}, nil
+	return o, err
 }
 
-// lackedFirsts lists the origins' first events that the life never applies, and that another lineage had by its end.
-func (s *startSearch) lackedFirsts() (firsts []history.ID, _ error) {
+// captureAfterOpening takes for captured all that the life applies but its early events.
+func (s *startSearch) captureAfterOpening() (opening, error) {
+	o, err := s.readOpening()
+	if err != nil {
+		return o, err
+	}
 	last, err := s.life.Last()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.captured = last.Cut.Without(o.early)
 	}
-	inUse := slices.ContainsFunc(s.inUse, func(e *end) bool { return e.life.Begins == s.life.Begins })
-	others := last.Cut.Filled()
-	for _, e := range s.inUse {
-		life, pos := e.life, e.life.End
-		if !inUse {
-			life, pos = e.near(last.Cut.Filled().Size())
-		}
-		there, err := life.Log.ProgressAt(pos)
-		if err != nil {
-			return nil, err
-		}
-		others = others.Union(there.Cut)
-	}
-	lacked := history.NewCut(s.origins)
-	for first := range others.Without(last.Cut).Firsts() {
-		if first.Seq == 1 {
-			lacked.Add(first)
-		}
-	}
-	late, err := s.sequel().Applies(s.life, lacked)
-	if err != nil {
-		return nil, err
-	}
-	for first := range lacked.Without(late).Firsts() {
-		firsts = append(firsts, s.origins.ID(first))
-	}
-	slices.SortFunc(firsts, history.ID.Compare)
-	return firsts, nil
+	return o, err
 }
 
-// followsStart reports whether an event that the life lacks descends from one that it has applied.
+// parentsOf lists an event's parents, with its origin's previous event.
+func parentsOf(e *timeline.Entry) []history.Dot {
+	if e.Dot.Seq == 1 {
+		return e.ParentDots
+	}
+	return append(slices.Clone(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
+}
+
+// followsStart reports whether an event descends from a captured one.
 func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
 	if follows, known := s.follows[dot]; known {
 		return follows, nil
@@ -244,23 +364,19 @@ func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
 
 // descends is followsStart for an event whose record is at hand.
 func (s *startSearch) descends(event *timeline.Entry) (bool, error) {
-	last, err := s.life.Last()
-	if err != nil {
-		return false, err
+	if s.captured.Size() == 0 {
+		return false, nil
 	}
-	// An origin's first event is an ancestor of all its others, and saves walking through those.
-	var firsts, parents []history.Dot
-	for _, parent := range append(slices.Clone(event.ParentDots), history.Dot{Origin: event.Dot.Origin, Seq: event.Dot.Seq - 1}) {
-		if parent.Seq > 0 {
-			firsts, parents = append(firsts, history.Dot{Origin: parent.Origin, Seq: 1}), append(parents, parent)
-		}
+	parents := parentsOf(event)
+	ancestors := history.NewCut(s.origins) // an origin's earlier events are ancestors too, which saves walking through them
+	for _, parent := range parents {
+		ancestors.AddThrough(parent)
 	}
-	ancestors := append(firsts, parents...)
-	if slices.ContainsFunc(ancestors, last.Cut.Has) {
+	if ancestors.Intersect(s.captured).Size() > 0 {
 		return true, nil
 	}
-	for _, ancestor := range ancestors {
-		if follows, err := s.followsStart(ancestor); follows || err != nil {
+	for _, parent := range parents {
+		if follows, err := s.followsStart(parent); follows || err != nil {
 			return follows, err
 		}
 	}
