@@ -158,7 +158,7 @@ func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, e
 			}
 		}
 		run := new(held.Run(p.Log.Replica, p.Epoch))
-		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
+		lacking = append(lacking, protocol.PartsOf(p.Log, p.Epoch, lackedOf(run, p.From, p.To))...)
 	}
 	return lacking, nil
 }
@@ -204,7 +204,7 @@ func coverageOf(blocks []store.Block) coverage {
 // leaves returns what the blocks don't hold of some parts.
 func (c coverage) leaves(parts []protocol.Part) (rest []protocol.Part) {
 	for _, p := range parts {
-		rest = append(rest, succession.Between(p.From, p.To).Without(c[runID(p.Log, p.Epoch)]).Parts(p.Log, p.Epoch)...)
+		rest = append(rest, protocol.PartsOf(p.Log, p.Epoch, succession.Between(p.From, p.To).Without(c[runID(p.Log, p.Epoch)]))...)
 	}
 	return rest
 }

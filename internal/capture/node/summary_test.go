@@ -51,7 +51,7 @@ func FuzzSummary(f *testing.F) {
 					joined = joined.Union(succession.Between(within[0].From, within[len(within)-1].To))
 				}
 			}
-			want = append(want, joined.Parts(protocol.LogID{Room: "r", Replica: "a"}, uint64(i+1))...)
+			want = append(want, protocol.PartsOf(protocol.LogID{Room: "r", Replica: "a"}, uint64(i+1), joined)...)
 		}
 		if got, ok := lackedBySummary(summarize("r", roomOf(theirs[:runs])), roomOf(mine[:runs])); !ok || !slices.Equal(got, want) {
 			t.Errorf("got %v, %v, want %v", got, ok, want)

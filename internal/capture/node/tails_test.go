@@ -133,7 +133,7 @@ func TestRecordsThatExpireBesideAHoleAreNoDamage(t *testing.T) {
 		r.outlive()
 		spare := r.hosts[order[3]].node
 		run := Must(spare.Store().Room("r")).Logs[0].Runs[0]
-		Equal(r.T, "what the spare can't read", fmt.Sprint(run.Damaged), "[{4 6}]")
+		Equal(r.T, "what the spare can't read", fmt.Sprint(run.Damaged), "4-6")
 		verified := Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(order[3]), protocol.None{}))
 		Equal(r.T, "the damage that it reports", len(verified.Damage)+len(spare.Status().Damage), 0)
 	})

@@ -47,7 +47,7 @@ func (n *Node) spilledInZone(m *cluster.Map, runs []pack.Run, refusals []store.R
 			continue
 		}
 		log := protocol.LogID{Room: strings.Clone(run.Room), Replica: strings.Clone(run.Replica)}
-		parts = append(parts, succession.Between(run.First, run.Last()).Parts(log, run.Epoch)...)
+		parts = append(parts, protocol.PartsOf(log, run.Epoch, succession.Between(run.First, run.Last()))...)
 	}
 	return parts
 }

@@ -108,7 +108,7 @@ func TestNothingGoesIntoABlockFileThatHasLostItsName(t *testing.T) {
 				_ = s.Close()
 				s = openOn(t, fs)
 			}
-			Equal(t, "damaged", holdingOf(s, l, 1).Damaged, []Stretch{{1, 10}})
+			Equal(t, "damaged", holdingOf(s, l, 1).Damaged, history.Positions{{From: 1, To: 10}})
 			Equal(t, "the later records can be read", readable(t, s, l, 1)[11], true)
 		})
 	}

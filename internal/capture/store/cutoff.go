@@ -67,7 +67,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 			spent = append(spent, appendPos(runPrefix(floorKeys, id), expired))
 		}
 		// Before the old floor there are only tombstones to wade through.
-		change, err := s.index.edit(id, Stretch{expired, last}, func(e *entry) bool { return e.To > last })
+		change, err := s.index.edit(id, Stretch{From: expired, To: last}, func(e *entry) bool { return e.To > last })
 		if err != nil {
 			return err
 		}

@@ -80,14 +80,14 @@ func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
 		run := &r.runs[i]
 		id, shed := RunID{name, run.replica, run.epoch}, Holding{}
 		for _, e := range run.held.Extents {
-			if len(run.filed.lacks(nil, e.From, e.To)) == 0 && needless(id, Stretch{e.From, e.To}) {
+			if len(run.filed.lacks(nil, e.From, e.To)) == 0 && needless(id, Stretch{From: e.From, To: e.To}) {
 				shed.Extents = append(shed.Extents, e)
 			}
 		}
 		if len(shed.Extents) == 0 {
 			continue
 		}
-		change, err := s.index.edit(id, Stretch{shed.Extents[0].From, shed.last().To}, func(e *entry) bool {
+		change, err := s.index.edit(id, Stretch{From: shed.Extents[0].From, To: shed.last().To}, func(e *entry) bool {
 			keep := shed.extentAt(e.To) == nil
 			waste[e.at] = waste[e.at] || !keep
 			return keep

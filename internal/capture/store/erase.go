@@ -258,13 +258,13 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 
 // placeDamage visits the blocks in which a run's damaged ranges lay, and reports whether it knows of them all.
 func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool {
-	unplaced := without(held.Damaged, Stretch{1, held.Lapsed})
+	unplaced := held.Damaged.Without(history.Between(1, held.Lapsed))
 	err := s.index.walk(walk{prefix: runPrefix(lostKeys, id)}, func(key, value []byte) bool {
 		at, first := field.NewReader(key[8:]), field.NewReader(value)
-		lost := Stretch{history.Pos(first.Uint()), history.Pos(binary.BigEndian.Uint64(key))}
-		if slices.ContainsFunc(held.Damaged, func(d Stretch) bool { return d.From <= lost.To && d.To >= lost.From }) {
+		lost := history.Between(history.Pos(first.Uint()), history.Pos(binary.BigEndian.Uint64(key)))
+		if len(lost.Intersect(held.Damaged)) > 0 {
 			visit(readLocation(&at))
-			unplaced = without(unplaced, lost)
+			unplaced = unplaced.Without(lost)
 		}
 		return true
 	})

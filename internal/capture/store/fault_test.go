@@ -169,10 +169,10 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 		change func([]byte) []byte
 		want   Stretch
 	}{
-		"head":      {flip(0), Stretch{1, windowPositions}},
-		"middle":    {flip(0.5), Stretch{windowPositions + 1, 2 * windowPositions}},
-		"shortened": {func(b []byte) []byte { return b[:len(b)/2] }, Stretch{windowPositions + 1, 3 * windowPositions}},
-		"emptied":   {func([]byte) []byte { return nil }, Stretch{1, 3 * windowPositions}},
+		"head":      {flip(0), Stretch{From: 1, To: windowPositions}},
+		"middle":    {flip(0.5), Stretch{From: windowPositions + 1, To: 2 * windowPositions}},
+		"shortened": {func(b []byte) []byte { return b[:len(b)/2] }, Stretch{From: windowPositions + 1, To: 3 * windowPositions}},
+		"emptied":   {func([]byte) []byte { return nil }, Stretch{From: 1, To: 3 * windowPositions}},
 	} {
 		for _, mend := range []string{"import", "resend", "put back"} {
 			test := func(t *testing.T) {
@@ -191,7 +191,7 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 				} else if atStart := s.Stats().DamagedBlocks; atStart+Must(s.Scrub(t.Context(), 0)).DamagedBlocks == 0 {
 					t.Fatal("neither the start nor the scrub found anything")
 				}
-				Equal(t, "damaged", holdingOf(s, l, 1).Damaged, []Stretch{c.want})
+				Equal(t, "damaged", holdingOf(s, l, 1).Damaged, history.Positions{c.want})
 				switch mend {
 				case "import":
 					Check(s.Import(copies))

@@ -98,7 +98,7 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 		id := RunID{opened.Room, span.Replica, span.Epoch}
 		err = errors.Join(err, s.entries(id, span.First, nil, func(e entry) bool {
 			if e.at == at {
-				m.entries[id] = Stretch{min(e.From, cmp.Or(m.entries[id].From, e.From)), max(e.To, m.entries[id].To)}
+				m.entries[id] = Stretch{From: min(e.From, cmp.Or(m.entries[id].From, e.From)), To: max(e.To, m.entries[id].To)}
 			} else if e.at.offset == at.offset && e.at.size == at.size {
 				m.linked = true
 			}

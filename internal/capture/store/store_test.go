@@ -226,7 +226,7 @@ func TestShedKeepsWhatIsNeededOrInNoBlockYet(t *testing.T) {
 	put(t, s, l.Run(1, 71, 80))
 	Check(s.Flush(t.Context()))
 	for _, s := range []*Store{s, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
-		Equal(t, "lacking", new(holdingOf(s, l, 1)).lacks(nil, 1, 80), []Stretch{{1, 20}, {31, 60}})
+		Equal(t, "lacking", new(holdingOf(s, l, 1)).lacks(nil, 1, 80), []Stretch{{From: 1, To: 20}, {From: 31, To: 60}})
 		Equal(t, "blocks of what is shed", len(Must(s.Read("r", []Want{{"a", 1, 1, 20}, {"a", 1, 31, 60}}, 1<<20))), 0)
 		Equal(t, "blocks of what is kept", len(Must(s.Read("r", []Want{{"a", 1, 21, 30}}, 1<<20))), 1)
 	}

@@ -34,16 +34,16 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 		refused []Refusal
 		held    []Stretch
 	}{
-		"none":      {func(*testing.T, *Store) {}, nil, []Stretch{{1, 20}}},
-		"claim":     {func(_ *testing.T, s *Store) { Check(s.Claim([]Claim{{idOf(l, 2), []byte("x")}})) }, nil, []Stretch{{1, 20}}},
-		"successor": {func(t *testing.T, s *Store) { put(t, s, fork.Run(2, 11, 12)) }, []Refusal{{Index: 0, Err: ErrSucceeded}}, []Stretch{{1, 20}}},
-		"later run": {func(t *testing.T, s *Store) { put(t, s, l.Run(1, 31, 40)) }, nil, []Stretch{{1, 20}, {31, 40}}},
-		"import":    {func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, l.Run(1, 11, 30)))) }, nil, []Stretch{{1, 30}}},
+		"none":      {func(*testing.T, *Store) {}, nil, []Stretch{{From: 1, To: 20}}},
+		"claim":     {func(_ *testing.T, s *Store) { Check(s.Claim([]Claim{{idOf(l, 2), []byte("x")}})) }, nil, []Stretch{{From: 1, To: 20}}},
+		"successor": {func(t *testing.T, s *Store) { put(t, s, fork.Run(2, 11, 12)) }, []Refusal{{Index: 0, Err: ErrSucceeded}}, []Stretch{{From: 1, To: 20}}},
+		"later run": {func(t *testing.T, s *Store) { put(t, s, l.Run(1, 31, 40)) }, nil, []Stretch{{From: 1, To: 20}, {From: 31, To: 40}}},
+		"import":    {func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, l.Run(1, 11, 30)))) }, nil, []Stretch{{From: 1, To: 30}}},
 		"import of a fork": {
-			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{Index: 0, Err: ErrConflict}}, []Stretch{{1, 10}, {15, 30}},
+			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{Index: 0, Err: ErrConflict}}, []Stretch{{From: 1, To: 10}, {From: 15, To: 30}},
 		},
-		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) }, nil, []Stretch{{16, 20}}},
-		"drop":   {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{11, 20}}},
+		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) }, nil, []Stretch{{From: 16, To: 20}}},
+		"drop":   {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{From: 11, To: 20}}},
 	} {
 		for _, wait := range []time.Duration{0, 61 * time.Second} { // which hands the tip on to a new draft
 			t.Run(name+" after "+wait.String(), func(t *testing.T) {
@@ -61,7 +61,7 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 					for range 2 {
 						var held []Stretch
 						for _, e := range holdingOf(s, l, 1).Extents {
-							held = append(held, Stretch{e.From, e.To})
+							held = append(held, Stretch{From: e.From, To: e.To})
 						}
 						if Equal(t, "held", held, c.held); name != "import of a fork" {
 							readable(t, s, l, 1)

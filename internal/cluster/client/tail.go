@@ -55,7 +55,7 @@ func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piec
 	}
 	for _, held := range last.Run.Copies {
 		id := protocol.LogID{Room: r.view.room, Replica: r.view.logs[0].Replica}
-		request := protocol.FetchRequest{From: held.Node, Parts: scarce[len(scarce)-1:].Intersect(held.Held).Parts(id, last.Run.Epoch)}
+		request := protocol.FetchRequest{From: held.Node, Parts: protocol.PartsOf(id, last.Run.Epoch, scarce[len(scarce)-1:].Intersect(held.Held))}
 		if len(request.Parts) == 0 {
 			continue
 		}

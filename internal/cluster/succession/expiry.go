@@ -14,7 +14,7 @@ import (
 // FilledGaps returns those of a run's gaps, before one of its own positions, in which the log has another run's records.
 func (l *Log) FilledGaps(r *Run, before history.Pos) (jumps []protocol.Jump) {
 	for _, gap := range r.gaps {
-		if gap.To < before && len(l.captured.Intersect(Set{gap}.plus(r.shift))) > 0 {
+		if gap.To < before && len(l.captured.Intersect(Set{gap}.Plus(r.shift))) > 0 {
 			chain, _ := r.linkAt(gap.From - 1)
 			jumps = append(jumps, protocol.Jump{From: gap.From, To: gap.To, Prev: chain})
 		}

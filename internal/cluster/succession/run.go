@@ -141,7 +141,7 @@ func (r *Run) reach() history.Pos {
 }
 
 // held is Held in the log's positions.
-func (r *Run) held() Set { return r.Held.Intersect(Between(r.start()+1, history.MaxPos)).plus(r.shift) }
+func (r *Run) held() Set { return r.Held.Intersect(Between(r.start()+1, history.MaxPos)).Plus(r.shift) }
 
 // contradictsItself reports whether the run's copies, and the runs that go on from it, are not one chain.
 func (r *Run) contradictsItself() bool {

@@ -63,7 +63,7 @@ func (l *Log) covered(r *Run) Set {
 	if len(r.damaged) == 0 || r.dormant {
 		return nil
 	}
-	return slices.DeleteFunc(r.damaged.Without(r.Held).plus(r.shift), func(lost protocol.Interval) bool {
+	return slices.DeleteFunc(r.damaged.Without(r.Held).Plus(r.shift), func(lost protocol.Interval) bool {
 		return lost.From <= l.Expired || lost.To-r.shift > r.limit || !l.readable.Covers(lost.From, lost.To) || len(l.broken.Intersect(Set{lost})) > 0
 	})
 }

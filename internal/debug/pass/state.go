@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sort"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -31,7 +30,7 @@ type Tally struct {
 	// Closed has the incidents that have healed, or whose lanes have ended. The owner may move them elsewhere.
 	Closed []*judge.Incident
 	// Done has, for each replica, the positions of the lives that no lane reads any more, from their Base.
-	Done   map[string][]Span
+	Done   map[string]history.Positions
 	NextID uint32
 	Blind  []history.Place // the roots that had lost events when their lanes began
 	Holed  []HoledCut      // of the ended lanes that had skipped events
@@ -62,15 +61,9 @@ type HoledCut struct {
 	Cut []byte
 }
 
-// Span is an inclusive range of positions.
-type Span struct {
-	_        struct{} `cbor:",toarray"`
-	From, To history.Pos
-}
-
 // NewState returns the state before any record.
 func NewState(origins *history.Origins) *State {
-	return &State{Tally: Tally{Done: map[string][]Span{}}, pairs: map[[2]uint32]*pairing{}, retired: history.NewCut(origins), differing: map[string]bool{}}
+	return &State{Tally: Tally{Done: map[string]history.Positions{}}, pairs: map[[2]uint32]*pairing{}, retired: history.NewCut(origins), differing: map[string]bool{}}
 }
 
 // Clone returns an independent copy, which must be bound before it reads on.
@@ -86,31 +79,13 @@ func (s *State) Clone() *State {
 	return clone
 }
 
-// Add returns a sorted list of spans with one more, and may change the list.
-func Add(spans []Span, span Span) []Span {
-	from := sort.Search(len(spans), func(i int) bool { return spans[i].To+1 >= span.From })
-	to := sort.Search(len(spans), func(i int) bool { return spans[i].From > span.To+1 })
-	if from < to {
-		span.From, span.To = min(span.From, spans[from].From), max(span.To, spans[to-1].To)
-	}
-	return slices.Replace(spans, from, to, span)
-}
-
-// Find returns the span of a sorted list that holds a position.
-func Find(spans []Span, pos history.Pos) (Span, bool) {
-	if i := sort.Search(len(spans), func(i int) bool { return spans[i].To >= pos }); i < len(spans) && spans[i].From <= pos {
-		return spans[i], true
-	}
-	return Span{}, false
-}
-
 func (s *State) finish(l *lane) {
-	s.Done[l.At.Replica] = Add(slices.Clone(s.Done[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
+	s.Done[l.At.Replica] = slices.Clone(s.Done[l.At.Replica]).Add(l.Begun, l.At.Pos)
 }
 
 // finished says whether a life was read, and through where in its log.
 func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
-	span, done := Find(s.Done[life.Begins.Replica], life.Base)
+	span, done := s.Done[life.Begins.Replica].Find(life.Base)
 	return span.To, done
 }
 
@@ -118,14 +93,13 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 func (s *State) Compared() func(history.Place) bool {
 	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
 	for _, l := range s.lanes {
-		read[l.At.Replica] = Add(slices.Clone(read[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
+		read[l.At.Replica] = slices.Clone(read[l.At.Replica]).Add(l.Begun, l.At.Pos)
 		for _, step := range l.Steps {
 			waiting[step.At] = true
 		}
 	}
 	return func(at history.Place) bool {
-		_, found := Find(read[at.Replica], at.Pos)
-		return found && !waiting[at]
+		return read[at.Replica].Has(at.Pos) && !waiting[at]
 	}
 }
 
@@ -280,7 +254,7 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 		return cut
 	}
 	if s.Tally, s.retired = stored.Tally, read(stored.Retired); s.Done == nil {
-		s.Done = map[string][]Span{}
+		s.Done = map[string]history.Positions{}
 	}
 	for _, pair := range stored.Pairs {
 		s.pairs[pair.id()] = pair
