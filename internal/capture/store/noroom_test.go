@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,6 +142,7 @@ func TestFloorsAreNotedOnceTheRoomThatWasTakenComesBack(t *testing.T) {
 			Check(s.Flush(t.Context()))
 			fs.size.Store(0)
 			time.Sleep(2 * time.Hour)
+			synctest.Wait() // for the pass that is due at this very moment, which must still find no room
 			fs.size.Store(1 << 30)
 			Equal(t, "bytes of blocks, and mendable", []any{bytesUnder(fs, "data/blocks"), s.Mendable()}, []any{int64(0), false})
 			if !stopped {
