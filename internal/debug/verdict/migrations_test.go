@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -160,5 +161,31 @@ func TestALoaderIsNotOutvotedWhileAnotherDiffersFromTheGuessedSourceToo(t *testi
 	Equal(t, "listed splits", len(swept.Splits), 2)
 	for _, c := range append(swept.Splits, report.Culprit) {
 		Equal(t, "a split", spell(c), "drift [k] between [0 1]")
+	}
+}
+
+func TestAListedLoaderLosesItsNameOnceARivalLoads(t *testing.T) {
+	p := migrate(2, true, "p unit=1", "z unit=2")
+	z := p.actors[2]
+	p.actors = p.actors[:2]
+	src := p.capture()
+	s := verdict.NewSweeper(src, src, p.reducer())
+	synctest.Test(t, func(t *testing.T) {
+		Equal(t, "alone", sweep(t, s).Splits[0].Replica, "p")
+		p.actors = []*actor{z}
+		p.captureMore(src, 0)
+		Equal(t, "with a rival", sweep(t, s).Splits[0].Replica, "")
+	})
+}
+
+func TestLoadersAtOneCutWithNoFromFindTheirSourceWhateverTheirNames(t *testing.T) {
+	for _, names := range [][]string{{"p", "q"}, {"q", "p"}} {
+		p, a, b := newPlay()
+		run(2, "n+1", a, b)
+		for i, name := range names {
+			p.cast(name).restores(a, fmt.Sprint("unit=", i+1), "state", false)
+		}
+		p.actors[2].log("check", "state")
+		p.want(t, "drift [unit] between [0 1]", verdict.Query{Replicas: names})
 	}
 }
