@@ -62,6 +62,9 @@ func (h *hearing) checkMigration(c *verdict.Culprit, s split) *Mistake {
 		if load == nil {
 			return nil
 		}
+		if load.Migrates && slices.ContainsFunc(h.compared, func(other *lineage) bool { return h.mayUse(other) && !other.counted.covers(h.cut(load)) }) {
+			return nil // no match follows this load
+		}
 		inUse, odd = inUse+1, odd || !load.Migrates
 	}
 	switch {
