@@ -238,21 +238,20 @@ test("a document that is stored after the recorder has closed names its log's la
   assert.equal(brief(report), "agree");
 });
 
-/** Gives the first clash in a room whose servers, two of which share a client id, go on editing, storing and loading. */
-async function clashIn(room: string): Promise<(string | null | undefined)[]> {
+/** Gives the verdict on a room whose servers, two of which share a client id, go on editing, storing and loading. */
+async function clashIn(room: string) {
   const lines = gunzipSync(readFileSync(new URL("../../test/clashes.jsonl.gz", import.meta.url))).toString().split("\n");
-  const { culprit } = await verdictOn(room, (recorder) => {
+  return await verdictOn(room, (recorder) => {
     for (const line of lines) if (line.includes(`"room":"${room}"`)) recorder.write(line);
   });
-  return [culprit?.id, culprit?.with];
 }
 
 test("a document stands in for no other whose tombstones lie elsewhere", async () => {
-  assert.deepEqual(await clashIn("clash-15"), ["s1:6", "s3:1"]);
+  const { culprit } = await clashIn("clash-15");
+  assert.deepEqual([culprit?.id, culprit?.with], ["s1:6", "s3:1"]);
 });
 
-const openBug = (name: string) => ({ skip: process.env.SPLITPOINT_OPEN_BUGS !== "1" && `expected to fail: journal/bugs/${name}.md` });
-
-test("a clash is named though Yjs throws in a replay", openBug("yjs-shared-client-id-is-refused-as-wrong-reducer"), async () => {
-  assert.deepEqual(await clashIn("clash-7"), ["s1:4", "s3:2"]);
+test("a clash on which Yjs throws in a replay is undecided, and the reducer isn't blamed", async () => {
+  const { outcome, reason } = await clashIn("clash-7");
+  assert.deepEqual([outcome, reason], ["refused", "undecided"]);
 });

@@ -34,8 +34,8 @@ type Tally struct {
 	NextID uint32
 	Blind  []history.Place // the roots that had lost events when their lanes began
 	Holed  []HoledCut      // of the ended lanes that had skipped events
-	// Gauges has the first check or restore of each lane that began in a running room, and Checks the first of each blind lane.
-	Gauges, Checks []history.Place
+	// Gauges has the first check or restore of each lane that began in a running room.
+	Gauges []history.Place
 	// Ignored has the events that changed nothing in a lane that began in a running room, though the reducer applies them, and
 	// that it may have had before. Only a replica's first of each origin is kept, which is an ancestor of the others.
 	Ignored []IgnoredEvent `cbor:",omitempty"`

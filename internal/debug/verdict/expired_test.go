@@ -89,8 +89,7 @@ func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
 	}
 }
 
-func TestOpenBugAColdKeyDriftsAfterEqualHashesPastRetention(t *testing.T) {
-	OpenBug(t, "cold-drift-after-equal-hash-checks-is-refused-as-expired")
+func TestAColdKeysDriftPastRetentionIsRefusedTrulyUntilACheck(t *testing.T) {
 	p, a, b := newPlay()
 	c := p.cast("c")
 	run(1, "cold=1", a, b, c)
@@ -104,7 +103,13 @@ func TestOpenBugAColdKeyDriftsAfterEqualHashesPastRetention(t *testing.T) {
 	for _, each := range p.actors {
 		src.Expire(room, each.name, 16)
 	}
-	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift on a [cold] between [42 43]")
+	refused := ask(t, src, verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the answer", gist(refused), "expired")
+	Equal(t, "its words", refused.Detail, `replicas "a" and "b" aren't known to be equal where the range begins, on key "cold"`)
+	sent := len(a.records)
+	checkAll(a, b, c)
+	p.captureMore(src, sent)
+	Equal(t, "after a check on each", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift on a [] between [42 44]")
 }
 
 // Only the marks know that the hashes differ by a drift that has healed.

@@ -19,7 +19,7 @@ import (
 func (f *findings) healing(found *finding) Healing {
 	found = cmp.Or(found.cause, found)
 	switch healed := f.healed(found); {
-	case !healed && f.masked(found):
+	case !healed && (f.masked(found) || f.lostSightOf(found)):
 		return HealingUnknown
 	case !healed:
 		return Unhealed
@@ -121,6 +121,28 @@ func (f *findings) masked(found *finding) bool {
 		follows := func(at history.Place) bool { return at.Pos > 0 && f.leadsTo(at, later.Shown()) }
 		return (later.Kind == judge.Drift || later.Kind == judge.Duplicate) && slices.ContainsFunc(found.At[:], follows)
 	})
+}
+
+// lostSightOf reports whether a split passes for lasting only because a side of it ended, while some replica went on from a snapshot
+// of unknown source. That one may be the other side, and no two in use are seen to differ on the damaged keys.
+func (f *findings) lostSightOf(found *finding) bool {
+	if found.lasts || slices.ContainsFunc(found.effects, f.lasts) {
+		return false
+	}
+	betweenTwoInUse := func(i *judge.Incident) bool { return f.inSight(i, 0) && f.inSight(i, 1) }
+	stillDiffers := func(key string) bool { return slices.ContainsFunc(f.damagers(key), betweenTwoInUse) }
+	unplaced := false
+	for _, s := range found.sightings {
+		if s.unhealedSides() == nil {
+			continue
+		} else if slices.ContainsFunc(s.incident.Damage, stillDiffers) || f.seenToLiveOn(s) {
+			return false
+		}
+		unplaced = unplaced || slices.ContainsFunc(f.inUse, func(e *end) bool {
+			return e.life.Root().Restored() && !f.holds(e, s.incident, 0) && !f.holds(e, s.incident, 1)
+		})
+	}
+	return unplaced
 }
 
 // mayLiveOn reports whether a split passes for healed only because its wrong side seems abandoned, though a snapshot may have kept the damage.

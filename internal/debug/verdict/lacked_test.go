@@ -34,6 +34,8 @@ func TestAListingIsHeldAgainstALogWithNoHash(t *testing.T) {
 				}
 				b.log(kind, "state")
 				run(200, "n+1", a, b)
+				p.want(t, "earlier")
+				a.log("check", "hash")
 				a.make("k2=1")
 				p.want(t, want)
 			})
@@ -47,6 +49,7 @@ func TestAListingIsNotHeldAgainstEventsThatOnlyOneHas(t *testing.T) {
 		b.apply(a.make("k=1"))
 		beginCapture(b)
 		run(5, "n+1", a, b)
+		checkAll(a, b)
 		p.actors[ahead].makeAs("u", "k=2")
 		b.log("check", "state")
 		p.want(t, "agree")
@@ -55,7 +58,7 @@ func TestAListingIsNotHeldAgainstEventsThatOnlyOneHas(t *testing.T) {
 
 func TestARestartOfALateLogMendsNothing(t *testing.T) {
 	for _, c := range []struct{ name, form, resync, want string }{
-		{"by its hash", "hash", "", "duplicate a:1 on a [k]"},
+		{"by its hash", "hash", "", "duplicate a:1 on a [k] healing unknown"},
 		{"listed", "state", "", "duplicate a:1 on a [k]"},
 		{"a listed resync", "state", "k=1", "duplicate a:1 on a [k] healed"},
 	} {
@@ -98,6 +101,8 @@ func TestUntilBeforeALateLogsFirstHole(t *testing.T) {
 		a.apply(concurrent...)
 		b.apply(concurrent...)
 		b.apply(a.make("w+1"))
+		p.want(t, "earlier")
+		checkAll(a, b)
 		p.want(t, "agree")
 		for _, until := range []verdict.Bound{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 2}} {
 			if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: until}); report.Outcome == verdict.Split {
