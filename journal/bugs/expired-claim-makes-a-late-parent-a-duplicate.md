@@ -1,6 +1,6 @@
 # A late parent is named as a `duplicate` once the restore that claims it has expired
 
-Status: open
+Status: fixed
 
 **Found by.** The project's own campaign.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Two pasts leave these records: the snapshot lacked the event, or the replica had ignored it and then applied it again.
 
-**Fix.** None. No verdict is right for both pasts, as `TestTwinsOfAnExpiredRestartThatClaimsALateParent` in `internal/lab/truth` shows. A refusal would be, so the false `duplicate` could go, at the price of the real ones that look like it. A restore that lists its holes in `except` isn't affected.
+**Fix.** A premise of [the gate](../the-gate.md): a duplicate needs a record of its first application. With only a cut the answer is `expired` or `earlier`, and the duplicate is a suspect.
 
-**Test.** `TestOpenBugAnExpiredClaimMakesALateParentADuplicate` in `internal/cli` and `TestOpenBugAnExpiredClaimMakesNoFalseDuplicate` in `internal/lab/truth`, which are expected to fail.
+**Test.** `TestACutAloneProvesNoDuplicate` in `internal/debug/verdict` plays both pasts. `TestAnExpiredClaimMakesNoFalseDuplicate` in `internal/lab/truth` has the generated rooms.
 
-**Cost.** None known.
+**Cost.** A real repeat of an event whose first record has expired is refused: 57 of 2,220 generated splits past retention.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A record more than 10 seconds in the future doesn't count.
 
-**Test.** `TestAPeersFastClockKeepsNoHoleYoung` in `internal/debug/verdict` fails without the fix. The find's script passes.
+**Test.** `TestAnExportThatEndsInAYoungHoleNamesNoSkip` in `internal/debug/verdict` fails without the fix. The find's script passes.
 
 **Cost.** For the 20 seconds in which that record's time passes, the hole counts as young.

@@ -1,6 +1,6 @@
 # A healthy room is refused while its late log is behind
 
-Status: open
+Status: a limit
 
 **Found by.** A model tester of the verdicts.
 
@@ -10,7 +10,7 @@ Status: open
 
 **Fix.** In part. A blind last stretch is now replayed on all its keys, and a write to any other makes all of its end unknown. That needs the reducer to show the write. The find's command answers only with the keys that it was given, so its script still shows the refusal. Of 3,000 random rooms of such moves with a Go reducer, about 10 are still refused too, since a key that differs at the two starts has no known end.
 
-**Test.** `TestMovesThatCommuteAgreeThoughOneSideHasLostTheirRecords` in `internal/debug/verdict` fails without the fix. `TestOpenBugMovesAgreeThoughTheReducerHidesTheKeysThatItLacks` shows what is left. `TestAHiddenWriteLeavesTheRecordsOfASpoiledSnapshot` has two pasts with the same records and the same answers of the reducer, in one of which `agree` is wrong.
+**Test.** `TestAHiddenWriteLeavesTheRecordsOfASpoiledSnapshot` in `internal/debug/verdict` has two pasts with the same records and the same answers of the reducer, in one of which `agree` is wrong. `TestMovesWithHiddenWritesAreRefusedUntilTheLateLogCatchesUp` asserts the refusal, and its end.
 
 **Cost.** A blind last stretch with events out of range costs its events times its keys.
 

@@ -1,6 +1,6 @@
 # A capture that began late agrees over an error that cancels an older one
 
-Status: open
+Status: fixed
 
 **Found by.** A model reviewer of the checkers, in 1 of 5,700 generated late captures.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The wrong record changes nothing, and follows no event that did. In a log with no opening restore, that may be the redelivery of an event from before capture.
 
-**Fix.** None is right in every past. A healthy replica that had the event before its log began, and gets it again, leaves the same records, and there `agree` is right. An opening `restore` decides it. For the same reason a later split may be named in place of an ignored event among a late log's first, as in `many_faults` 60014 and `one_bug_many_times` 60056 and 70042.
+**Fix.** By [the gate](../the-gate.md), a late log gets no `agree` until it has given a hash of its whole state. Equal hashes then make `agree` true in both pasts. A split that descends from such an ignored event is only a lead.
 
-**Test.** `TestAnErrorThatCancelsAnUncapturedOneLeavesTheRecordsOfARedelivery` in `internal/debug/verdict` has the two pasts. `TestOpenBugALateCaptureAgreesOverAnErrorThatCancelsAnOlderOne` in `internal/lab/truth` shows the bug.
+**Test.** `TestAnErrorThatCancelsAnUncapturedOneLeavesTheRecordsOfARedelivery` and `TestASplitAfterWhatMayBeARedeliveryIsOnlyALead` in `internal/debug/verdict` play both pasts.
 
-**Cost.** None.
+**Cost.** A healthy late capture with no restore is refused until each replica logs a check.

@@ -1,6 +1,6 @@
 # A late capture calls a move's late parent a skip
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the verdict's fixes.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A log that began late has no state hash until its first check, so the restore fits no log and begins a lineage of its own. The search for a replica's heirs looks only at restores that have a source.
 
-**Fix.** None, for lack of time. To let the cut alone fit in `couldLoad` was tried, and isn't enough: the search, and its count of heirs against the logs that ended, must take in restores with no source too. `from` decides it.
+**Fix.** A premise of [the gate](../the-gate.md): a skip among a late log's first records is refused as `earlier`. A later one is `undecided` if a restore that may be the move applies the event.
 
-**Test.** `TestOpenBugAMoveWithALateParentIsNoSkipInALateCapture` in `internal/debug/verdict`.
+**Test.** `TestAMoveWithALateParentIsNoSkipInALateCapture` in `internal/debug/verdict`.
 
-**Cost.** None.
+**Cost.** Real skips in a late log's first 10 seconds are refused.

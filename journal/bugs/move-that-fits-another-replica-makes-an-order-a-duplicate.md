@@ -1,6 +1,6 @@
 # An `order` split is named as a `duplicate` or a skip after a move with no `from` or `except`
 
-Status: open
+Status: fixed
 
 **Found by.** A model fixer, with a model tester's generator of rooms.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The restore's cut claims the parent, and another replica that had it held the same state, so the heir is linked to that one. An heir that really loaded that state and repeated the parent leaves the same records.
 
-**Fix.** None was tried. Either `from` or `except` decides it.
+**Fix.** Two premises of [the gate](../the-gate.md): no restore that may be a log's move applies its skipped event, and no restore before a duplicate fits a place that lacked the event. The answer is `undecided`. `from` or `except` decides it.
 
-**Test.** `TestOpenBugAMoveThatFitsAnotherReplicaMakesAnOrderADuplicate` in `internal/debug/verdict`, which is expected to fail.
+**Test.** `TestAMoveThatFitsAnotherReplicaIsUndecidedIfItsParentChangesTheState` in `internal/debug/verdict` plays both pasts.
 
-**Cost.** None known.
+**Cost.** One heir with no `from`, for two logs that end with the same hole, is `undecided` too.

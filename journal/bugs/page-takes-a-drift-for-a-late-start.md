@@ -1,6 +1,6 @@
 # A page takes a drift for a late start
 
-Status: open
+Status: fixed
 
 **Found by.** The judge of real states, in `a_shared_fault_and_another_on_its_key` 25000085.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** By reading: a log that lacks an origin's first event and finds a key written passes for one that began in a running room, so what it first finds is no drift.
 
-**Fix.** None has been tried. A log that really began after that event may leave the same records, but no test has the two pasts.
+**Fix.** By [the gate](../the-gate.md), a log that passes for a late one gets no `agree` until it has given a hash. The page is refused as `earlier`.
 
-**Test.** `TestOpenBugAPageNamesADriftBeforeAKeysFirstUse` in `internal/lab/truth`.
+**Test.** `TestAPageWhoseDriftPassesForALateStartIsRefused` in `internal/lab/truth`.
 
 **Cost.** None.

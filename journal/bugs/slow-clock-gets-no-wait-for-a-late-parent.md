@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A hole is no older than the other side's record of the event.
 
-**Test.** `TestAQueryWaitsForTheParentOfAReplicaWhoseClockIsSlow` in `internal/debug/verdict` fails without the fix.
+**Test.** `TestNoWrongClockCutsShortTheWaitForALateParent` in `internal/debug/verdict` fails without the fix.
 
 **Cost.** If both replicas' clocks are that far behind the debugger's there is still no wait. Their records are those of an old skip in an idle room, and only a wait before every such answer would tell.

@@ -1,6 +1,6 @@
 # A parent in flight is named as `skipped` if both replicas' clocks are slow
 
-Status: open
+Status: fixed
 
 **Found by.** The author of [the fix for one slow clock](slow-clock-gets-no-wait-for-a-late-parent.md).
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Nothing but the records' times says how old a hole is, and these are also those of an old skip in an idle room.
 
-**Fix.** None was tried. A query could wait 10 seconds before naming any skip near a live log's end, but an export of such a room could then never name it. Otherwise the nodes would have to say when each log last grew.
+**Fix.** No two clocks are compared. A hole is old only by its own log's later records, a sweeper's word, or the query's own wait.
 
-**Test.** `TestOpenBugTwoSlowClocksGetNoWaitForALateParent` in `internal/debug/verdict`, which is expected to fail.
+**Test.** `TestNoWrongClockCutsShortTheWaitForALateParent` in `internal/debug/verdict`.
 
-**Cost.** None known.
+**Cost.** An unswept skip at the end of an idle live log takes 10 seconds, and its export is refused as `unflushed`.

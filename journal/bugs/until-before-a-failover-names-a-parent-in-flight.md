@@ -1,6 +1,6 @@
 # A bound before a failover names a parent that was in flight at a seal
 
-Status: a case of an open bug
+Status: fixed, with [the bug that it is a case of](failover-after-a-seal-names-a-parent-in-flight.md)
 
 **Found by.** A model tester of the later fixes to verdicts.
 

@@ -16,7 +16,7 @@ import (
 // Each may have come there by its own uncaptured events, and any fault among those leaves the same records.
 func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 	guessed := f.guessBehind(found)
-	if guessed == nil || guessed.Base != 1 {
+	if guessed == nil || !f.mayPrecedeCapture(guessed) {
 		return nil, nil
 	}
 	root := guessed.Root()
@@ -30,12 +30,20 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 		root.Begins.Replica, guessed.Begins.Replica), nil
 }
 
+// mayPrecedeCapture reports whether a life's snapshot may hold what its replica did before its log: it opens that, or that began late.
+func (f *findings) mayPrecedeCapture(life *lineage.Life) bool {
+	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached
+}
+
 // mayOpenLate reports whether a root's log opens in a running room, or finds a value in some keys that it hasn't written.
 func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) {
 	if root.Attached || root.Start != timeline.Born {
-		return root.Attached || root.Restored() && root.Base == 1, nil
+		return root.Attached || root.Restored() && f.mayPrecedeCapture(root), nil
 	}
 	s := f.searchStart(root.Begins)
+	if events, unread, err := s.mayPrecede(); err != nil || len(events) == 0 && unread.Seq == 0 {
+		return false, err
+	}
 	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
 		return true, err
 	}
@@ -119,10 +127,10 @@ func (f *findings) repeatedAlone(found *finding) (*refusal, error) {
 		other = s.incident.Sides[1-s.Side]
 		life := f.extent.At(other)
 		alike := func(repeat *judge.Split) bool { return repeat.ID == found.ID && life.Through(life.End, repeat.Shown()) }
-		if life == nil || !life.Root().Restored() || !slices.ContainsFunc(f.repeats, alike) {
+		if life == nil || !slices.ContainsFunc(f.repeats, alike) {
 			return nil, nil
 		}
-		if first, err := life.Root().First(); err != nil || !first.Cut.Has(f.origins.Dot(found.ID)) {
+		if first, err := f.extent.Of(other.Replica)[0].First(); err != nil || !first.Cut.Has(f.origins.Dot(found.ID)) {
 			return nil, err
 		}
 	}

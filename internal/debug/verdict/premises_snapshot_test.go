@@ -99,3 +99,14 @@ func TestASnapshotThatClaimsALateParentIsNoDuplicateNorDrift(t *testing.T) {
 	p.wantDoubts(t, "undecided; suspect duplicate a:1 on b [k] healed")
 	Equal(t, "splits that the sweeper lists", len(p.sweep(t, p.capture()).Splits), 0)
 }
+
+func TestARepeatThatALateLogMakesAlikeIsNoDuplicate(t *testing.T) {
+	p, a, b := newPlay()
+	other, twice := a.make("j+1"), b.make("k+4")
+	a.apply(twice)
+	beginCapture(a)
+	a.log("restore", "state")
+	a.apply(twice)
+	b.apply(twice, other)
+	p.wantDoubts(t, "earlier; suspect duplicate b:1 on b [k] healed")
+}

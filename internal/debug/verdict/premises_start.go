@@ -54,6 +54,10 @@ func (f *findings) beganEmpty(found *finding) (*refusal, error) {
 		if f.capturedLate() {
 			return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
 		}
+		// Two whole states' first hashes say for themselves that they began unequal.
+		if whole, err := s.root.Whole(); err != nil || whole && found.Kind == judge.UnequalStart {
+			return nil, err
+		}
 		if r, err := s.doubtEmpty(found); r != nil || err != nil {
 			return r, err
 		}
@@ -106,10 +110,13 @@ func (f *findings) noRedelivery(found *finding) (*refusal, error) {
 
 // mayBeRedelivery reports whether the lineage began with what an ignored event may have left, and that has no captured ancestor.
 func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other history.Place) (bool, error) {
+	if found.Kind == judge.Order && e.Whole() && !s.root.Attached { // the reducer does nothing there either
+		return false, nil
+	}
 	// A redelivery leaves no difference. Where one lasts, it takes a value that only this side began with, and a late log has those everywhere.
-	if s.healed(found) && (s.root.Attached || !e.Whole()) { // even an empty whole state has a hash
+	if s.healed(found) && !e.Whole() {
 		other = history.Place{}
-	} else if s.root.Attached {
+	} else if s.root.Attached && !s.healed(found) {
 		return false, nil
 	}
 	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
@@ -181,6 +188,41 @@ func (f *findings) doubtEquality() (*refusal, error) {
 		} else if !hashed {
 			return earlier("replica %q has gone on from events that its log doesn't hold, so it may have begun with any state: "+
 				"a check on each replica settles it, once all have the events before those", root.Begins.Replica), nil
+		}
+		if r, err := f.doubtBehind(e); r != nil || err != nil {
+			return r, err
+		}
+	}
+	return nil, nil
+}
+
+// doubtBehind returns the refusal to call a late lineage behind by an event that follows none of its own.
+// It may have had that before its log began, and then the two weren't compared at the same events.
+func (f *findings) doubtBehind(e *end) (*refusal, error) {
+	if e.life.Source != nil { // a restore has given its cut
+		return nil, nil
+	}
+	own, err := f.cutOf(e)
+	if err != nil {
+		return nil, err
+	}
+	lacked := history.NewCut(f.origins)
+	for _, other := range f.inUse {
+		cut, err := f.cutOf(other)
+		if err != nil {
+			return nil, err
+		}
+		lacked = lacked.Union(cut.Without(own.Filled()))
+	}
+	s := f.searchStart(e.place())
+	last, err := s.root.Last() // the pass's cut also has what the lineage is taken to have lost
+	if err != nil {
+		return nil, err
+	}
+	s.captured = last.Cut
+	for _, first := range slices.SortedFunc(lacked.Firsts(), func(x, y history.Dot) int { return f.origins.ID(x).Compare(f.origins.ID(y)) }) {
+		if follows, err := s.followsStart(first); !follows || err != nil {
+			return s.refuseFor(f.origins.ID(first)), err
 		}
 	}
 	return nil, nil

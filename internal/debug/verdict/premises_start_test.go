@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -170,4 +171,52 @@ func TestTheSearchForAFirstCheckEndsAtALimitThatItNames(t *testing.T) {
 	run(4200, "n+1", a, b)
 	report := Must(verdict.Bisect(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}))
 	Equal(t, report.Detail+" names the limit", strings.Contains(report.Detail, "among the 4096 first records"), true)
+}
+
+func TestALateLogIsNotCalledBehindByAnEventThatMayPrecedeIt(t *testing.T) {
+	p, a, b := runningRoom()
+	early := b.makeAs("u", "n+0")
+	beginCapture(b)
+	run(3, "n+1", a, b)
+	checkAll(a)
+	delete(b.log("check", "hash"), "cut")
+	p.wantDoubts(t, "agree")
+	a.apply(early)
+	p.wantDoubts(t, "earlier")
+}
+
+func TestASkipInALateLogIsNamedOnceItsParentIsPastTheFirstSeconds(t *testing.T) {
+	for step, want := range map[time.Duration]string{time.Millisecond: "earlier; suspect skipped a:1 on b [n]", time.Second: "skipped a:1 on b [n]"} {
+		p, a, b := runningRoom()
+		run(20, "n+1", a, b)
+		a.make("n+1")
+		run(3, "n+1", a, b)
+		p.spaceOut(step)
+		p.wantDoubts(t, want)
+	}
+}
+
+func TestARedeliveryIsNotMisappliedInALogThatSeemsToBeginEmpty(t *testing.T) {
+	p, a, b := newPlay()
+	first := a.make("k+1")
+	b.apply(first)
+	beginCapture(b)
+	run(1, "k+3", a, b)
+	b.botch(first, "k+0")
+	p.wantDoubts(t, "earlier; suspect misapplied a:1 on b [k] healed unwitnessed")
+}
+
+// Before its log began, a had an event that b gets last. So the two orders never met with the same events.
+func TestAnOrderThatHealsBeforeALateLogsFirstTrueMatchIsASuspect(t *testing.T) {
+	p, a, b := newPlay()
+	old := a.makeAs("old", "k<1")
+	beginCapture(a)
+	a.heads = nil
+	x, y := a.make("k=2"), b.make("k=3")
+	a.apply(y)
+	b.apply(x)
+	run(1, "k=9", a, b)
+	b.apply(old)
+	a.apply(b.make("k=10"))
+	p.wantDoubts(t, "earlier; suspect order a:1 with b:1 [k] healed")
 }

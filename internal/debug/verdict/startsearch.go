@@ -114,6 +114,9 @@ func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error
 	}
 	return slices.ContainsFunc(keys, func(key string) bool {
 		value := hashFound(own[key], key)
+		if value != 0 && own[key].Whole() && theirs[key] == nil { // even an empty whole state has a hash
+			return s.root.Attached
+		}
 		return value != 0 && value != hashFound(theirs[key], key)
 	}), nil
 }
@@ -146,8 +149,7 @@ func hashFound(e *timeline.Entry, key string) uint64 {
 // valuesShowTheLack reports whether the lineage gives a key that a skipped event changes, and had nothing unexplained in it.
 // The event would have left its mark there, had it come before the log began.
 func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
-	// A late log explains none of its first values. And the judge drops a first difference from one if that passes.
-	if s.root.Attached || s.capturedLate() && s.healed(skip) {
+	if s.capturedLate() { // the judge holds no first value against a late log's
 		return false, nil
 	}
 	alike := skip.At[1-skip.Side] // a value that both began with isn't the event's, unless it came again to the other

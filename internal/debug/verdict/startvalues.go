@@ -32,19 +32,19 @@ func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
 	}
 	if len(drift.Keys) > 0 {
 		events = slices.DeleteFunc(events, func(e *timeline.Entry) bool { return !touches(e, drift.Keys) })
-	} else if drift.Kind == judge.OwnDrift {
-		if events, err = s.withoutRefuted(events); err != nil {
-			return history.ID{}, err
-		}
 	}
 	if len(events) == 0 {
 		return history.ID{}, nil
 	}
-	replayable := drift.Kind == judge.Drift && !events[0].Whole()
-	if replayable {
-		if explained, err := s.couldLeave(events, drift); !explained || err != nil {
-			return history.ID{}, err
-		}
+	var explained bool
+	if replayable := drift.Kind == judge.Drift && !events[0].Whole(); replayable {
+		explained, err = s.couldLeave(events, drift)
+	} else {
+		events, err = s.withoutRefuted(events, drift)
+		explained = len(events) > 0
+	}
+	if !explained || err != nil {
+		return history.ID{}, err
 	}
 	return s.origins.ID(events[0].Dot), nil
 }
@@ -114,13 +114,23 @@ func (s *startSearch) firstLacked(applied *history.Cut) (firsts []history.ID, he
 	return firsts, heard, nil
 }
 
-// withoutRefuted drops the events that leave a value in a key which the root first finds absent.
-func (s *startSearch) withoutRefuted(events []*timeline.Entry) ([]*timeline.Entry, error) {
+// withoutRefuted stands in for couldLeave where replay has nothing to go by. It drops the events that the root's records speak against.
+func (s *startSearch) withoutRefuted(events []*timeline.Entry, drift *finding) ([]*timeline.Entry, error) {
 	uses, err := firstUses(s.root, keysOf(events))
-	refutes := func(c history.Change) bool {
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.root.Last()
+	if err != nil {
+		return nil, err
+	}
+	foundAbsent := func(c history.Change) bool {
 		return len(c.After) > 0 && uses[c.Key] != nil && hashFound(uses[c.Key], c.Key) == 0
 	}
-	return slices.DeleteFunc(events, func(e *timeline.Entry) bool { return slices.ContainsFunc(e.Changes, refutes) }), err
+	return slices.DeleteFunc(events, func(e *timeline.Entry) bool {
+		onlyHashes := drift.Kind == judge.OwnDrift || e.Whole() // so no value hints that it came ahead of its parent
+		return slices.ContainsFunc(e.Changes, foundAbsent) || onlyHashes && slices.ContainsFunc(parentsOf(e), last.Cut.Has)
+	}), nil
 }
 
 func keysOf(events []*timeline.Entry) (keys []string) {
