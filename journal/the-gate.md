@@ -34,7 +34,7 @@ The later premises, on the same rooms, against that prototype. They ended those 
 | A healed culprit needs the late log's hash | 3 of those |
 | An event may precede the log | 33 of 3,836 whole rooms, and 19 of 1,259 pages |
 
-`bench week --seed 7301` with pod names got 687 of 701 pages right and none wrong. 13 were refused with records lost and 1 as `unflushed`, and none by the gate.
+`bench week --seed 7301` with pod names got 687 of 701 pages right and none wrong. 13 were refused with records lost and 1 as `unflushed`, and none by the gate. With stable names all 701 were right.
 
 ## What failed
 

@@ -179,7 +179,7 @@ func driftsFromTheStart(s *judge.Split, side int, root *lineage.Life) bool {
 func (f *findings) doubtEquality() (*refusal, error) {
 	for _, e := range f.inUse {
 		root := e.life.Root()
-		if !root.Attached || root.Start == timeline.Restored {
+		if !root.Attached || root.Start == timeline.Restored || unwritten(e.place()) {
 			continue
 		}
 		hashed, err := f.hashedInRange(e)
