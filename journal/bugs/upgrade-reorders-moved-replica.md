@@ -8,6 +8,6 @@
 
 **Fix.** Such a run is dated by its first record. Its epoch bears a mark in its low 22 bits, which says that it is rounded. It also counts as [undated](clock-set-right-between-restarts-misorders-runs.md), so a wrong time refuses where values don't join.
 
-**Test.** `TestUpgradeWithAllStopped` in `internal/lab/upgrade`, room "moving".
+**Test.** `TestAnOldRecorderThatIsLeftRunningSpoolsRunsThatKeepTheirPlace` in `internal/lab/upgrade`, room "moving".
 
 **Cost.** An epoch that was pushed behind another bears the mark by chance about once in four million times. That run then compares long numbers as rounded.

@@ -177,7 +177,7 @@ func (s *server) do(lines ...string) {
 // leave stops a server that can't reach the nodes, so its records stay in its spool.
 func (s *server) leave() {
 	if answer := s.ask("stop 1"); answer == "<nil>" {
-		s.Fatal("a recorder has saved with no node up")
+		s.Fatal("a recorder has saved with no node in reach")
 	}
 	Check(s.cmd.Wait())
 }

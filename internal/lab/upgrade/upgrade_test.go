@@ -15,10 +15,12 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-// Releases before cfadaba speak another protocol, so all their programs stop before any of this one starts.
+// beforeLevels are the releases before cfadaba, which speak another protocol.
+var beforeLevels = []string{"fb16ec3", "34e9928"}
+
 func TestUpgradeWithAllStopped(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"fb16ec3", "34e9928"} {
+	for _, commit := range beforeLevels {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			old := build(t, commit)
@@ -62,6 +64,16 @@ func (s site) upgradeCluster(old, now release) {
 	dead.do("count sealed b 21 30", "number sealed-by-number b 21 30", "stop 120")
 	first.do("stop 120")
 
+	s.expectWhole(now, rooms...)
+	s.run(now, 0, "status", "--wait")
+	s.run(now, 0, "verify")
+	down()
+	s.run(old, 2, "node", "--dir", "c/node-1") // which would throw away what only its log holds
+}
+
+// expectWhole wants the rooms to agree, and replica b's 30 events in their order.
+func (s site) expectWhole(now release, rooms ...string) {
+	s.Helper()
 	var want []string
 	for n := range 30 {
 		want = append(want, fmt.Sprintf(`"id":"u:%d"`, n+1))
@@ -70,10 +82,37 @@ func (s site) upgradeCluster(old, now release) {
 		Equal(s.T, "the events in "+room, regexp.MustCompile(`"id":"u:\d+"`).FindAllString(s.run(now, 0, "cat", room, "b"), -1), want)
 		s.run(now, 0, "bisect", room)
 	}
-	s.run(now, 0, "status", "--wait")
-	s.run(now, 0, "verify")
-	down()
-	s.run(old, 2, "node", "--dir", "c/node-1") // which would throw away what only its log holds
+}
+
+// A recorder that is left running only spools, so a new one's run can come before its own.
+func TestAnOldRecorderThatIsLeftRunningSpoolsRunsThatKeepTheirPlace(t *testing.T) {
+	t.Parallel()
+	for _, commit := range beforeLevels {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			old := build(t, commit)
+			s, now := site{t, t.TempDir()}, build(t, "")
+			down := s.up(old)
+			first, second := s.start(old, "first"), s.start(old, "second")
+			first.do("count open a 1 30", "close open a", "count moving a 1 30", "close moving a", "count killed a 1 30", "close killed a")
+			first.do("count open b 1 10", "count moving b 1 10", "close moving b", "flush 120")
+			second.do("number killed b 1 10", "flush 120")
+			down()
+			s.up(now)
+			first.do("count open b 11 20")
+			second.do("number killed b 11 20")
+
+			first.leave()
+			first = s.start(now, "first")
+			first.do("count open b 21 30", "count moving b 11 20", "close moving b", "flush 120")
+			time.Sleep(2 * time.Second) // the first release's records are dated by a clock that nobody has checked
+			second.do("count moving b 21 30", "close moving b")
+			second.kill()
+			s.start(now, "second").do("number killed b 21 30", "stop 120")
+			first.do("stop 120")
+			s.expectWhole(now, "open", "killed", "moving")
+		})
+	}
 }
 
 func (s site) upgradeFolder(old, now release) {
