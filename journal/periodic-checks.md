@@ -17,6 +17,8 @@ The comparison and the append share the log's lock. In `TestACheckNeverLiesAtAno
 
 On a real cluster, with two replicas of 300 events that were watched every 20 ms, a healthy room agreed and a quiet change to one key was a `drift`. Logs that began late with no restore agreed, and unwatched were refused as `earlier`.
 
+At first a check counted as a record of the host's, and the manual said to close a log before its replica moves. A model tester froze an idle server, which can't do that, and moved the replica. On waking it wrote a check, and the healthy room was `chain` for good, while its unwatched twin agreed. A check changes no state, so it is now a late tail like any other, and only the host's own records make a second writer. Asking the nodes before each check would not do: the replica can move between the answer and the write.
+
 The first check waits for the log's first record. Before that the state is tied to no events, and a replica that is still fetching its snapshot would state that it is empty.
 
 The warning for a reopened log with no `Restore` has a callback of its own. Hosts that follow the docs may take any `OnError` for a loss.

@@ -50,3 +50,15 @@ func TestAHoleThatMakesNoSenseIsNeverDroppedFromItsCut(t *testing.T) {
 		})
 	}
 }
+
+func TestAProvenanceTakesThePlaceOfExcept(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		log := w.open(rec, "r")
+		state := &recorder.State{Values: map[string][]byte{}, Cut: map[string]uint64{"u": 3}, Except: []recorder.Hole{{Origin: "u", First: 2, Last: 2}}}
+		state.Provenance = Must(log.Snapshot(state))
+		state.Cut = nil
+		w.must(errors.Join(log.Restore(state), rec.Close(w.soon())))
+		Equal(w.T, "the restore", w.line("r", "a", 2), `2,"restore":{"cut":{"u":3},"except":[["u:2","u:2"]],"state":{},"from":{"replica":"a","pos":1}}}`)
+	})
+}

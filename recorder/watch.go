@@ -128,6 +128,9 @@ func (r *Recorder) admitAsker() (release func()) {
 }
 
 // report is the log's Report. One lock covers the comparison of steps and the append, so no record comes between them.
+//
+// A check comes also from a server that has yet to learn that its replica has moved. It changes no state, so it
+// doesn't count as a record that the host has given, by whose time a second writer is known.
 func (l *Log) report(steps uint64, s *State) (err error) {
 	r := s.record(history.Check)
 	if s.givesCut() {
@@ -148,7 +151,7 @@ func (l *Log) report(steps uint64, s *State) (err error) {
 		return errWatchNumbers
 	case steps != l.steps:
 		return fmt.Errorf("%w: it follows %d events and restores, and the log was given %d", ErrOutOfStep, steps, l.steps)
-	case l.succeeded: // and a check that the host didn't ask for would fork it
+	case l.succeeded: // and each check would move that one's positions
 		return fmt.Errorf("%w: another recorder has written to the log since", ErrOutOfStep)
 	case l.recorder.doubts.touches(l): // a check would take the log further, and so pass for proof that nothing was missed
 		return fmt.Errorf("%w: the log may have missed a record", ErrOutOfStep)
@@ -157,7 +160,7 @@ func (l *Log) report(steps uint64, s *State) (err error) {
 	if err := l.queue.Append(entry); err != nil {
 		return err
 	}
-	l.last = l.count()
+	l.last++
 	l.touch()
 	return nil
 }
