@@ -40,7 +40,11 @@ func (f *findings) blame() {
 		for side := range 2 {
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
-			if p := (party{found, side}); !silent && len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
+			p := party{found, side}
+			if silent || found.Kind == judge.UnequalStart && awaitsSource(f.extent.At(p.At[side])) {
+				continue
+			}
+			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}

@@ -199,10 +199,10 @@ func (x *loads) hasFellow(l *load) bool {
 // driftedAlike reports whether another lineage in use has come as far as a drift that a restore or a check shows, and doesn't differ
 // by it from one that has it. So it has made that change itself, as all do that migrate a snapshot.
 func (f *findings) driftedAlike(wrong *end, found *finding) bool {
-	if found.Kind != judge.Drift || found.ID.Seq != 0 && found.load == nil {
+	if found.load == nil && (found.Kind != judge.Drift || found.ID.Seq != 0) {
 		return false
 	}
-	shown, err := f.extent.cutAt(found.blamed.Replica, found.blamed.Pos)
+	shown, err := f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
 	if err != nil { // nothing unread heals
 		return false
 	}
@@ -232,6 +232,8 @@ func (found *finding) showsIn() func(*judge.Incident) bool {
 			return false
 		}
 		return slices.ContainsFunc(i.Damage, func(key string) bool { return keys[key] }) ||
-			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool { return s.Kind == judge.Drift && (hidden || len(s.Keys) == 0) })
+			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool {
+				return (s.Kind == judge.Drift || s.Kind == judge.UnequalStart) && (hidden || len(s.Keys) == 0)
+			})
 	}
 }

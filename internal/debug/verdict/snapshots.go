@@ -60,6 +60,8 @@ func (f *findings) convicts(found *finding) (bool, error) {
 		return !f.unconvicted(found) && (copied == nil || copied.Source.Log == copied.Log), nil
 	case found.blamed.Replica != l.life.Begins.Replica: // it may have copied what that load's hash hid
 		return false, nil
+	case l.life.Guessed && awaitsSource(l.life):
+		return false, nil
 	case l.standing != unopposed:
 		return l.standing == outvoted, nil
 	case f.unconvicted(found):
@@ -72,6 +74,11 @@ func (f *findings) convicts(found *finding) (bool, error) {
 	}
 	inherited, err := f.mayBeTheSources(l)
 	return !inherited, err
+}
+
+// awaitsSource reports whether a life's restore names a source in another log that can't be read. Any fault may have arisen there.
+func awaitsSource(life *lineage.Life) bool {
+	return life != nil && life.Awaits.Pos != 0 && life.Awaits.Replica != life.Begins.Replica
 }
 
 // mayBeTheCopy reports whether another replica restored the same state at a load's cut, and no `from` says which had it first.
@@ -135,7 +142,7 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 	if !f.Until.IsZero() { // an export has no later records, and must give the same answer
 		through = source.Stop
 	}
-	for e, err := range source.Log.Scan(max(taken, source.FirstPos()), through) {
+	for e, err := range source.Log.Scan(max(taken, source.FirstRecord()), through) {
 		switch {
 		case err != nil && source.Stop < through: // records outside the range can't refuse it
 			return false, f.ctx.Err()
