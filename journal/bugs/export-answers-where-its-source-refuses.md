@@ -1,6 +1,6 @@
 # A bounded export can answer where its source refuses
 
-Status: open
+Status: fixed
 
 **Found by** the property tests of exports, in 4 of 1,000 generated rooms, and `many_faults.py`.
 
@@ -15,8 +15,8 @@ Status: open
 
 **Cause.** The first three were not traced. In the script's room, a restore past `--until` is what keeps the source from proving the gap older than `--since`. The file ends before that restore, and names a real split.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** A file notes that its source had an older split not seen to be over, or that the reducer didn't fit. It then refuses as `earlier` where it would agree, or say that all has healed. In 250568 the source read a restore past `--until`, and no longer does.
 
-**Test.** `TestOpenBugAnExportAnswersWhereItsSourceRefuses` in `internal/cli`, which is expected to fail.
+**Test.** `TestAnExportAnswersForAnyTwoReplicas`, `TestAnExportNeedsNoReducer` and `TestAFileThatMayLackAnOlderSplitDoesNotSayThatAllHasHealed` in `internal/cli`.
 
-**Cost.** None known.
+**Cost.** Such a file also refuses a pair that the older split never touched. See [the entry](../what-an-export-may-say.md).

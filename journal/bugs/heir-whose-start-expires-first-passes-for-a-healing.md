@@ -1,6 +1,6 @@
 # An heir whose start expires before its source passes for a healing
 
-Status: open
+Status: fixed
 
 **Found by.** The judge of real states, in `a_bug_that_comes_back_after_restores` 8000028.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Nothing that is left ties the new log to the old, so the wrong side counts as abandoned. The key is idle there, and the hashes aren't compared while the later split lasts.
 
-**Fix.** None has been tried. Retention goes by the records' times, so it should take a new server whose clock is slow. To hold the split open would be wrong where the old replica simply left.
+**Fix.** `healed` is `null` where a log whose start is lost may hold the wrong side.
 
-**Test.** `TestOpenBugASplitLivesOnInAnHeirWhoseStartExpiredFirst` in `internal/lab/truth`.
+**Test.** `TestASplitMayLiveOnInAnHeirWhoseStartExpiredFirst` in `internal/lab/truth`.
 
-**Cost.** None.
+**Cost.** See [the entry on healing](../unknown-healing.md).

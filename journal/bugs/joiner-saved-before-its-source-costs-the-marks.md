@@ -1,6 +1,6 @@
 # A joiner whose restore is saved before its source's check costs the sweeper its marks
 
-Status: open
+Status: fixed; the residue is a limit
 
 **Found by.** A model tester of the later fixes to verdicts.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** By reading, the restore's link changes when its source comes, so the sweeper's state no longer fits. It finds no earlier snapshot within retention, and begins blind, as [after a replica's return](returning-replica-costs-the-marks-and-pages-equal-replicas.md).
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The sweeper lists replicas as differing only by their last values of a key, or by hashes that they stated. The marks are still lost, so `bisect` refuses as `expired` until each replica logs a check at the same events.
 
-**Test.** `TestOpenBugAJoinerThatIsSavedBeforeItsSourceCostsAQuietRoomNoMarks` in `internal/debug/verdict`, which is expected to fail.
+**Test.** `TestEqualReplicasAreNotListedWhenAnEarlyJoinerCostsTheMarks` in `internal/debug/verdict`.
 
-**Cost.** None known.
+**Cost.** A real difference that only running hashes show isn't listed until a key or a check shows it.

@@ -1,6 +1,6 @@
 # A passing difference at the edge of retention is refused
 
-Status: open
+Status: a stated limit
 
 **Found by.** The judge of real states, in `a_healthy_board` 13000009.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The event depends on a key that it doesn't list, so the key's match is no true one. With all records such a difference is dropped once it goes away. Here that event has expired on one side, so it looks like an older split that healed inside the range.
 
-**Fix.** None has been tried. An expired `misapplied` on that card should leave the same records, and is rightly refused, but no test has the two pasts. The refusal ends when the healing move expires too.
+**Fix.** None is possible: an expired `misapplied` on that card leaves the same records. The refusal says that the replicas "aren't known to be equal", which is true of both pasts. It ends when the healing move expires too.
 
-**Test.** `TestOpenBugAHealthyBoardAgreesAtTheEdgeOfRetention` in `internal/lab/truth`.
+**Test.** `TestAPassingDifferenceAtTheEdgeOfRetentionHasATwinWithAFault` in `internal/debug/verdict`.
 
 **Cost.** None.

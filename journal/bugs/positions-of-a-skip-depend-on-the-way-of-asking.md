@@ -1,6 +1,6 @@
 # A skip's positions depend on the way of asking
 
-Status: open
+Status: fixed
 
 **Found by.** The judge of real states, in `a_fault_among_lives` 11000120.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Not traced. That replica later loads the skipper's equal state with no `from`, and the skipper goes back to the empty state and applies the event.
 
-**Fix.** None has been tried.
+**Fix.** The skipped event is looked up on every compared lineage, as a repeated one is.
 
-**Test.** `TestOpenBugASkipsPositionsAreTheSameHoweverItIsAsked` in `internal/lab/truth`.
+**Test.** `TestASkipsPositionsAreTheSameHoweverItIsAsked` in `internal/lab/truth`.
 
-**Cost.** None.
+**Cost.** One search for each lineage. It wasn't timed with thousands of loads.

@@ -1,6 +1,6 @@
 # A replica that returns to a much-loaded room costs the sweeper its marks
 
-Status: open
+Status: fixed; the residue is a limit
 
 **Found by.** A model tester of the later fixes to verdicts.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** [A fix](split-in-a-much-loaded-room-is-not-posted-for-minutes.md) ends the lanes of closed logs past eight. If one goes on, the sweeper goes back to a snapshot, and a quiet room has none within retention. Only the marks knew that the running hashes differ by a healed drift.
 
-**Fix.** None was tried, for lack of time. That fix stays, since without it such rooms' splits went unposted for minutes.
+**Fix.** The sweeper lists replicas as differing only by their last values of a key, or by hashes that they stated. The marks are still lost, so `bisect` refuses as `expired` until each replica logs a check at the same events.
 
-**Test.** `TestOpenBugAReplicaThatReturnsCostsAQuietRoomNoMarks` in `internal/debug/verdict`, which is expected to fail.
+**Test.** `TestEqualReplicasAreNotListedWhenAReturnCostsTheMarks` in `internal/debug/verdict`.
 
-**Cost.** None known.
+**Cost.** A real difference that only running hashes show isn't listed until a key or a check shows it.

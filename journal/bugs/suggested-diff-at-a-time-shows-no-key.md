@@ -1,6 +1,6 @@
 # A suggested `diff` at a time can show no key
 
-Status: open
+Status: fixed
 
 **Found by** the property test of suggested commands, in 1 of 1,000 generated rooms. It fails on d583ae0 too.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** It was not traced.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The drifted restore lay past the events that the pair shares, so `diff` stopped short of it. No `diff` is suggested then.
 
-**Test.** `TestOpenBugASuggestedDiffAtATimeShowsNoKey` in `internal/cli`, which is expected to fail.
+**Test.** `TestNoDiffIsSuggestedForARestorePastThePairsCommonEvents` in `internal/cli`.
 
 **Cost.** None known.

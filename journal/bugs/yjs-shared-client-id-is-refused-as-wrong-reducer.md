@@ -1,6 +1,6 @@
 # With a shared Yjs client id, `bisect` named a later pair, or called the reducer wrong
 
-Status: fixed, with a residue
+Status: fixed; the residue is a limit
 
 **Found by** a model tester of the clients and connectors.
 
@@ -10,9 +10,9 @@ Status: fixed, with a residue
 
 **Fix.** A reducer that holds states may give `own_hashes`, and a state stands in only for one with both hashes equal. A snapshot then stands in only for the same bytes. In 60 new rooms the answers with and without loaded documents were the same.
 
-**What is left.** The second room is still refused, so the find's script still shows the bug. No replay there is known, and an unknown one convicts nobody.
+**What is left.** The second room is refused as `undecided`: only a failed trial gives `reducer`. No replay there is known, and an unknown one convicts nobody.
 
-**Test.** `TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther` in `internal/debug/replay`, and "a document stands in for no other whose tombstones lie elsewhere" in `integrations/yjs/test/verdicts.test.ts`. The next test there is expected to fail, and runs with `SPLITPOINT_OPEN_BUGS=1 npm test`.
+**Test.** `TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther` in `internal/debug/replay`, and "a document stands in for no other whose tombstones lie elsewhere" in `integrations/yjs/test/verdicts.test.ts`. The next test there asserts that refusal.
 
 **Cost.** One more load for each snapshot that a replay meets.
 

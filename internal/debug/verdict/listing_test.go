@@ -269,7 +269,7 @@ func (s stalled) FreshHead(ctx context.Context, room string, _ []string) (source
 
 func TestAHoleLastsOnlyOnItsRecordersWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+		w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
 		s := w.sweeper(stalled{w})
 		for second := range 30 {
 			w.SetTail(room, "b", map[bool]source.Tail{true: source.Live, false: source.Silent}[second < 15])
