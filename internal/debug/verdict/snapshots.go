@@ -38,7 +38,8 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) erro
 func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *claim) {
 	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
 	byAnEvent := func(s *judge.Split) bool {
-		return s.Kind != judge.Drift && s.ID.Seq != 0 && slices.ContainsFunc(s.At[:], inSource)
+		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
+		return named && kind != Drift && slices.ContainsFunc(s.At[:], inSource)
 	}
 	guessed := func(key string) bool {
 		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
