@@ -46,6 +46,11 @@ So the code shrank by less than the 340 lines.
 
 An expired split that the marks still know is listed as before.
 
+## The week
+
+One run of `bench week --seed 43` on a loaded machine, with no run before the change to compare. With stable names 730 of 732 pages were right, and 2 were refused as `unflushed`.
+With pod names 714 were right, the same 2 refused, and 15 refused with records lost. One exited 2 because a log was rearranged during the read, which fails the benchmark. None of these rules gives those outcomes.
+
 ## Still wrong
 
 When this was written, five shrunk rooms had a wrong `healed`, all with a merged snapshot or a late start. They weren't traced. In `TestNewRooms` they are `late_with_restores` 80000205 (`many_faults`) and 80000323 (`one_key_drifts_on_most_replicas`), and `merged` 80000236 and 80000304 (`one_bug_many_times`) and 80000338 (`one_key_drifts_on_most_replicas`).
