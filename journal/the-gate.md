@@ -44,9 +44,12 @@ The later premises, on the same rooms, against that prototype. They ended those 
 - **Equal values as proof of a skip in a late log.** Counters coincide, and a parent may come late or again. The rule is now an ancestor that the log applied after its first 10 seconds.
 - **Doubting a first drift whenever the replica lacks an event on that key** refused 391 of 26,014 tiny rooms. Replaying those events from the empty state, to see whether they can leave the value, brought that to 79.
 - **Doubting whole states that begin unequal.** Replay has nothing to go by, and it refused 1 in 30 such tiny rooms.
+- **Letting a late parent mark where a late log's skips begin.** Whether the pass had read it yet decided the findings, so one way of asking refused where another named a split.
 
 ## What is left
 
 - With no opening restore and no sign of a late start, a skip is named if the event descends from one of the log's own. A replica that applied it before its log began, ahead of that parent, and never shows the key or a hash, leaves the same records.
 - A first value that no known event explains is a drift, though an event that no log mentions may have left it.
+- Two replicas of one build can outvote a third's opening snapshot, which is then named for a drift (`late_with_restores/two_builds` 82000022).
+- In about 1 late room of 500, two ways of asking give different refusals.
 - No search reads more than 4,096 records of a log, 1,024 ancestors or 1,024 replayed states.

@@ -62,7 +62,11 @@ func healthyLateRoom(dice *rand.Rand) *play {
 }
 
 func TestNoStartOfCaptureConvictsAHealthyReplica(t *testing.T) {
+	seeds := []uint64{4204, 9695, 19530, 28316, 29609, 31535} // rare rooms, which need a premise that the first don't
 	for seed := range *startsFlag {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		p := healthyLateRoom(rand.New(rand.NewPCG(seed, 0)))
 		report := Must(verdict.Bisect(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}))
 		if report.Culprit != nil || report.Lead != nil {
