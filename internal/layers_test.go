@@ -43,3 +43,29 @@ func TestFoldersImportOnlyDownwards(t *testing.T) {
 		t.Error("no file imports another of these packages: has the module's path changed?")
 	}
 }
+
+// Pebble needs guards against its own habits, which the index has. Its file system
+// interface is also package disk's. Tests may use its stand-ins for a disk, and read an index from outside.
+func TestOnlyTheIndexImportsPebble(t *testing.T) {
+	const pebble, index = "github.com/cockroachdb/pebble", "capture/store/index"
+	indexImportsIt := false
+	Check(filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		folder := filepath.ToSlash(filepath.Dir(path))
+		for _, spec := range Must(parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)).Imports {
+			switch imported := Must(strconv.Unquote(spec.Path.Value)); {
+			case !strings.HasPrefix(imported, pebble):
+			case folder == index:
+				indexImportsIt = true
+			case folder != "base/disk" || !strings.HasSuffix(imported, "/vfs"):
+				t.Errorf("%s imports %s, and should go through %s", path, imported, index)
+			}
+		}
+		return nil
+	}))
+	if !indexImportsIt {
+		t.Errorf("%s doesn't import %s: has either moved?", index, pebble)
+	}
+}

@@ -15,6 +15,8 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store/health"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
@@ -29,12 +31,12 @@ func TestAnOlderIndexHasThisVersionBeforeTheFirstCommit(t *testing.T) {
 		fs, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 10)
 		s := openOn(t, fs)
 		put(t, s, l.Run(1, 1, 10))
-		Check(errors.Join(s.index.set([]byte(versionKey), []byte{2}), s.Close()))
+		Check(errors.Join(s.index.Set([]byte(index.VersionKey), []byte{2}), s.Close()))
 		wantWhole(t, openOn(t, fs), l, 1)
-		s = &Store{options: Options{Dir: "data", FS: fs.CrashClone(vfs.CrashCloneCfg{}), Memory: 1 << 20}, failed: t.Context()}
-		Check(s.openIndex())
-		defer s.index.db.Close()
-		Equal(t, "version after a power cut", Must(s.index.get([]byte(versionKey))), []byte{3})
+		cut, logger := fs.CrashClone(vfs.CrashCloneCfg{}), s.options.Logger
+		x := Must(index.Open(index.Options{Dir: "data", FS: cut, PatientFS: cut, Memory: 1 << 20, Logger: logger}, health.NewLatch(logger)))
+		defer x.Close()
+		Equal(t, "version after a power cut", Must(x.Get([]byte(index.VersionKey))), []byte{3})
 	})
 }
 

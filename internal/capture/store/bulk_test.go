@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
@@ -50,7 +51,7 @@ func TestALongClaimIsWrittenOnlyWhenItChanges(t *testing.T) {
 	for i := range 100 {
 		Check(s.Claim([]Claim{{RunID{"r", fmt.Sprint(i % 50), uint64(1 + i/50)}, long(i)}}))
 	}
-	Equal(t, "written to the index is under twice the claims", s.index.brake.written.Load() < 2<<20, true)
+	Equal(t, "written to the index is under twice the claims", s.index.Usage().Recent < 2<<20, true)
 	Check(s.Claim([]Claim{{RunID{"r", "7", 2}, []byte("short")}}))
 	Check(s.Forget("r", "8", map[uint64]history.Pos{1: 0}))
 	Must(s.Append(t.Context(), packtest.Pack(packtest.NewLog("r", "8", 1, 1).Run(1, 1, 1))))
@@ -62,7 +63,7 @@ func TestALongClaimIsWrittenOnlyWhenItChanges(t *testing.T) {
 	Must(s.Drop("r", true, func(Room) bool { return true }))
 	Equal(t, "a claim that was kept", Must(s.Log("r", "9")).Run("9", 2).Claim, long(59))
 	Must(s.Drop("r", false, func(Room) bool { return true }))
-	Check(s.index.walk(walk{prefix: []byte{claimKeys}}, func(key, _ []byte) bool { t.Errorf("%q is left", key); return false }))
+	Check(s.index.Walk(index.Range{Prefix: []byte{index.ClaimKeys}}, func(key, _ []byte) bool { t.Errorf("%q is left", key); return false }))
 }
 
 func TestATipOfACrowdedRoomIsCheckedToo(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -42,7 +43,7 @@ func (s *Store) uptime() time.Duration { return time.Since(s.clock.began) }
 func (s *Store) startClock() error {
 	wall := s.options.Now().Round(0)
 	s.clock.began, s.clock.steady = time.Now(), wall
-	saved, err := s.index.get([]byte(clockKey))
+	saved, err := s.index.Get([]byte(index.ClockKey))
 	if s.options.Clock != nil {
 		s.clock.steady = s.options.Clock()
 	} else if saved != nil {
@@ -86,5 +87,5 @@ func (s *Store) saveClock() error {
 		s.clock.saved.Store(now)
 		defer s.unflushed.Store(true)
 	}
-	return s.index.set([]byte(clockKey), field.Uints(nil, uint64(now), uint64(s.options.Now().UnixNano())))
+	return s.index.Set([]byte(index.ClockKey), field.Uints(nil, uint64(now), uint64(s.options.Now().UnixNano())))
 }

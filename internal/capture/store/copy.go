@@ -30,7 +30,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 	for _, b := range blocks {
 		size += int64(len(b.Data))
 	}
-	done, err := s.book(size, false)
+	done, err := s.space.Book(size)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 		framed = append(frame.Begin(framed[:0]), b.Data...)
 		at, err := s.shelf.put(framed, b.Arrived, 0)
 		if err != nil {
-			return s.fail(err)
+			return s.health.Fail(err)
 		}
 		imported, entry = append(imported, describeBlock(at, b.Opened)), at.append(entry)
 	}
@@ -67,7 +67,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 		return nil
 	}
 	// Another call's sync may have met the error that this one's bytes caused.
-	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
+	if err := errors.Join(s.health.Fail(s.shelf.sync()), s.Err()); err != nil {
 		return err
 	}
 	if err := s.flushDamage(); err != nil {

@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -21,12 +20,12 @@ func (s *Store) Floors(room string) (Floors, error) {
 		return nil, err
 	}
 	defer s.leave()
-	return s.index.floors(room)
+	return loadFloors(s.index, room)
 }
 
-func (x index) floors(room string) (floors Floors, err error) {
+func loadFloors(x *index.Index, room string) (floors Floors, err error) {
 	floors = Floors{}
-	walkErr := x.walk(walk{prefix: roomPrefix(floorKeys, room)}, func(key, value []byte) bool {
+	walkErr := x.Walk(index.Range{Prefix: roomPrefix(index.FloorKeys, room)}, func(key, value []byte) bool {
 		var floor history.Checkpoint
 		in := field.NewReader(key)
 		id := RunID{Room: room, Replica: string(in.Bytes()), Epoch: binary.BigEndian.Uint64(in.Rest())}
@@ -60,27 +59,27 @@ func (s *Store) setFloors(room string, floors Floors) error {
 	defer s.floorNote.add(room)
 	held := new(RoomMemory).summarize(r.runs)
 	var spent [][]byte
-	var changes []func(*pebble.Batch)
+	var changes []func(index.Batch)
 	for id, cuts := range floors {
 		expired, last := held.run(id).Expired, cuts[len(cuts)-1].Pos
 		if last > expired && !slices.Contains(s.bases(held, id), expired) {
-			spent = append(spent, appendPos(runPrefix(floorKeys, id), expired))
+			spent = append(spent, appendPos(runPrefix(index.FloorKeys, id), expired))
 		}
 		// Before the old floor there are only tombstones to wade through.
-		change, err := s.index.edit(id, Stretch{From: expired, To: last}, func(e *entry) bool { return e.To > last })
+		change, err := editEntries(s.index, id, Stretch{From: expired, To: last}, func(e *entry) bool { return e.To > last })
 		if err != nil {
 			return err
 		}
 		changes = append(changes, change)
 	}
-	return s.save(r, append(changes, func(batch *pebble.Batch) {
+	return s.save(r, append(changes, func(batch index.Batch) {
 		for _, key := range spent {
-			_ = batch.Delete(key, nil)
+			batch.Delete(key)
 		}
 		for id, cuts := range floors {
 			for _, floor := range cuts {
 				encoded, _ := floor.AppendBinary(nil)
-				_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
+				batch.Set(appendPos(runPrefix(index.FloorKeys, id), floor.Pos), encoded)
 			}
 			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
 			if run.held.last() == nil && run.held.Expired == 0 {
@@ -108,9 +107,9 @@ func (s *Store) bases(held Room, id RunID) (bases []history.Pos) {
 	return bases
 }
 
-// floor returns a run's last floor at or before pos, or the zero Checkpoint.
-func (x index) floor(id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
-	walkErr := x.walk(walk{prefix: runPrefix(floorKeys, id), start: appendPos(nil, pos+1), backward: true}, func(_, value []byte) bool {
+// loadFloor returns a run's last floor at or before pos, or the zero Checkpoint.
+func loadFloor(x *index.Index, id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
+	walkErr := x.Walk(index.Range{Prefix: runPrefix(index.FloorKeys, id), Start: appendPos(nil, pos+1), Backward: true}, func(_, value []byte) bool {
 		err = floor.UnmarshalBinary(value)
 		return false
 	})

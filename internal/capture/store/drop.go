@@ -4,8 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/frame"
 )
 
@@ -26,12 +25,11 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 	if !still(new(RoomMemory).summarize(r.runs)) {
 		return false, nil
 	}
-	// One key at a time, since each range tombstone slows every read until it is compacted.
-	keys, waste := [][]byte{namedKey(pastKeys, name)}, map[location]bool{}
-	for _, kind := range []byte{claimKeys, lostKeys, entryKeys, floorKeys, markKeys} {
+	keys, waste := [][]byte{namedKey(index.PastKeys, name)}, map[location]bool{}
+	for _, kind := range []byte{index.ClaimKeys, index.LostKeys, index.EntryKeys, index.FloorKeys, index.MarkKeys} {
 		prefix := roomPrefix(kind, name)
-		err := s.index.walk(walk{prefix: prefix}, func(key, value []byte) bool {
-			if keys = append(keys, slices.Concat(prefix, key)); kind == entryKeys {
+		err := s.index.Walk(index.Range{Prefix: prefix}, func(key, value []byte) bool {
+			if keys = append(keys, slices.Concat(prefix, key)); kind == index.EntryKeys {
 				for _, e := range appendRow(nil, key, value) {
 					waste[e.at] = true
 				}
@@ -50,14 +48,14 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 	}
 	defer s.unflushed.Store(true)
 	defer s.forget(r) // which also voids its drafts
-	return true, errors.Join(s.noteWaste(waste), s.index.write(func(batch *pebble.Batch) {
+	return true, errors.Join(s.noteWaste(waste), s.index.Write(func(batch index.Batch) {
 		if len(kept) > 0 {
-			_ = batch.Set(namedKey(roomKeys, name), appendRuns(nil, kept), nil)
+			batch.Set(namedKey(index.RoomKeys, name), appendRuns(nil, kept))
 		} else {
-			_ = batch.Delete(namedKey(roomKeys, name), nil)
+			batch.Delete(namedKey(index.RoomKeys, name))
 		}
 		for _, key := range keys {
-			_ = batch.Delete(key, nil)
+			batch.Delete(key)
 		}
 	}))
 }
@@ -74,7 +72,7 @@ func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
 		return err
 	}
 	defer r.mu.Unlock()
-	var changes []func(*pebble.Batch)
+	var changes []func(index.Batch)
 	waste := map[location]bool{}
 	for i := range r.runs {
 		run := &r.runs[i]
@@ -87,13 +85,13 @@ func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
 		if len(shed.Extents) == 0 {
 			continue
 		}
-		change, err := s.index.edit(id, Stretch{From: shed.Extents[0].From, To: shed.last().To}, func(e *entry) bool {
+		change, err := editEntries(s.index, id, Stretch{From: shed.Extents[0].From, To: shed.last().To}, func(e *entry) bool {
 			keep := shed.extentAt(e.To) == nil
 			waste[e.at] = waste[e.at] || !keep
 			return keep
 		})
 		if err != nil {
-			return s.fail(err) // earlier runs have changed in memory only
+			return s.health.Fail(err) // earlier runs have changed in memory only
 		}
 		isShed := func(e Extent) bool { return shed.extentAt(e.To) != nil }
 		run.held.Extents, run.filed.Extents = slices.DeleteFunc(run.held.Extents, isShed), slices.DeleteFunc(run.filed.Extents, isShed)

@@ -5,9 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -34,7 +33,7 @@ const (
 )
 
 // putRows writes a run's entries, which are in order.
-func putRows(batch *pebble.Batch, id RunID, entries []entry) {
+func putRows(batch index.Batch, id RunID, entries []entry) {
 	for len(entries) > 0 {
 		count := 1
 		for count < min(len(entries), rowEntries) && entries[count].From == entries[count-1].To+1 {
@@ -49,7 +48,7 @@ func putRows(batch *pebble.Batch, id RunID, entries []entry) {
 			}
 			value = e.at.append(field.Uints(value, uint64(e.To-e.From), uint64(checkpoint), latest-e.latest))
 		}
-		_ = batch.Set(rowKey(id, row), value, nil)
+		batch.Set(rowKey(id, row), value)
 		entries = entries[count:]
 	}
 }
@@ -66,7 +65,7 @@ func rowKey(id RunID, row []entry) []byte {
 	for i := range row {
 		oldest = min(oldest, row[i].at.file.period)
 	}
-	key := binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), row[len(row)-1].To), latestOf(row))
+	key := binary.BigEndian.AppendUint64(appendPos(runPrefix(index.EntryKeys, id), row[len(row)-1].To), latestOf(row))
 	return binary.BigEndian.AppendUint64(key, uint64(oldest))
 }
 
@@ -85,28 +84,28 @@ func appendRow(entries []entry, key, value []byte) []entry {
 	return entries
 }
 
-// rows visits a run's rows that end at pos or later, or, backward, those that end before it.
-func (x index) rows(id RunID, pos history.Pos, w walk, visit func(row []entry) bool) error {
-	w.prefix, w.start = runPrefix(entryKeys, id), appendPos(nil, pos)
+// walkRows visits a run's rows that end at pos or later, or, backward, those that end before it.
+func walkRows(x *index.Index, id RunID, pos history.Pos, w index.Range, visit func(row []entry) bool) error {
+	w.Prefix, w.Start = runPrefix(index.EntryKeys, id), appendPos(nil, pos)
 	row := make([]entry, 0, rowEntries)
-	return x.walk(w, func(key, value []byte) bool { return visit(appendRow(row, key, value)) })
+	return x.Walk(w, func(key, value []byte) bool { return visit(appendRow(row, key, value)) })
 }
 
 // listRows visits the rows of all runs, as Store.list does. The filter, if any, lets it pass over some.
-func (s *Store) listRows(filter pebble.BlockPropertyFilter, visit func(id RunID, row []entry) bool) error {
+func (s *Store) listRows(filter index.Filter, visit func(id RunID, row []entry) bool) error {
 	row := make([]entry, 0, rowEntries)
-	return s.list(walk{prefix: []byte{entryKeys}, filter: filter}, func(key, value []byte) bool {
+	return s.list(index.Range{Prefix: []byte{index.EntryKeys}, Filter: filter}, func(key, value []byte) bool {
 		in := field.NewReader(key)
 		return visit(RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}, appendRow(row, key, value))
 	})
 }
 
-// edit prepares a change to a run's entries that meet a stretch. Change may
+// editEntries prepares a change to a run's entries that meet a stretch. Change may
 // alter an entry's location, and reports whether to keep it. The room must be saved and locked.
-func (x index) edit(id RunID, s Stretch, change func(*entry) (keep bool)) (func(*pebble.Batch), error) {
+func editEntries(x *index.Index, id RunID, s Stretch, change func(*entry) (keep bool)) (func(index.Batch), error) {
 	var keys [][]byte
 	var kept []entry
-	err := x.rows(id, s.From, walk{}, func(row []entry) bool {
+	err := walkRows(x, id, s.From, index.Range{}, func(row []entry) bool {
 		if row[0].From > s.To {
 			return false
 		}
@@ -118,9 +117,9 @@ func (x index) edit(id RunID, s Stretch, change func(*entry) (keep bool)) (func(
 		}
 		return row[len(row)-1].To < s.To
 	})
-	return func(batch *pebble.Batch) {
+	return func(batch index.Batch) {
 		for _, key := range keys {
-			_ = batch.Delete(key, nil)
+			batch.Delete(key)
 		}
 		putRows(batch, id, kept)
 	}, err
@@ -144,11 +143,11 @@ func endingFrom(entries []entry, pos history.Pos) []entry {
 
 // entries visits a run's entries that end at pos or later, until visit returns
 // false. The filter, if any, lets it pass over some.
-func (s *Store) entries(id RunID, pos history.Pos, filter pebble.BlockPropertyFilter, visit func(entry) bool) (err error) {
+func (s *Store) entries(id RunID, pos history.Pos, filter index.Filter, visit func(entry) bool) (err error) {
 	recent, border := s.recent(make([]entry, 0, rowEntries), id)
 	more := true
 	if pos < border {
-		err = s.index.rows(id, pos, walk{filter: filter}, func(row []entry) bool {
+		err = walkRows(s.index, id, pos, index.Range{Filter: filter}, func(row []entry) bool {
 			for _, e := range endingFrom(row, pos) {
 				if more = more && (e.From >= border || visit(e)); !more {
 					break
@@ -181,10 +180,10 @@ func (s *Store) entriesBack(id RunID, pos history.Pos, visit func(entry) bool) (
 		return nil
 	}
 	pos = min(pos, border-1)
-	if err = s.index.rows(id, pos, walk{}, func(row []entry) bool { visitAll(row); return false }); err != nil || !more {
+	if err = walkRows(s.index, id, pos, index.Range{}, func(row []entry) bool { visitAll(row); return false }); err != nil || !more {
 		return err
 	}
-	return s.index.rows(id, pos, walk{backward: true}, visitAll)
+	return walkRows(s.index, id, pos, index.Range{Backward: true}, visitAll)
 }
 
 // current returns the entry that is in another's place now, or the zero entry.

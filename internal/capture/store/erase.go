@@ -8,14 +8,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/frame"
@@ -63,7 +61,7 @@ func (s *Store) HoldsErased() bool {
 		if !s.options.Erased(r.name) {
 			return false
 		}
-		listed, _ := s.index.get(namedKey(roomKeys, r.name)) // a later call will tell
+		listed, _ := s.index.Get(namedKey(index.RoomKeys, r.name)) // a later call will tell
 		return listed != nil
 	})
 }
@@ -77,7 +75,7 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
-	defer context.AfterFunc(s.failed, cancel)()
+	defer context.AfterFunc(s.health.Context(), cancel)()
 	var files []blockFile
 	// The second flush is for the writes that were under way at the first.
 	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {
@@ -112,8 +110,8 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 
 // shedLog returns once the write-ahead log has none of the files that it has now.
 func (s *Store) shedLog(ctx context.Context) error {
-	release := s.trimming.take()
-	err := s.fail(s.wal.Shed())
+	release := s.trimming.Take()
+	err := s.health.Fail(s.wal.Shed())
 	for release(); err == nil; err = wait.For(ctx, regroupEvery) { // a write that was under way may still need one
 		if err := s.flush(ctx); err != nil || !s.wal.Shedding() {
 			return err
@@ -145,15 +143,15 @@ func (s *Store) finishFiles(ctx context.Context) ([]blockFile, error) {
 			}
 		}
 	}
-	return files, s.fail(s.shelf.sync())
+	return files, s.health.Fail(s.shelf.sync())
 }
 
 // dropErased reports whether the index had any.
 func (s *Store) dropErased() (bool, error) {
 	erased := map[string]bool{}
-	for _, kind := range []byte{roomKeys, markKeys} { // marks may come before any record
-		err := s.list(walk{prefix: []byte{kind}}, func(key, _ []byte) bool {
-			if in := field.NewReader(key); kind == markKeys {
+	for _, kind := range []byte{index.RoomKeys, index.MarkKeys} { // marks may come before any record
+		err := s.list(index.Range{Prefix: []byte{kind}}, func(key, _ []byte) bool {
+			if in := field.NewReader(key); kind == index.MarkKeys {
 				key = in.Bytes()
 			}
 			if s.options.Erased(string(key)) {
@@ -234,8 +232,8 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 	}
 	s.awaitedRepair.CompareAndSwap(0, int64(s.uptime())+1)
 	patient, waits := s.uptime()-time.Duration(s.awaitedRepair.Load()) < repairPatience, false
-	err := s.list(walk{prefix: []byte{roomKeys}}, func(name, _ []byte) bool {
-		runs, err := s.index.runs(string(name))
+	err := s.list(index.Range{Prefix: []byte{index.RoomKeys}}, func(name, _ []byte) bool {
+		runs, err := loadRuns(s.index, string(name))
 		waits = err != nil || slices.ContainsFunc(runs, func(r run) bool {
 			return len(r.held.Damaged) > 0 && (patient || !s.placeDamage(RunID{string(name), r.replica, r.epoch}, &r.held, spare))
 		})
@@ -259,7 +257,7 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 // placeDamage visits the blocks in which a run's damaged ranges lay, and reports whether it knows of them all.
 func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool {
 	unplaced := held.Damaged.Without(history.Between(1, held.Lapsed))
-	err := s.index.walk(walk{prefix: runPrefix(lostKeys, id)}, func(key, value []byte) bool {
+	err := s.index.Walk(index.Range{Prefix: runPrefix(index.LostKeys, id)}, func(key, value []byte) bool {
 		at, first := field.NewReader(key[8:]), field.NewReader(value)
 		lost := history.Between(history.Pos(first.Uint()), history.Pos(binary.BigEndian.Uint64(key)))
 		if len(lost.Intersect(held.Damaged)) > 0 {
@@ -273,29 +271,19 @@ func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool 
 
 // openToChange returns nil if the file has gone.
 func (sh *shelf) openToChange(id fileID) (disk.File, error) {
-	defer sh.syncing.take()() // or it might be made anew
+	defer sh.syncing.Take()() // or it might be made anew
 	if _, err := sh.fs.Stat(sh.path(id)); errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return sh.fs.OpenReadWrite(sh.path(id), vfs.WriteCategoryUnspecified)
+	return sh.fs.OpenReadWrite(sh.path(id), "")
 }
 
 // compactIndex returns once no table holds a value that has been deleted, and all deletions of files are durable.
 func (s *Store) compactIndex(ctx context.Context) error {
-	if err := s.index.db.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
+	if err := s.index.Compact(ctx); err != nil {
 		return err
-	}
-	for old, err := s.options.FS.List(s.path(indexDir)); err != nil || len(old) > 0; err = wait.For(ctx, 50*time.Millisecond) {
-		levels, unlisted := s.index.db.SSTables()
-		if err = errors.Join(err, unlisted); err != nil {
-			return err
-		}
-		old = slices.DeleteFunc(old, func(name string) bool {
-			_, err := s.options.FS.Stat(s.options.FS.PathJoin(s.path(indexDir), name))
-			return !strings.HasSuffix(name, ".sst") || errors.Is(err, os.ErrNotExist) || hasTable(levels, name)
-		})
 	}
 	var err error
 	for _, dir := range []string{indexDir, walDir, blockDir} {

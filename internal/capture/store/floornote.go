@@ -98,7 +98,7 @@ func (s *Store) removeWithNoRoom(files []blockFile, due int64) error {
 func (s *Store) encodeFloorNote() ([]byte, error) {
 	note := field.Uints([]byte{floorNoteVersion}, uint64(s.floorNote.gone.Load()))
 	for _, room := range s.floorNote.unflushed() {
-		floors, err := s.index.floors(room)
+		floors, err := loadFloors(s.index, room)
 		if err != nil {
 			return nil, err
 		}
@@ -178,6 +178,6 @@ func (s *Store) takeInFloorNote() error {
 	if err := s.checkLengths(); err != nil || s.flushIndex() != nil {
 		return err // a store that has failed keeps the file
 	}
-	_ = s.fail(errors.Join(fs.Remove(s.path(floorFile)), disk.SyncDir(fs, s.options.Dir)))
-	return s.fatal()
+	_ = s.health.Fail(errors.Join(fs.Remove(s.path(floorFile)), disk.SyncDir(fs, s.options.Dir)))
+	return s.health.Fatal()
 }

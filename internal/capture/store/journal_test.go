@@ -19,7 +19,7 @@ func putBlocks(t *testing.T, s *Store, l *packtest.Log, from, to history.Pos) {
 	for ; from < to; from += 10 {
 		put(t, s, l.Run(1, from, from+9))
 		s.sealDue(true)
-		Check(s.backlog.awaitSealed(t.Context(), s.failed))
+		Check(s.backlog.awaitSealed(t.Context(), s.health.Context()))
 	}
 	Check(s.trim())
 	Equal(t, "bytes in the write-ahead log", s.Stats().WALBytes, int64(0))

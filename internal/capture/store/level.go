@@ -1,6 +1,10 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/splitpoint/internal/capture/store/index"
+)
 
 // The index's version stands for the whole folder, since a program that doesn't know it opens nothing.
 // It is levelZeroVersion plus the highest level of the cluster under which the folder has been used.
@@ -23,20 +27,20 @@ func (s *Store) Raise(level uint8) error {
 func (s *Store) raise(level uint8) error {
 	version, err := s.version()
 	if err != nil {
-		return s.fail(err)
+		return s.health.Fail(err)
 	}
 	if version >= levelZeroVersion+level {
 		return nil
 	}
-	if err := s.index.set([]byte(versionKey), []byte{levelZeroVersion + level}); err != nil {
-		return s.fail(err)
+	if err := s.index.Set([]byte(index.VersionKey), []byte{levelZeroVersion + level}); err != nil {
+		return s.health.Fail(err)
 	}
 	return s.flushIndex()
 }
 
 // version returns zero for an index that has yet to be completed, and an error for one that this program can't read.
 func (s *Store) version() (byte, error) {
-	version, err := s.index.get([]byte(versionKey))
+	version, err := s.index.Get([]byte(index.VersionKey))
 	if err != nil || version == nil {
 		return 0, err
 	}

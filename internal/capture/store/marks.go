@@ -3,13 +3,12 @@ package store
 import (
 	"iter"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/source"
 )
 
-func markKey(room, key string) []byte { return append(roomPrefix(markKeys, room), key...) }
+func markKey(room, key string) []byte { return append(roomPrefix(index.MarkKeys, room), key...) }
 
 func readMark(key string, encoded []byte) source.Mark {
 	in := field.NewReader(encoded)
@@ -22,7 +21,7 @@ func (s *Store) Mark(room, key string) (source.Mark, error) {
 		return source.Mark{}, err
 	}
 	defer s.leave()
-	encoded, err := s.index.get(markKey(room, key))
+	encoded, err := s.index.Get(markKey(room, key))
 	if encoded == nil || s.options.Erased(room) {
 		return source.Mark{}, err
 	}
@@ -32,7 +31,7 @@ func (s *Store) Mark(room, key string) (source.Mark, error) {
 // Marks lists a room's marks, in order of key.
 func (s *Store) Marks(room string) iter.Seq2[source.Mark, error] {
 	return func(yield func(source.Mark, error) bool) {
-		err := s.list(walk{prefix: roomPrefix(markKeys, room)}, func(key, value []byte) bool { return yield(readMark(string(key), value), nil) })
+		err := s.list(index.Range{Prefix: roomPrefix(index.MarkKeys, room)}, func(key, value []byte) bool { return yield(readMark(string(key), value), nil) })
 		if err != nil {
 			yield(source.Mark{}, err)
 		}
@@ -51,7 +50,7 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 	defer sh.marking.Unlock()
 	var newer []source.Mark
 	for _, mark := range marks {
-		held, err := s.index.get(markKey(room, mark.Key))
+		held, err := s.index.Get(markKey(room, mark.Key))
 		if err != nil {
 			return err
 		}
@@ -63,12 +62,12 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 		return nil
 	}
 	defer s.unflushed.Store(true)
-	return s.index.write(func(batch *pebble.Batch) {
+	return s.index.Write(func(batch index.Batch) {
 		for _, mark := range newer {
 			if key := markKey(room, mark.Key); len(mark.Value) == 0 {
-				_ = batch.Delete(key, nil)
+				batch.Delete(key)
 			} else {
-				_ = batch.Set(key, append(field.Uints(nil, mark.Version), mark.Value...), nil)
+				batch.Set(key, append(field.Uints(nil, mark.Version), mark.Value...))
 			}
 		}
 	})
@@ -81,7 +80,7 @@ func (s *Store) SyncMarks() error {
 		return err
 	}
 	defer s.leave()
-	defer s.syncingMarks.take()()
+	defer s.syncingMarks.Take()()
 	if !s.markSyncs.CompareAndSwap(begun, begun+1) {
 		return s.Err()
 	}

@@ -33,7 +33,7 @@ type copied struct {
 
 // rewrite copies what is needed of a file to others, of no period before the one given. It fails with ErrFull if there is no room.
 func (s *Store) rewrite(f blockFile, least int64) error {
-	done, err := s.book(max(f.size-f.waste, 0), true)
+	done, err := s.space.BookToFree(max(f.size-f.waste, 0))
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (s *Store) rewrite(f blockFile, least int64) error {
 		framed = append(frame.Begin(framed[:0]), b.Data...)
 		to, err := s.shelf.put(framed, b.Arrived, least)
 		copies = append(copies, to)
-		return to, s.fail(err)
+		return to, s.health.Fail(err)
 	})
 }
 
@@ -68,7 +68,7 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
+	if err := errors.Join(s.health.Fail(s.shelf.sync()), s.Err()); err != nil {
 		return err
 	}
 	for _, m := range moves {
@@ -115,7 +115,7 @@ func (s *Store) repoint(m copied) error {
 	}
 	defer r.mu.Unlock()
 	for id, stretch := range m.entries {
-		change, err := s.index.edit(id, stretch, func(e *entry) bool {
+		change, err := editEntries(s.index, id, stretch, func(e *entry) bool {
 			if e.at == m.from { // else it was dropped meanwhile
 				e.at = m.to
 			}

@@ -156,7 +156,7 @@ func TestRotInTheManifestHidesNoLaterWrite(t *testing.T) {
 		rewrite(fs, "data/index", slices.Max(manifests), flip(at))
 		s := openOn(t, fs)
 		Check(s.SetMeta("key", []byte("new")))
-		Check(s.index.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		Check(s.index.Compact(t.Context()))
 		Equal(t, "the value", string(Must(s.Meta("key"))), "new")
 	}
 }

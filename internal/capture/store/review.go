@@ -53,7 +53,7 @@ func (x *Expiry) Postpone(id RunID, arrived time.Time) error {
 	if earlier, again := x.postponed[id]; again {
 		later.unbook = earlier.unbook
 	} else if x.Store.Err() == nil {
-		later.unbook, _ = x.Store.book(int64(bytes), true)
+		later.unbook, _ = x.Store.space.BookToFree(int64(bytes))
 	}
 	delete(x.Floors, id)
 	x.postponed[id] = later
@@ -90,11 +90,11 @@ func (p *pass) postpone(run ending, later postponement) (err error) {
 			m := copied{room: run.Room, from: due[i].at, entries: map[RunID]Stretch{run.RunID: due[i].Stretch}}
 			framed = append(frame.Begin(framed[:0]), b.Data...)
 			m.to, err = s.shelf.put(framed, later.arrived, 0)
-			moves, err = append(moves, m), errors.Join(s.fail(err), s.closing.Err())
+			moves, err = append(moves, m), errors.Join(s.health.Fail(err), s.closing.Err())
 		}
 	}
 	if err == nil {
-		err = s.fail(s.shelf.sync())
+		err = s.health.Fail(s.shelf.sync())
 	}
 	for i := 0; i < len(moves) && err == nil; i++ {
 		err = s.repoint(moves[i])

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -17,11 +17,12 @@ const longClaim = 1 << 10
 
 // putRuns writes a locked room's runs. Each restart of a recorder adds one. So
 // those that have been succeeded lie apart, and are written only when they change.
-func (r *room) putRuns(batch *pebble.Batch) {
+func (r *room) putRuns(batch index.Batch) {
 	newest, past := make([]byte, 0, 640), []byte(nil)
 	for i := range r.runs {
 		if run := &r.runs[i]; (len(run.claim) > longClaim || run.apart != nil) && !bytes.Equal(run.claim, run.apart) {
-			run.apart, _ = run.claim, batch.Set(runPrefix(claimKeys, RunID{r.name, run.replica, run.epoch}), run.claim, nil)
+			run.apart = run.claim
+			batch.Set(runPrefix(index.ClaimKeys, RunID{r.name, run.replica, run.epoch}), run.claim)
 		}
 		if r.isNewest(i) {
 			newest = appendRuns(newest, r.runs[i:i+1])
@@ -29,9 +30,10 @@ func (r *room) putRuns(batch *pebble.Batch) {
 			past = appendRuns(past, r.runs[i:i+1])
 		}
 	}
-	_ = batch.Set(namedKey(roomKeys, r.name), newest, nil)
+	batch.Set(namedKey(index.RoomKeys, r.name), newest)
 	if hash := xxh3.Hash(past); past != nil && hash != r.past {
-		r.past, _ = hash, batch.Set(namedKey(pastKeys, r.name), past, nil)
+		r.past = hash
+		batch.Set(namedKey(index.PastKeys, r.name), past)
 	}
 }
 
@@ -40,11 +42,11 @@ func (r *room) isNewest(i int) bool {
 	return i+1 == len(r.runs) || r.runs[i+1].replica != r.runs[i].replica
 }
 
-// runs reads a room, with or without its lock. A run only ever moves from the
+// loadRuns reads a room, with or without its lock. A run only ever moves from the
 // first key to the second, so a save in between can repeat one but not hide it.
-func (x index) runs(room string) (runs []run, err error) {
-	for _, kind := range []byte{roomKeys, pastKeys} {
-		encoded, err := x.get(namedKey(kind, room))
+func loadRuns(x *index.Index, room string) (runs []run, err error) {
+	for _, kind := range []byte{index.RoomKeys, index.PastKeys} {
+		encoded, err := x.Get(namedKey(kind, room))
 		if err != nil {
 			return nil, err
 		} else if encoded == nil {
@@ -60,7 +62,7 @@ func (x index) runs(room string) (runs []run, err error) {
 	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 })
 	for i := 0; i < len(runs) && err == nil; i++ {
 		if r := &runs[i]; r.claim == nil {
-			r.claim, err = x.get(runPrefix(claimKeys, RunID{room, r.replica, r.epoch}))
+			r.claim, err = x.Get(runPrefix(index.ClaimKeys, RunID{room, r.replica, r.epoch}))
 			r.apart = r.claim
 		}
 	}

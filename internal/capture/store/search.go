@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 )
 
@@ -67,7 +68,7 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 		consider(s.filedCheckpoint(id, after, latest))
 	}
 	if min(pos, held.Expired) > best.Pos {
-		consider(s.index.floor(id, pos))
+		consider(loadFloor(s.index, id, pos))
 	}
 	return best, held, err
 }
@@ -131,7 +132,7 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 	}
 	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
 	defer s.closeViews(views)
-	walkErr := s.entries(id, from, notBefore(secondOf(sought)), func(e entry) bool {
+	walkErr := s.entries(id, from, index.NotBefore(secondOf(sought)), func(e entry) bool {
 		if e.From > to || e.latest < secondOf(sought) {
 			return e.From <= to
 		}

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/splitpoint/internal/base/disk"
 )
 
@@ -69,7 +67,7 @@ func (l *Log) create(path string, fromSpare bool) (disk.File, error) {
 	if spare == "" {
 		return disk.Create(l.fs, path)
 	}
-	reused, err := l.fs.ReuseForWrite(spare, path, vfs.WriteCategoryUnspecified)
+	reused, err := l.fs.ReuseForWrite(spare, path, "")
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"errors"
@@ -6,42 +6,44 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/capture/store/health"
 )
 
-// indexLogger takes what Pebble logs.
-type indexLogger struct{ store *Store }
+// pebbleLogger takes what Pebble logs.
+type pebbleLogger struct{ index *Index }
 
-func (indexLogger) Infof(string, ...any) {}
+func (pebbleLogger) Infof(string, ...any) {}
 
-func (l indexLogger) Errorf(format string, args ...any) {
-	l.store.options.Logger.Error("index: " + fmt.Sprintf(format, args...))
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.index.options.Logger.Error("index: " + fmt.Sprintf(format, args...))
 }
 
 // Fatalf fails the store. Pebble expects it to end the process, and otherwise carries on: after a failed
 // commit or a broken invariant its calls report success. So the index is then used no more.
 // A failed write of the manifest is the exception. It leaves memory sound, and a full disk must stay readable.
-func (l indexLogger) Fatalf(format string, args ...any) {
-	err := l.store.fail(fmt.Errorf(format, args...))
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	err := l.index.health.Fail(fmt.Errorf(format, args...))
 	if !slices.ContainsFunc(args, isFailedWrite) {
-		l.store.index.broken.Store(&err)
+		l.index.broken.Store(&err)
 	}
 }
 
-// isFailedWrite reports whether Pebble passes on an error that indexFS gave it for a change to the disk.
+// isFailedWrite reports whether Pebble passes on an error that guardedFS gave it for a change to the disk.
 func isFailedWrite(arg any) bool {
 	err, ok := arg.(error)
-	return ok && errors.Is(err, ErrFailed)
+	return ok && errors.Is(err, health.ErrFailed)
 }
 
 // checked returns the error of a call to Pebble, or else any that Pebble has told only to Fatalf.
-func (x index) checked(err error) error {
+func (x *Index) checked(err error) error {
 	if broken := x.broken.Load(); err == nil && broken != nil {
 		return *broken
 	}
 	return classify(err)
 }
 
-func (x index) commit(batch *pebble.Batch) error {
+func (x *Index) commit(batch *pebble.Batch) error {
 	if err := x.checked(nil); err != nil {
 		return err // it would wait for ever behind a commit that has failed
 	}

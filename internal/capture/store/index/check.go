@@ -1,11 +1,10 @@
-package store
+package index
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"time"
@@ -14,33 +13,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
 )
 
-// checkIndexFiles reads the index's files. A walk through the index would pass rot that lies behind its cache.
-func (s *Store) checkIndexFiles(ctx context.Context, pace func(int) error) error {
-	levels, err := s.index.db.SSTables()
+// CheckFiles reads the index's files. A walk through the index would pass rot that lies behind its cache.
+func (x *Index) CheckFiles(ctx context.Context, pace func(int) error) error {
+	levels, err := x.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		if err == nil {
-			err = errors.Join(s.checkTable(ctx, table.BackingSSTNum.String()+".sst"), pace(int(table.Size)))
+			err = errors.Join(x.checkTable(ctx, table.BackingSSTNum.String()+".sst"), pace(int(table.Size)))
 		}
 	}
 	if err == nil {
-		err = s.checkManifest(ctx)
+		err = x.checkManifest(ctx)
 	}
-	if errors.Is(err, os.ErrNotExist) && s.Err() != nil { // a store that has failed writes none of its index's new files
-		return s.Err()
-	} else if errors.Is(err, ErrIndex) {
-		s.condemnIndex(err)
+	if errors.Is(err, os.ErrNotExist) && x.health.Err() != nil { // a store that has failed writes none of its index's new files
+		return x.health.Err()
+	} else if errors.Is(err, ErrDamaged) {
+		x.Condemn(err)
 	}
 	return err
 }
 
-func (s *Store) checkTable(ctx context.Context, name string) error {
-	file, err := indexFS{s.options.FS, s}.Open(s.options.FS.PathJoin(s.path(indexDir), name))
+func (x *Index) checkTable(ctx context.Context, name string) error {
+	file, err := guardedFS{x.options.FS, x}.Open(x.options.FS.PathJoin(x.dir, name))
 	if errors.Is(err, os.ErrNotExist) {
-		levels, unlisted := s.index.db.SSTables()
+		levels, unlisted := x.db.SSTables()
 		if unlisted != nil || !hasTable(levels, name) { // it has been compacted meanwhile
 			return unlisted
 		}
@@ -65,24 +63,24 @@ func hasTable(levels [][]pebble.SSTableInfo, name string) bool {
 
 // checkManifest finds a loss, or rot that the next start would take for a torn end, and so drop the
 // index's newest part. A record that is being written, or a change to another manifest, is whole a moment later.
-func (s *Store) checkManifest(ctx context.Context) error {
+func (x *Index) checkManifest(ctx context.Context) error {
 	type place struct {
 		path   string
 		record int
 	}
 	for flawed := (place{record: -1}); ; {
 		var at place
-		described, err := pebble.Peek(s.path(indexDir), s.options.FS)
+		described, err := pebble.Peek(x.dir, x.options.FS)
 		if err == nil && !described.Exists {
 			err = os.ErrNotExist
 		} else if err == nil {
 			at.path = described.ManifestFilename
-			at.record, err = s.readManifest(at.path)
+			at.record, err = x.readManifest(at.path)
 		}
 		if !errors.Is(err, os.ErrNotExist) && !record.IsInvalidRecord(err) {
 			return err
 		} else if at == flawed {
-			return fmt.Errorf("%w: record %d of its manifest: %w", ErrIndex, at.record, err)
+			return fmt.Errorf("%w: record %d of its manifest: %w", ErrDamaged, at.record, err)
 		}
 		flawed = at
 		if err := wait.For(ctx, time.Second); err != nil {
@@ -92,8 +90,8 @@ func (s *Store) checkManifest(ctx context.Context) error {
 }
 
 // readManifest counts the sound records at its start.
-func (s *Store) readManifest(path string) (sound int, err error) {
-	file, err := indexFS{s.options.FS, s}.Open(path)
+func (x *Index) readManifest(path string) (sound int, err error) {
+	file, err := guardedFS{x.options.FS, x}.Open(path)
 	if err != nil {
 		return 0, err
 	}
@@ -111,15 +109,19 @@ func (s *Store) readManifest(path string) (sound int, err error) {
 	}
 }
 
-// readIndexFiles tells a bad sector in a closed index from a failure that has passed.
-func (s *Store) readIndexFiles() error {
-	names, err := s.patient.List(s.path(indexDir))
-	for i := 0; i < len(names) && err == nil; i++ {
-		var file disk.File
-		if file, err = s.patient.Open(s.patient.PathJoin(s.path(indexDir), names[i])); err == nil {
-			_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
-			_ = file.Close() // it was only read
+// checkNumbering finds a manifest that has rotted just after its list of tables.
+// Pebble takes that for a torn end and numbers its writes from the start, so old values would hide them.
+func (x *Index) checkNumbering() error {
+	levels, err := x.db.SSTables()
+	probe := x.db.NewBatch()
+	defer probe.Close()
+	if err = errors.Join(err, probe.Delete([]byte(probeKey), nil), x.commit(probe)); err != nil {
+		return classify(err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return fmt.Errorf("%w: its manifest has lost the count of writes", ErrDamaged)
 		}
 	}
-	return err
+	return nil
 }

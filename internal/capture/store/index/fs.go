@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"encoding/binary"
@@ -12,48 +12,48 @@ import (
 	"example.com/splitpoint/internal/base/disk"
 )
 
-// indexFS shields Pebble from a bad disk, on which it retries a flush at once
+// guardedFS shields Pebble from a bad disk, on which it retries a flush at once
 // and for ever, and panics if it can't sync a folder. Once the store has failed
 // no change reaches the disk, which is left as after a crash.
 //
 // A running store parks Pebble's background work. But pebble.Open waits for a
 // flush, so it is told that all went well, and the store closes it unused.
-type indexFS struct {
+type guardedFS struct {
 	disk.FS
-	store *Store
+	index *Index
 }
 
 // change makes a change to the disk, unless the store has failed.
-func (x indexFS) change(do func() error) error {
-	err := x.store.Err()
+func (x guardedFS) change(do func() error) error {
+	err := x.index.health.Err()
 	if err == nil {
-		err = x.store.fail(do())
+		err = x.index.health.Fail(do())
 	}
-	if !x.store.opened.Load() {
+	if !x.index.opened.Load() {
 		return nil
 	}
 	return err
 }
 
 // park holds up Pebble's background work from the store's failure until the index is closed.
-func (x indexFS) park() error {
-	err := x.store.Err()
-	if err == nil || !x.store.opened.Load() {
+func (x guardedFS) park() error {
+	err := x.index.health.Err()
+	if err == nil || !x.index.opened.Load() {
 		return nil
 	}
-	<-x.store.index.closing
+	<-x.index.closing
 	return err
 }
 
 // GetDiskUsage ends every compaction, also one that failed to read and so created nothing.
-func (x indexFS) GetDiskUsage(name string) (vfs.DiskUsage, error) {
+func (x guardedFS) GetDiskUsage(name string) (vfs.DiskUsage, error) {
 	if err := x.park(); err != nil {
 		return vfs.DiskUsage{}, err
 	}
 	return x.FS.GetDiskUsage(name)
 }
 
-func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
+func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
 	if err := x.park(); err != nil {
 		return nil, err
 	}
@@ -74,16 +74,16 @@ func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File,
 	if err != nil {
 		return nil, err
 	}
-	return indexFile{created, x}, nil
+	return guardedFile{created, x}, nil
 }
 
 // Open looks at a table's version, which has no checksum. Pebble panics if rot has made it a later one.
-func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error) {
+func (x guardedFS) Open(name string, options ...vfs.OpenOption) (disk.File, error) {
 	file, err := x.FS.Open(name, options...)
 	if err != nil {
 		return nil, x.checkRead(err)
 	}
-	if file = (indexFile{file, x}); !strings.HasSuffix(name, ".sst") {
+	if file = (guardedFile{file, x}); !strings.HasSuffix(name, ".sst") {
 		return file, nil
 	}
 	var end [12]byte // the version, and a magic number
@@ -91,9 +91,9 @@ func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error)
 	if err == nil && info.Size() >= int64(len(end)) {
 		_, err = file.ReadAt(end[:], info.Size()-int64(len(end)))
 	}
-	if _, newest := indexFormat.MaxTableFormat().AsTuple(); err == nil && binary.LittleEndian.Uint32(end[:]) > newest {
+	if _, newest := pebbleFormat.MaxTableFormat().AsTuple(); err == nil && binary.LittleEndian.Uint32(end[:]) > newest {
 		err = fmt.Errorf("the version of %s: %w", name, pebble.ErrCorruption)
-		x.store.condemnIndex(err)
+		x.index.Condemn(err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -102,61 +102,61 @@ func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error)
 }
 
 // checkRead casts doubt on an index that the disk can't read.
-func (x indexFS) checkRead(err error) error {
+func (x guardedFS) checkRead(err error) error {
 	if !disk.Unreadable(err) {
 		return err
 	}
-	x.store.condemnIndex(err)
-	return fmt.Errorf("%w: %w", ErrIndex, err)
+	x.index.Condemn(err)
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-func (x indexFS) OpenDir(name string) (disk.File, error) {
+func (x guardedFS) OpenDir(name string) (disk.File, error) {
 	folder, err := x.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return indexFolder{folder, x}, nil
+	return guardedFolder{folder, x}, nil
 }
 
-func (x indexFS) Remove(name string) error {
-	if x.store.Err() != nil {
+func (x guardedFS) Remove(name string) error {
+	if x.index.health.Err() != nil {
 		return nil //nolint:nilerr // a failed store's files are kept, and Pebble need not know
 	}
 	return x.FS.Remove(name)
 }
 
-func (x indexFS) Rename(from, to string) error {
+func (x guardedFS) Rename(from, to string) error {
 	return x.change(func() error { return x.FS.Rename(from, to) })
 }
 
-type indexFile struct {
+type guardedFile struct {
 	disk.File
-	fs indexFS
+	fs guardedFS
 }
 
-func (f indexFile) Read(b []byte) (int, error) {
+func (f guardedFile) Read(b []byte) (int, error) {
 	n, err := f.File.Read(b)
 	return n, f.fs.checkRead(err)
 }
 
-func (f indexFile) ReadAt(b []byte, offset int64) (int, error) {
+func (f guardedFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
 	return n, f.fs.checkRead(err)
 }
 
-func (f indexFile) Write(b []byte) (n int, err error) {
+func (f guardedFile) Write(b []byte) (n int, err error) {
 	if err := f.fs.change(func() error { _, err := f.File.Write(b); return err }); err != nil {
 		return 0, err
 	}
 	return len(b), nil
 }
 
-func (f indexFile) Sync() error     { return f.fs.change(f.File.Sync) }
-func (f indexFile) SyncData() error { return f.fs.change(f.File.SyncData) }
+func (f guardedFile) Sync() error     { return f.fs.change(f.File.Sync) }
+func (f guardedFile) SyncData() error { return f.fs.change(f.File.SyncData) }
 
-type indexFolder indexFile
+type guardedFolder guardedFile
 
-func (f indexFolder) Sync() error {
+func (f guardedFolder) Sync() error {
 	_ = f.fs.change(f.File.Sync) // the next change gets the error
 	return nil
 }

@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"encoding/binary"
@@ -6,6 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
+
+// Filter lets a walk pass over some rows of EntryKeys. The walk may still meet any of them.
+type Filter pebble.BlockPropertyFilter
 
 // A rowProperty is a number in a row's key, whose range Pebble keeps for each of
 // its blocks and tables. That lets a walk skip rows by it, although rows are not
@@ -27,7 +30,7 @@ func (p rowProperty) collector() pebble.BlockPropertyCollector {
 }
 
 func (p rowProperty) MapPointKey(key pebble.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	if key.UserKey[0] != entryKeys {
+	if key.UserKey[0] != EntryKeys {
 		return sstable.BlockInterval{}, nil
 	}
 	value := binary.BigEndian.Uint64(key.UserKey[len(key.UserKey)-p.fromEnd:])
@@ -36,12 +39,12 @@ func (p rowProperty) MapPointKey(key pebble.InternalKey, _ []byte) (sstable.Bloc
 
 func (rowProperty) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) { return anyValue, nil }
 
-// notBefore skips rows whose records are all before the given second, where it cheaply can.
-func notBefore(second uint64) pebble.BlockPropertyFilter {
+// NotBefore skips rows whose records are all before the given second, where it cheaply can.
+func NotBefore(second uint64) Filter {
 	return sstable.NewBlockIntervalFilter(latestSecond.name, second, anyValue.Upper, nil)
 }
 
-// arrivedBy skips rows whose files are all of later periods, where it cheaply can.
-func arrivedBy(period int64) pebble.BlockPropertyFilter {
+// ArrivedBy skips rows whose files are all of later periods, where it cheaply can.
+func ArrivedBy(period int64) Filter {
 	return sstable.NewBlockIntervalFilter(oldestPeriod.name, 0, uint64(period)+1, nil)
 }

@@ -1,40 +1,40 @@
-package store
+package index
 
 import (
-	"context"
 	"sync/atomic"
+
+	"example.com/splitpoint/internal/base/wait"
 )
 
 // brake bounds the writes that the index holds in memory. Pebble's own stall would wait for a flush
 // with no way out, and with a room's lock held, although a store that has failed makes no more.
 type brake struct {
-	failed context.Context
-	batch  int64 // the bytes after which it asks for a flush, and waits for the one before
+	batch int64 // the bytes after which it asks for a flush, and waits for the one before
 
 	written atomic.Int64 // since then
-	turn    turn
+	turn    wait.Turn
 	flushed <-chan struct{}
 }
 
 // unflushable is how many batches the index of a failed store may keep, so that it can still recover and serve.
 const unflushable = 6
 
-func (x index) awaitRoom(bytes int) error {
-	b := x.brake
+func (x *Index) awaitRoom(bytes int) error {
+	b := &x.brake
 	if b.written.Add(int64(bytes)) < b.batch {
 		return nil
 	}
-	defer b.turn.take()()
+	defer b.turn.Take()()
 	if b.written.Load() < b.batch {
 		return nil
 	}
 	if b.flushed != nil {
 		select {
 		case <-b.flushed:
-		case <-b.failed.Done():
+		case <-x.health.Context().Done():
 		}
 	}
-	if err := context.Cause(b.failed); err != nil {
+	if err := x.health.Err(); err != nil {
 		if b.written.Load() < unflushable*b.batch {
 			return nil
 		}
