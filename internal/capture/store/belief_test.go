@@ -45,7 +45,7 @@ func TestWhatALaterReleaseLoggedStopsTheStart(t *testing.T) {
 	later[0]++
 	errClaim := errors.New("a later claim")
 	for want, write := range map[error]func(*Store) error{
-		pack.ErrVersion: func(s *Store) error { return s.wal.Append(packEntry, later) },
+		pack.ErrVersion: func(s *Store) error { return s.log.wal.Append(packEntry, later) },
 		errClaim:        func(s *Store) error { return s.Claim([]Claim{{RunID{"r", "a", 1}, []byte("x")}}) },
 	} {
 		bubble(t, func(t *testing.T) {

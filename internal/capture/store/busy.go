@@ -43,8 +43,10 @@ func (m *milestones) forget() {
 }
 
 // Busy lists rooms that may be getting many records. Any room that does is among them.
-func (s *Store) Busy() (rooms []string) {
-	m, seen := &s.milestones, map[string]bool{}
+func (s *Store) Busy() []string { return s.admission.milestones.rooms() }
+
+func (m *milestones) rooms() (rooms []string) {
+	seen := map[string]bool{}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.forget()

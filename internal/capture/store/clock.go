@@ -25,7 +25,7 @@ const mostDowntime = 16
 const mostLost = 64
 
 // Now returns the time by the clock of Block.Arrived.
-func (s *Store) Now() time.Time { return s.clock.steady.Add(s.uptime()) }
+func (s *Store) Now() time.Time { return s.clock.steady.Add(s.clock.uptime()) }
 
 // Clock returns a Now that outlives the store, since a store that has failed can't save its reading.
 // It is nil if the disk may have been changed for another.
@@ -37,7 +37,7 @@ func (s *Store) Clock() func() time.Time {
 	return func() time.Time { return steady.Add(time.Since(began)) }
 }
 
-func (s *Store) uptime() time.Duration { return time.Since(s.clock.began) }
+func (c *clock) uptime() time.Duration { return time.Since(c.began) }
 
 // startClock goes on from Options.Clock, or else from the last reading in the index: this clock's, and the wall clock's.
 func (s *Store) startClock() error {
@@ -85,7 +85,7 @@ func (s *Store) saveClock() error {
 	now := s.Now().UnixNano()
 	if now-s.clock.saved.Load() > s.retention.Load()/mostLost {
 		s.clock.saved.Store(now)
-		defer s.unflushed.Store(true)
+		defer s.log.noteBypass()
 	}
 	return s.index.Set([]byte(index.ClockKey), field.Uints(nil, uint64(now), uint64(s.options.Now().UnixNano())))
 }

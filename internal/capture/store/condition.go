@@ -21,15 +21,15 @@ func (s *Store) Fail(cause error) { _ = s.health.Fail(cause) }
 func (s *Store) Full() bool { return s.space.Full() }
 
 // Hangs reports whether a write has taken so long that the disk is more than slow.
-func (s *Store) Hangs() bool { return s.wal != nil && s.wal.Waiting() > 20*time.Second }
+func (s *Store) Hangs() bool { return s.log.wal != nil && s.log.wal.Waiting() > 20*time.Second }
 
 // Refuses reports whether the store takes no writes, for now or for good.
 func (s *Store) Refuses() bool { return s.Err() != nil || s.Full() }
 
 // payIfPinched makes blocks of the drafts and frees the log, which gives back most of what they had booked.
 func (s *Store) payIfPinched() {
-	if s.Full() && s.backlog.bytes.Load()+s.wal.Size() > 0 {
-		_ = s.flush(s.closing) // it has failed the store, or that is closing
+	if s.Full() && s.backlog.bytes.Load()+s.log.wal.Size() > 0 {
+		_ = s.flush(s.calls.closing) // it has failed the store, or that is closing
 	}
 }
 
@@ -43,4 +43,15 @@ func (s *Store) Mendable() bool {
 		return false
 	}
 	return s.space.TakesAnOpening()
+}
+
+// enterToWrite begins a call that a failed or full disk refuses.
+func (s *Store) enterToWrite() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if s.space.InReserve() {
+		return ErrFull
+	}
+	return s.calls.enter()
 }

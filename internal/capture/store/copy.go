@@ -25,7 +25,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.enterToWrite(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	var size int64
 	for _, b := range blocks {
 		size += int64(len(b.Data))
@@ -73,13 +73,13 @@ func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.flushDamage(); err != nil {
 		return err
 	}
-	return s.logged(importEntry, entry, func(uint64) error {
+	return s.log.write(importEntry, entry, func(uint64) error {
 		for rest := imported; len(rest) > 0; {
 			n := 1
 			for n < len(rest) && rest[n].room == rest[0].room {
 				n++
 			}
-			if err := s.fileImported(rest[:n]...); err != nil {
+			if err := s.journal.fileImported(rest[:n]...); err != nil {
 				return err
 			}
 			rest = rest[n:]
@@ -93,7 +93,7 @@ func (s *Store) needs(b *block.Block) (bool, error) {
 	if s.options.Erased(b.Room) {
 		return false, nil
 	}
-	r, err := s.lock(b.Room)
+	r, err := s.rooms.lock(b.Room)
 	if err != nil {
 		return false, err
 	}
@@ -102,26 +102,6 @@ func (s *Store) needs(b *block.Block) (bool, error) {
 		i, found := r.find(span.Replica, span.Epoch)
 		return !found || len(r.runs[i].held.lacks(nil, span.First, span.Last)) > 0
 	}), nil
-}
-
-// fileImported takes blocks of one room.
-func (s *Store) fileImported(blocks ...shelved) error {
-	r, err := s.lock(blocks[0].room)
-	if err != nil {
-		return err
-	}
-	defer r.mu.Unlock()
-	s.feed.note(r)
-	return s.file(r, blocks...)
-}
-
-// adopt files a durable block that was found on the shelf.
-func (s *Store) adopt(at location, b Block) error {
-	opened, err := block.Open(b.Data)
-	if err != nil {
-		return err
-	}
-	return s.fileImported(describeBlock(at, opened))
 }
 
 func (s *Store) replayImport(entry []byte) error {
@@ -135,7 +115,7 @@ func (s *Store) replayImport(entry []byte) error {
 		}
 		end := at.offset + frame.HeadSize + int64(at.size)
 		err = s.shelf.update(at.file, func(f *blockFile) { f.durable = max(f.durable, end) })
-		if err = errors.Join(err, s.adopt(at, b)); err != nil {
+		if err = errors.Join(err, s.journal.adopt(at, b)); err != nil {
 			return err
 		}
 	}

@@ -16,10 +16,10 @@ type Floors map[RunID][]history.Checkpoint
 
 // Floors returns all that a room has.
 func (s *Store) Floors(room string) (Floors, error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	return loadFloors(s.index, room)
 }
 
@@ -38,11 +38,11 @@ func loadFloors(x *index.Index, room string) (floors Floors, err error) {
 
 // Expire adopts a peer's floors. They become durable within seconds.
 func (s *Store) Expire(room string, floors Floors) error {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
-	defer s.unflushed.Store(true)
+	defer s.calls.leave()
+	defer s.log.noteBypass()
 	return s.setFloors(room, floors)
 }
 
@@ -51,7 +51,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 	if len(floors) == 0 {
 		return nil
 	}
-	r, err := s.lockSaved(room)
+	r, err := s.journal.lockSaved(room)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 		}
 		changes = append(changes, change)
 	}
-	return s.save(r, append(changes, func(batch index.Batch) {
+	return s.journal.save(r, append(changes, func(batch index.Batch) {
 		for _, key := range spent {
 			batch.Delete(key)
 		}
@@ -83,7 +83,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 			}
 			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
 			if run.held.last() == nil && run.held.Expired == 0 {
-				run.heldBy = s.uptime()
+				run.heldBy = s.clock.uptime()
 			}
 			run.held.expire(last.Pos, last.Chain)
 			run.filed.expire(last.Pos, last.Chain)

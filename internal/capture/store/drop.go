@@ -13,11 +13,11 @@ import (
 // between that call and the drop. A crash soon afterwards may bring the room
 // back, or some of it.
 func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropped bool, err error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return false, err
 	}
-	defer s.leave()
-	r, err := s.lockSaved(name)
+	defer s.calls.leave()
+	r, err := s.journal.lockSaved(name)
 	if err != nil {
 		return false, err
 	}
@@ -46,8 +46,8 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 			kept = append(kept, run{replica: old.replica, epoch: old.epoch, claim: old.claim})
 		}
 	}
-	defer s.unflushed.Store(true)
-	defer s.forget(r) // which also voids its drafts
+	defer s.log.noteBypass()
+	defer s.rooms.forget(r) // which also voids its drafts
 	return true, errors.Join(s.noteWaste(waste), s.index.Write(func(batch index.Batch) {
 		if len(kept) > 0 {
 			batch.Set(namedKey(index.RoomKeys, name), appendRuns(nil, kept))
@@ -63,11 +63,11 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 // Shed forgets those of a room's extents that are wholly in sound blocks, and that
 // aren't needed. It is for a room that changes too often for Drop, and a crash may undo it too.
 func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
-	r, err := s.lockSaved(name)
+	defer s.calls.leave()
+	r, err := s.journal.lockSaved(name)
 	if err != nil {
 		return err
 	}
@@ -100,8 +100,8 @@ func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	defer s.unflushed.Store(true)
-	return errors.Join(s.noteWaste(waste), s.save(r, changes...))
+	defer s.log.noteBypass()
+	return errors.Join(s.noteWaste(waste), s.journal.save(r, changes...))
 }
 
 // noteWaste counts blocks as waste in their files. That only tells reclaim where to look.

@@ -128,7 +128,7 @@ func editEntries(x *index.Index, id RunID, s Stretch, change func(*entry) (keep 
 // recent appends a run's last entries, which may not be in rows yet, and where they begin.
 // A reader looks at them first and at the rows second, since entries move from one to the other.
 func (s *Store) recent(entries []entry, id RunID) (_ []entry, from history.Pos) {
-	if r := s.resident(id.Room, false); r != nil {
+	if r := s.rooms.resident(id.Room, false); r != nil {
 		defer r.mu.Unlock()
 		if i, found := r.find(id.Replica, id.Epoch); found && len(r.runs[i].recent) > 0 {
 			return append(entries, r.runs[i].recent...), r.runs[i].recent[0].From

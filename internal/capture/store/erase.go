@@ -50,13 +50,11 @@ func (sh *shelf) blank(id fileID, blocks []location) error {
 
 // HoldsErased reports whether a write that was under way has put an erased room in the index.
 func (s *Store) HoldsErased() bool {
-	if s.enter() != nil {
+	if s.calls.enter() != nil {
 		return false
 	}
-	defer s.leave()
-	s.feed.mu.Lock()
-	rooms := slices.Clone(s.feed.rooms)
-	s.feed.mu.Unlock()
+	defer s.calls.leave()
+	rooms := s.feed.residents()
 	return slices.ContainsFunc(rooms, func(r *room) bool {
 		if !s.options.Erased(r.name) {
 			return false
@@ -68,13 +66,13 @@ func (s *Store) HoldsErased() bool {
 
 // Purge removes from the disk all that it has of the erased rooms. It reads at most bytesPerSecond, unless that is zero.
 func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(s.closing, cancel)()
+	defer context.AfterFunc(s.calls.closing, cancel)()
 	defer context.AfterFunc(s.health.Context(), cancel)()
 	var files []blockFile
 	// The second flush is for the writes that were under way at the first.
@@ -103,17 +101,16 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 		}
 	}
 	if unread == nil {
-		s.awaitedRepair.Store(0)
+		s.damage.awaitedRepair.Store(0)
 	}
 	return errors.Join(unread, s.compactIndex(ctx))
 }
 
 // shedLog returns once the write-ahead log has none of the files that it has now.
 func (s *Store) shedLog(ctx context.Context) error {
-	release := s.trimming.Take()
-	err := s.health.Fail(s.wal.Shed())
-	for release(); err == nil; err = wait.For(ctx, regroupEvery) { // a write that was under way may still need one
-		if err := s.flush(ctx); err != nil || !s.wal.Shedding() {
+	err := s.log.shed()
+	for ; err == nil; err = wait.For(ctx, regroupEvery) { // a write that was under way may still need one
+		if err := s.flush(ctx); err != nil || !s.log.wal.Shedding() {
 			return err
 		}
 	}
@@ -122,10 +119,10 @@ func (s *Store) shedLog(ctx context.Context) error {
 
 // BlankErased is as much of Purge as takes no room, for a store that a full disk has failed. It leaves the index and the write-ahead log.
 func (s *Store) BlankErased(ctx context.Context, bytesPerSecond int64) (err error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	pace := pacer(ctx, bytesPerSecond)
 	for _, f := range s.shelf.list() {
 		err = cmp.Or(err, s.blankFile(f.id, false, pace)) // the other files are still done
@@ -230,8 +227,8 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 			gaps = slices.Replace(gaps, i, i+1, gap{gaps[i].from, from}, gap{end, gaps[i].end})
 		}
 	}
-	s.awaitedRepair.CompareAndSwap(0, int64(s.uptime())+1)
-	patient, waits := s.uptime()-time.Duration(s.awaitedRepair.Load()) < repairPatience, false
+	s.damage.awaitedRepair.CompareAndSwap(0, int64(s.clock.uptime())+1)
+	patient, waits := s.clock.uptime()-time.Duration(s.damage.awaitedRepair.Load()) < repairPatience, false
 	err := s.list(index.Range{Prefix: []byte{index.RoomKeys}}, func(name, _ []byte) bool {
 		runs, err := loadRuns(s.index, string(name))
 		waits = err != nil || slices.ContainsFunc(runs, func(r run) bool {
@@ -242,7 +239,7 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 	if waits {
 		err = fmt.Errorf("part of %s can't be read, and repair has yet to replace it", s.shelf.path(id))
 	}
-	if err = errors.Join(err, s.saveRooms()); err != nil {
+	if err = errors.Join(err, s.journal.saveRooms()); err != nil {
 		return nil, err
 	}
 	err = s.listRows(nil, func(_ RunID, row []entry) bool {

@@ -21,12 +21,12 @@ func TestAPurgeLeavesNothingInABusyLogsSpareFiles(t *testing.T) {
 	var s *Store
 	var busy, erased atomic.Bool
 	roll := func() {
-		Check(s.wal.Append(0, make([]byte, 64<<20)))
-		Check(s.wal.Append(0, nil))
+		Check(s.log.wal.Append(0, make([]byte, 64<<20)))
+		Check(s.log.wal.Append(0, nil))
 	}
 	mem := vfs.NewMem()
 	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && busy.Load() && len(s.trimming) > 0 {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && busy.Load() && len(s.log.trimming) > 0 {
 			roll()
 		}
 		return nil

@@ -29,17 +29,17 @@ type intake struct {
 var intakes = sync.Pool{New: func() any { return new(intake) }}
 
 // findTips looks up a pack's runs.
-func (s *Store) findTips(in *intake, runs []pack.Run) {
+func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 	in.logs, in.tips, in.rooms = in.logs[:0], in.tips[:0], in.rooms[:0]
 	var sink uint64
 	for i := range runs {
-		in.logs = append(in.logs, s.tips.hash(runs[i].Room, runs[i].Replica))
+		in.logs = append(in.logs, dr.tips.hash(runs[i].Room, runs[i].Replica))
 	}
 	for _, log := range in.logs {
-		sink += s.tips.bucket(log)[0].log.Load()
+		sink += dr.tips.bucket(log)[0].log.Load()
 	}
 	for _, log := range in.logs {
-		in.tips = append(in.tips, s.tips.find(log))
+		in.tips = append(in.tips, dr.tips.find(log))
 	}
 	for _, p := range in.tips {
 		var r *room
@@ -54,13 +54,13 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 		}
 	}
 	for _, body := range in.Bodies() {
-		sink += s.models.bucket(body).filled.Load()
+		sink += dr.models.bucket(body).filled.Load()
 	}
 	in.sink, in.sizes = sink, in.sizes[:0]
 	for i := range runs {
 		size := 0
 		for n, body := range runs[i].Bodies {
-			if size += recordHeadBytes; s.models.slot(body) == nil {
+			if size += recordHeadBytes; dr.models.slot(body) == nil {
 				size += len(runs[i].Contents[n])
 			}
 		}
@@ -69,8 +69,8 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 }
 
 // extendTips adds the runs that simply continue their tips, and returns the others, in order.
-func (s *Store) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int) {
-	s.findTips(in, runs)
+func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int) {
+	dr.findTips(in, runs)
 	in.left = in.left[:0]
 	for first := 0; first < len(runs); first += groupRuns {
 		in.locked = in.locked[:0]
@@ -94,7 +94,7 @@ func (s *Store) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int)
 		}
 		in.sink += sink
 		for i, r := range group {
-			if r == nil || !s.extend(in.tips[first+i], &runs[first+i], pin) {
+			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], pin) {
 				in.left = append(in.left, first+i)
 			}
 		}
@@ -106,30 +106,30 @@ func (s *Store) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int)
 }
 
 // extendAlone is extend for a room that may have to be waited for.
-func (s *Store) extendAlone(p *piece, run *pack.Run, pin uint64) bool {
+func (dr *drafter) extendAlone(p *piece, run *pack.Run, pin uint64) bool {
 	if p == nil {
 		return false
 	}
 	p.room.mu.Lock()
 	defer p.room.mu.Unlock()
-	return s.extend(p, run, pin)
+	return dr.extend(p, run, pin)
 }
 
 // extend adds a run to a locked room's tip, and reports false if it does anything but continue that.
 // A run that reaches a milestone takes the long way too.
-func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {
+func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64) bool {
 	r := p.room
 	if r.disturbed && len(r.runs) < crowd {
-		s.checkTips(r)
+		dr.tips.check(r)
 	} else if r.disturbed && p.isTip && !p.ahead && !r.endsWith(p) { // one that is ahead has been checked since
-		s.tips.unset(p)
+		dr.tips.unset(p)
 	}
 	if !p.isTip || run.First != p.to+1 || run.Last() > p.to|(milestonePositions-1) || run.Prev != p.chain || run.Epoch != p.epoch ||
 		run.Gap > 0 || len(run.Restores) > 0 {
 		return false
 	}
 	r.used, r.ahead, p.ahead = true, true, true
-	s.addToPiece(p, run, pin)
-	s.feed.note(r)
+	dr.addToPiece(p, run, pin)
+	dr.feed.note(r)
 	return true
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -30,6 +31,8 @@ const (
 
 // floorNote is what that file has to say.
 type floorNote struct {
+	index *index.Index
+
 	gone atomic.Int64 // the last period whose files went without the index being told
 	owed atomic.Bool  // some have gone since the file was written
 
@@ -49,18 +52,21 @@ func (n *floorNote) add(room string) {
 	n.rooms[room] = n.cuts
 }
 
-// beforeFlush returns what to call if a flush that begins now succeeds.
-func (n *floorNote) beforeFlush() (flushed func()) {
+// flushIndex makes all earlier writes to the index durable, and then forgets the rooms whose floors were among them.
+func (n *floorNote) flushIndex() error {
+	n.mu.Lock()
+	before := n.cuts
+	n.mu.Unlock()
+	if err := n.index.Flush(); err != nil {
+		return err
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	before := n.cuts
-	return func() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if maps.DeleteFunc(n.rooms, func(_ string, cut uint64) bool { return cut <= before }); len(n.rooms) == 0 {
-			n.rooms = nil
-		}
+	maps.DeleteFunc(n.rooms, func(_ string, cut uint64) bool { return cut <= before })
+	if len(n.rooms) == 0 {
+		n.rooms = nil
 	}
+	return nil
 }
 
 func (n *floorNote) unflushed() []string {
@@ -71,7 +77,7 @@ func (n *floorNote) unflushed() []string {
 
 // removeWithNoRoom deletes files whose runs have been cut in memory. It deletes no more of them before their floors are durable than makes room for those.
 func (s *Store) removeWithNoRoom(files []blockFile, due int64) error {
-	n := &s.floorNote
+	n := s.floorNote
 	if len(files) == 0 && !n.owed.Load() {
 		return nil
 	}

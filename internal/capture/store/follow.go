@@ -23,12 +23,12 @@ var looseReaders = sync.Pool{New: func() any { return &shelfReader{hand: hand{me
 // of drafts. It hands their records to take, with no times and no checkpoints, and
 // then the blocks to finish. Those too are valid only during the call.
 func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loose), finish func([]Block)) error {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	views := s.views(room, wants...)
-	defer s.closeViews(views)
+	defer s.drafter.closeViews(views)
 	shelf := looseReaders.Get().(*shelfReader)
 	defer looseReaders.Put(shelf)
 	*shelf.memory = (*shelf.memory)[:0]

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"sync/atomic"
 )
 
@@ -14,17 +15,20 @@ const memoryPerHole = 512
 // holes bounds the memory of a node that keeps missing packs. While it refuses them all, each run gets one more hole at most.
 // Those that nothing can fill don't stop it for good, since their rooms then fall idle and leave memory.
 type holes struct {
+	limit  int64
+	logger *slog.Logger
+
 	made     atomic.Int64
 	riddled  atomic.Bool
 	vanished int64 // of those made, as of the last count
 }
 
 // Holes counts the runs so far that showed, by where they began, that a pack had been missed.
-func (s *Store) Holes() int64 { return s.holes.made.Load() }
+func (s *Store) Holes() int64 { return s.admission.holes.made.Load() }
 
-// checkHoles counts those in memory, unless too few have been made to matter.
-func (s *Store) checkHoles() {
-	h, limit := &s.holes, max(s.options.Memory/memoryPerHole, 1<<12)
+// check counts those in memory, unless too few have been made to matter.
+func (h *holes) check(rooms *roomTable) {
+	limit := h.limit
 	if h.riddled.Load() {
 		limit /= 2
 	}
@@ -33,7 +37,7 @@ func (s *Store) checkHoles() {
 		return
 	}
 	var open int64
-	for _, r := range s.residents() {
+	for _, r := range rooms.residents() {
 		r.mu.Lock()
 		for i := range r.runs {
 			for extents := r.runs[i].held.Extents; len(extents) > 1; extents = extents[1:] {
@@ -46,6 +50,6 @@ func (s *Store) checkHoles() {
 	}
 	h.vanished = made - open
 	if riddled := open > limit; h.riddled.Swap(riddled) != riddled {
-		s.options.Logger.Warn("missed packs", "refusing more", riddled, "holes", open)
+		h.logger.Warn("missed packs", "refusing more", riddled, "holes", open)
 	}
 }

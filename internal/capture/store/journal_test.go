@@ -18,10 +18,10 @@ import (
 func putBlocks(t *testing.T, s *Store, l *packtest.Log, from, to history.Pos) {
 	for ; from < to; from += 10 {
 		put(t, s, l.Run(1, from, from+9))
-		s.sealDue(true)
+		s.drafter.sealDue(true)
 		Check(s.backlog.awaitSealed(t.Context(), s.health.Context()))
 	}
-	Check(s.trim())
+	Check(s.log.trim())
 	Equal(t, "bytes in the write-ahead log", s.Stats().WALBytes, int64(0))
 }
 
@@ -35,11 +35,11 @@ func TestEntriesAreTheSameInRowsAndInTheJournal(t *testing.T) {
 		fs, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 600)
 		s := openOn(t, fs)
 		putBlocks(t, s, l, 1, 400)
-		Check(s.saveRooms())
+		Check(s.journal.saveRooms())
 		putBlocks(t, s, l, 401, 600)
 		recovered, want := openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), entriesOf(s, l)
-		Equal(t, "entries and notes", []int{len(want), int(s.noteCount.Load()), int(recovered.noteCount.Load())}, []int{60, 20, 20})
-		Check(s.saveRooms())
+		Equal(t, "entries and notes", []int{len(want), int(s.journal.notes.Load()), int(recovered.journal.notes.Load())}, []int{60, 20, 20})
+		Check(s.journal.saveRooms())
 		for _, s := range []*Store{s, recovered} {
 			wantWhole(t, s, l, 1)
 			for pos := history.Pos(1); pos <= l.End(); pos += 3 {
@@ -78,7 +78,7 @@ func TestARestartUndoesNothingByItsJournal(t *testing.T) {
 				c.change(s)
 				Check(s.flushIndex())
 				recovered := openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-				Equal(t, "entries and notes", []int{len(entriesOf(recovered, l)), int(recovered.noteCount.Load())}, []int{c.left, 0})
+				Equal(t, "entries and notes", []int{len(entriesOf(recovered, l)), int(recovered.journal.notes.Load())}, []int{c.left, 0})
 				Equal(t, "room", Must(recovered.Room("r")), Must(s.Room("r")))
 				readable(t, recovered, l, 1)
 			})

@@ -17,10 +17,10 @@ const (
 // Raise durably gives the folder a level, unless it has that or a higher one.
 // If it fails, so has the store, which then writes nothing that needs the level.
 func (s *Store) Raise(level uint8) error {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	return s.raise(level)
 }
 

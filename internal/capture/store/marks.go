@@ -2,11 +2,28 @@ package store
 
 import (
 	"iter"
+	"sync"
+	"sync/atomic"
 
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store/health"
 	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/source"
 )
+
+// markTable orders the writes of marks, which lie in the index alone.
+type markTable struct {
+	index      *index.Index
+	flushIndex func() error
+	noteBypass func() // has the index flushed within seconds
+	health     *health.Latch
+	erased     func(room string) bool
+
+	writing [roomShards]sync.Mutex // by room
+	syncing wait.Turn
+	syncs   atomic.Uint64 // begun so far
+}
 
 func markKey(room, key string) []byte { return append(roomPrefix(index.MarkKeys, room), key...) }
 
@@ -17,10 +34,10 @@ func readMark(key string, encoded []byte) source.Mark {
 
 // Mark returns a mark, or the zero Mark.
 func (s *Store) Mark(room, key string) (source.Mark, error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return source.Mark{}, err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	encoded, err := s.index.Get(markKey(room, key))
 	if encoded == nil || s.options.Erased(room) {
 		return source.Mark{}, err
@@ -44,13 +61,17 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 	if err := s.enterToWrite(); err != nil {
 		return err
 	}
-	defer s.leave()
-	sh := s.shard(room)
-	sh.marking.Lock()
-	defer sh.marking.Unlock()
+	defer s.calls.leave()
+	return s.marks.put(room, marks)
+}
+
+func (t *markTable) put(room string, marks []source.Mark) error {
+	writing := &t.writing[hashRoom(room)%roomShards]
+	writing.Lock()
+	defer writing.Unlock()
 	var newer []source.Mark
 	for _, mark := range marks {
-		held, err := s.index.Get(markKey(room, mark.Key))
+		held, err := t.index.Get(markKey(room, mark.Key))
 		if err != nil {
 			return err
 		}
@@ -58,11 +79,11 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 			newer = append(newer, mark)
 		}
 	}
-	if s.options.Erased(room) {
+	if t.erased(room) {
 		return nil
 	}
-	defer s.unflushed.Store(true)
-	return s.index.Write(func(batch index.Batch) {
+	defer t.noteBypass()
+	return t.index.Write(func(batch index.Batch) {
 		for _, mark := range newer {
 			if key := markKey(room, mark.Key); len(mark.Value) == 0 {
 				batch.Delete(key)
@@ -75,14 +96,19 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 
 // SyncMarks makes all that PutMarks has stored durable. Callers that wait together share one flush.
 func (s *Store) SyncMarks() error {
-	begun := s.markSyncs.Load()
-	if err := s.enter(); err != nil {
+	begun := s.marks.syncs.Load()
+	if err := s.calls.enter(); err != nil {
 		return err
 	}
-	defer s.leave()
-	defer s.syncingMarks.Take()()
-	if !s.markSyncs.CompareAndSwap(begun, begun+1) {
-		return s.Err()
+	defer s.calls.leave()
+	return s.marks.syncAfter(begun)
+}
+
+// syncAfter flushes the index, unless a sync has begun since so many had.
+func (t *markTable) syncAfter(begun uint64) error {
+	defer t.syncing.Take()()
+	if !t.syncs.CompareAndSwap(begun, begun+1) {
+		return t.health.Err()
 	}
-	return s.flushIndex()
+	return t.flushIndex()
 }

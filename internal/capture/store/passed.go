@@ -7,10 +7,10 @@ import "example.com/splitpoint/internal/format/pack"
 // for a stretch that is soundly held. It never changes.
 
 // notePassed makes one, after a replayed run has brought a locked room nothing new.
-func (s *Store) notePassed(r *room, arrived *pack.Run, log uint64) {
+func (t *tips) notePassed(r *room, arrived *pack.Run, log uint64) {
 	run := r.run(arrived.Replica, arrived.Epoch)
-	if e := run.filed.extentAt(arrived.Last()); e != nil && len(run.filed.Damaged) == 0 && s.tips.find(log) == nil {
-		s.tips.put(log, &piece{room: r, replica: run.replica, epoch: run.epoch, from: e.From, to: e.To, passed: true})
+	if e := run.filed.extentAt(arrived.Last()); e != nil && len(run.filed.Damaged) == 0 && t.find(log) == nil {
+		t.put(log, &piece{room: r, replica: run.replica, epoch: run.epoch, from: e.From, to: e.To, passed: true})
 	}
 }
 

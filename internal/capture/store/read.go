@@ -38,16 +38,16 @@ func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
 // wants. They may hold other replicas and epochs too. It stops after passing
 // maxBytes, so their headers must be checked for what they cover.
 func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	return s.read(room, wants, maxBytes)
 }
 
 func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
 	views := s.views(room, wants...)
-	defer s.closeViews(views)
+	defer s.drafter.closeViews(views)
 	if blocks, maxBytes, err = s.readShelved(new(shelfReader), room, wants, views, maxBytes); err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 		}
 		m.to, err = place(at, b)
 		moves = append(moves, m)
-		return errors.Join(err, s.closing.Err())
+		return errors.Join(err, s.calls.closing.Err())
 	})
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 		}
 	}
 	if unread > 0 { // what it couldn't read becomes a hole now, not when a reader comes
-		if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.closing.Err() }); err != nil {
+		if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.calls.closing.Err() }); err != nil {
 			return err
 		}
 	}
@@ -109,7 +109,7 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 }
 
 func (s *Store) repoint(m copied) error {
-	r, err := s.lockSaved(m.room)
+	r, err := s.journal.lockSaved(m.room)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (s *Store) repoint(m copied) error {
 			return true
 		})
 		if err == nil {
-			err = s.save(r, change)
+			err = s.journal.save(r, change)
 		}
 		if err != nil {
 			return err

@@ -53,7 +53,7 @@ func (s *Store) date(f *blockFile, all bool) error {
 		} else if b.Arrived.After(latest) {
 			latest = b.Arrived
 		}
-		return s.closing.Err()
+		return s.calls.closing.Err()
 	})
 	if err != nil && !errors.Is(err, enough) {
 		return err
@@ -81,7 +81,7 @@ func (s *Store) rename(f blockFile, period int64) error {
 		if m.to = (location{id, at.offset, at.size}); err == nil && len(m.entries) > 0 {
 			err = s.repoint(m)
 		}
-		return errors.Join(err, s.closing.Err())
+		return errors.Join(err, s.calls.closing.Err())
 	})
 	if err != nil {
 		return err
@@ -104,11 +104,11 @@ func (s *Store) thin(f blockFile, due int64) error {
 				moves = append(moves, m)
 			} else if !m.linked {
 				spent = append(spent, at)
-				return s.closing.Err()
+				return s.calls.closing.Err()
 			}
 		}
 		earliest = min(earliest, b.Arrived.Unix())
-		return s.closing.Err()
+		return s.calls.closing.Err()
 	})
 	if err != nil {
 		return err

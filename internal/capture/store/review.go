@@ -90,7 +90,7 @@ func (p *pass) postpone(run ending, later postponement) (err error) {
 			m := copied{room: run.Room, from: due[i].at, entries: map[RunID]Stretch{run.RunID: due[i].Stretch}}
 			framed = append(frame.Begin(framed[:0]), b.Data...)
 			m.to, err = s.shelf.put(framed, later.arrived, 0)
-			moves, err = append(moves, m), errors.Join(s.health.Fail(err), s.closing.Err())
+			moves, err = append(moves, m), errors.Join(s.health.Fail(err), s.calls.closing.Err())
 		}
 	}
 	if err == nil {

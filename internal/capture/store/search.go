@@ -14,10 +14,10 @@ import (
 // Checkpoint returns the run's last checkpoint at or before pos, with nothing
 // missing between them, or the zero Checkpoint if there is none here.
 func (s *Store) Checkpoint(id RunID, pos history.Pos) (history.Checkpoint, error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return history.Checkpoint{}, err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	found, held, err := s.lastCheckpoint(id, pos)
 	if err != nil || !held.unbroken(found.Pos, pos) {
 		return history.Checkpoint{}, err
@@ -50,7 +50,7 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 		}
 	}
 	views := s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos})
-	defer s.closeViews(views)
+	defer s.drafter.closeViews(views)
 	for _, v := range views {
 		for i := range v.pieces {
 			for _, c := range v.pieces[i].checkpoints {
@@ -110,10 +110,10 @@ func (s *Store) checkpointIn(h *hand, id RunID, e entry, pos history.Pos) (histo
 // SeekTime returns the run's first soundly held position in from..to whose
 // time is t or later, or zero.
 func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found history.Pos, err error) {
-	if err := s.enter(); err != nil {
+	if err := s.calls.enter(); err != nil {
 		return 0, err
 	}
-	defer s.leave()
+	defer s.calls.leave()
 	sought := t.UnixNano()
 	if !time.Unix(0, sought).Equal(t) { // it is before or after any time that a record can have
 		if sought = -1 << 63; t.After(time.Unix(0, 0)) {
@@ -131,7 +131,7 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 		}
 	}
 	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
-	defer s.closeViews(views)
+	defer s.drafter.closeViews(views)
 	walkErr := s.entries(id, from, index.NotBefore(secondOf(sought)), func(e entry) bool {
 		if e.From > to || e.latest < secondOf(sought) {
 			return e.From <= to

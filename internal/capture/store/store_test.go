@@ -281,7 +281,7 @@ func TestIdleRoomsLeaveMemory(t *testing.T) {
 		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 20)
 		put(t, s, l.Run(1, 1, 10))
 		time.Sleep(3 * time.Minute)
-		Equal(t, "resident", s.resident("r", false), (*room)(nil))
+		Equal(t, "resident", s.rooms.resident("r", false), (*room)(nil))
 		put(t, s, l.Run(1, 11, 20))
 		wantWhole(t, s, l, 1)
 	})

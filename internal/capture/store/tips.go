@@ -2,8 +2,6 @@ package store
 
 import (
 	"hash/maphash"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"example.com/splitpoint/internal/base/bulk"
@@ -79,31 +77,6 @@ func (t *tips) unset(p *piece) {
 	p.isTip = false
 }
 
-var pieceCopies = sync.Pool{New: func() any { return new([]piece) }}
-
-// handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
-// in their places. That spares each log the long way. It needs the room's lock.
-func (s *Store) handOn(d *draft) {
-	var next *draft
-	d.copies = pieceCopies.Get().(*[]piece)
-	*d.copies = slices.Grow((*d.copies)[:0], len(d.pieces))[:len(d.pieces)]
-	copies := *d.copies
-	for i, p := range d.pieces {
-		// A crowd's idle logs are left behind, or their pieces would outgrow their numbers.
-		if !p.isTip || (p.from > p.to && len(d.pieces) >= crowd) {
-			continue
-		}
-		if next == nil {
-			next = s.newDraft(d.room, windowOf(p.to), len(d.tape.chunks))
-		}
-		copies[i], d.pieces[i] = *p, &copies[i]
-		copies[i].isTip, copies[i].ahead = false, false
-		p.from, p.gap, p.prev, p.checkpoints, p.waypoints = p.to+1, 0, p.chain, nil, nil
-		next.adopt(p)
-		next.cover(windowOf(p.to))
-	}
-}
-
 // catchUp enters in a locked room's runs what their tips have taken.
 func (r *room) catchUp() {
 	if !r.ahead {
@@ -120,19 +93,6 @@ func (r *room) catchUp() {
 	}
 }
 
-// checkTips unsets a locked room's tips that no longer are such, after any
-// change to the room: a claim, an import, expiry or a drop.
-func (s *Store) checkTips(r *room) {
-	r.disturbed = false
-	for _, d := range r.drafts {
-		for _, p := range d.pieces {
-			if p.isTip && !r.endsWith(p) {
-				s.tips.unset(p)
-			}
-		}
-	}
-}
-
 // endsWith reports whether a piece holds the last record of a log's latest run.
 func (r *room) endsWith(p *piece) bool {
 	i, found := r.find(p.replica, p.epoch)
@@ -141,4 +101,17 @@ func (r *room) endsWith(p *piece) bool {
 	}
 	last := r.runs[i].held.last()
 	return last != nil && last.To == p.to
+}
+
+// check unsets a locked room's tips that no longer are such, after any
+// change to the room: a claim, an import, expiry or a drop.
+func (t *tips) check(r *room) {
+	r.disturbed = false
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			if p.isTip && !r.endsWith(p) {
+				t.unset(p)
+			}
+		}
+	}
 }

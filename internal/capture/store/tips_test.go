@@ -18,7 +18,7 @@ import (
 )
 
 func hasTip(s *Store, l *packtest.Log) bool {
-	return s.tips.find(s.tips.hash(l.Room, l.Replica)) != nil
+	return s.drafter.tips.find(s.drafter.tips.hash(l.Room, l.Replica)) != nil
 }
 
 // Each change comes between two runs, of which the second would continue the tip.
@@ -124,7 +124,7 @@ func TestAViewOutlastsItsDraft(t *testing.T) {
 	s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 400)
 	put(t, s, l.Run(1, 1, 400))
 	views := s.views("r", Want{"a", 1, 1, 400})
-	defer s.closeViews(views)
+	defer s.drafter.closeViews(views)
 	Check(s.Flush(t.Context()))
 	put(t, s, packtest.NewLog("q", "a", 2, 400).Run(1, 1, 400)) // it would take the same chunks
 	Check(l.Check(&Must(new(expander).expand(views[0]))[0]))

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"time"
+)
+
+// startChores begins all the periodic work of an open store.
+func (s *Store) startChores() {
+	s.space.Measure()
+	s.every(regroupEvery, s.log.trimIfDue)
+	s.every(regroupEvery, s.journal.saveRoomsIfDue)
+	s.every(time.Second, s.space.Measure)
+	s.every(regroupEvery, s.payIfPinched)
+	s.every(loadInterval, s.admission.measureLoad)
+	s.every(time.Second, func() { s.admission.holes.check(s.rooms) })
+	s.every(evictEvery, s.journal.evict)
+	s.repeat(expireEvery, s.health.Fatal, func() {
+		if err := s.freeSpace(); err != nil && s.calls.closing.Err() == nil {
+			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
+		}
+	})
+}
+
+// freeSpace goes on expiring after a full disk has failed the store.
+func (s *Store) freeSpace() error {
+	if s.Err() != nil {
+		return errors.Join(s.removeWithNoRoom(nil, 0), s.refile(), s.expireOld())
+	}
+	if err := s.checkLengths(); err != nil && s.calls.closing.Err() == nil {
+		s.options.Logger.Error("can't check the block files' lengths", "error", err)
+	}
+	err := errors.Join(s.health.Fail(s.shelf.sync()), s.expireOld())
+	if s.Err() == nil {
+		err = errors.Join(err, s.reclaim(), s.refile())
+	}
+	return err
+}
+
+// every runs a chore, as if it were a call, until the store closes or fails.
+func (s *Store) every(interval time.Duration, chore func()) { s.repeat(interval, s.Err, chore) }
+
+func (s *Store) repeat(interval time.Duration, failure func() error, chore func()) {
+	s.workers.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+			case <-s.stopped.Done():
+			}
+			if failure() != nil || s.calls.enter() != nil {
+				return
+			}
+			chore()
+			s.calls.leave()
+		}
+	})
+}

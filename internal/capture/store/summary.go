@@ -1,0 +1,147 @@
+package store
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store/index"
+)
+
+// Room is what a node durably holds of a room.
+type Room struct{ Logs []Log } // in order of replica; none if the room is unknown
+
+// Log is what a node holds of one replica.
+type Log struct {
+	Replica string
+	Runs    []Run // in order of epoch
+}
+
+// Run is what a node holds of one writer's turn at a log.
+type Run struct {
+	Epoch uint64
+	Claim []byte // nil if only records have arrived
+	Holding
+
+	checkpointed history.Pos
+}
+
+// Room returns what is held of a room, at a cost that doesn't grow with its history.
+func (s *Store) Room(name string) (Room, error) { return s.RoomIn(new(RoomMemory), name) }
+
+// RoomMemory spares the garbage of callers that ask about every room in turn.
+type RoomMemory struct {
+	logs    []Log
+	runs    []Run
+	extents []Extent
+}
+
+// RoomIn is Room, with a result that is valid until the memory's next use.
+func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
+	if err := s.calls.enter(); err != nil {
+		return Room{}, err
+	}
+	defer s.calls.leave()
+	if s.options.Erased(name) {
+		return Room{}, nil
+	}
+	return s.summaryIn(m, name)
+}
+
+// Log is Room with one replica's log at most, at a cost that doesn't grow with the others.
+func (s *Store) Log(name, replica string) (Room, error) {
+	if err := s.calls.enter(); err != nil {
+		return Room{}, err
+	}
+	defer s.calls.leave()
+	if s.options.Erased(name) {
+		return Room{}, nil
+	}
+	return s.logOf(name, replica)
+}
+
+func (s *Store) logOf(name, replica string) (_ Room, err error) {
+	r := s.rooms.resident(name, false)
+	if r == nil {
+		r = new(room)
+		if r.runs, err = loadRuns(s.index, name); err != nil || len(r.runs) < crowd {
+			return r.log(replica), err
+		}
+		if r, err = s.rooms.lock(name); err != nil { // its other logs are likely to be asked for too
+			return Room{}, err
+		}
+	}
+	defer r.mu.Unlock()
+	return r.log(replica), nil
+}
+
+func (r *room) log(replica string) Room {
+	first, _ := r.find(replica, 0)
+	end := first
+	for end < len(r.runs) && r.runs[end].replica == replica {
+		end++
+	}
+	return new(RoomMemory).summarize(r.runs[first:end])
+}
+
+func (s *Store) summary(name string) (Room, error) { return s.summaryIn(new(RoomMemory), name) }
+
+func (s *Store) summaryIn(m *RoomMemory, name string) (Room, error) {
+	if r := s.rooms.resident(name, false); r != nil {
+		defer r.mu.Unlock()
+		return m.summarize(r.runs), nil
+	}
+	runs, err := loadRuns(s.index, name)
+	return m.summarize(runs), err
+}
+
+func (m *RoomMemory) summarize(runs []run) Room {
+	m.logs, m.runs, m.extents = slices.Grow(m.logs[:0], min(len(runs), 5)), slices.Grow(m.runs[:0], len(runs)), slices.Grow(m.extents[:0], len(runs))
+	for i, first := 0, 0; i < len(runs); i++ {
+		r := &runs[i]
+		held := Holding{Expired: r.held.Expired, Damaged: slices.Clone(r.held.Damaged), Lapsed: r.held.Lapsed}
+		if start := len(m.extents); len(r.held.Extents) > 0 {
+			m.extents = append(m.extents, r.held.Extents...)
+			held.Extents = slices.Clip(m.extents[start:])
+		}
+		m.runs = append(m.runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: held, checkpointed: r.checkpointed})
+		if i+1 == len(runs) || runs[i+1].replica != r.replica {
+			m.logs, first = append(m.logs, Log{Replica: r.replica, Runs: slices.Clip(m.runs[first:])}), i+1
+		}
+	}
+	return Room{Logs: m.logs}
+}
+
+// runs returns a replica's runs.
+func (r Room) runs(replica string) []Run {
+	if i, found := slices.BinarySearchFunc(r.Logs, replica, func(l Log, name string) int { return strings.Compare(l.Replica, name) }); found {
+		return r.Logs[i].Runs
+	}
+	return nil
+}
+
+// run returns one run, or the zero Run.
+func (r Room) run(id RunID) Run {
+	for _, run := range r.runs(id.Replica) {
+		if run.Epoch == id.Epoch {
+			return run
+		}
+	}
+	return Run{}
+}
+
+// Run returns one run, or the zero Run.
+func (r Room) Run(replica string, epoch uint64) Run {
+	return r.run(RunID{Replica: replica, Epoch: epoch})
+}
+
+// Rooms lists the rooms from the given name on, in order.
+func (s *Store) Rooms(from string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		err := s.list(index.Range{Prefix: []byte{index.RoomKeys}, Start: []byte(from)}, func(name, _ []byte) bool { return yield(string(name), nil) })
+		if err != nil {
+			yield("", err)
+		}
+	}
+}
