@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -22,31 +21,6 @@ import (
 // An erased room (Options.Erased) is neither shown nor written to, and Purge takes it off the disk.
 // That doesn't go by the index alone, which knows nothing of the blocks of a room that was handed
 // off, nor of those that a crash left unfiled. It reads every file, and writes over blocks in place.
-
-// isBlank reports whether a frame's payload is a block that has been erased. Those are all zeros, and no block has version 0.
-func isBlank(payload []byte) bool { return len(payload) == 0 || payload[0] == 0 }
-
-func writeBlank(file disk.File, at location) error {
-	blank := make([]byte, frame.HeadSize+at.size)
-	frame.Seal(blank, at.offset, 0)
-	_, err := file.WriteAt(blank, at.offset)
-	return err
-}
-
-// blank writes over some of a file's blocks.
-func (sh *shelf) blank(id fileID, blocks []location) error {
-	if len(blocks) == 0 {
-		return nil
-	}
-	file, err := sh.openToChange(id)
-	if file == nil {
-		return err
-	}
-	for i := 0; i < len(blocks) && err == nil; i++ {
-		err = writeBlank(file, blocks[i])
-	}
-	return errors.Join(err, file.SyncData(), file.Close())
-}
 
 // HoldsErased reports whether a write that was under way has put an erased room in the index.
 func (s *Store) HoldsErased() bool {
@@ -264,17 +238,6 @@ func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool 
 		return true
 	})
 	return err == nil && len(unplaced) == 0
-}
-
-// openToChange returns nil if the file has gone.
-func (sh *shelf) openToChange(id fileID) (disk.File, error) {
-	defer sh.syncing.Take()() // or it might be made anew
-	if _, err := sh.fs.Stat(sh.path(id)); errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return sh.fs.OpenReadWrite(sh.path(id), "")
 }
 
 // compactIndex returns once no table holds a value that has been deleted, and all deletions of files are durable.
