@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -77,6 +78,9 @@ func main() {
 	default:
 		err = r.measure(*corpus)
 	}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	fmt.Printf("%d allocations, of %d MB in all\n", memory.Mallocs, memory.TotalAlloc>>20)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
