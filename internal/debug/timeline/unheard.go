@@ -60,9 +60,12 @@ func (l *Log) Unheard(from, to history.Pos) (_ history.Pos, why string) {
 	if i < 0 || !can {
 		return 0, ""
 	}
-	silent := l.Room.silent
+	silent, reach := l.Room.silent, source.Lately
+	if places[i] <= l.End { // the records after it would move, which is worse than lagging
+		reach = source.LastRun
+	}
 	if silent == nil {
-		silent = source.Glance(l.Room.ctx, caller, l.Room.Name)
+		silent = source.Glance(l.Room.ctx, caller, l.Room.Name, reach)
 	}
 	if silent == nil {
 		return 0, ""

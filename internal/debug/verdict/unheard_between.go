@@ -9,10 +9,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// runsBeforeBadLoads lists the opening restores at which the report names a drift, though each
+// runsBeforeBadLoads lists the opening restores at which some culprits are drifts, though each
 // may be a faithful load of an unheard run's snapshot. That would blame the wrong replica, so any silence refuses.
-func (in *inquiry) runsBeforeBadLoads() (runs []unheardRun) {
-	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+func (in *inquiry) runsBeforeBadLoads(culprits ...*Culprit) (runs []unheardRun) {
+	for _, c := range culprits {
 		if c == nil || c.Kind != Drift || c.Between == nil {
 			continue
 		}
@@ -103,11 +103,22 @@ func (in *inquiry) takesIn(l *log, pos history.Pos) (bool, error) {
 		return false, nil
 	}
 	last := l.part.Last()
-	if l.part.Open || in.Until.Replica != l.Replica {
+	if l.part.Open || !in.reachesUntil(l) {
 		last++ // the next record lies outside, but such a run needn't
 	}
 	first, err := in.extent.bounds.First(l.Log)
 	return first <= pos && pos <= last, err
+}
+
+// reachesUntil reports whether a log's part has all the events of a position that ends the range.
+func (in *inquiry) reachesUntil(l *log) bool {
+	if in.Until.Replica == l.Replica {
+		return true
+	} else if in.extent.until == nil {
+		return false
+	}
+	cut, err := in.extent.cutAt(l.Replica, l.part.Last())
+	return err == nil && cut.Contains(in.extent.until)
 }
 
 // mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.

@@ -69,13 +69,3 @@ func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
 	}
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && holeLasted(next, next.Base, event) })
 }
-
-// mayBeLate reports whether a recorder that is cut off may have applied a lead's skipped event.
-func (in *inquiry) mayBeLate(lead *Culprit) bool {
-	caller, can := in.src.(source.RollCaller)
-	runs := in.runsBehindSkip(lead)
-	if !can || len(runs) == 0 {
-		return false
-	}
-	return source.SilenceOf(source.CallRoll(in.ctx, caller, in.Room, source.Now, runs[0].refusing)) >= runs[0].refusing
-}
