@@ -55,7 +55,11 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 			v.setHungUp(s, hungUp)
 		}
 		s.hearsay = hearsay
+		isNews := !s.enrolled || theirs.Turn > s.turn
 		v.advance(s, theirs.Turn, at)
+		if isNews { // an excuse keeps its age, so that the calls since undo it
+			s.learnt = s.learnt.Add(-max(theirs.For, 0))
+		}
 	}
 }
 

@@ -89,8 +89,13 @@ func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
 		n.log.Warn("can't read the roll of recorders", "error", err)
 		n.vouches.noteChange()
 	}
+	age := f.age()
 	for i := range roll {
-		roll[i].For = 0 // it may have called until the node stopped
+		if roll[i].Turn.Excused() {
+			roll[i].For += age
+		} else {
+			roll[i].For = 0 // it may have called until the node stopped
+		}
 	}
 	if !f.outdated() {
 		n.vouches.enrol(roll, true)
@@ -113,6 +118,15 @@ func (n *Node) judgeFoundRoll() {
 // outdated reports whether the disk has proved to be an old one. Its roll has recorders that the peers have long struck off.
 func (f *rollFile) outdated() bool {
 	return f.wear.behind.Load() || f.wear.incarnations()[f.name] != f.incarnation
+}
+
+// age is the time since the file was written, or zero if that isn't known.
+func (f *rollFile) age() time.Duration {
+	info, err := f.fs.Stat(f.fs.PathJoin(f.dir, rollName))
+	if err != nil {
+		return 0
+	}
+	return max(time.Since(info.ModTime()), 0)
 }
 
 func (f *rollFile) read() (roll []protocol.Enrolled, err error) {

@@ -102,7 +102,7 @@ func (c *Client) newsOf(ctx context.Context, node string, known roll) []protocol
 	listed, _ := protocol.ListRoll.Call(ctx, c.wire.Peer(node), nil)
 	return slices.DeleteFunc(listed, func(e protocol.Enrolled) bool {
 		old, is := known[e.Session]
-		return e.Turn.Excused() || (is && e.Turn <= old.Turn)
+		return e.Turn.Excused() || (is && e.Turn <= old.Turn && !e.Undoes(old))
 	})
 }
 
