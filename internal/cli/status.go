@@ -137,8 +137,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 			printDamage(w, node.Status.Damage)
 		}
 		if node.Status != nil && node.Status.Stalled > 0 {
-			fmt.Fprintf(w, "%s: recorders that are connected, but over 10 s behind: %d. One that is so on every node counts as cut off.
-", render.Name(node.Name), node.Status.Stalled)
+			fmt.Fprintf(w, "%s: recorders that are connected, but over 10 s behind: %d. One that is so on every node counts as cut off.\n", render.Name(node.Name), node.Status.Stalled)
 		}
 		if node.Status != nil && node.Status.Erasing {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))

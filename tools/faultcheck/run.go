@@ -15,6 +15,7 @@ import (
 const (
 	roundTime = 50 * time.Millisecond
 	patience  = 2 * time.Minute // for any one command, or recorder's close
+	listEvery = 500 * time.Millisecond
 	askers    = 6
 )
 
@@ -40,6 +41,7 @@ type probe struct {
 
 	recorders map[string]*recorder.Recorder // by replica, as if each were a server
 	working   sync.WaitGroup
+	listed    map[lead]bool // by any call so far
 
 	mu    sync.Mutex
 	rooms []*room
@@ -50,7 +52,7 @@ func run(ctx context.Context, o options, enough <-chan time.Time, path string) (
 	if o.rounds < 6 || o.every <= 0 {
 		return errors.New("a room needs 6 rounds or more, and the time between rooms must be positive")
 	}
-	p := &probe{options: o, ending: make(chan struct{}), recorders: map[string]*recorder.Recorder{}}
+	p := &probe{options: o, ending: make(chan struct{}), recorders: map[string]*recorder.Recorder{}, listed: map[lead]bool{}}
 	if p.spools, err = os.MkdirTemp("", "faultcheck"); err != nil {
 		return err
 	}
@@ -66,6 +68,7 @@ func run(ctx context.Context, o options, enough <-chan time.Time, path string) (
 	}
 	if err == nil {
 		p.writeAndAsk(ctx, enough)
+		p.awaitHeldSkips(ctx)
 	}
 	for _, r := range p.recorders {
 		if r != nil {

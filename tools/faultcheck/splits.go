@@ -30,16 +30,34 @@ type listing struct {
 
 // keepListing asks for the split rooms twice a second. A call that fails lists nothing.
 func (p *probe) keepListing(ctx context.Context) {
-	seen := map[lead]bool{}
-	for p.pause(500 * time.Millisecond) {
-		var fresh listing
-		for _, l := range p.listSplits(ctx) {
-			if !seen[l] {
-				seen[l], fresh.New = true, append(fresh.New, l)
-			}
-		}
-		p.log.add(entry{Listing: &fresh})
+	for p.pause(listEvery) {
+		p.list(ctx)
 	}
+}
+
+// awaitHeldSkips is for when no recorder is cut off any more. It goes on listing
+// until the skips that the cuts held back are named, or the judge can call them overdue.
+func (p *probe) awaitHeldSkips(ctx context.Context) {
+	held := func(r *room) bool {
+		if r.truth.Culprit == nil || r.truth.Culprit.Kind != skipped || r.truth.Writer == silent {
+			return false
+		}
+		return p.listed[lead{Room: r.name, Kind: differs}] && !p.listed[lead{r.name, skipped, r.truth.Culprit.ID}]
+	}
+	for began := time.Now(); slices.ContainsFunc(p.rooms, held) && time.Since(began) <= maxUnlisted && ctx.Err() == nil; {
+		time.Sleep(listEvery)
+		p.list(ctx)
+	}
+}
+
+func (p *probe) list(ctx context.Context) {
+	var fresh listing
+	for _, l := range p.listSplits(ctx) {
+		if !p.listed[l] {
+			p.listed[l], fresh.New = true, append(fresh.New, l)
+		}
+	}
+	p.log.add(entry{Listing: &fresh})
 }
 
 func (p *probe) listSplits(ctx context.Context) []lead {

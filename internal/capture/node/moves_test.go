@@ -11,6 +11,8 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -117,5 +119,21 @@ func TestAFaithfulLoadOfAnUnheardSnapshotIsNoLead(t *testing.T) {
 		crash(peer)
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "the answer", r.watch()(), "refused unflushed []")
+	})
+}
+
+func TestADiffAtACutInsideAnUnheardRunSaysSo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		r.unload("a", "b")
+		r.freeze() // b applies the second and third events there
+		time.Sleep(15 * time.Second)
+		addOne(Must(home.Log("r", "a")), 2, 2)
+		Check(Must(home.Log("r", "b")).Restore(counterAt(3, 3)))
+		r.flush(home)
+		room, replayer := Must(timeline.Open(r.soon(), r.reader, "r")), replay.New(kv.Reducer{})
+		defer replayer.Close()
+		_, err := inspect.Match(room.Logs, replayer, source.Bound{})
+		Equal(r.T, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "an unheard run from position 2"), true)
 	})
 }

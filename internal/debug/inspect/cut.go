@@ -3,6 +3,7 @@ package inspect
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -222,7 +223,8 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 	} else if err := lostSource(forest, root); err != nil {
 		return nil, err
 	}
-	return nil, unreachableError{log.Replica, "its saved history starts after it, or never holds all of it"}
+	why := slices.Insert(runNotes(log, 1, end, false), 0, "its saved history starts after it, or never holds all of it")
+	return nil, unreachableError{log.Replica, strings.Join(why, "; ")}
 }
 
 // lostSource names what is missing of the records that a root's snapshot was taken from, if it says.
