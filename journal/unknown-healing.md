@@ -50,6 +50,7 @@ An expired split that the marks still know is listed as before.
 
 One run of `bench week --seed 43` on a loaded machine, with no run before the change to compare. With stable names 730 of 732 pages were right, and 2 were refused as `unflushed`.
 With pod names 714 were right, the same 2 refused, and 15 refused with records lost. One exited 2 because a log was rearranged during the read, which fails the benchmark. None of these rules gives those outcomes.
+That exit came from a log that changed on each try while a parent was awaited, and is a refusal now. The week wasn't run again.
 
 ## Still wrong
 

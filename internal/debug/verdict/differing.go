@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // The sweeper pages for replicas that differ though no split can be named. It goes only by a key, or by hashes that
@@ -40,6 +41,9 @@ func (f *findings) endApart(x, y *end, keys []string) bool {
 	if slices.ContainsFunc(keys, func(key string) bool { return f.lastValuesDiffer(x, y, key) }) {
 		return true
 	}
+	if strings.HasPrefix(keys[0], anyKey) && f.lastChecksDiffer(x, y) {
+		return true
+	}
 	what, err := f.lastDifference(x, y)
 	return err == nil && what != ""
 }
@@ -61,4 +65,31 @@ func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
 	ours, known := settled(x, y)
 	theirs, alsoKnown := settled(y, x)
 	return known && alsoKnown && ours != theirs
+}
+
+// lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes.
+func (f *findings) lastChecksDiffer(x, y *end) bool {
+	ours, ourCut := f.recentCheck(x)
+	theirs, theirCut := f.recentCheck(y)
+	if ours == nil || theirs == nil || ours.Rounded != theirs.Rounded {
+		return false
+	}
+	return ourCut.Contains(theirCut) && theirCut.Contains(ourCut) && ours.Extra.State != theirs.Extra.State
+}
+
+// recentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
+func (f *findings) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
+	for record, err := range e.life.Log.Backward(max(e.life.Base, e.pos-min(e.pos, lastRecords))+1, e.pos) {
+		if err != nil {
+			break
+		} else if record.Kind != history.Check {
+			continue
+		}
+		cut, err := f.extent.cutAt(record.Log.Replica, record.Pos)
+		if err != nil {
+			break
+		}
+		return record, cut
+	}
+	return nil, nil
 }
