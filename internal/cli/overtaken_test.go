@@ -85,7 +85,7 @@ func askAboutEnds(t *testing.T, before, after *counters) (*verdict.Report, error
 
 func TestALateTailMovesAPagesState(t *testing.T) {
 	report := Must(askAboutEnds(t, newCounters("a: x1-20 \n b: x1-5 from=a:15 x16 x17! x18-20"), newCounters("a: x1-20 \n b: x1-15 from=a:15 x16 x17! x18-20")))
-	Equal(t, "the verdict", reportGist(report), `split  misapplied x:17 on "b", lasting none`)
+	Equal(t, "the verdict", reportGist(report), `split  misapplied x:17 on "b", lasting none, suspect none, healed: no`)
 }
 
 func TestAPagesStateExpiresBeforeItIsJudged(t *testing.T) {
