@@ -7,14 +7,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/block"
 )
@@ -31,6 +33,9 @@ const (
 	mostStreams = 16
 	// longPart is a number of positions that is worth sharing among the lanes.
 	longPart = 1 << 16
+
+	// Imports give way later. Their own syncs slow the packs, of a node that recorders have just done without.
+	briskWhileImporting = 250 * time.Millisecond
 )
 
 // copier fetches blocks from peers and stores them as they are.
@@ -130,19 +135,19 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 		if err != nil {
 			return nil, errors.Join(saver.Wait(), err)
 		}
-		covered := coverageOf(blocks)
-		rest := covered.leaves(asked[answered:])
+		covered := holdings.CoverageOf(blocks)
+		rest := covered.Leaves(asked[answered:])
 		if slices.Equal(rest, asked) {
 			return nil, errors.Join(saver.Wait(), errGone(peer.Name(), rest))
 		}
-		gone = append(gone, covered.leaves(asked[:answered])...)
+		gone = append(gone, covered.Leaves(asked[:answered])...)
 		count = min(max(2*answered, leastPartsPerRead), mostPartsPerRead)
 		parts = slices.Replace(parts, 0, len(asked), rest...)
 		saver.Go(func() error {
 			if urgent {
 				return c.node.store.Import(blocks)
 			}
-			return c.node.importing.do(ctx, func() error { return c.node.store.Import(blocks) })
+			return c.node.importing.Do(ctx, func() error { return c.node.store.Import(blocks) })
 		})
 	}
 	return gone, saver.Wait()
@@ -165,7 +170,7 @@ func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, e
 
 // read returns some blocks, and the number of parts that the peer has answered for in full.
 func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (blocks []store.Block, answered int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, calls.Timeout)
 	defer cancel()
 	reply, err := protocol.CallCopy(ctx, peer, request)
 	if err != nil {
@@ -181,30 +186,4 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.Cop
 		c.bytes.Add(uint64(len(b.Block)))
 	}
 	return blocks, int(reply.Answered), nil
-}
-
-// coverage is the positions that some blocks hold.
-type coverage map[store.RunID]succession.Set
-
-func coverageOf(blocks []store.Block) coverage {
-	c := coverage{}
-	for _, b := range blocks {
-		for i := range b.Opened.Extents {
-			e := &b.Opened.Extents[i]
-			id := store.RunID{Room: b.Opened.Room, Replica: e.Replica, Epoch: e.Epoch}
-			c[id] = append(c[id], protocol.Interval{From: e.First, To: e.Last})
-		}
-	}
-	for id, intervals := range c {
-		c[id] = succession.SetOf(intervals)
-	}
-	return c
-}
-
-// leaves returns what the blocks don't hold of some parts.
-func (c coverage) leaves(parts []protocol.Part) (rest []protocol.Part) {
-	for _, p := range parts {
-		rest = append(rest, protocol.PartsOf(p.Log, p.Epoch, succession.Between(p.From, p.To).Without(c[runID(p.Log, p.Epoch)]))...)
-	}
-	return rest
 }

@@ -46,7 +46,7 @@ func (n *Node) damageIn(name string, room store.Room, lapsed bool) (damage []pro
 
 // superseded returns the positions of a run at which the log has another run's records.
 func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
-	held, err := n.holding(room, &replica)
+	held, err := n.rooms.Holding(room, &replica)
 	log := succession.Find(succession.Resolve([]succession.Answer{{Holding: held}}), replica)
 	if err != nil || log == nil {
 		return nil

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -13,12 +15,12 @@ import (
 )
 
 // A floor waits so long for the word of another node that has answered before. If that is in vain, none waits for it during homeRest.
-const homePatience, homeRest = 5 * peerPatience, 30 * peerPatience
+const homePatience, homeRest = 5 * calls.Patience, 30 * calls.Patience
 
 // copyFloors takes over the peer's expiry of records that aren't here. It leaves those that another node still has to the
 // round with that one: it may keep them for a late tail that the peer never had, and a floor after a tail hides it.
 func (r *round) copyFloors(ctx context.Context, rooms []string) error {
-	for rooms := range slices.Chunk(rooms, roomsPerCall) {
+	for rooms := range slices.Chunk(rooms, calls.MostRooms) {
 		elsewhere := r.keptElsewhere(ctx, rooms)
 		err := askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
 			return r.takeFloors(room, theirs, elsewhere[room])
@@ -57,7 +59,7 @@ func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[string]*k
 
 func (r *round) askKept(ctx context.Context, name string, rooms []string, all map[string]*kept) {
 	if at, was := r.copier.silentHomes.Load(name); !was || time.Since(at.(time.Time)) >= homeRest {
-		patience := peerPatience
+		patience := calls.Patience
 		if r.standing.hasHeard(name) {
 			patience = homePatience
 		}
@@ -84,7 +86,7 @@ func (r *round) askKept(ctx context.Context, name string, rooms []string, all ma
 // has reports whether a node has all of a run's records after one position and up to another, but those that it has expired.
 func (k *kept) has(id store.RunID, after, to history.Pos) bool {
 	return slices.ContainsFunc(k.answers, func(a succession.Answer) bool {
-		other := findRun(a.Holding, id.Replica, id.Epoch)
+		other := holdings.FindRun(a.Holding, id.Replica, id.Epoch)
 		return len(other.Extents) > 0 && other.Expired < to && isWhole(other, max(other.Expired, after), to)
 	})
 }
@@ -103,7 +105,7 @@ func (k *kept) hiddenTails(mine succession.Answer) (replicas []string) {
 }
 
 func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere *kept) error {
-	mine, err := r.holding(room, nil)
+	mine, err := r.rooms.Holding(room, nil)
 	if err != nil {
 		return err
 	}
@@ -111,9 +113,9 @@ func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere *
 	var past protocol.Past
 	for i, f := range theirs {
 		if i == 0 || f.Replica != theirs[i-1].Replica {
-			past = findLog(mine, f.Replica).Past()
+			past = holdings.FindLog(mine, f.Replica).Past()
 		}
-		id, run := store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}, findRun(mine, f.Replica, f.Epoch)
+		id, run := store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}, holdings.FindRun(mine, f.Replica, f.Epoch)
 		newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
 		if len(newer) == 0 {
 			continue
@@ -127,8 +129,8 @@ func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere *
 	if err := r.store.Expire(room, floors); err != nil {
 		return err
 	}
-	if mine, err = r.holding(room, nil); err != nil {
+	if mine, err = r.rooms.Holding(room, nil); err != nil {
 		return err
 	}
-	return r.forgetSpent(room, mine) // the oldest run's floor is what the runs before it were kept for
+	return r.rooms.ForgetSpent(room, mine) // the oldest run's floor is what the runs before it were kept for
 }

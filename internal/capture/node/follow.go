@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -16,16 +18,21 @@ import (
 // what their records cost to capture, and have a deadline of their own.
 const briskWhileFollowing = 2 * time.Second
 
+// Changed returns a page of the rooms that have changed since a cursor.
+func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
+	return n.rooms.Changed(since)
+}
+
 // Busy lists the rooms that may be getting many records.
 func (n *Node) Busy() []string { return n.store.Busy() }
 
 func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowRequest, reply *protocol.FollowWriter) error {
-	if err := checkBatch(len(requests), protocol.MaxBatch); err != nil {
+	if err := calls.CheckBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err
 	}
-	return n.following.do(ctx, func() error {
+	return n.following.Do(ctx, func() error {
 		var memory store.RoomMemory
-		for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
+		for i := 0; i < len(requests) && len(reply.Body) < calls.ReplyBytes && ctx.Err() == nil; i++ {
 			reply.Room()
 			if err := n.followRoom(&requests[i], &memory, reply); err != nil {
 				return err
@@ -73,7 +80,7 @@ func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMem
 	}
 	take := func(l store.Loose) { reply.Loose(wanted[l.Want], l.Pos, l.Twin, l.Content) }
 	// A room gets a whole budget, since half an answer is of no use.
-	return n.store.ReadLoose(request.Room, wants, replyBytes, take, func(blocks []store.Block) {
+	return n.store.ReadLoose(request.Room, wants, calls.ReplyBytes, take, func(blocks []store.Block) {
 		encoded := make([][]byte, len(blocks))
 		for i, b := range blocks {
 			encoded[i] = b.Data
@@ -87,6 +94,6 @@ func (n *Node) continues(room string, log []store.Log, mark protocol.Bookmark) b
 	if runs := log[0].Runs; log[0].Replica != mark.Replica || len(runs) == 1 {
 		return log[0].Replica == mark.Replica && runs[0].Epoch == mark.Epoch
 	}
-	held, err := describeRoom(n.store, room, store.Room{Logs: log}, nil)
+	held, err := holdings.Describe(n.store, room, store.Room{Logs: log}, nil)
 	return err == nil && succession.Continues(held.Logs[0], mark.Epoch, mark.From)
 }

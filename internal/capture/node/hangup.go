@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -73,7 +74,7 @@ func (n *Node) sightings(_ context.Context, _ *wire.Session, sessions []protocol
 			}
 		}
 	}
-	return seen, checkBatch(len(sessions), protocol.MaxBatch)
+	return seen, calls.CheckBatch(len(sessions), protocol.MaxBatch)
 }
 
 // closing is the end of a session's connection to this node.

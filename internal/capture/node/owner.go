@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -113,7 +114,7 @@ func findBirth(fs disk.FS, dir string) (b birth, overwritten bool, err error) {
 
 // checkBirth has the node fall behind if its files have been put back from a copy, since nothing says how old that is.
 func (w *wear) checkBirth(fs disk.FS, dir string) error {
-	known, err := loadMeta[birth](w.store, birthKey)
+	known, err := meta.Load[birth](w.store, meta.Birth)
 	if err != nil {
 		return err
 	}
@@ -122,7 +123,7 @@ func (w *wear) checkBirth(fs disk.FS, dir string) error {
 		err = w.fallBehind()
 	}
 	if err == nil && found != known && found[0].Number != 0 {
-		_ = w.store.NoteMeta(birthKey, protocol.Encode(found)) // a failed store stays as it is
+		_ = w.store.NoteMeta(meta.Birth, protocol.Encode(found)) // a failed store stays as it is
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -91,7 +92,7 @@ func (n *Node) excuse(ctx context.Context, _ *wire.Session, roll []protocol.Enro
 }
 
 func (n *Node) copyRoll(ctx context.Context, peer *wire.Peer) error {
-	roll, err := ask(ctx, peer, protocol.ListRoll, nil)
+	roll, err := calls.Ask(ctx, peer, protocol.ListRoll, nil)
 	n.vouches.enrol(roll, false)
 	return err
 }
@@ -107,12 +108,12 @@ func (n *Node) tendRoll(ctx context.Context) {
 		absent, excused := n.vouches.prune(time.Since(apart), away)
 		for excused := range slices.Chunk(excused, protocol.MaxBatch) {
 			asked := time.Now()
-			for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.Sightings, excused) {
+			for _, answer := range client.AskEach(ctx, n.cluster, m, calls.Patience/2, protocol.Sightings, excused) {
 				n.vouches.recall(excused, answer.Reply, asked)
 			}
 		}
 		for absent := range slices.Chunk(absent, protocol.MaxBatch) {
-			for i, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.ListRoll, absent) {
+			for i, answer := range client.AskEach(ctx, n.cluster, m, calls.Patience/2, protocol.ListRoll, absent) {
 				if m.Nodes[i].Name != n.name { // or it would confirm its own hearsay
 					n.vouches.enrol(answer.Reply, false)
 				}

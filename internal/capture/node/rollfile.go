@@ -14,13 +14,12 @@ import (
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 const (
 	rollName = "roll"
-	// absentKey is where a node with no such file has stored the absent.
-	absentKey = "absent"
 	// restPerEntry gathers the changes of a large roll into few writes.
 	restPerEntry = 20 * time.Microsecond
 )
@@ -82,7 +81,7 @@ func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
 	roll, err := f.read()
 	if errors.Is(err, os.ErrNotExist) {
 		var stored struct{ Absent []protocol.FirstEnrolled }
-		stored, err = loadMeta[struct{ Absent []protocol.FirstEnrolled }](n.store, absentKey)
+		stored, err = meta.Load[struct{ Absent []protocol.FirstEnrolled }](n.store, meta.Absent)
 		roll = withTurns(stored.Absent)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -25,7 +26,7 @@ func (r *round) inTurn(ctx context.Context, t *turn, work func() error) error {
 	for busy := t.take(r.peer, mine); busy != nil; busy = t.take(r.peer, mine) {
 		select {
 		case <-busy:
-		case <-time.After(peerPatience / 4):
+		case <-time.After(calls.Patience / 4):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -38,7 +39,7 @@ func (r *round) inTurn(ctx context.Context, t *turn, work func() error) error {
 func (t *turn) take(peer *wire.Peer, mine chan struct{}) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.over != nil && t.holder.Silence() < peerPatience {
+	if t.over != nil && t.holder.Silence() < calls.Patience {
 		return t.over
 	}
 	t.holder, t.over = peer, mine

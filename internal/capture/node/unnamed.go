@@ -10,6 +10,9 @@ import (
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -20,7 +23,7 @@ import (
 func (n *Node) claimUnnamed(fs disk.FS, dir string) error {
 	doubtful := false
 	for _, node := range n.view.Map().Nodes { // a node notes the wear of all but itself
-		wear, err := n.store.Meta(witnessKey + node.Name)
+		wear, err := n.store.Meta(meta.Witness + node.Name)
 		if err != nil {
 			return err
 		} else if node.Name == n.name && wear != nil {
@@ -34,7 +37,7 @@ func (n *Node) claimUnnamed(fs disk.FS, dir string) error {
 	}
 	// It may be that peer's, from before this node joined. With no generation, any witness finds it behind.
 	if doubtful {
-		if err := saveMeta(n.store, generationKey, 0); errors.Is(err, store.ErrFull) {
+		if err := meta.Save(n.store, meta.Generation, 0); errors.Is(err, store.ErrFull) {
 			return nil // a full disk must stay readable, and the next start looks again
 		} else if err != nil {
 			return err
@@ -53,7 +56,7 @@ func (n *Node) prove(ctx context.Context, fs disk.FS, dir string) {
 	if n.unproven.Load() {
 		n.log.Warn("waiting for a peer that knows this data, which is an earlier release's; an empty file here says that it is the node's own", "file", fs.PathJoin(dir, ownerFile))
 	}
-	for n.unproven.Load() && wait.For(ctx, peerPatience/5) == nil {
+	for n.unproven.Load() && wait.For(ctx, calls.Patience/5) == nil {
 		if own, err := n.askIfOwn(ctx, fs, dir); err != nil {
 			n.store.Fail(fmt.Errorf("%w: %w", store.ErrStale, err))
 			return
@@ -70,7 +73,7 @@ func (n *Node) prove(ctx context.Context, fs disk.FS, dir string) {
 // node's own if a peer knows one of its runs. It passes for that if the peers have no rooms, of which one may be down. It is another
 // cluster's, which is an error, if none knows any though a ready home has answered, or all have.
 func (n *Node) askIfOwn(ctx context.Context, fs disk.FS, dir string) (own bool, _ error) {
-	rooms, _, err := n.roomsFrom("")
+	rooms, _, err := n.rooms.From("")
 	if rooms = slices.DeleteFunc(rooms, n.isErased); err != nil || len(rooms) == 0 {
 		return err == nil, err
 	}
@@ -79,7 +82,7 @@ func (n *Node) askIfOwn(ctx context.Context, fs disk.FS, dir string) (own bool, 
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, peer := range peers {
 		asking.Go(func() error {
-			return n.liken(ctx, n.cluster.Wire().Peer(peer.Name), rooms[:min(len(rooms), roomsPerCall)], &words[i])
+			return n.liken(ctx, n.cluster.Wire().Peer(peer.Name), rooms[:min(len(rooms), calls.MostRooms)], &words[i])
 		})
 	}
 	if err := asking.Wait(); errors.Is(err, errShared) {
@@ -109,7 +112,7 @@ var errShared = errors.New("a peer knows one of the store's runs")
 // the first that both have. A peer that doesn't answer is no error.
 func (n *Node) liken(ctx context.Context, peer *wire.Peer, first []string, l *likeness) error {
 	compare := func(rooms []string) (answered bool, _ error) {
-		ctx, cancel := context.WithTimeout(ctx, 3*peerPatience)
+		ctx, cancel := context.WithTimeout(ctx, 3*calls.Patience)
 		defer cancel()
 		reply, silence := protocol.Head.Call(ctx, peer, protocol.HeadRequest{Rooms: rooms, Some: true})
 		for i, theirs := range reply.Rooms[:min(len(reply.Rooms), len(rooms))] {
@@ -127,8 +130,8 @@ func (n *Node) liken(ctx context.Context, peer *wire.Peer, first []string, l *li
 		return err
 	}
 	var common []string
-	for from, more := "", true; more && len(common) < roomsPerCall; {
-		limited, cancel := context.WithTimeout(ctx, 3*peerPatience)
+	for from, more := "", true; more && len(common) < calls.MostRooms; {
+		limited, cancel := context.WithTimeout(ctx, 3*calls.Patience)
 		page, silence := protocol.Rooms.Call(limited, peer, protocol.RoomsRequest{From: from})
 		if cancel(); silence != nil {
 			return nil //nolint:nilerr // it hasn't answered
@@ -137,7 +140,7 @@ func (n *Node) liken(ctx context.Context, peer *wire.Peer, first []string, l *li
 			mine, err := n.store.Room(room)
 			if err != nil {
 				return err
-			} else if len(mine.Logs) > 0 && len(common) < roomsPerCall {
+			} else if len(mine.Logs) > 0 && len(common) < calls.MostRooms {
 				common = append(common, room)
 			}
 			l.hasRooms, from = true, room+"\x00"
@@ -154,7 +157,7 @@ func (n *Node) liken(ctx context.Context, peer *wire.Peer, first []string, l *li
 func shareARun(mine store.Room, theirs protocol.Holding) bool {
 	for _, log := range mine.Logs {
 		for _, run := range log.Runs {
-			if findLog(theirs, log.Replica).Run(run.Epoch) != nil {
+			if holdings.FindLog(theirs, log.Replica).Run(run.Epoch) != nil {
 				return true
 			}
 		}

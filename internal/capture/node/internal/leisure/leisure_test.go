@@ -1,4 +1,4 @@
-package node
+package leisure
 
 import (
 	"testing"
@@ -10,20 +10,20 @@ import (
 
 func TestLeisureGivesWayWhilePacksAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var p pressure
-		l := newLeisure(&p, brisk)
+		var p Pressure
+		l := NewGate(&p, Brisk)
 		stepAfterPacksOf := func(took time.Duration) time.Duration {
 			for range 1000 {
-				p.note(time.Now().Add(-took))
+				p.Note(time.Now().Add(-took))
 			}
 			began := time.Now()
-			Check(l.do(t.Context(), func() error { time.Sleep(time.Millisecond); return nil }))
+			Check(l.Do(t.Context(), func() error { time.Sleep(time.Millisecond); return nil }))
 			return time.Since(began)
 		}
 		Equal(t, "brisk", stepAfterPacksOf(20*time.Millisecond), time.Millisecond)
 		Equal(t, "slow", stepAfterPacksOf(160*time.Millisecond), 4*time.Millisecond)
 		Equal(t, "overloaded", stepAfterPacksOf(time.Minute), 16*time.Millisecond)
 		time.Sleep(2 * time.Second)
-		Equal(t, "pressure with no packs", p.felt(), time.Duration(0))
+		Equal(t, "pressure with no packs", p.Felt(), time.Duration(0))
 	})
 }

@@ -1,4 +1,4 @@
-package node
+package holdings
 
 import (
 	"testing"
@@ -20,6 +20,6 @@ func TestARunWhoseFloorRisesWhileItIsDescribedKeepsItsChain(t *testing.T) {
 	expire(5)
 	stale := Must(s.Room("r"))
 	expire(10)
-	run := Must(describeRoom(s, "r", stale, nil)).Logs[0].Runs[0]
+	run := Must(Describe(s, "r", stale, nil)).Logs[0].Runs[0]
 	Equal(t, "the chain at its floor", run.Extents[0].Chain, chainAt(run.Expired))
 }

@@ -1,0 +1,35 @@
+package holdings
+
+import (
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+const roomsPerPage = 8192
+
+// From returns a page of the rooms' names, in order, from one on.
+func (r *Rooms) From(from string) (page []string, more bool, err error) {
+	for room, err := range r.store.Rooms(from) {
+		if err != nil || len(page) == roomsPerPage {
+			return page, true, err
+		}
+		page = append(page, room)
+	}
+	return page, false, nil
+}
+
+// Changed returns a page of the rooms that have changed since a cursor.
+func (r *Rooms) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
+	next = since
+	if since.From == "" {
+		rooms, now, complete := r.store.Changed(store.Cursor{Life: since.Life, Serial: since.Serial})
+		if next = (protocol.Cursor{Life: now.Life, Serial: now.Serial}); complete && since != (protocol.Cursor{}) {
+			return rooms, next, nil
+		}
+	}
+	rooms, more, err := r.From(since.From)
+	if next.From = ""; more && err == nil {
+		next.From = rooms[len(rooms)-1] + "\x00"
+	}
+	return rooms, next, err
+}
