@@ -1,6 +1,6 @@
 # During an upgrade, `bisect` agreed once an old recorder was paused
 
-Status: fixed; the residue is a limit
+Status: fixed, and the fix later removed: it concerns only programs older than cfadaba
 
 **Found by** a model tester of the fixes to the cluster.
 
@@ -10,7 +10,7 @@ Status: fixed; the residue is a limit
 
 **Fix.** An old recorder hangs up after the handshake, so a node learns only its address and its credential's name. That pair now goes on the roll, which is stored and shared as before. It is excused by a recorder of this version that first calls from there, or sends a spool, after the last try, and leaves no unknown spool in its folder, or by `seal --silent-for`. A credential that may also read must keep trying for a second, since an old debugger tries for less.
 
-**Test.** `TestARecorderOfAnotherVersionMayHoldAnyRoom` and `TestWhatEndsTheWaitForARecorderOfAnotherVersion` in `internal/capture/node`. The first wanted `agree` once the tries stop, which is this bug: a pause and an end leave the nodes the same.
+**Test.** None is left. The fix and its tests [were removed](../node-split.md#the-knock): stop every recorder older than cfadaba before upgrading its nodes, or upgrade to cfadaba first.
 
 **Cost.** If an old recorder's successor has another address or credential, or there is none, closed rooms are refused until `seal --silent-for`. So they are [in some other cases](upgrade-refuses-closed-rooms-after-old-programs-have-gone.md).
 
@@ -18,4 +18,4 @@ Status: fixed; the residue is a limit
 
 **Residue.** Old recorders that share an address and a credential count as one, so the upgrade of one excuses another that is paused just then. One that is paused or cut off from before the nodes' upgrade is [a server that has never reached a node](agree-over-unheard-move.md).
 
-**[Rule](../unheard-runs.md).** It concerns only releases before cfadaba, whose recorders never call. `TestNoNodeCanTellWhatKnocks` plays both pasts. Stop all such recorders of one address before starting a new one.
+**[Rule](../unheard-runs.md).** It concerns only releases before cfadaba, whose recorders never call. Stop all such recorders of one address before starting a new one.

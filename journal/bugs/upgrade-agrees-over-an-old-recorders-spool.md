@@ -1,6 +1,6 @@
 # During an upgrade, `bisect` agreed over a split that waited in an old recorder's spool
 
-Status: fixed
+Status: fixed, and the fix later removed: it concerns only programs older than cfadaba
 
 **Found by** a model tester of the cluster and its upgrade.
 
@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Such a recorder tries to connect at least twice a second. A node now lets it finish the handshake, and so learns its credential before it refuses it. A roll call fails as for a recorder that is cut off if one with a recorder's role tries after the call. It waits for that for up to 1.5 s after the last try, or after the node's restart.
 
-**Test.** `TestARecorderOfAnotherVersionMayHoldAnyRoom` in `internal/capture/node`.
+**Test.** None is left. The fix and its tests [were removed](../node-split.md#the-knock): stop every recorder older than cfadaba before upgrading its nodes, or upgrade to cfadaba first.
 
 **Cost.** Closed rooms get no `agree` until the last old recorder has stopped, nor while an old sweeper runs with a credential that may also record. After a restart of all nodes, a roll call in the first 1.5 s waits for their end. A roll call's reply has one more field.
 

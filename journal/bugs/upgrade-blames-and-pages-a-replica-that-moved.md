@@ -1,6 +1,6 @@
 # During an upgrade, a healthy replica that moved was named for `skipped`
 
-Status: fixed
+Status: fixed, and the fix later removed: it concerns only programs older than cfadaba
 
 **Found by** a model tester of the operator's tools.
 
@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** While such a recorder tries to connect, a node's head says that nothing is vouched for.
 
-**Test.** `TestARunOnARecorderOfAnotherVersionMayLieBetweenOthers` in `internal/capture/node`.
+**Test.** None is left. The fix and its tests [were removed](../node-split.md#the-knock): stop every recorder older than cfadaba before upgrading its nodes, or upgrade to cfadaba first.
 
 **Cost.** Until the last old recorder has stopped, a room is refused if one of its logs has a second run with automatic positions, or begins with a restore in such a run.
 

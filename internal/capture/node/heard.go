@@ -8,9 +8,6 @@ func (v *vouches) heardThrough(partition cluster.Partition) (running, all int64)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
-	if v.knocked > 0 && now-v.knocked < pokeAbsent { // a recorder of another version never vouches
-		return 0, 0
-	}
 	oldestRunning, oldest := now, now
 	for _, s := range v.sessions {
 		if !s.awaited() {

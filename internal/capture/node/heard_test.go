@@ -231,22 +231,6 @@ func TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts(t *testing.T) {
 	}
 }
 
-func TestARunOnARecorderOfAnotherVersionMayLieBetweenOthers(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.retain(time.Hour)
-		r.unload("a", "b")
-		defer r.knock(cluster.RoleRecorder)() // where b applies the second event
-		home := r.recorder("home")
-		time.Sleep(10 * time.Second)
-		addOne(Must(home.Log("r", "a")), 2, 2)
-		addOne(Must(home.Log("r", "a")), 3, 3)
-		addOne(Must(home.Log("r", "b")), 3, 3)
-		r.flush(home)
-		time.Sleep(10 * time.Second)
-		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
-	})
-}
-
 func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing.T) {
 	for name, c := range map[string]struct {
 		members []string

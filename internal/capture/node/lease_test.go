@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
@@ -31,10 +30,6 @@ func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 			r.kill(r.names()...)
 			Check(idle.Close(r.soon()))
 			r.start(r.names()...)
-		},
-		"it was an old debugger": func(r *rig) {
-			defer r.knock(cluster.RoleRecorder | cluster.RoleReader)()
-			time.Sleep(3 * time.Second)
 		},
 	} {
 		for _, hinted := range []bool{false, true} {

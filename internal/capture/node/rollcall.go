@@ -80,6 +80,6 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 			reply.Lapsed = append(reply.Lapsed, id)
 		}
 	}
-	reply.Recorders, reply.OtherVersion = v.connected, v.awaitKnock(ctx, call.began)
+	reply.Recorders = v.connected
 	return reply, ctx.Err()
 }
