@@ -1,4 +1,4 @@
-package node
+package liveness
 
 import (
 	"encoding/binary"

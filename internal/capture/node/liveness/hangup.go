@@ -1,4 +1,4 @@
-package node
+package liveness
 
 import (
 	"context"
@@ -27,17 +27,17 @@ const (
 )
 
 // noteClosed takes in the end of a connection on which a session has called.
-func (v *vouches) noteClosed(s *session, from *wire.Session) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	switch now := v.now(); {
+func (r *Roll) noteClosed(s *session, from *wire.Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch now := r.now(); {
 	case s.connection != from.Context() || s.turn.Excused():
 	case now-s.met > hangUpWithin: // its last call may have waited as long, in a paused node's socket
 		s.last = s.met
 	case from.HungUp():
 		s.closed = now
 		select {
-		case v.closes <- struct{}{}:
+		case r.closes <- struct{}{}:
 		default:
 		}
 	}
@@ -49,26 +49,25 @@ func (s *session) isStuck() bool {
 	return !s.waits && slices.ContainsFunc(s.apart, func(p straggler) bool { return s.last-max(p.vouched, p.opened, s.first) > protocol.MaxLag })
 }
 
-// noteOpenings takes in those of some claims that name their recorders.
-func (v *vouches) noteOpenings(claims []protocol.LogClaim) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+// NoteOpenings takes in those of some claims that name their recorders.
+func (r *Roll) NoteOpenings(claims []protocol.LogClaim) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for i := range claims {
-		if s := v.sessions[claims[i].Claim.Session]; s != nil && len(s.apart) > 0 {
+		if s := r.sessions[claims[i].Claim.Session]; s != nil && len(s.apart) > 0 {
 			if p := s.stragglerIn(cluster.PartitionOf(claims[i].Log.Room)); p != nil {
-				p.opened = v.now()
+				p.opened = r.now()
 			}
 		}
 	}
 }
 
-func (n *Node) sightings(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]protocol.Sighting, error) {
-	v := n.vouches
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now, seen := v.now(), make([]protocol.Sighting, len(sessions))
+func (r *Roll) sightings(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]protocol.Sighting, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, seen := r.now(), make([]protocol.Sighting, len(sessions))
 	for i, id := range sessions {
-		if s := v.sessions[id]; s != nil && s.met > 0 && (s.closed == 0 || !s.isStuck()) {
+		if s := r.sessions[id]; s != nil && s.met > 0 && (s.closed == 0 || !s.isStuck()) {
 			if seen[i].Met = now - s.met; s.closed > 0 {
 				seen[i].Closed = now - s.closed
 			}
@@ -108,31 +107,31 @@ func (t testimony) showsKill(nodes int) bool {
 	return closes > nodes/2
 }
 
-// watchHangUps asks the peers about each closing for a while. Later the node that would have objected might have forgotten.
-func (n *Node) watchHangUps(ctx context.Context) {
+// WatchHangUps asks the peers about each closing for a while. Later the node that would have objected might have forgotten.
+func (r *Roll) WatchHangUps(ctx context.Context, nodes *client.Client) {
 	for heard := map[closing]testimony{}; ; {
 		if len(heard) == 0 {
 			select {
-			case <-n.vouches.closes:
+			case <-r.closes:
 			case <-ctx.Done():
 			}
 		}
 		if wait.For(ctx, witnessInterval) != nil {
 			return
 		}
-		heard = n.vouches.unexplained(heard)
+		heard = r.unexplained(heard)
 		for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
-			n.hearWitnesses(ctx, batch, heard)
+			r.hearWitnesses(ctx, nodes, batch, heard)
 		}
 	}
 }
 
 // unexplained lists the recent closings that aren't known to be kills, with what has been heard of them.
-func (v *vouches) unexplained(heard map[closing]testimony) map[closing]testimony {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now, open := v.now(), map[closing]testimony{}
-	for id, s := range v.sessions {
+func (r *Roll) unexplained(heard map[closing]testimony) map[closing]testimony {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, open := r.now(), map[closing]testimony{}
+	for id, s := range r.sessions {
 		if c := (closing{id, s.closed}); s.closed > 0 && now-s.closed <= hangUpWithin && !s.hungUp && !s.turn.Excused() {
 			if open[c] = heard[c]; open[c] == nil {
 				open[c] = testimony{}
@@ -142,13 +141,13 @@ func (v *vouches) unexplained(heard map[closing]testimony) map[closing]testimony
 	return open
 }
 
-func (n *Node) hearWitnesses(ctx context.Context, closings []closing, heard map[closing]testimony) {
+func (r *Roll) hearWitnesses(ctx context.Context, nodes *client.Client, closings []closing, heard map[closing]testimony) {
 	sessions := make([]protocol.Session, len(closings))
 	for i, c := range closings {
 		sessions[i] = c.session
 	}
-	m, asked := n.view.Map(), time.Now()
-	for k, answer := range client.AskEach(ctx, n.cluster, m, witnessPatience, protocol.Sightings, sessions) {
+	m, asked := nodes.Map(), time.Now()
+	for k, answer := range client.AskEach(ctx, nodes, m, witnessPatience, protocol.Sightings, sessions) {
 		for i, seen := range answer.Reply[:min(len(answer.Reply), len(closings))] {
 			s := sighted{met: asked.Add(-seen.Met)}
 			if seen.Closed > 0 {
@@ -159,11 +158,10 @@ func (n *Node) hearWitnesses(ctx context.Context, closings []closing, heard map[
 			}
 		}
 	}
-	v := n.vouches
-	v.mu.Lock()
-	defer v.mu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, c := range closings {
-		s, count := v.sessions[c.session], len(m.Nodes)
+		s, count := r.sessions[c.session], len(m.Nodes)
 		if s == nil || s.closed != c.at {
 			continue
 		}
@@ -171,7 +169,7 @@ func (n *Node) hearWitnesses(ctx context.Context, closings []closing, heard map[
 			count = min(count, max(len(heard[c]), 2))
 		}
 		if heard[c].showsKill(count) {
-			v.setHungUp(s, true)
+			r.setHungUp(s, true)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package liveness
 
 import (
 	"bytes"
@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,9 +24,11 @@ const (
 	rollName = "roll"
 	// restPerEntry gathers the changes of a large roll into few writes.
 	restPerEntry = 20 * time.Microsecond
+	// recheckInterval is how often a failed write is tried again, and the file's word is doubted.
+	recheckInterval = time.Second
 )
 
-// ledger is how far the roll's file has followed it. It is guarded by vouches.mu.
+// ledger is how far the roll's file has followed it. It is guarded by Roll.mu.
 type ledger struct {
 	unstored chan struct{} // has a value while there is a change that no write has begun on
 	next     chan struct{} // closed when the next write to begin is over
@@ -40,11 +44,11 @@ func (l *ledger) noteChange() {
 }
 
 // awaitStored lets go of the lock until the roll is stored as it stands, or the disk has failed to.
-func (v *vouches) awaitStored(ctx context.Context) {
-	next := v.next
-	v.noteChange()
-	v.mu.Unlock()
-	defer v.mu.Lock()
+func (r *Roll) awaitStored(ctx context.Context) {
+	next := r.next
+	r.noteChange()
+	r.mu.Unlock()
+	defer r.mu.Lock()
 	select {
 	case <-next:
 	case <-ctx.Done():
@@ -52,41 +56,59 @@ func (v *vouches) awaitStored(ctx context.Context) {
 }
 
 // dropHearsay strikes off those that neither a call nor a peer has confirmed.
-func (v *vouches) dropHearsay() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, s := range v.sessions {
+func (r *Roll) dropHearsay() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.sessions {
 		if s.hearsay {
 			s.attendance = attendance{}
-			v.noteChange()
+			r.noteChange()
 		}
 	}
 }
 
-// rollFile keeps the roll for when all nodes stop at once. It is replaced whole.
+// File keeps the roll for when all nodes stop at once. It is replaced whole.
 //
 //	| the entries, as a message of package protocol | xxh3 of the above: 8 |
-type rollFile struct {
-	*Node
-	fs          disk.FS
-	dir         string
+type File struct {
+	FileOptions
+	roll        *Roll
 	incarnation uint64 // the node's, when it was read
 	stale       bool   // its last write had failed, so it may have missed excuses that the peers no longer remember
+	// found is the roll that was on the disk, until JudgeFound.
+	found atomic.Pointer[[]protocol.Enrolled]
 }
 
-// loadRoll takes in the stored roll. Without it there are still the peers.
-func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
-	_, absent := fs.Stat(fs.PathJoin(dir, rollName+".new"))
-	f := &rollFile{n, fs, dir, n.wear.incarnations()[n.name], absent == nil}
+// Disk tells whether the disk that the file is on is an old one.
+type Disk interface {
+	Behind() bool
+	Incarnation() uint64
+}
+
+// FileOptions are all required.
+type FileOptions struct {
+	FS    disk.FS
+	Dir   string
+	Disk  Disk
+	Index meta.Store // where the roll is, in data from before there was a file
+	// HeardAllPeers reports whether the node has peers, and has taken the roll of each.
+	HeardAllPeers func() bool
+	Logger        *slog.Logger
+}
+
+// Load takes in the stored roll. Without it there are still the peers.
+func (r *Roll) Load(options FileOptions) *File {
+	_, absent := options.FS.Stat(options.FS.PathJoin(options.Dir, rollName+".new"))
+	f := &File{FileOptions: options, roll: r, incarnation: options.Disk.Incarnation(), stale: absent == nil}
 	roll, err := f.read()
 	if errors.Is(err, os.ErrNotExist) {
 		var stored struct{ Absent []protocol.FirstEnrolled }
-		stored, err = meta.Load[struct{ Absent []protocol.FirstEnrolled }](n.store, meta.Absent)
+		stored, err = meta.Load[struct{ Absent []protocol.FirstEnrolled }](f.Index, meta.Absent)
 		roll = withTurns(stored.Absent)
 	}
 	if err != nil {
-		n.log.Warn("can't read the roll of recorders", "error", err)
-		n.vouches.noteChange()
+		f.Logger.Warn("can't read the roll of recorders", "error", err)
+		r.noteChange()
 	}
 	age := f.age()
 	for i := range roll {
@@ -97,39 +119,39 @@ func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
 		}
 	}
 	if !f.outdated() {
-		n.vouches.enrol(roll, true)
+		r.enrol(roll, true)
 	}
-	n.foundRoll.Store(&roll)
+	f.found.Store(&roll)
 	return f
 }
 
-// judgeFoundRoll is for a node that is behind and has heard all its peers. If they are all behind or new too, no roll is better than its own.
-func (n *Node) judgeFoundRoll() {
-	if found := n.foundRoll.Load(); found != nil && !n.wear.hasFilledWitness.Load() {
-		n.vouches.enrol(*found, false)
+// JudgeFound is for a node that is behind and has heard all its peers. If they are all behind or new too, no roll is better than its own.
+func (f *File) JudgeFound(hasFilledWitness bool) {
+	if found := f.found.Load(); found != nil && !hasFilledWitness {
+		f.roll.enrol(*found, false)
 	}
-	n.foundRoll.Store(nil)
-	n.vouches.mu.Lock()
-	defer n.vouches.mu.Unlock()
-	n.vouches.noteChange()
+	f.found.Store(nil)
+	f.roll.mu.Lock()
+	defer f.roll.mu.Unlock()
+	f.roll.noteChange()
 }
 
 // outdated reports whether the disk has proved to be an old one. Its roll has recorders that the peers have long struck off.
-func (f *rollFile) outdated() bool {
-	return f.wear.behind.Load() || f.wear.incarnations()[f.name] != f.incarnation
+func (f *File) outdated() bool {
+	return f.Disk.Behind() || f.Disk.Incarnation() != f.incarnation
 }
 
 // age is the time since the file was written, or zero if that isn't known.
-func (f *rollFile) age() time.Duration {
-	info, err := f.fs.Stat(f.fs.PathJoin(f.dir, rollName))
+func (f *File) age() time.Duration {
+	info, err := f.FS.Stat(f.FS.PathJoin(f.Dir, rollName))
 	if err != nil {
 		return 0
 	}
 	return max(time.Since(info.ModTime()), 0)
 }
 
-func (f *rollFile) read() (roll []protocol.Enrolled, err error) {
-	file, err := f.fs.Open(f.fs.PathJoin(f.dir, rollName))
+func (f *File) read() (roll []protocol.Enrolled, err error) {
+	file, err := f.FS.Open(f.FS.PathJoin(f.Dir, rollName))
 	if err != nil {
 		return nil, err
 	}
@@ -155,48 +177,48 @@ func decodeRoll(content []byte) (roll []protocol.Enrolled, err error) {
 	return roll, err
 }
 
-func (f *rollFile) write(roll []protocol.Enrolled) error {
-	path := f.fs.PathJoin(f.dir, rollName)
-	file, err := f.fs.Create(path+".new", "")
+func (f *File) write(roll []protocol.Enrolled) error {
+	path := f.FS.PathJoin(f.Dir, rollName)
+	file, err := f.FS.Create(path+".new", "")
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(encodeRoll(roll))
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = f.fs.Rename(path+".new", path)
+		err = f.FS.Rename(path+".new", path)
 	}
 	if err != nil {
 		return err
 	}
-	return disk.SyncDir(f.fs, f.dir)
+	return disk.SyncDir(f.FS, f.Dir)
 }
 
-// keep stores the roll whenever it has changed.
-func (f *rollFile) keep(ctx context.Context) {
-	v, failing := f.vouches, false
-	survey := time.NewTicker(surveyInterval)
-	defer survey.Stop()
+// Keep stores the roll whenever it has changed.
+func (f *File) Keep(ctx context.Context) {
+	r, failing := f.roll, false
+	recheck := time.NewTicker(recheckInterval)
+	defer recheck.Stop()
 	for ctx.Err() == nil {
 		select {
-		case <-v.unstored:
-		case <-survey.C:
-			if m := f.view.Map(); f.outdated() || (f.stale && len(m.Nodes) > 1 && f.standing.heardAll(m)) {
-				v.dropHearsay()
+		case <-r.unstored:
+		case <-recheck.C:
+			if f.outdated() || (f.stale && f.HeardAllPeers()) {
+				r.dropHearsay()
 			}
 			if !failing {
 				continue
 			}
 		case <-ctx.Done():
-			if len(v.unstored) == 0 {
+			if len(r.unstored) == 0 {
 				return
 			}
 		}
-		v.mu.Lock()
-		done := v.next
-		v.next = make(chan struct{})
-		v.mu.Unlock()
-		found, roll := f.foundRoll.Load(), v.list(nil)
-		if found != nil && f.wear.behind.Load() { // it may yet be needed
+		r.mu.Lock()
+		done := r.next
+		r.next = make(chan struct{})
+		r.mu.Unlock()
+		found, roll := f.found.Load(), r.list(nil)
+		if found != nil && f.Disk.Behind() { // it may yet be needed
 			listed := map[protocol.Session]bool{}
 			for _, e := range roll {
 				listed[e.Session] = true
@@ -205,7 +227,7 @@ func (f *rollFile) keep(ctx context.Context) {
 		}
 		err := f.write(roll)
 		if close(done); err != nil && !failing {
-			f.log.Warn("can't store the roll of recorders", "error", err)
+			f.Logger.Warn("can't store the roll of recorders", "error", err)
 		}
 		failing = err != nil
 		_ = wait.For(ctx, time.Duration(len(roll))*restPerEntry)

@@ -1,4 +1,4 @@
-package node
+package liveness
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // rollCall asks every recorder to vouch for a partition.
@@ -16,12 +15,12 @@ type rollCall struct {
 	muteAfter time.Duration // a recorder that holds a token so long, and makes no call, is frozen or cut off
 }
 
-// newRollCall needs v.mu. A sound recorder calls within four of its rounds, if only to say what it has
+// newRollCall needs r.mu. A sound recorder calls within four of its rounds, if only to say what it has
 // yet to save, and its rounds grow with the fleet. But on a saturated node its calls wait behind its packs.
-func (v *vouches) newRollCall(partition cluster.Partition, saturated bool) rollCall {
-	call := rollCall{partition: partition, began: v.now(), muteAfter: protocol.MaxLag}
+func (r *Roll) newRollCall(partition cluster.Partition, saturated bool) rollCall {
+	call := rollCall{partition: partition, began: r.now(), muteAfter: protocol.MaxLag}
 	if !saturated {
-		call.muteAfter = min(2*time.Second+2*v.pace(), protocol.MaxLag)
+		call.muteAfter = min(2*time.Second+2*r.pace(), protocol.MaxLag)
 	}
 	return call
 }
@@ -46,21 +45,21 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 	}
 }
 
-func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (reply protocol.RollReply, err error) {
-	v, saturated := n.vouches, n.store.Saturated()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.excuseSucceeded(v.heirs()...)
-	call, roll := v.newRollCall(partition, saturated), map[protocol.Session]*session{}
-	for id, s := range v.sessions {
+// Call answers protocol.Roll. A saturated node gives the recorders longer.
+func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated bool) (reply protocol.RollReply, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excuseSucceeded(r.heirs()...)
+	call, roll := r.newRollCall(partition, saturated), map[protocol.Session]*session{}
+	for id, s := range r.sessions {
 		if s.enrolled {
 			roll[id] = s
-			v.hurry(s, call.began)
+			r.hurry(s, call.began)
 		}
 	}
 	for id, s := range roll {
-		for s.awaited() && !call.answeredBy(s) && !call.givesUpOn(s, v.now()) && ctx.Err() == nil {
-			v.await(ctx, s, pokeAbsent/6)
+		for s.awaited() && !call.answeredBy(s) && !call.givesUpOn(s, r.now()) && ctx.Err() == nil {
+			r.await(ctx, s, pokeAbsent/6)
 		}
 		switch {
 		case !s.enrolled: // it was struck off meanwhile
@@ -75,11 +74,11 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 		default:
 			reply.Absent = append(reply.Absent, id)
 		}
-		reply.Unheard = append(reply.Unheard, s.entry(id, v.now()))
-		if s.lapsed(partition, v.now()) {
+		reply.Unheard = append(reply.Unheard, s.entry(id, r.now()))
+		if s.lapsed(partition, r.now()) {
 			reply.Lapsed = append(reply.Lapsed, id)
 		}
 	}
-	reply.Recorders = v.connected
+	reply.Recorders = r.connected
 	return reply, ctx.Err()
 }

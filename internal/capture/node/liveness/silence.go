@@ -1,8 +1,9 @@
-package node
+package liveness
 
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sort"
@@ -23,18 +24,47 @@ import (
 // silentPerPage keeps a page of the longest names within a reply.
 const silentPerPage = 4096
 
-// silence finds the open logs, of the rooms that the node is a home to, whose recorders
+// Silence finds the open logs, of the rooms that the node is a home to, whose recorders
 // no node hears. It goes by the stored claims, so neither time nor a restart hides one.
-type silence struct {
+type Silence struct {
+	SilenceOptions
+
 	mu      sync.Mutex
 	claimed map[string]bool // rooms whose claims have changed since they were reviewed
 
-	holders map[protocol.Session]*holder // only watchSilence uses these
+	holders map[protocol.Session]*holder // only Watch uses these
 	// sealed has the rooms of sealed runs, by recorder. One that comes back can undo a seal with no change of a claim.
 	sealed map[protocol.Session]map[string]bool
 	// unowned has when each log was noticed that came open from a dead recorder's spool. Those share the zero session.
 	unowned map[protocol.LogID]time.Time
 	found   atomic.Pointer[silent]
+}
+
+// Rooms is the rooms that a node holds.
+type Rooms interface {
+	Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error)
+	Holding(room string, only *string) (protocol.Holding, error)
+}
+
+// SilenceOptions are all required.
+type SilenceOptions struct {
+	Name          string // the node's
+	Roll          *Roll
+	Rooms         Rooms
+	RefusesWrites func() bool // whether the store does
+	Nodes         *client.Client
+	Gate          leisure.Gate
+	Logger        *slog.Logger
+}
+
+// NewSilence returns one that lists no logs until it watches.
+func NewSilence(options SilenceOptions) *Silence {
+	s := &Silence{
+		SilenceOptions: options, claimed: map[string]bool{}, holders: map[protocol.Session]*holder{},
+		sealed: map[protocol.Session]map[string]bool{}, unowned: map[protocol.LogID]time.Time{},
+	}
+	s.found.Store(new(silent))
+	return s
 }
 
 // holder is a recorder that has left logs open.
@@ -51,13 +81,14 @@ type silent struct {
 	longest   time.Duration
 }
 
-func (s *silence) noteClaim(room string) {
+// NoteClaim has a room reviewed, since one of its claims has changed.
+func (s *Silence) NoteClaim(room string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.claimed[room] = true
 }
 
-func (s *silence) takeClaimed() []string {
+func (s *Silence) takeClaimed() []string {
 	s.mu.Lock()
 	claimed := s.claimed
 	s.claimed = map[string]bool{}
@@ -65,67 +96,61 @@ func (s *silence) takeClaimed() []string {
 	return slices.Collect(maps.Keys(claimed))
 }
 
-func newSilence() *silence {
-	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}, sealed: map[protocol.Session]map[string]bool{}, unowned: map[protocol.LogID]time.Time{}}
-	s.found.Store(new(silent))
-	return s
-}
-
-func (s *silence) report(status *protocol.NodeStatus) {
+// Report sums up the last look in a status.
+func (s *Silence) Report(status *protocol.NodeStatus) {
 	if found := s.found.Load(); len(found.logs) > 0 {
 		status.SilentLogs, status.SilentRecorders, status.Silence = len(found.logs), found.recorders, found.longest+time.Since(found.at)
 	}
 }
 
-func (n *Node) watchSilence(ctx context.Context) {
-	const restFactor = 10
-	select {
-	case <-n.Ready(): // until then it may lack the claims that close logs
-	case <-ctx.Done():
-	}
+// Watch looks for silent logs until ctx ends. The node must have caught up, or it may lack the claims that close them.
+func (s *Silence) Watch(ctx context.Context) {
+	const leastRest, restFactor = time.Second, 10
 	var version uint64
 	for rest := time.Duration(0); wait.For(ctx, rest) == nil; {
-		began, m := time.Now(), n.view.Map()
-		err := n.reviewRooms(ctx, m, m.Version != version)
+		began, m := time.Now(), s.Nodes.Map()
+		err := s.reviewRooms(ctx, m, m.Version != version)
 		if version = 0; err == nil {
-			version, err = m.Version, n.findSilent(ctx, m)
+			version, err = m.Version, s.findSilent(ctx, m)
 		}
-		n.warnUnlessStopping(ctx, "can't look for silent logs", err)
-		rest = min(max(surveyInterval, restFactor*time.Since(began)), protocol.MaxLag/2)
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("can't look for silent logs", "error", err)
+		}
+		rest = min(max(leastRest, restFactor*time.Since(began)), protocol.MaxLag/2)
 	}
 }
 
 // reviewRooms reviews those whose claims have changed, or all.
-func (n *Node) reviewRooms(ctx context.Context, m *cluster.Map, all bool) error {
+func (s *Silence) reviewRooms(ctx context.Context, m *cluster.Map, all bool) error {
 	review := func(room string) error {
-		_, err := n.review(m, room)
+		_, err := s.review(m, room)
 		return err
 	}
 	for cursor := (protocol.Cursor{}); all; all = cursor.From != "" {
-		rooms, next, err := n.rooms.Changed(cursor)
+		rooms, next, err := s.Rooms.Changed(cursor)
 		if cursor = next; err != nil {
 			return err
 		}
-		if err := leisure.InSteps(ctx, n.tending, rooms, review); err != nil {
+		if err := leisure.InSteps(ctx, s.Gate, rooms, review); err != nil {
 			return err
 		}
 	}
-	return leisure.InSteps(ctx, n.tending, n.silence.takeClaimed(), review)
+	return leisure.InSteps(ctx, s.Gate, s.takeClaimed(), review)
 }
 
 // review notes who holds a room's logs open, and lists those.
-func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, err error) {
-	if !m.IsHome(cluster.PartitionOf(room), n.name) {
+func (s *Silence) review(m *cluster.Map, room string) (open []protocol.SilentLog, err error) {
+	if !m.IsHome(cluster.PartitionOf(room), s.Name) {
 		return nil, nil
 	}
-	held, err := n.rooms.Holding(room, nil)
-	holders := n.silence.holders
+	held, err := s.Rooms.Holding(room, nil)
+	holders := s.holders
 	for _, log := range succession.Resolve([]succession.Answer{{Holding: held}}) {
 		for _, run := range log.Runs {
 			if h := holders[run.Session]; h != nil {
 				delete(h.rooms, room)
 			}
-			if sealed := n.silence.sealed; run.Sealed && !run.Closed && run.Ended() {
+			if sealed := s.sealed; run.Sealed && !run.Closed && run.Ended() {
 				if sealed[run.Session] == nil {
 					sealed[run.Session] = map[string]bool{}
 				}
@@ -133,9 +158,9 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 			}
 		}
 		if id := (protocol.LogID{Room: room, Replica: log.Replica}); !slices.ContainsFunc(log.Unsealed(), isUnowned) {
-			delete(n.silence.unowned, id)
-		} else if _, noticed := n.silence.unowned[id]; !noticed {
-			n.silence.unowned[id] = time.Now()
+			delete(s.unowned, id)
+		} else if _, noticed := s.unowned[id]; !noticed {
+			s.unowned[id] = time.Now()
 		}
 		others := len(open)
 		for _, run := range log.Unsealed() {
@@ -145,12 +170,12 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 		}
 	}
 	for _, log := range open {
-		n.silence.holderOf(log.Session).rooms[room] = true
+		s.holderOf(log.Session).rooms[room] = true
 	}
 	return open, err
 }
 
-func (s *silence) holderOf(session protocol.Session) *holder {
+func (s *Silence) holderOf(session protocol.Session) *holder {
 	if s.holders[session] == nil {
 		s.holders[session] = &holder{noticed: time.Now(), rooms: map[string]bool{}}
 	}
@@ -158,37 +183,37 @@ func (s *silence) holderOf(session protocol.Session) *holder {
 }
 
 // watchReturned has the sealed rooms of recorders that are back reviewed when those next go silent.
-func (n *Node) watchReturned() {
-	sessions := slices.Collect(maps.Keys(n.silence.sealed))
-	for i, age := range n.vouches.ages(sessions) {
+func (s *Silence) watchReturned() {
+	sessions := slices.Collect(maps.Keys(s.sealed))
+	for i, age := range s.Roll.ages(sessions) {
 		if age > 0 && age <= protocol.MaxLag {
-			maps.Copy(n.silence.holderOf(sessions[i]).rooms, n.silence.sealed[sessions[i]])
-			delete(n.silence.sealed, sessions[i])
+			maps.Copy(s.holderOf(sessions[i]).rooms, s.sealed[sessions[i]])
+			delete(s.sealed, sessions[i])
 		}
 	}
 }
 
 func isUnowned(run *succession.Run) bool { return run.Session == protocol.Session{} }
 
-func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
+func (s *Silence) findSilent(ctx context.Context, m *cluster.Map) error {
 	found := &silent{at: time.Now()}
-	if n.store.Refuses() { // it can't have stored the latest closes, so it leaves this to the other homes
-		n.silence.found.Store(found)
+	if s.RefusesWrites() { // it can't have stored the latest closes, so it leaves this to the other homes
+		s.found.Store(found)
 		return nil
 	}
-	n.watchReturned()
-	for session, silence := range n.silentHolders(ctx, m) {
-		h, before := n.silence.holders[session], len(found.logs)
+	s.watchReturned()
+	for session, silence := range s.silentHolders(ctx, m) {
+		h, before := s.holders[session], len(found.logs)
 		// Records too can end a run, so the rooms are reviewed again.
-		err := leisure.InSteps(ctx, n.tending, slices.Collect(maps.Keys(h.rooms)), func(room string) error {
+		err := leisure.InSteps(ctx, s.Gate, slices.Collect(maps.Keys(h.rooms)), func(room string) error {
 			delete(h.rooms, room)
-			open, err := n.review(m, room)
+			open, err := s.review(m, room)
 			if err != nil {
-				n.silence.noteClaim(room)
+				s.NoteClaim(room)
 			}
 			for _, log := range open {
 				if log.For = silence; session == (protocol.Session{}) {
-					log.For = time.Since(n.silence.unowned[log.Log])
+					log.For = time.Since(s.unowned[log.Log])
 				}
 				if log.Session == session && log.For > protocol.MaxLag {
 					found.logs = append(found.logs, log)
@@ -204,46 +229,43 @@ func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
 		}
 	}
 	slices.SortFunc(found.logs, protocol.SilentLog.Compare)
-	n.silence.found.Store(found)
+	s.found.Store(found)
 	return nil
 }
 
 // silentHolders says for how long those have been that are. A recorder may be cut off
 // from this node alone, so the peers are asked too.
-func (n *Node) silentHolders(ctx context.Context, m *cluster.Map) map[protocol.Session]time.Duration {
-	holders := n.silence.holders
+func (s *Silence) silentHolders(ctx context.Context, m *cluster.Map) map[protocol.Session]time.Duration {
+	holders := s.holders
 	maps.DeleteFunc(holders, func(_ protocol.Session, h *holder) bool { return len(h.rooms) == 0 })
 	var suspects []protocol.Session
 	for session := range holders {
-		if time.Since(n.vouches.hear(session, time.Time{})) > protocol.MaxLag {
+		if time.Since(s.Roll.hear(session, time.Time{})) > protocol.MaxLag {
 			suspects = append(suspects, session)
 		}
 	}
 	for batch := range slices.Chunk(suspects, protocol.MaxBatch) {
 		asked := time.Now() // so that a vouch doesn't grow younger as it is passed around
-		for _, answer := range client.AskEach(ctx, n.cluster, m, calls.Patience/2, protocol.Heard, batch) {
+		for _, answer := range client.AskEach(ctx, s.Nodes, m, calls.Patience/2, protocol.Heard, batch) {
 			for i, age := range answer.Reply[:min(len(answer.Reply), len(batch))] {
 				if age > 0 {
-					n.vouches.hear(batch[i], asked.Add(-age))
+					s.Roll.hear(batch[i], asked.Add(-age))
 				}
 			}
 		}
 	}
 	silences := map[protocol.Session]time.Duration{}
 	for _, session := range suspects {
-		if silence := time.Since(cmp.Or(n.vouches.hear(session, time.Time{}), holders[session].noticed)); silence > protocol.MaxLag {
+		if silence := time.Since(cmp.Or(s.Roll.hear(session, time.Time{}), holders[session].noticed)); silence > protocol.MaxLag {
 			silences[session] = silence
 		}
 	}
 	return silences
 }
 
-func (n *Node) heard(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]time.Duration, error) {
-	return n.vouches.ages(sessions), calls.CheckBatch(len(sessions), protocol.MaxBatch)
-}
-
-func (n *Node) silentLogs(_ context.Context, _ *wire.Session, after protocol.SilentLog) ([]protocol.SilentLog, error) {
-	found := n.silence.found.Load()
+// List answers protocol.SilentLogs.
+func (s *Silence) List(_ context.Context, _ *wire.Session, after protocol.SilentLog) ([]protocol.SilentLog, error) {
+	found := s.found.Load()
 	rest := found.logs[sort.Search(len(found.logs), func(i int) bool { return found.logs[i].Compare(after) > 0 }):]
 	page := slices.Clone(rest[:min(len(rest), silentPerPage)])
 	for i := range page {

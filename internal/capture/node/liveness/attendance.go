@@ -1,4 +1,4 @@
-package node
+package liveness
 
 import (
 	"cmp"
@@ -66,23 +66,23 @@ func (s *session) lapsed(partition cluster.Partition, now moment) bool {
 	return now-max(s.proofFor(&partition).vouched, s.first) > protocol.Lease
 }
 
-// advance enrols a session, and raises its turn. Like the next three, it needs v.mu.
-func (v *vouches) advance(s *session, turn protocol.Turn, at moment) {
+// advance enrols a session, and raises its turn. Like the next three, it needs r.mu.
+func (r *Roll) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
 		s.enrolled, s.turn, s.turned, s.learnt = true, turn, at, time.Now()
-		v.noteChange()
+		r.noteChange()
 	}
 }
 
-func (v *vouches) setHungUp(s *session, hungUp bool) {
+func (r *Roll) setHungUp(s *session, hungUp bool) {
 	if s.hungUp != hungUp {
 		s.hungUp = hungUp
-		v.noteChange()
+		r.noteChange()
 	}
 }
 
 // note takes in a call.
-func (v *vouches) note(s *session, request *protocol.VouchRequest) {
+func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 	now, turn := s.touched, s.turn
 	fresh := now-s.met <= hangUpWithin // or else it may have been held up since before a kill
 	if s.last = now; s.first == 0 {
@@ -96,31 +96,31 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 		turn += 2
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
-	v.setHungUp(s, s.hungUp && !fresh)
+	r.setHungUp(s, s.hungUp && !fresh)
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
 	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable
-	if v.advance(s, turn, now); news {
-		v.excuseSucceeded(s)
+	if r.advance(s, turn, now); news {
+		r.excuseSucceeded(s)
 	}
 	for _, id := range append(request.Earlier, request.Replaces) {
-		if replaced := v.sessions[id]; replaced != nil && replaced.enrolled {
+		if replaced := r.sessions[id]; replaced != nil && replaced.enrolled {
 			replaced.connection = nil
-			v.advance(replaced, protocol.Left, now)
+			r.advance(replaced, protocol.Left, now)
 		}
 	}
 }
 
 // excuseSucceeded excuses the sessions that one of some heirs answers for.
-func (v *vouches) excuseSucceeded(heirs ...*session) {
-	now := v.now()
-	for _, s := range v.sessions {
+func (r *Roll) excuseSucceeded(heirs ...*session) {
+	now := r.now()
+	for _, s := range r.sessions {
 		switch {
 		case !s.enrolled || s.turn.Excused() || !s.gone(now):
 		case slices.ContainsFunc(heirs, s.succeededBy):
-			v.advance(s, s.turn.Excuse(), now)
+			r.advance(s, s.turn.Excuse(), now)
 		case s.seat.File != 0 && slices.ContainsFunc(heirs, func(heir *session) bool { return slices.Contains(heir.unreadable, s.seat.File) }):
-			v.setHungUp(s, true) // it is dead, though nobody knows what it had
+			r.setHungUp(s, true) // it is dead, though nobody knows what it had
 		}
 	}
 }
@@ -136,24 +136,24 @@ func (s *session) succeededBy(heir *session) bool {
 	return heir.inherited && later && there && !slices.Contains(heir.unsent, s.seat.File)
 }
 
-// excuseSealed takes an operator's word that a run's recorder is gone for good.
-func (v *vouches) excuseSealed(run *protocol.Run) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if s, now := v.sessions[run.Claim.Session], v.now(); s != nil && s.enrolled && run.Claim.Sealed && s.gone(now) {
-		v.advance(s, s.turn.Excuse(), now)
+// ExcuseSealed takes an operator's word that a run's recorder is gone for good.
+func (r *Roll) ExcuseSealed(run *protocol.Run) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.enrolled && run.Claim.Sealed && s.gone(now) {
+		r.advance(s, s.turn.Excuse(), now)
 	}
 }
 
 // prune strikes off those that have been excused for long, given for how long all nodes have been in touch, and how
 // long ago all last answered. It returns the absent, and the excused that may yet come back.
-func (v *vouches) prune(inTouch, away time.Duration) (absent, mayReturn []protocol.Session) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.excuseSucceeded(v.heirs()...)
-	now := v.now()
+func (r *Roll) prune(inTouch, away time.Duration) (absent, mayReturn []protocol.Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excuseSucceeded(r.heirs()...)
+	now := r.now()
 	var excused []*session
-	for id, s := range v.sessions {
+	for id, s := range r.sessions {
 		if s.enrolled && s.turn.Excused() {
 			if excused = append(excused, s); s.turn != protocol.Left {
 				mayReturn = append(mayReturn, id)
@@ -172,15 +172,15 @@ func (v *vouches) prune(inTouch, away time.Duration) (absent, mayReturn []protoc
 	for i, s := range excused {
 		if i >= mostExcused || min(now-s.turned, inTouch) > excusedFor {
 			s.attendance = attendance{}
-			v.noteChange()
+			r.noteChange()
 		}
 	}
 	return absent, mayReturn
 }
 
-// heirs returns the sessions that may answer for others. It needs v.mu.
-func (v *vouches) heirs() (heirs []*session) {
-	for _, s := range v.sessions {
+// heirs returns the sessions that may answer for others. It needs r.mu.
+func (r *Roll) heirs() (heirs []*session) {
+	for _, s := range r.sessions {
 		if s.inherited || len(s.sent) > 0 {
 			heirs = append(heirs, s)
 		}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/node/liveness"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// vouch adds to the roll's reply what a recorder must know of the node.
+func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
+	reply, err := n.roll.Vouch(ctx, from, request)
+	reply.Map, reply.Refuses = n.view.Map().Version, n.wear.Behind() && !n.standing.mayAcknowledge()
+	reply.Incarnations = n.wear.incarnations()
+	if !n.store.Saturated() {
+		reply.Backlog = 0
+	}
+	if n.standing.isCredible(n.view.Map()) { // before that, a peer may yet tell it that it is behind
+		reply.Began, reply.Wear = n.wear.forRecorders()
+	}
+	return reply, err
+}
+
+func (n *Node) callRoll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (protocol.RollReply, error) {
+	return n.roll.Call(ctx, partition, n.store.Saturated())
+}
+
+// startLiveness loads the roll, and keeps it and the list of silent logs until ctx ends.
+func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
+	n.rollFile = n.roll.Load(liveness.FileOptions{FS: fs, Dir: dir, Disk: n.wear, Index: n.store, HeardAllPeers: n.standing.heardAllPeers, Logger: n.log})
+	n.silence = liveness.NewSilence(liveness.SilenceOptions{
+		Name: n.name, Roll: n.roll, Rooms: n.rooms, RefusesWrites: n.store.Refuses, Nodes: n.cluster, Gate: n.tending, Logger: n.log,
+	})
+	n.workers.Go(func() { n.rollFile.Keep(ctx) })
+	n.workers.Go(func() { n.roll.Tend(ctx, n.cluster, n.name, n.standing.sinceAllAnswered) })
+	n.workers.Go(func() { n.roll.WatchHangUps(ctx, n.cluster) })
+	n.workers.Go(func() {
+		select {
+		case <-n.Ready():
+			n.silence.Watch(ctx)
+		case <-ctx.Done():
+		}
+	})
+}
