@@ -14,12 +14,12 @@ import (
 func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
 	reply, err := n.roll.Vouch(ctx, from, request)
 	reply.Map, reply.Refuses = n.view.Map().Version, n.wear.Behind() && !n.standing.mayAcknowledge()
-	reply.Incarnations = n.wear.incarnations()
+	reply.Incarnations = n.wear.Incarnations()
 	if !n.store.Saturated() {
 		reply.Backlog = 0
 	}
 	if n.standing.isCredible(n.view.Map()) { // before that, a peer may yet tell it that it is behind
-		reply.Began, reply.Wear = n.wear.forRecorders()
+		reply.Began, reply.Wear = n.wear.ForRecorders()
 	}
 	return reply, err
 }

@@ -7,9 +7,9 @@ import (
 
 const roomsPerPage = 8192
 
-// From returns a page of the rooms' names, in order, from one on.
-func (r *Rooms) From(from string) (page []string, more bool, err error) {
-	for room, err := range r.store.Rooms(from) {
+// Names returns a page of the rooms' names, in order, from one on.
+func Names(s *store.Store, from string) (page []string, more bool, err error) {
+	for room, err := range s.Rooms(from) {
 		if err != nil || len(page) == roomsPerPage {
 			return page, true, err
 		}
@@ -27,7 +27,7 @@ func (r *Rooms) Changed(since protocol.Cursor) (rooms []string, next protocol.Cu
 			return rooms, next, nil
 		}
 	}
-	rooms, more, err := r.From(since.From)
+	rooms, more, err := Names(r.store, since.From)
 	if next.From = ""; more && err == nil {
 		next.From = rooms[len(rooms)-1] + "\x00"
 	}

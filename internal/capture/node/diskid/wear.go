@@ -1,4 +1,4 @@
-package node
+package diskid
 
 import (
 	"encoding/binary"
@@ -16,32 +16,28 @@ import (
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/store"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// wear tells whether the node is behind: whether its disk lacks something that
+// Wear tells whether the node is behind: whether its disk lacks something that
 // it has acknowledged. Such a node must hear from all its peers before it votes,
 // where one that merely restarted can do without one of them.
 //
 // Two witnesses remember how worn the disk was. The peers are told twice a second,
 // and survive the loss of the machine. A file beside the data is written before
 // each acknowledgement, and so notices a copy that is only moments old. Where that
-// file is put back as well, it is seen to be a copy (owner.go) or outdone by a stamp (stamp.go).
+// file is put back as well, it is seen to be a copy (birth.go) or outdone by a stamp (stamp.go).
 //
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
-type wear struct {
-	name   string
-	store  *store.Store
-	log    *slog.Logger
-	behind atomic.Bool
-	// belied says that a witness has shown it to be behind after it had caught up. Its store has then failed.
-	belied atomic.Bool
-	known  atomic.Pointer[protocol.Incarnations]
-	// unpurged says that it has fallen behind, or had old files put back, since the erased rooms were last looked for.
-	unpurged atomic.Bool
-	// hasFilledWitness says that a peer has answered which isn't protocol.WitnessReply.Unfilled.
-	hasFilledWitness atomic.Bool
+type Wear struct {
+	name  string
+	store *store.Store
+	log   *slog.Logger
+
+	// These are read without mu, each by the method of its name.
+	behind, belied, unpurged, hasFilledWitness atomic.Bool
+
+	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
 	mu          sync.Mutex
 	file        disk.File
@@ -49,7 +45,7 @@ type wear struct {
 	atStart     protocol.Wear
 	generation  uint64
 	most        protocol.Wear            // that any witness has seen
-	reborn      protocol.Wear            // see reincarnate
+	reborn      protocol.Wear            // see Reincarnate
 	rebornAlone bool                     // with no peer to ask
 	judged      bool                     // to have caught up
 	caughtUp    bool                     // and the disk has a new generation
@@ -70,10 +66,12 @@ func decodeWear(b []byte) protocol.Wear {
 	return protocol.Wear{Generation: binary.BigEndian.Uint64(b[1:]), Commits: binary.BigEndian.Uint64(b[9:])}
 }
 
-func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *slog.Logger) (*wear, error) {
-	w := &wear{name: view.Config().Name, store: s, log: log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}}
+// OpenWear compares the folder's store with the witnesses on the node's own machine.
+func (f *Folder) OpenWear(s *store.Store) (*Wear, error) {
+	fs, dir := f.fs, f.dir
+	w := &Wear{name: f.name, store: s, log: f.log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}}
 	w.known.Store(&protocol.Incarnations{})
-	for _, peer := range view.Map().Nodes {
+	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
 			return nil, err
 		}
@@ -119,7 +117,7 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 
 // learn takes a witness's word on the wear that the node once showed. Only its first word in
 // this life is about the disk as it was found, and that counts however late it comes.
-func (w *wear) learn(witness string, shown protocol.Wear) error {
+func (w *Wear) learn(witness string, shown protocol.Wear) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.saw(shown) // last, so that nothing is acknowledged in that incarnation by a disk that is behind it
@@ -136,7 +134,7 @@ func (w *wear) learn(witness string, shown protocol.Wear) error {
 }
 
 // belie ends a life in which the node was wrongly taken to have caught up. The next begins behind. It needs w.mu.
-func (w *wear) belie() error {
+func (w *Wear) belie() error {
 	w.belied.Store(true)
 	err := w.fallBehind()
 	w.store.Fail(fmt.Errorf("%w: a peer has seen it with more on it", store.ErrStale))
@@ -144,14 +142,14 @@ func (w *wear) belie() error {
 }
 
 // saw needs w.mu.
-func (w *wear) saw(shown protocol.Wear) {
+func (w *Wear) saw(shown protocol.Wear) {
 	if w.most.Less(shown) {
 		w.most = shown
 	}
 	w.know(w.name, shown)
 }
 
-func (w *wear) fallBehind() error {
+func (w *Wear) fallBehind() error {
 	if w.behind.Swap(true) {
 		return nil
 	}
@@ -166,29 +164,33 @@ func (w *wear) fallBehind() error {
 }
 
 // Behind reports whether the disk may lack something that the node has acknowledged.
-func (w *wear) Behind() bool { return w.behind.Load() }
+func (w *Wear) Behind() bool { return w.behind.Load() }
 
-// unused reports whether no witness so far knows of an earlier life of the node.
-func (w *wear) unused() bool {
+// Belied reports whether a witness has shown the node to be behind after it had caught up. Its store has then failed.
+func (w *Wear) Belied() bool { return w.belied.Load() }
+
+// HadCaughtUp reports whether the disk, as it was found, is that of a node that had caught up.
+func (w *Wear) HadCaughtUp() bool { return w.atStart.Generation > 0 }
+
+// HasFilledWitness reports whether a peer has answered which isn't protocol.WitnessReply.Unfilled.
+func (w *Wear) HasFilledWitness() bool { return w.hasFilledWitness.Load() }
+
+// Unpurged reports whether the node has fallen behind, or had old files put back, since BeginPurge.
+func (w *Wear) Unpurged() bool { return w.unpurged.Load() }
+
+// BeginPurge notes that the disk is about to be searched for erased rooms.
+func (w *Wear) BeginPurge() { w.unpurged.Store(false) }
+
+// Unused reports whether no witness so far knows of an earlier life of the node.
+func (w *Wear) Unused() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.atStart == protocol.Wear{} && !w.behind.Load()
 }
 
-// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
-// new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
-func (w *wear) shown(peer string) protocol.Wear {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if !w.caughtUp || !w.answered[peer] {
-		return w.reborn
-	}
-	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
-}
-
-// forRecorders returns the wear with which this life began, and that of now. A node that is behind
+// ForRecorders returns the wear with which this life began, and that of now. A node that is behind
 // has neither, until it has begun again in a new incarnation, which is more than any wear before it.
-func (w *wear) forRecorders() (began, now protocol.Wear) {
+func (w *Wear) ForRecorders() (began, now protocol.Wear) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.behind.Load() {
@@ -200,14 +202,14 @@ func (w *wear) forRecorders() (began, now protocol.Wear) {
 	return began, protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
-// note updates the file. It needs no fsync: a file that lags only notices less.
-func (w *wear) note() {
+// Note updates the file. It needs no fsync: a file that lags only notices less.
+func (w *Wear) Note() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.noteLocked()
 }
 
-func (w *wear) noteLocked() {
+func (w *Wear) noteLocked() {
 	if now := (protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}); w.most.Less(now) {
 		w.most = now
 		_, err := w.file.WriteAt(encodeWear(now), 0)
@@ -217,8 +219,8 @@ func (w *wear) noteLocked() {
 	}
 }
 
-// renew starts a generation, once the node has caught up.
-func (w *wear) renew() error {
+// Renew starts a generation, once the node has caught up.
+func (w *Wear) Renew() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.behind.Load() && (w.judged || w.reborn == protocol.Wear{}) {
@@ -235,4 +237,7 @@ func (w *wear) renew() error {
 	return w.file.Sync()
 }
 
-func (w *wear) close() error { return w.file.Close() }
+// Close closes the file beside the data.
+func (w *Wear) Close() error { return w.file.Close() }
+
+func wearPath(dir string) string { return filepath.Clean(dir) + ".wear" }

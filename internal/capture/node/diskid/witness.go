@@ -1,0 +1,82 @@
+package diskid
+
+import (
+	"context"
+	"errors"
+
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
+// new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
+func (w *Wear) shown(peer string) protocol.Wear {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.caughtUp || !w.answered[peer] {
+		return w.reborn
+	}
+	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
+}
+
+// Exchange shows a peer this node's wear, and takes in what the peer knows.
+func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) error {
+	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
+	if err != nil {
+		return err
+	} else if reply.Unproven {
+		return errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
+	}
+	for name, incarnation := range reply.Incarnations {
+		if name != w.name {
+			_, unreadable := w.Witness(name, protocol.Born(incarnation))
+			err = errors.Join(err, unreadable)
+		}
+	}
+	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
+		w.hasFilledWitness.Store(true)
+	}
+	return err
+}
+
+// learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,
+// or two emptied nodes would begin anew beside the last copy.
+func (w *Wear) learnOfPast(witness string, shown protocol.Wear) error {
+	if w.atStart != (protocol.Wear{}) || shown == (protocol.Wear{}) {
+		return nil
+	}
+	return w.learn(witness, shown)
+}
+
+// Witness returns the most wear that a peer has shown.
+func (w *Wear) Witness(name string, shown protocol.Wear) (protocol.Wear, error) {
+	most, due, err := w.remember(name, shown)
+	if due {
+		// A node whose disk fails still serves its peers. It remembers while it runs, and is told again when it starts.
+		if err := w.store.SyncMeta(); err != nil {
+			w.log.Debug("can't note a peer's wear", "peer", name, "error", err)
+		}
+	}
+	return most, err
+}
+
+// remember notes each growth, and also reports whether it is one that must be durable at once.
+func (w *Wear) remember(name string, shown protocol.Wear) (most protocol.Wear, due bool, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	most, loaded := w.peers[name]
+	if !loaded {
+		if most, err = meta.Load[protocol.Wear](w.store, meta.Witness+name); err != nil {
+			return most, false, err
+		}
+	}
+	if most.Less(shown) {
+		most, due = shown, most.Generation < shown.Generation
+		_ = w.store.NoteMeta(meta.Witness+name, protocol.Encode(most)) // see Witness
+	}
+	w.peers[name] = most
+	w.know(name, most)
+	return most, due, nil
+}
