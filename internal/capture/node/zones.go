@@ -16,6 +16,9 @@ import (
 // zoneLevel is the level from which recorders count zones, and from which a cluster holds all recorders to that.
 const zoneLevel cluster.Level = 1
 
+// partsPerSpread is as many as the node that fetches them reads in one call.
+const partsPerSpread = 256
+
 // takeForTwoZones is takePack for a recorder that takes any two nodes' word for a save. Of a room's candidates in
 // one zone only the first acknowledges by itself. The others refuse the pack unless a second zone takes those runs.
 // So two acknowledgements come from two zones, or one of them stands for two.
@@ -29,7 +32,7 @@ func (n *Node) takeForTwoZones(ctx context.Context, m *cluster.Map, packed []byt
 	if err != nil {
 		return nil, err
 	}
-	for parts := range slices.Chunk(spilled, leastPartsPerRead) {
+	for parts := range slices.Chunk(spilled, partsPerSpread) {
 		if err := n.cluster.Spread(ctx, n.name, parts); err != nil {
 			return nil, err
 		}

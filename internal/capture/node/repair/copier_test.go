@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"math/rand/v2"

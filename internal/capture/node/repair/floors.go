@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -60,7 +60,7 @@ func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[string]*k
 func (r *round) askKept(ctx context.Context, name string, rooms []string, all map[string]*kept) {
 	if at, was := r.copier.silentHomes.Load(name); !was || time.Since(at.(time.Time)) >= homeRest {
 		patience := calls.Patience
-		if r.standing.hasHeard(name) {
+		if r.standing.HasHeard(name) {
 			patience = homePatience
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)

@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -62,11 +62,11 @@ func (t *turn) isFree() bool {
 
 // eachGroup works on so many groups at once. The rounds of different peers share the
 // work: they begin at different groups, and leave for later those whose turns are taken.
-func (r *round) eachGroup(atOnce int, turns *[groups]turn, work func(g int) error) error {
-	first := groups * slices.IndexFunc(r.m.Nodes, func(n cluster.Node) bool { return n.Name == r.peer.Name() }) / len(r.m.Nodes)
-	left := make([]int, groups)
+func (r *round) eachGroup(atOnce int, turns *[Groups]turn, work func(g int) error) error {
+	first := Groups * slices.IndexFunc(r.m.Nodes, func(n cluster.Node) bool { return n.Name == r.peer.Name() }) / len(r.m.Nodes)
+	left := make([]int, Groups)
 	for i := range left {
-		left[i] = (groups + first + i) % groups
+		left[i] = (Groups + first + i) % Groups
 	}
 	var mu sync.Mutex
 	next := func(failed bool) (g int, ok bool) {
@@ -85,7 +85,7 @@ func (r *round) eachGroup(atOnce int, turns *[groups]turn, work func(g int) erro
 	for range atOnce {
 		workers.Go(func() (err error) {
 			for g, ok := next(false); ok; g, ok = next(err != nil) {
-				if err = errNewTerm; r.standing.term(r.view.Map()) == r.term {
+				if err = errNewTerm; r.standing.Term(r.view.Map()) == r.term {
 					err = work(g)
 				}
 			}

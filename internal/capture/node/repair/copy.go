@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -12,11 +12,11 @@ import (
 
 // copy fetches what is listed. If that is the last of it, it reports each group as soon as it has that.
 func (r *round) copy(ctx context.Context, last bool) error {
-	r.standing.update(r.peer.Name(), func(p *progress) {
+	r.standing.Update(r.peer.Name(), func(p *Progress) {
 		for g, parts := range r.parts {
-			p.missing[g] = 0
+			p.Missing[g] = 0
 			for _, part := range parts {
-				p.missing[g] += uint64(part.To-part.From) + 1
+				p.Missing[g] += uint64(part.To-part.From) + 1
 			}
 		}
 	})
@@ -32,9 +32,9 @@ func (r *round) copy(ctx context.Context, last bool) error {
 		if !last {
 			return nil
 		}
-		r.standing.update(r.peer.Name(), func(p *progress) {
-			if p.copied[g], p.missing[g] = r.term, 0; !r.peerUnready {
-				p.settled[g] = r.m.Version
+		r.standing.Update(r.peer.Name(), func(p *Progress) {
+			if p.Copied[g], p.Missing[g] = r.term, 0; !r.peerUnready {
+				p.Settled[g] = r.m.Version
 			}
 		})
 		return nil

@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -25,28 +25,39 @@ const (
 // memoryPerPageByte bounds what a page of rooms says of their runs: 8 MB as a rule.
 const memoryPerPageByte = 128
 
-func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
-	if n.folder.Unproven() {
+// server answers the peers' rounds and hand-offs. It only reads.
+type server struct {
+	store    *store.Store
+	rooms    *holdings.Rooms
+	view     *cluster.View
+	standing Standing
+	unproven func() bool
+	memory   int64
+	serving  leisure.Gate
+}
+
+func (s *server) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+	if s.unproven() {
 		return reply, diskid.ErrUnproven
 	}
-	m := n.view.Map()
+	m := s.view.Map()
 	reply.Map = m.Version
-	reply.Ready, _ = n.standing.overall()
+	reply.Ready, _ = s.standing.Overall()
 	var rooms []string
-	if rooms, reply.Next, err = n.rooms.Changed(since); err != nil {
+	if rooms, reply.Next, err = s.rooms.Changed(since); err != nil {
 		return reply, err
 	}
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	var memory store.RoomMemory
-	budget, cut := n.memory/memoryPerPageByte, false
-	err = leisure.InSteps(ctx, n.serving, rooms, func(name string) error {
+	budget, cut := s.memory/memoryPerPageByte, false
+	err = leisure.InSteps(ctx, s.serving, rooms, func(name string) error {
 		if cut || !isCandidate(m, name, from.Name) {
 			return nil
 		} else if cut = budget < 0; cut {
 			reply.Next.From = name
 			return nil
 		}
-		room, err := n.store.RoomIn(&memory, name)
+		room, err := s.store.RoomIn(&memory, name)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
 			reply.Rooms = append(reply.Rooms, summarize(name, room))
 			budget -= int64(len(reply.Rooms[len(reply.Rooms)-1].Held))
@@ -58,11 +69,11 @@ func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol
 	return reply, err
 }
 
-func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {
+func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {
 	step := func() error {
-		size, began, now := 0, time.Now(), n.store.Now()
+		size, began, now := 0, time.Now(), s.store.Now()
 		for room, wants := range holdings.WantsByRoom(request.Parts) {
-			blocks, err := n.store.Read(room, wants, copyBytes-size)
+			blocks, err := s.store.Read(room, wants, copyBytes-size)
 			if err != nil {
 				return err
 			}
@@ -85,14 +96,14 @@ func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest) (rep
 	if request.Urgent {
 		err = step()
 	} else {
-		err = n.serving.Do(ctx, step)
+		err = s.serving.Do(ctx, step)
 	}
 	return reply, err
 }
 
 // check is serveCopy that keeps the blocks to itself.
-func (n *Node) check(ctx context.Context, _ *wire.Session, parts []protocol.Part) ([]protocol.Part, error) {
-	reply, err := n.serveCopy(ctx, protocol.CopyRequest{Parts: parts})
+func (s *server) check(ctx context.Context, _ *wire.Session, parts []protocol.Part) ([]protocol.Part, error) {
+	reply, err := s.serveCopy(ctx, protocol.CopyRequest{Parts: parts})
 	if err != nil {
 		return nil, err
 	}
@@ -105,13 +116,13 @@ func (n *Node) check(ctx context.Context, _ *wire.Session, parts []protocol.Part
 	return holdings.CoverageOf(blocks).Leaves(parts[reply.Answered:]), nil
 }
 
-func (n *Node) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
+func (s *server) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
 	budget := calls.ReplyBytes
-	err = leisure.InSteps(ctx, n.serving, rooms, func(room string) error {
+	err = leisure.InSteps(ctx, s.serving, rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}
-		floors, err := n.store.Floors(room)
+		floors, err := s.store.Floors(room)
 		var runs []protocol.RunFloors
 		for id, checkpoints := range floors {
 			runs = append(runs, protocol.RunFloors{Replica: id.Replica, Epoch: id.Epoch, Checkpoints: checkpoints})
@@ -126,14 +137,14 @@ func (n *Node) floors(ctx context.Context, _ *wire.Session, rooms []string) (rep
 }
 
 // listMarks answers for as many of the rooms, from the first on, as fit in a reply.
-func (n *Node) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
+func (s *server) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
 	budget := calls.ReplyBytes
-	err = leisure.InSteps(ctx, n.serving, rooms, func(room string) error {
+	err = leisure.InSteps(ctx, s.serving, rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}
 		listed := protocol.RoomMarks{Room: room}
-		for mark, err := range n.store.Marks(room) {
+		for mark, err := range s.store.Marks(room) {
 			if err != nil {
 				return err
 			}

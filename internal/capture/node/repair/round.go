@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -45,7 +45,7 @@ type place struct {
 
 // follower repairs the node from one peer, round after round.
 type follower struct {
-	*Node
+	*Repairer
 	peer *wire.Peer
 	place
 	noted  place
@@ -63,7 +63,7 @@ type follower struct {
 type round struct {
 	*follower
 	m      *cluster.Map
-	term   term
+	term   Term
 	cursor protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
@@ -77,22 +77,27 @@ type round struct {
 	holes    int64 // that the store had counted when the round began
 }
 
-func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
-	if peer.Name() == n.name {
+// Follow repairs the node from one peer until ctx ends.
+func (r *Repairer) Follow(ctx context.Context, peer *wire.Peer) {
+	if peer.Name() == r.name {
 		return
 	}
-	f := &follower{Node: n, peer: peer, outOfTouch: true}
-	if n.store.Stats().DamagedBlocks == 0 {
-		f.place, _ = meta.Load[place](n.store, meta.Place+peer.Name()) // without it, all rooms are listed
+	f := &follower{Repairer: r, peer: peer, outOfTouch: true}
+	f.follow(ctx)
+}
+
+func (f *follower) follow(ctx context.Context) {
+	if f.store.Stats().DamagedBlocks == 0 {
+		f.place, _ = meta.Load[place](f.store, meta.Place+f.peer.Name()) // without it, all rooms are listed
 	}
 	var witnessing sync.WaitGroup
 	defer witnessing.Wait()
 	witnessing.Go(func() { f.keepWitnessed(ctx) })
 	for failures := 0; ctx.Err() == nil; {
 		f.unheard.Store(false)
-		r, began := f.nextRound(), time.Since(n.standing.started)
+		r, began := f.nextRound(), time.Since(f.started)
 		err := r.run(ctx)
-		for g := 0; g < groups && (f.outOfTouch || r.allMarks); g++ {
+		for g := 0; g < Groups && (f.outOfTouch || r.allMarks); g++ {
 			r.copyMarks(ctx, r.copied[g])
 		}
 		pause := r.rest()
@@ -108,9 +113,9 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
 			rested += minRoundPause
-			wanted := n.standing.term(n.view.Map()) != r.term || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load()
+			wanted := f.standing.Term(f.view.Map()) != r.term || time.Duration(f.wantedSince.Load()) >= began || f.unheard.Load()
 			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
-			if wanted || (rested >= pause/8 && n.store.Holes()-r.holes > int64(r.compared/8)) {
+			if wanted || (rested >= pause/8 && f.store.Holes()-r.holes > int64(r.compared/8)) {
 				break
 			}
 		}
@@ -128,25 +133,25 @@ func (f *follower) keepWitnessed(ctx context.Context) {
 
 // nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
 func (f *follower) nextRound() *round {
-	m, ready := f.view.Map(), f.standing.isReady()
+	m, ready := f.view.Map(), f.standing.IsReady()
 	if m.Version != f.Map || (ready && time.Since(f.listed) > fullRoundInterval) {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
 	return &round{
-		follower: f, m: m, term: f.standing.term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(),
-		urgent: !ready || !f.standing.isSettled(m), allMarks: !f.hasMarks && f.Cursor == protocol.Cursor{},
+		follower: f, m: m, term: f.standing.Term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(),
+		urgent: !ready || !f.standing.IsSettled(m), allMarks: !f.hasMarks && f.Cursor == protocol.Cursor{},
 	}
 }
 
 func (f *follower) failed(err error, first bool) {
 	if first && !errors.Is(err, errNewTerm) {
 		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
-		f.wantRounds(0) // what it shared with only one other node now has one copy
+		f.WantRounds(0) // what it shared with only one other node now has one copy
 	}
 	// A node with no room for what it missed can still answer for what it has.
 	excused := errors.Is(err, store.ErrFull) && !f.wear.Behind()
-	f.standing.update(f.peer.Name(), func(p *progress) { p.failed, p.failing, p.excused = true, !errors.Is(err, errNewTerm), excused })
+	f.standing.Update(f.peer.Name(), func(p *Progress) { p.Failed, p.Failing, p.Excused = true, !errors.Is(err, errNewTerm), excused })
 }
 
 // rest is the pause before the next round. It grows with the peers, since each
@@ -157,22 +162,17 @@ func (r *round) rest() time.Duration {
 	return max(minRoundPause, minRoundPause*peers/4, rest)
 }
 
-func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
-	n.wantRounds(maxLag)
-	return n.Status(), nil
-}
-
-// wantRounds ends the rest from each peer that the node lags by more than maxLag.
-func (n *Node) wantRounds(maxLag time.Duration) {
-	since := int64(time.Since(n.standing.started) - max(maxLag, 0))
-	for wanted := n.wantedSince.Load(); wanted < since && !n.wantedSince.CompareAndSwap(wanted, since); {
-		wanted = n.wantedSince.Load()
+// WantRounds ends the rest from each peer that the node lags by more than maxLag.
+func (r *Repairer) WantRounds(maxLag time.Duration) {
+	since := int64(time.Since(r.started) - max(maxLag, 0))
+	for wanted := r.wantedSince.Load(); wanted < since && !r.wantedSince.CompareAndSwap(wanted, since); {
+		wanted = r.wantedSince.Load()
 	}
 }
 
 func (f *follower) showWear(ctx context.Context) error {
 	if !f.hasRoll.Load() {
-		if err := f.roll.CopyFrom(ctx, f.peer); err != nil {
+		if err := f.copyRoll(ctx, f.peer); err != nil {
 			return err
 		}
 		f.hasRoll.Store(true)
@@ -180,7 +180,7 @@ func (f *follower) showWear(ctx context.Context) error {
 	asked := f.store.Now()
 	err := f.wear.Exchange(ctx, f.peer)
 	if err == nil {
-		f.standing.heardFrom(f.peer.Name(), asked)
+		f.standing.HeardFrom(f.peer.Name(), asked)
 	}
 	return err
 }
@@ -189,7 +189,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.showWear(ctx); err != nil {
 		return err
 	}
-	if r.folder.Unproven() {
+	if r.unproven() {
 		return diskid.ErrUnproven
 	}
 	if r.listed.IsZero() && r.wear.Behind() {
@@ -199,10 +199,10 @@ func (r *round) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = r.term })
+	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Claims = r.term })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
 		_ = wait.For(ctx, inFlight+min(2*r.pressure.Felt(), leisure.LongestRest))
-		for g := range groups {
+		for g := range Groups {
 			if err := r.recheck(ctx, g); err != nil {
 				return err
 			}
@@ -223,14 +223,14 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.notePlace(ctx); err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.synced, p.failing = r.began, false })
+	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Synced, p.Failing = r.began, false })
 	return nil
 }
 
 // notePlace first has the peer witness the writes that the place stands for, so that it would notice their loss.
 func (r *round) notePlace(ctx context.Context) error {
 	reached := place{r.m.Version, r.cursor}
-	if reached == r.noted || !r.standing.isReady() {
+	if reached == r.noted || !r.standing.IsReady() {
 		return nil
 	}
 	if err := r.showWear(ctx); err != nil {

@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -15,7 +15,9 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/leisure"
 	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/block"
@@ -40,20 +42,21 @@ const (
 
 // copier fetches blocks from peers and stores them as they are.
 type copier struct {
-	node    *Node
-	lanes   [lanes]*wire.Client
-	streams *semaphore.Weighted
+	store     *store.Store
+	importing leisure.Gate
+	lanes     [lanes]*wire.Client
+	streams   *semaphore.Weighted
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
-	comparing, copying [groups]turn
+	comparing, copying [Groups]turn
 	silentHomes        sync.Map // when each last let a floor wait in vain
 
 	bytes atomic.Uint64
 }
 
-func newCopier(n *Node, dial wire.Dialer) *copier {
-	c := &copier{node: n, streams: semaphore.NewWeighted(mostStreams)}
+func newCopier(s *store.Store, importing leisure.Gate, view *cluster.View, dial wire.Dialer) *copier {
+	c := &copier{store: s, importing: importing, streams: semaphore.NewWeighted(mostStreams)}
 	for i := range c.lanes {
-		c.lanes[i] = wire.NewClient(n.view, wire.ClientOptions{Dial: dial})
+		c.lanes[i] = wire.NewClient(view, wire.ClientOptions{Dial: dial})
 	}
 	return c
 }
@@ -63,21 +66,6 @@ func (c *copier) close() (err error) {
 		err = errors.Join(err, lane.Close())
 	}
 	return err
-}
-
-// fetch is for a log that is being opened or a pack that is being saved, so it waits for no turn.
-func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.Incarnations, error) {
-	return n.acknowledge(func() error {
-		parts, err := n.copier.stillLacking(request.Parts)
-		if err != nil {
-			return err
-		}
-		gone, err := n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
-		if err == nil && len(gone) > 0 {
-			err = errGone(request.From, gone)
-		}
-		return err
-	})
 }
 
 func errGone(peer string, gone []protocol.Part) error {
@@ -145,9 +133,9 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 		parts = slices.Replace(parts, 0, len(asked), rest...)
 		saver.Go(func() error {
 			if urgent {
-				return c.node.store.Import(blocks)
+				return c.store.Import(blocks)
 			}
-			return c.node.importing.Do(ctx, func() error { return c.node.store.Import(blocks) })
+			return c.importing.Do(ctx, func() error { return c.store.Import(blocks) })
 		})
 	}
 	return gone, saver.Wait()
@@ -158,7 +146,7 @@ func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, e
 	var memory store.RoomMemory
 	for i, p := range parts {
 		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
-			if held, err = c.node.store.RoomIn(&memory, p.Log.Room); err != nil {
+			if held, err = c.store.RoomIn(&memory, p.Log.Room); err != nil {
 				return nil, err
 			}
 		}
@@ -176,7 +164,7 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.Cop
 	if err != nil {
 		return nil, 0, err
 	}
-	blocks, now := make([]store.Block, len(reply.Blocks)), c.node.store.Now()
+	blocks, now := make([]store.Block, len(reply.Blocks)), c.store.Now()
 	for i, b := range reply.Blocks {
 		opened, err := block.Open(b.Block)
 		if err != nil {

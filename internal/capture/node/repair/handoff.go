@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"cmp"
@@ -93,25 +93,25 @@ func (r records) parts() (parts []protocol.Part) {
 
 // isStray is for a room that the node is no home to. A candidate keeps the
 // claims, since it may be asked to take the room's records at any time.
-func (n *Node) isStray(m *cluster.Map, held protocol.Summary) bool {
-	return held.Held != "" || (held.Runs != 0 && !isCandidate(m, held.Room, n.name))
+func (s *survey) isStray(m *cluster.Map, held protocol.Summary) bool {
+	return held.Held != "" || (held.Runs != 0 && !isCandidate(m, held.Room, s.name))
 }
 
 // handOff lets go of whatever has had two receipts.
-func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) error {
+func (s *survey) handOff(ctx context.Context, m *cluster.Map, strays strays) error {
 	due := slices.DeleteFunc(slices.Sorted(maps.Keys(strays)), func(room string) bool {
 		return time.Since(strays[room].at) < keepAfterReceipts
 	})
 	failures := map[string]error{} // by home
 	for rooms := range slices.Chunk(due, calls.MostRooms) {
-		receipts, err := n.askHomes(ctx, m, rooms, strays, failures)
+		receipts, err := s.askHomes(ctx, m, rooms, strays, failures)
 		if err != nil {
 			return err
 		}
-		err = leisure.InSteps(ctx, n.tending, rooms, func(room string) error {
+		err = leisure.InSteps(ctx, s.tending, rooms, func(room string) error {
 			before := strays[room]
 			strays[room] = *receipts[room]
-			gone, err := n.letGo(m, room, before, strays[room])
+			gone, err := s.letGo(m, room, before, strays[room])
 			if gone {
 				delete(strays, room)
 			}
@@ -127,10 +127,10 @@ func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) error
 
 // askHomes returns a receipt for each room, from those homes that have this map. They will keep what they show until
 // they get receipts in turn. They answer from their indexes, so they first read what the receipt before lets go.
-func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
+func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
 	receipts, byHome := map[string]*receipt{}, map[string][]string{}
-	err := leisure.InSteps(ctx, n.tending, rooms, func(room string) error {
-		stored, err := n.store.Room(room)
+	err := leisure.InSteps(ctx, s.tending, rooms, func(room string) error {
+		stored, err := s.store.Room(room)
 		held := recordsOf(room, stored)
 		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}
 		if homes := m.Homes(cluster.PartitionOf(room)); !slices.ContainsFunc(homes, func(h cluster.Node) bool { return failures[h.Name] != nil }) {
@@ -144,7 +144,7 @@ func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, bef
 		return nil, err
 	}
 	for home, rooms := range byHome {
-		peer := n.cluster.Wire().Peer(home)
+		peer := s.cluster.Wire().Peer(home)
 		var parts []protocol.Part
 		for _, room := range rooms {
 			parts = append(parts, receipts[room].checked.parts()...)
@@ -153,7 +153,7 @@ func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, bef
 		if err == nil {
 			err = eachHolding(ctx, peer, rooms, func(rooms []string, theirs []protocol.Holding) (err error) {
 				for i := 0; i < len(rooms) && err == nil; i++ {
-					err = n.addAnswer(m, rooms[i], receipts[rooms[i]], theirs[i])
+					err = s.addAnswer(m, rooms[i], receipts[rooms[i]], theirs[i])
 				}
 				return err
 			})
@@ -188,14 +188,14 @@ func haveChecked(ctx context.Context, peer *wire.Peer, parts []protocol.Part) er
 }
 
 // addAnswer narrows a receipt to what one home has.
-func (n *Node) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.Holding) error {
-	mine, err := n.rooms.Holding(room, nil)
+func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.Holding) error {
+	mine, err := s.rooms.Holding(room, nil)
 	if err != nil || home.Standing.Map != m.Version {
 		return err
 	}
 	lacks := lacking(room, home, mine)
 	r.homes++
-	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, n.name))
+	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, s.name))
 	for id, set := range r.shared {
 		if r.shared[id] = set.Intersect(succession.Readable(holdings.FindRun(home, id.Replica, id.Epoch))); len(r.shared[id]) == 0 {
 			delete(r.shared, id)
@@ -204,28 +204,28 @@ func (n *Node) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.
 	if r.all {
 		return nil
 	}
-	return n.store.Offer(room) // the home may have forgotten a claim since it looked, and expiry is in no feed
+	return s.store.Offer(room) // the home may have forgotten a claim since it looked, and expiry is in no feed
 }
 
 // letGo drops a room that has gained nothing since its first receipt, and otherwise
 // the records that both cover. It reports whether the room is a stray no more.
-func (n *Node) letGo(m *cluster.Map, room string, first, second receipt) (gone bool, err error) {
-	stored, err := n.store.Room(room)
-	if err != nil || !n.isStray(m, summarize(room, stored)) {
+func (s *survey) letGo(m *cluster.Map, room string, first, second receipt) (gone bool, err error) {
+	stored, err := s.store.Room(room)
+	if err != nil || !s.isStray(m, summarize(room, stored)) {
 		return err == nil, err
 	}
-	if keepsClaims := isCandidate(m, room, n.name); first.all && second.all {
-		gone, err = n.store.Drop(room, keepsClaims, func(now store.Room) bool {
-			return recordsOf(room, now).within(second.checked) && (keepsClaims || digestRuns(now) == first.claims) && n.view.Map().Version == m.Version
+	if keepsClaims := isCandidate(m, room, s.name); first.all && second.all {
+		gone, err = s.store.Drop(room, keepsClaims, func(now store.Room) bool {
+			return recordsOf(room, now).within(second.checked) && (keepsClaims || digestRuns(now) == first.claims) && s.view.Map().Version == m.Version
 		})
 		if gone {
-			n.upkeep.handedOff.Add(1)
+			s.handedOff.Add(1)
 		}
 	}
 	if gone || err != nil || len(second.checked) == 0 || len(second.shared) == 0 {
 		return gone, err
 	}
-	return false, n.store.Shed(room, func(id store.RunID, s store.Stretch) bool {
-		return second.checked[id].Covers(s.From, s.To) && second.shared[id].Covers(s.From, s.To) && n.view.Map().Version == m.Version
+	return false, s.store.Shed(room, func(id store.RunID, stretch store.Stretch) bool {
+		return second.checked[id].Covers(stretch.From, stretch.To) && second.shared[id].Covers(stretch.From, stretch.To) && s.view.Map().Version == m.Version
 	})
 }
