@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** If the checkpoint isn't the floor's, it reads the run again.
 
-**Test.** `TestARunWhoseFloorRisesWhileItIsDescribedKeepsItsChain` in `internal/capture/node`.
+**Test.** `TestARunWhoseFloorRisesWhileItIsDescribedKeepsItsChain` in `internal/capture/node/internal/holdings`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** They count as hung up until they call, which is how the older nodes treated them.
 
-**Test.** `TestARollThatKnowsNoHangingUpTakesNobodyForCutOff` in `internal/capture/node`.
+**Test.** `TestARollThatKnowsNoHangingUpTakesNobodyForCutOff` in `internal/capture/node/liveness`.
 
 **Cost.** A recorder that is cut off throughout that upgrade refuses only what it did before.

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+func checkClaim(c *protocol.LogClaim) error {
+	if len(c.Log.Room) > history.MaxNameBytes || len(c.Log.Replica) > history.MaxNameBytes {
+		return fmt.Errorf("%w: a name is longer than %d bytes", protocol.ErrMalformed, history.MaxNameBytes)
+	}
+	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.After, c.Claim.Base.Pos) > history.MaxPos {
+		return fmt.Errorf("%w: a claim's epoch or position is out of range", protocol.ErrMalformed)
+	}
+	return nil
+}
+
+func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
+	if err := calls.CheckBatch(len(claims), protocol.MaxBatch); err != nil {
+		return nil, err
+	}
+	for i, c := range claims {
+		if err := checkClaim(&claims[i]); err != nil {
+			return nil, err
+		}
+		if seal := protocol.Seal(c.Claim.Epoch, c.Claim.End); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
+			return nil, fmt.Errorf("%w: an operator may only seal", wire.ErrDenied)
+		}
+	}
+	if err := n.checkMembers(claims); err != nil {
+		return nil, err
+	}
+	n.roll.NoteOpenings(claims)
+	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
+	if err != nil {
+		return nil, err
+	}
+	held := make([]protocol.Holding, len(claims))
+	for i, c := range claims {
+		if held[i], err = n.rooms.HoldingSince(c.Log.Room, &c.Log.Replica, c.Since); err != nil {
+			return nil, err
+		}
+		if held[i].Incarnations = incarnations; c.Claim.Sealed {
+			n.roll.ExcuseSealed(holdings.FindRun(held[i], c.Log.Replica, c.Claim.Epoch))
+		}
+	}
+	return held, nil
+}
+
+func (n *Node) saveClaims(claims []protocol.LogClaim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	updates := make([]store.Claim, len(claims))
+	for i, c := range claims {
+		updates[i] = store.Claim{RunID: holdings.RunID(c.Log, c.Claim.Epoch), Value: protocol.EncodeClaim(protocol.Claim{}.Merge(c.Claim))}
+	}
+	defer n.wear.Note()
+	err := n.store.Claim(updates)
+	for _, c := range claims {
+		n.silence.NoteClaim(c.Log.Room)
+		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
+			var held protocol.Holding
+			if held, err = n.rooms.Holding(c.Log.Room, &c.Log.Replica); err == nil {
+				err = n.rooms.ForgetSpent(c.Log.Room, held)
+			}
+		}
+	}
+	return err
+}

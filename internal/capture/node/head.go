@@ -1,0 +1,51 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
+	if err := calls.CheckBatch(len(request.Rooms), protocol.MaxBatch); err != nil {
+		return reply, err
+	}
+	if len(request.Rooms) == 1 && len(request.Replicas) == 0 { // first, so that the holding has all that those vouches cover
+		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
+	}
+	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
+	budget := calls.ReplyBytes
+	for i, room := range request.Rooms {
+		if request.Some && budget <= 0 {
+			reply.Rooms = reply.Rooms[:i]
+			break
+		}
+		var only *string
+		if i < len(request.Replicas) {
+			only = &request.Replicas[i]
+		}
+		var since uint64
+		if i < len(request.Since) {
+			since = request.Since[i]
+		}
+		if reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since); err != nil || ctx.Err() != nil {
+			return reply, cmp.Or(err, ctx.Err())
+		}
+		budget -= holdings.SizeOf(reply.Rooms[i])
+	}
+	if len(request.Rooms) == 1 {
+		reply.Live = n.roll.Live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
+	}
+	return reply, nil
+}
+
+func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.RoomsRequest) (reply protocol.RoomsReply, err error) {
+	reply.Ready, reply.Mended = n.standing.Overall()
+	reply.Rooms, reply.More, err = holdings.Names(n.store, request.From)
+	return reply, err
+}
