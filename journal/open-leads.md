@@ -11,7 +11,6 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
 - The sweeper doesn't list the difference that `checkListings` refuses. Nor did it list a drift that a check showed after expiry, in rooms that began late.
-- `--until` before a late log's first hole is refused as `earlier` in a healthy room.
 - `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
 - An export that was made without the reducer named another real skip than its source (1 of 1,431). One of a Yjs room once dropped its source's `lasting`.
 - `export --until` after a skip and 1,600 restarts took 25 s, against 4 s on d583ae0. `show` takes 10 s on a log with 3,000 restores.
@@ -20,7 +19,8 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
 - `Pass.Finish` doesn't look at its context, so a long one ignores SIGTERM.
-- By reading: in a log with no opening restore, a child that was applied before capture, and whose parent came late, is no longer a sign of a late start, so it could be named as skipped. An unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
+- In a log with no opening restore, a child that was applied before capture, and whose parent came late, is named as skipped if no record hints at a late start.
+- By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
 ## Logs and nodes

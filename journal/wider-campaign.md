@@ -69,3 +69,42 @@ These came, each by the contract:
 
 ## What still fails
 
+The goal was 20,000 new rooms with no wrong answer, and it wasn't reached. Some 16,000 rooms ran while the rules were being finished, in batches of 1,340. The first had 59 wrong answers, and the last 11. Most were listings that said equal replicas differ.
+
+On 5f848bc2, `-rooms 60 -first 86000000` gave this. A time limit cut the strangers' last quarter short.
+
+| Aspect | Rooms | Wrong answers | Misses |
+| --- | --- | --- | --- |
+| `whole` | 4,019 | 0 | 18 |
+| `listed` | 4,019 | 0 | 6 |
+| `strangers` | 3,014 | 0 | 0 |
+| `late_with_restores` | 4,019 | 1 | 1 |
+| `late_with_none` | 4,019 | 10 | 16 |
+| `merged` | 3,391 | 7 | 43 |
+
+Of the 84 misses, 54 are a needless `healed: null`, 24 two refusals that differ, and 5 needless refusals.
+
+Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. These 18 haven't been traced, so some may be the judge's mistakes.
+
+| Aspect | What is wrong | Scenario and seed |
+| --- | --- | --- |
+| `late_with_none` | A false skip is listed | `healthy_in_any_order_at_all` 86000011 |
+| | Healed, though it isn't | `a_bug_that_comes_back_after_restores` 86000028, `one_bug_many_times` 86000022 |
+| | Not healed, though it is | `gaps_among_lives` 86000057, `two_errors_cancel` 86000031 |
+| | It depends on the way of asking | `a_fault_among_restarts` 86000057, `shared_faults_of_any_kind` 86000059, `two_faults_ancestral` 86000023 and 86000043, `a_fleet_that_deploys` 86000052 |
+| `late_with_restores` | Not healed, though it is | `a_snapshot_that_is_spoiled_on_the_way` 86000008 |
+| `merged` | Listed as healed, though it isn't | `a_bug_that_comes_back_after_restores` 86000008, `a_run_that_is_applied_again` 86000012 and 86000037, `three_faults_on_one_key` 86000015 |
+| | Not healed, though it is | `parents_that_come_late_among_lives` 86000046 |
+| | It depends on the way of asking | `a_fault_among_lives` 86000052, `a_fault_among_lives_in_a_small_room` 86000017 |
+
+These failed on earlier commits. No fix for them is known, and they weren't run again.
+
+| Aspect or test | What is wrong | Scenario and seed |
+| --- | --- | --- |
+| `whole` | A shared migration isn't healed once one loader's restore has expired | `all_migrate_one_snapshot` 82000804 |
+| `listed` | The right reducer is called wrong after three misapplied events, or those are listed as `disputed` | `one_bug_many_times` 80000316, `a_bug_that_comes_back_after_restores` 82000813 |
+| | `witnessed` stays false after a witness has come | `a_fleet_that_deploys` 82000310 |
+| | While a restore's source has yet to arrive, its loader is named for a skip, or a misapplied event is listed as a drift | `a_fleet_that_deploys` 82000511, `each_migrates_in_its_own_time` 82000614 |
+| `late_with_restores` | Healthy whole states agree only once they are swept | `a_healthy_whole_state` 82000508 |
+| `TestLateCaptures` | A false drift on a named replica | `a_fleet_that_deploys` 32000004 |
+| | The oracle refuses, where a query names an `order` | `a_fault_in_a_whole_state` 1103 |
