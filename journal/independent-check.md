@@ -242,6 +242,32 @@ A model that wrote none of the code ran these on f8015fe, on one shared machine 
 
 These runs had no full, frozen or rotten disks, retention, seals, upgrades or wrong clocks, and no change of membership but `replace`. Two small commits to the product came after them, 1091264 and a0cc81f.
 
+## With zones and silent recorders
+
+A model that wrote none of those rules ran these on one shared machine of 32 cores, whose load was 40 to 120. It wrote the fixes that lie between the two commits. **No acknowledged record was lost and no verdict was wrong, but one run of three failed.** None was repeated on the same code.
+
+| Commit | Run | Records a second | Result |
+| --- | --- | --- | --- |
+| f53240c9 | `namespaces.sh` | 20,000 | Passed, with 6.1 million records read back. cfadaba's judge finds 31 splits listed late or never: only 3 of 38 skips were named. |
+| 265726d3 | The same, with the stricter probe below | 20,000 | **Failed**: at the end 75 closed rooms were refused, and 33 skips were never named. |
+| 265726d3 | Six nodes in three zones, signals only, `--cut-off 0`. One zone ran alone for 11 s, and then lost its disks. | 8,000 | Passed, by cfadaba's judge. No node was ready before the sixth started. `seal` worked without one zone, and failed without two. |
+
+In the failed run the roll had 37 silent recorders, as many as the probe had killed for good. One of those died while all nodes were down. That fits [the limit](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md), though no log says which one counted as cut off. The limit now also keeps young holes from being named, until a seal. The judge makes no allowance for it.
+
+Eight real servers, two of them cfadaba's, also moved 150 rooms a run while one was cut off, paused, killed or gone. [What that found](unheard-runs.md#what-failed-on-the-way) is fixed. Five answers in the last two runs were refused for a stranger with no hint, in rooms whose replicas had all come to one server: one silent recorder is then enough.
+
+Two clustered Alertmanagers paged for each of four splits, through kills of both and of the sweepers within `group_wait`. A kill of both pages again for old alerts. One alert was lost, to a kill of everything after its skip had proved to be a late parent.
+
+| Changed test or checker | Is it as strict? |
+| --- | --- |
+| Schedule 720799 waits for a vouch before the last loss | Yes. It waits only where `remove --lost` has left two nodes, and forgives nothing afterwards. |
+| Schedule 9720358 forgives the rest of a gap after `ErrInGap` | Yes. The position must be torn and unacknowledged, the gap must be named, and `checkMissing` still demands every acknowledged record in it. |
+| `tools/faultcheck` lets a young hole go unnamed during cuts | The allowance is right, since no silence convicts. But a recorder is cut off until the end, so those skips were never demanded. The probe now goes on listing for 30 s after the cuts. |
+| Two tests of an excuse on one node became a test that none gets there | No: both old pasts still agreed falsely. They are back, and the code is mended. |
+| A first start needs every node; a run that never comes is `gap` | Yes, by the new rules. |
+| Bad loads in place of drifts at a seam; both orders of a race; the tests of seams; `unread.txtar` | Yes, or stricter. |
+| Open bugs of nodes, disks and runs that became limits | They were skipped, and their replacements run. Those assert the limit, not the answer that was wanted. |
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.

@@ -22,7 +22,7 @@ What is left is said in the report: a stay on a silent server that a resync has 
 
 The full call had every recorder vouch for each query: 1,900 vouches a second on a node with 400 recorders and five queries a second, and 7,900 with 4,000. `Muster` shares tokens, waits for nobody overdue, and asks only since the room's last opening where that is enough. It stays under 1,000. A closed room's `agree` then takes 0.5 s at 400 recorders, and 4.9 s at 4,000.
 
-A muster calls a recorder silent if any one node does, so only the full call may refuse. That at first took 8 s after a freeze, until the connection timed out. Refusing on the muster was rejected: a recorder that one node has lost would refuse every closed room. The node instead gives up on one that holds a token for 2 s without any call, since a sound one calls within four rounds even when it is behind. On real processes that is 1.6 s against 8.1 s. The price is a refusal during a pause of 2 to 10 s that was waited out before.
+A muster calls a recorder silent if any one node does, so only the full call may refuse. That at first took 8 s after a freeze, until the connection timed out. Refusing on the muster was rejected: a recorder that one node has lost would refuse every closed room. The node instead gives up on one that holds a token for 2 s without any call, since a sound one calls within four rounds even when it is behind. On real processes, asked at the moment of the freeze, a refusal takes 2.1 s each time, and on cfadaba 8.1, 7.6 and 7.1 s. The two ran alternately, on a busy machine. The price is a refusal during a pause of 2 to 10 s that was waited out before.
 
 Notes alone ask only who has been silent for ten seconds, which waits for nobody.
 
@@ -49,6 +49,11 @@ Both get one page of seed 71 judged wrong, for a real `misapplied` event that th
 
 - A muster took a node of cfadaba, which lacks the call, for one that is down, and so missed a recorder that it alone knew.
 - An export kept the muster's word, and refused for good where its source agreed.
-- An excuse that failed for lack of nodes stayed on the one that it had reached, and gave a false `agree` after that node's restart. The client now lists the rolls first. A partition within that one round trip can still leave it there; ending that needs excuses that carry their age, on disk too.
+- An excuse that failed for lack of nodes stayed on the one that it had reached, and gave a false `agree` after that node's restart. The client now lists the rolls first. A partition within that one round trip can still leave it there, and the old tests still agreed falsely. So an excuse also keeps its age when it is copied, and on disk by its file's time, and any later call undoes it, on the nodes and in a reader. Raising a recorder's turn whenever it returns was rejected on paper: a node that was paused would outrank the others' true excuses.
 - With a stranger silent, an unknown replica was refused though the same call had just brought its log.
 - A test failed 2 runs in 12, and then none in 62. Holding up the openings by a millisecond made it fail each time: the query overtook them, and called the room `expired`. A room with nothing retained now calls the roll, as an unknown one does.
+- Eight real servers, with rooms that moved among them while one was silent, showed three false accusations that the model rooms had not:
+  - A lost run was posted as a skip where only a record or two followed the seam. The pass reports no drift there, so a skip's keys are now compared across each seam directly.
+  - A parent that came 0.15 s after a move was posted as skipped, if the log had closed with no check. A log whose last record is under 10 s old now gets the grace too. That goes by the record's time, so a clock that is far off loses it.
+  - A faithful load of an unheard snapshot was a refusal's `lead`. Only skips had been held back there.
+- In the same runs, 15 refusals gave an `--until` that was refused in its turn, some in a circle. A log that has all of the cut's events now ends there, and the range is moved back until the same silence allows it. None of 124 suggested commands failed after that.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** [A later call undoes an excuse](excuse-at-a-higher-turn-hides-a-later-call.md) if it came after the node learnt of that. A copied excuse is so newer than every call, and only the node that first had it can undo it. An excuse would have to carry its age, also [on the disk](restarted-node-keeps-an-excuse-that-later-calls-undid.md).
 
-**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves.
+**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves. One that reaches a single node all the same keeps its age, so later calls undo it.
 
-**Test.** `TestOneNodeOfThreeExcusesNobody` in `internal/capture/node`.
+**Test.** `TestOneNodeOfThreeExcusesNobody` and `TestLaterCallsUndoAnExcuseThatIsCopiedOrStored` in `internal/capture/node`.
 
 **Cost.** `seal --silent-for` fails with two nodes of three down.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** [A later call undoes an excuse](excuse-at-a-higher-turn-hides-a-later-call.md) if it came after the node learnt of that. The stored roll doesn't keep that time, so after a restart it is the present.
 
-**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves.
+**[Rule](../unheard-runs.md).** No excuse is sent while the nodes that are out of reach could save by themselves. One that reaches a single node all the same keeps its age, so later calls undo it.
 
-**Test.** `TestOneNodeOfThreeExcusesNobody` in `internal/capture/node`.
+**Test.** `TestOneNodeOfThreeExcusesNobody` and `TestLaterCallsUndoAnExcuseThatIsCopiedOrStored` in `internal/capture/node`.
 
 **Cost.** `seal --silent-for` fails with two nodes of three down.
