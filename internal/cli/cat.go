@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -53,7 +54,7 @@ func (l *listing) print(cmd *cobra.Command, args []string, pastMissing bool,
 	walk func(log *timeline.Log, from, to history.Pos, visit inspect.Visit) error,
 	format func(line []byte, e *timeline.Entry, state history.StateHash) []byte,
 ) error {
-	return l.from.withRoom(cmd.Context(), args[0], func(room *timeline.Room) error {
+	return l.from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
 		if _, err := findLogs(room, args[1]); err != nil {
 			return err
 		}

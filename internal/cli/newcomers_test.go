@@ -25,7 +25,7 @@ func TestAPageWaitsForTheLogOfANewMember(t *testing.T) {
 			app: &App{Stderr: io.Discard}, from: &sourceFlags{}, hashes: []string{"a=" + hash(3), "b=" + hash(2)},
 			query: verdict.Query{Room: "r", Reducer: kv.Reducer{}},
 		}
-		v := Must(page.judgeAlert(t.Context(), src))
+		v := Must(page.ask(t.Context(), src))
 		Equal(t, "the outcome "+string(v.Reason), v.Outcome, verdict.Split)
 		Equal(t, "the culprit", v.Culprit.ID.String(), "x:2")
 	})

@@ -76,7 +76,7 @@ func askAboutEnds(t *testing.T, before, after *counters) (*verdict.Report, error
 		hashes = append(hashes, log.Replica+"="+Must(log.ProgressAt(log.End)).State.String())
 	}
 	b := &bisectCall{app: &App{Stderr: io.Discard}, from: &sourceFlags{}, hashes: hashes, query: verdict.Query{Room: "r", Reducer: kv.Reducer{}}}
-	v, err := b.judgeAlert(t.Context(), &searched{changing: &changing{Source: before, after: after}})
+	v, err := b.ask(t.Context(), &searched{changing: &changing{Source: before, after: after}})
 	if err != nil {
 		return nil, err
 	}

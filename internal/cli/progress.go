@@ -70,6 +70,20 @@ func (p *progress) Update(done, total int64) {
 	_ = p.bar.Set(min(int(steps*float64(done)/float64(total)), steps-1))
 }
 
+// Stage returns Update for one stage of the work, whose bar replaces any other's.
+func (p *progress) Stage(label string) func(done, total int64) {
+	return func(done, total int64) {
+		p.mu.Lock()
+		if p.label != label && p.bar != nil && !p.stopped {
+			_ = p.bar.Clear()
+			p.bar = nil
+		}
+		p.label = label
+		p.mu.Unlock()
+		p.Update(done, total)
+	}
+}
+
 // Print writes a line in the bar's place. The bar comes back with the next Update.
 func (p *progress) Print(w io.Writer, line string) {
 	p.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,55 +13,27 @@ import (
 
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
 )
 
-// withRoom opens a room for the length of work.
-func (from *sourceFlags) withRoom(ctx context.Context, name string, work func(*timeline.Room) error) error {
+// withRoom is inspect.Read, on the source that the flags name.
+func (from *sourceFlags) withRoom(ctx context.Context, name string, work func(*scope.View, *timeline.Room) error) error {
 	src, err := openSource(ctx, from)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel() // ends the reading ahead
-	return awaitReplicas(ctx, src, name, func() error {
-		room, err := inspect.Open(ctx, src, name)
-		if err != nil {
-			return err
-		}
-		return work(room)
-	})
+	return inspect.Read(ctx, src, name, work)
 }
 
-// awaitReplicas calls the roll if work fails on a replica's name, and tries again: that log may be with a recorder that has yet to send it.
-func awaitReplicas(ctx context.Context, src source.Source, room string, work func() error) error {
-	unknown := work()
-	caller, can := src.(source.RollCaller)
-	if !can || !errors.Is(unknown, timeline.ErrNoReplica) {
-		return unknown
-	}
-	silent := source.CallRoll(ctx, caller, room, source.Now, source.Killed)
-	err := work() // the recorders that did answer may have brought it
-	if silent != nil && errors.Is(err, timeline.ErrNoReplica) {
-		return fmt.Errorf("%w, but %w", unknown, silent)
-	}
-	return err
-}
-
-// findLogs looks replicas up by name. A member that was never captured is missing, not unknown.
+// findLogs is inspect.Logs, and tells whoever mistyped a name which there are.
 func findLogs(room *timeline.Room, replicas ...string) ([]*timeline.Log, error) {
-	logs := make([]*timeline.Log, len(replicas))
-	for i, replica := range replicas {
-		var err error
-		if logs[i], err = room.Log(replica); err != nil && slices.Contains(room.Members, replica) {
-			return nil, inspect.Lacking([]source.Missing{{Range: source.Range{Replica: replica, From: 1}, Reason: source.Gap}})
-		} else if err != nil {
-			return nil, fmt.Errorf("%w; the captured ones are %s", err, render.Names(replicasOf(room)))
-		}
+	logs, err := inspect.Logs(room, replicas...)
+	if scope.UnknownReplica(err) {
+		err = fmt.Errorf("%w; the captured ones are %s", err, render.Names(replicasOf(room)))
 	}
-	return logs, nil
+	return logs, err
 }
 
 func replicasOf(room *timeline.Room) []string {

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -28,7 +29,7 @@ says where the reducer gives something else. --json has long values in full.`,
 			return usageError{err}
 		}
 		var event *inspect.Event
-		err = from.withRoom(cmd.Context(), args[0], func(room *timeline.Room) error {
+		err = from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
 			return reducers.replaying(cmd.Context(), func(r *replay.Replayer) (err error) {
 				event, err = inspect.FindEvent(room, id, r)
 				return err

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -66,7 +67,7 @@ func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
 
 // withPoints brings the replicas that args name to a matching cut, says which, and runs work there.
 func (s *stateFlags) withPoints(cmd *cobra.Command, args []string, work func([]*inspect.Point, *progress) error) error {
-	return s.from.withRoom(cmd.Context(), args[0], func(room *timeline.Room) error {
+	return s.from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
 		logs, err := findLogs(room, args[1:]...)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -28,11 +29,12 @@ func TestARefusalsFirstStepProvesItsLead(t *testing.T) {
 			"splitpoint bisect r --local data --hash a=1 --hash b=2 --around 1970-01-01T00:00:01Z --since b:6"},
 	} {
 		b := &bisectCall{app: &App{}, from: &sourceFlags{local: "data"}, reducers: &reducerFlags{command: "python3 kv.py", timeout: process.DefaultTimeout}}
+		v := &render.Verdict{Report: &c.report}
 		if b.query.Room = "r"; c.paged {
-			b.hashes, b.around, b.query.States = []string{"a=1", "b=2"}, time.Unix(1, 0).UTC(), make([]history.Place, 2)
+			b.hashes, b.around, v.Alert = []string{"a=1", "b=2"}, time.Unix(1, 0).UTC(), &inspect.Alert{Meaning: inspect.Incomparable}
 		}
 		c.report.Outcome, c.report.Room = verdict.Refused, "r"
-		Equal(t, name, b.stepsAfter(&render.Verdict{Report: &c.report})[0].Command, c.want+flags)
+		Equal(t, name, b.stepsAfter(v)[0].Command, c.want+flags)
 		if c.report.Lead != nil {
 			Equal(t, name+", the lead", c.report.Lead.Command, c.want+flags)
 		}

@@ -7,14 +7,33 @@ package inspect
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// Open opens a room for inspection.
+// Read runs work on a room that is opened for inspection, and again as scope.Read says.
+func Read(ctx context.Context, src source.Source, name string, work func(*scope.View, *timeline.Room) error) error {
+	return scope.Read(ctx, src, scope.Request{Room: name, MayBeUnheard: scope.UnknownReplica}, func(v *scope.View) error {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop() // ends the reading ahead
+		head, err := v.Head(ctx)
+		if err != nil {
+			return err
+		}
+		err = work(v, roomAt(ctx, src, name, head))
+		if !scope.UnknownReplica(err) {
+			v.Commit() // it may have printed
+		}
+		return err
+	})
+}
+
+// Open opens a room for one look.
 func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
 	head, err := src.Head(ctx, name)
 	if err != nil {
@@ -28,6 +47,22 @@ func roomAt(ctx context.Context, src source.Source, name string, head source.Hea
 	room := timeline.At(ctx, src, name, head)
 	room.CacheBytes, room.Clocks = 96<<20, marks.Clocks(ctx, src, name)
 	return room
+}
+
+// Logs looks replicas up by name. A member that was never captured is missing, not unknown.
+func Logs(room *timeline.Room, replicas ...string) (logs []*timeline.Log, _ error) {
+	for _, replica := range replicas {
+		log, err := room.Log(replica)
+		switch {
+		case err == nil:
+			logs = append(logs, log)
+		case slices.Contains(room.Members, replica):
+			return nil, Lacking([]source.Missing{{Range: source.Range{Replica: replica, From: 1}, Reason: source.Gap}})
+		default:
+			return nil, err
+		}
+	}
+	return logs, nil
 }
 
 // Visit takes a record and the state hash after it.

@@ -1,5 +1,6 @@
-// Package scope says what a pair of bounds means on each of a room's logs: which
-// records lie in the range, and what is missing from it. Every reader asks here.
+// Package scope is how every reader comes to a room. Read runs its work on a room that may
+// change meanwhile, and a Range says what a pair of bounds means on each of the logs: which
+// records lie in the range, and what is missing from it.
 //
 // A position stands for its replica's cut there, with the holes filled in. On another
 // log the range then has the records of those events, also after a rollback, and a

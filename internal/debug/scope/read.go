@@ -1,0 +1,78 @@
+package scope
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const (
+	// mostTries bounds the tries of one read in a room that changes under each.
+	mostTries = 8
+	// Poll is how soon a reader looks again for what is on its way.
+	Poll = 200 * time.Millisecond
+)
+
+// ErrPremature is how work says that records which are on their way may change its outcome. It must ask View.MayWait first.
+var ErrPremature = errors.New("records may be on their way")
+
+// ErrOutdated is how work says that it has seen the room change. It must ask View.MayRetry first.
+var ErrOutdated = errors.New("the room has changed")
+
+// Request names the room that Read reads, and how one reader differs from another.
+type Request struct {
+	Room string
+	// MayBeUnheard picks the failures that a run which has yet to reach a node would end, as UnknownReplica does.
+	// The first such has the roll called. With none, no failure does.
+	MayBeUnheard func(error) bool
+}
+
+// UnknownReplica reports whether a read failed on a replica's name.
+func UnknownReplica(err error) bool { return errors.Is(err, timeline.ErrNoReplica) }
+
+// Read runs work on a room that may change meanwhile, and returns its last outcome. Work begins again:
+//
+//   - at once, if its records have moved or expired since its head, up to mostTries in all;
+//   - after a pause, if it returns ErrPremature, until Grace has passed since the call;
+//   - after a roll call, if Request.MayBeUnheard picks its failure, or View.RuleOut has brought a run.
+//
+// So it must get its heads from the view, and show nothing to the user before View.Commit.
+func Read(ctx context.Context, src source.Source, q Request, work func(*View) error) error {
+	v, pause := NewView(src, q.Room), Poll
+	for {
+		v.begin()
+		switch outcome := work(v); {
+		case outcome == nil || v.committed:
+			return outcome
+		case errors.Is(outcome, errNewRun):
+		case errors.Is(outcome, ErrPremature) && v.MayWait():
+			if err := wait.For(ctx, min(pause, Grace-time.Since(v.Asked))); err != nil {
+				return err
+			}
+			pause *= 2
+		case v.overtaken(outcome) && v.MayRetry():
+			v.noteOvertaken(outcome)
+		case q.MayBeUnheard == nil || !q.MayBeUnheard(outcome):
+			return outcome
+		case !v.roll.final:
+			if err := v.callWholeRoll(ctx); err != nil {
+				return err
+			}
+		case v.roll.silent != nil:
+			return &UnheardError{Failure: outcome, Silent: v.roll.silent}
+		default:
+			return outcome
+		}
+	}
+}
+
+// UnheardError is a failure that a silent recorder's records may end.
+type UnheardError struct{ Failure, Silent error }
+
+func (e *UnheardError) Error() string   { return fmt.Sprintf("%v, but %v", e.Failure, e.Silent) }
+func (e *UnheardError) Unwrap() []error { return []error{e.Failure, e.Silent} }
