@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// answerPage asks about a's and b's hashes, each given as its count of x. Both have y1.
+func answerPage(t *testing.T, src source.Source, ax, bx int) inspect.Answer {
+	hash := func(x int) string { return hashOfCounts(map[string]int{"x": x, "y": 1}).String() }
+	search := inspect.AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash(ax), "b=" + hash(bx)}}
+	return Must(inspect.AnswerPage(t.Context(), src, search, verdict.Query{Reducer: kv.Reducer{}}))
+}
+
+// justKilled is a room in which b's recorder has died since its last vouch, which only a fresh head shows.
+type justKilled struct{ *counters }
+
+func (s justKilled) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	head, err := s.Head(ctx, room)
+	if len(replicas) == 0 || slices.Contains(replicas, "b") {
+		head.Logs[1].Tail = source.Silent
+	}
+	return head, err
+}
+
+func TestAPageOverAYoungHoleIsAnsweredRightAfterItsServerDies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = "a: y1 x1-5 \n b: y1 x1 x3 x4 "
+		later := answerPage(t, newCounters(room+"silent"), 3, 2).Report
+		atOnce := answerPage(t, justKilled{newCounters(room + "live")}, 3, 2).Report
+		Equal(t, "the later outcome", later.Outcome, verdict.Split)
+		Equal(t, "the answer at once", reportGist(atOnce), reportGist(later))
+	})
+}
