@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,9 +28,7 @@ ranges, and exits 3.`,
 	}
 	listing := addListingFlags(cmd, app)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return listing.print(cmd, args, true, inspect.Walk, func(line []byte, e *timeline.Entry, state history.StateHash) []byte {
-			return lines.Append(line, args[0], args[1], e.Record, &state)
-		})
+		return listing.from.with(cmd.Context(), func(src source.Source) error { return listing.cat(cmd.Context(), src, args[0], args[1]) })
 	}
 	return cmd
 }
@@ -37,39 +36,53 @@ ranges, and exits 3.`,
 // listing is what cat and replay share: a line for each record in a range of one log.
 type listing struct {
 	app          *App
+	name         string
 	from         *sourceFlags
 	since, until source.Bound
 }
 
 func addListingFlags(cmd *cobra.Command, app *App) *listing {
-	l := &listing{app: app, from: addSourceFlags(cmd)}
+	l := &listing{app: app, name: cmd.Name(), from: addSourceFlags(cmd)}
 	cmd.Args = cobra.ExactArgs(2)
 	addBoundFlags(cmd, &l.since, &l.until)
 	completeNames(cmd, l.from, 2)
 	return l
 }
 
+func (l *listing) cat(ctx context.Context, src source.Source, room, replica string) error {
+	return l.print(ctx, src, room, replica, true, inspect.Walk, func(line []byte, e *timeline.Entry, state history.StateHash) []byte {
+		return lines.Append(line, room, replica, e.Record, &state)
+	})
+}
+
 // print walks the range's records. Replay stops at the first that is missing, and cat goes on.
-func (l *listing) print(cmd *cobra.Command, args []string, pastMissing bool,
+func (l *listing) print(ctx context.Context, src source.Source, name, replica string, pastMissing bool,
 	walk func(log *timeline.Log, from, to history.Pos, visit inspect.Visit) error,
 	format func(line []byte, e *timeline.Entry, state history.StateHash) []byte,
 ) error {
-	return l.from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
-		if _, err := findLogs(room, args[1]); err != nil {
+	var notes []string // held back until it is known which try is the last
+	printNotes := func() {
+		l.app.printNotes(notes)
+		notes = nil
+	}
+	defer printNotes()
+	bar := l.app.startQuietProgress(l.name)
+	defer bar.Stop()
+	return inspect.Read(ctx, src, name, func(v *scope.View, room *timeline.Room) error {
+		notes = nil
+		if _, err := findLogs(room, replica); err != nil {
 			return err
 		}
-		list, err := inspect.List(room, args[1], l.since, l.until)
+		list, err := inspect.List(room, replica, l.since, l.until)
 		if err != nil {
 			return err
 		}
-		for _, note := range list.Notes {
-			fmt.Fprintln(l.app.Stderr, "note:", render.Line(note))
-		}
-		bar := l.app.startQuietProgress(cmd.Name())
-		defer bar.Stop()
+		notes = list.Notes
 		return l.app.buffered(func(out *bufio.Writer) error {
 			var line []byte
 			return list.Walk(pastMissing, walk, func(e *timeline.Entry, state history.StateHash) error {
+				v.Commit()
+				printNotes()
 				if e.Pos%4096 == 0 {
 					bar.Update(int64(e.Pos-list.From), int64(list.To-list.From))
 				}
@@ -78,4 +91,10 @@ func (l *listing) print(cmd *cobra.Command, args []string, pastMissing bool,
 			})
 		})
 	})
+}
+
+func (app *App) printNotes(notes []string) {
+	for _, note := range notes {
+		fmt.Fprintln(app.Stderr, "note:", render.Line(note))
+	}
 }

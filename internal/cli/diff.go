@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func newDiff(app *App) *cobra.Command {
@@ -31,25 +33,28 @@ difference. It exits 1 if any key differs.`,
 		if args[1] == args[2] {
 			return usagef("name two different replicas")
 		}
-		return states.withPoints(cmd, args, func(points []*inspect.Point, bar *progress) error {
-			found, err := inspect.Diff(points[0], points[1], states.query)
-			bar.Stop()
-			if err == nil && len(found) > 0 {
-				err = exitSplit
-			} else if err == nil {
-				fmt.Fprintln(app.Stderr, sameKeys(points[0], points[1], states.query))
-			}
-			return cmp.Or(app.buffered(func(out *bufio.Writer) error {
-				for _, d := range found {
-					if err := printDifference(out, args[1], args[2], d, *asJSON); err != nil {
-						return err
-					}
-				}
-				return nil
-			}), err)
-		})
+		return states.from.with(cmd.Context(), func(src source.Source) error { return states.diff(cmd.Context(), src, args, *asJSON) })
 	}
 	return cmd
+}
+
+func (s *stateFlags) diff(ctx context.Context, src source.Source, args []string, asJSON bool) error {
+	found, points, err := readAtCut(ctx, s, src, args, func(points []*inspect.Point) ([]inspect.Difference, error) {
+		return inspect.Diff(points[0], points[1], s.query)
+	})
+	if err == nil && len(found) > 0 {
+		err = exitSplit
+	} else if err == nil {
+		fmt.Fprintln(s.app.Stderr, sameKeys(points[0], points[1], s.query))
+	}
+	return cmp.Or(s.app.buffered(func(out *bufio.Writer) error {
+		for _, d := range found {
+			if err := printDifference(out, args[1], args[2], d, asJSON); err != nil {
+				return err
+			}
+		}
+		return nil
+	}), err)
 }
 
 func sameKeys(x, y *inspect.Point, q inspect.StateQuery) string {

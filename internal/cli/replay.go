@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func newReplay(app *App) *cobra.Command {
@@ -28,7 +29,9 @@ stops at a missing range, names it, and exits 3.`,
 			walk := func(log *timeline.Log, from, to history.Pos, visit inspect.Visit) error {
 				return inspect.Replay(log, from, to, r, visit)
 			}
-			return listing.print(cmd, args, false, walk, appendReplayed)
+			return listing.from.with(cmd.Context(), func(src source.Source) error {
+				return listing.print(cmd.Context(), src, args[0], args[1], false, walk, appendReplayed)
+			})
 		})
 	}
 	return cmd

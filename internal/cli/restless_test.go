@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -39,4 +42,38 @@ func TestAPageOverAYoungHoleIsAnsweredRightAfterItsServerDies(t *testing.T) {
 		Equal(t, "the later outcome", later.Outcome, verdict.Split)
 		Equal(t, "the answer at once", reportGist(atOnce), reportGist(later))
 	})
+}
+
+func TestAReaderThatExpiryOvertakesAnswersAsIfAskedAfterIt(t *testing.T) {
+	const room = "a: x1-20 \n b: x1-16 x17! x18-20"
+	states := func(app *App) *stateFlags {
+		return &stateFlags{app: app, reducers: &reducerFlags{app: app}}
+	}
+	for name, read := range map[string]func(*App, source.Source) error{
+		"cat": func(app *App, src source.Source) error { return (&listing{app: app}).cat(t.Context(), src, "r", "b") },
+		"state": func(app *App, src source.Source) error {
+			return states(app).state(t.Context(), src, []string{"r", "b"})
+		},
+		"diff": func(app *App, src source.Source) error {
+			return states(app).diff(t.Context(), src, []string{"r", "a", "b"}, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			src := &expiring{counters: newCounters(room), through: 10}
+			ask := func() string {
+				var out bytes.Buffer
+				err := read(&App{Stdout: &out, Stderr: &out, Reducer: kv.Reducer{}}, src)
+				Equal(t, fmt.Sprint(name, " is refused: ", err), isRefusal(err), false)
+				return fmt.Sprint(&out, err)
+			}
+			overtaken := ask()
+			Equal(t, "what has expired", Must(src.Head(t.Context(), "r")).Logs[1].Expired, history.Pos(10))
+			Equal(t, "the output", overtaken, ask())
+		})
+	}
+}
+
+func TestAPageThatExpiryOvertakesIsSoughtAgain(t *testing.T) {
+	answer := answerPage(t, &expiring{counters: newCounters("a: y1 x1-20 \n b: y1 x1-19"), through: 10}, 20, 19)
+	Equal(t, "the meaning", answer.Alert != nil && answer.Alert.Meaning == inspect.Behind, true)
 }

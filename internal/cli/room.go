@@ -15,16 +15,17 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
-// withRoom is inspect.Read, on the source that the flags name.
-func (from *sourceFlags) withRoom(ctx context.Context, name string, work func(*scope.View, *timeline.Room) error) error {
+// with opens the source for the length of work.
+func (from *sourceFlags) with(ctx context.Context, work func(source.Source) error) error {
 	src, err := openSource(ctx, from)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	return inspect.Read(ctx, src, name, work)
+	return work(src)
 }
 
 // findLogs is inspect.Logs, and tells whoever mistyped a name which there are.

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func newShow(app *App) *cobra.Command {
@@ -29,10 +30,13 @@ says where the reducer gives something else. --json has long values in full.`,
 			return usageError{err}
 		}
 		var event *inspect.Event
-		err = from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
-			return reducers.replaying(cmd.Context(), func(r *replay.Replayer) (err error) {
-				event, err = inspect.FindEvent(room, id, r)
-				return err
+		ctx := cmd.Context()
+		err = from.with(ctx, func(src source.Source) error {
+			return reducers.replaying(ctx, func(r *replay.Replayer) error {
+				return inspect.Read(ctx, src, args[0], func(_ *scope.View, room *timeline.Room) (err error) {
+					event, err = inspect.FindEvent(room, id, r)
+					return err
+				})
 			})
 		})
 		if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -29,20 +30,23 @@ brought to the same events, in its own order.`,
 	states := addStateFlags(cmd, app)
 	completeNames(cmd, states.from, 2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return states.withPoints(cmd, args, func(points []*inspect.Point, bar *progress) error {
-			values, err := inspect.State(points[0], states.query)
-			bar.Stop()
-			return cmp.Or(app.buffered(func(out *bufio.Writer) error {
-				for _, value := range values {
-					if err := render.JSON(out, value); err != nil {
-						return err
-					}
-				}
-				return nil
-			}), err)
-		})
+		return states.from.with(cmd.Context(), func(src source.Source) error { return states.state(cmd.Context(), src, args) })
 	}
 	return cmd
+}
+
+func (s *stateFlags) state(ctx context.Context, src source.Source, args []string) error {
+	values, _, err := readAtCut(ctx, s, src, args, func(points []*inspect.Point) ([]inspect.Value, error) {
+		return inspect.State(points[0], s.query)
+	})
+	return cmp.Or(s.app.buffered(func(out *bufio.Writer) error {
+		for _, value := range values {
+			if err := render.JSON(out, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	}), err)
 }
 
 // stateFlags is what state and diff share.
@@ -65,32 +69,32 @@ func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
 	return s
 }
 
-// withPoints brings the replicas that args name to a matching cut, says which, and runs work there.
-func (s *stateFlags) withPoints(cmd *cobra.Command, args []string, work func([]*inspect.Point, *progress) error) error {
-	return s.from.withRoom(cmd.Context(), args[0], func(_ *scope.View, room *timeline.Room) error {
-		logs, err := findLogs(room, args[1:]...)
-		if err != nil {
+// readAtCut brings the replicas that args name to a matching cut, reads there, and says which cut that was.
+// What was read may come with an error that says what it lacks.
+func readAtCut[T any](ctx context.Context, s *stateFlags, src source.Source, args []string, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
+	bar := s.app.startProgress("reading back")
+	s.query.Progress = bar.Update
+	err = s.reducers.replaying(ctx, func(r *replay.Replayer) error {
+		return inspect.Read(ctx, src, args[0], func(_ *scope.View, room *timeline.Room) error {
+			found, points = nil, nil
+			logs, err := findLogs(room, args[1:]...)
+			if err == nil {
+				points, err = inspect.Match(logs, r, s.at...)
+			}
+			if err == nil {
+				found, err = read(points)
+			}
 			return err
-		}
-		return s.reducers.replaying(cmd.Context(), func(r *replay.Replayer) error {
-			points, err := inspect.Match(logs, r, s.at...)
-			if err != nil {
-				return err
-			}
-			for i, p := range points {
-				hash := "unknown"
-				if p.Sure {
-					hash = p.Hash.String()
-				}
-				fmt.Fprintf(s.app.Stderr, "%s at a cut of %s: state hash %s\n", render.Name(logs[i].Replica), render.Count(p.Events, "event"), hash)
-				for _, note := range p.Notes {
-					fmt.Fprintln(s.app.Stderr, "note:", render.Line(note))
-				}
-			}
-			bar := s.app.startProgress("reading back")
-			defer bar.Stop()
-			s.query.Progress = bar.Update
-			return work(points, bar)
 		})
 	})
+	bar.Stop()
+	for i, p := range points {
+		hash := "unknown"
+		if p.Sure {
+			hash = p.Hash.String()
+		}
+		fmt.Fprintf(s.app.Stderr, "%s at a cut of %s: state hash %s\n", render.Name(args[1+i]), render.Count(p.Events, "event"), hash)
+		s.app.printNotes(p.Notes)
+	}
+	return found, points, err
 }

@@ -75,20 +75,21 @@ func runNotes(log *timeline.Log, first, last history.Pos, open bool) (notes []st
 }
 
 // Walk has walk visit the records, up to the first that is missing or past those too. Its error names all that is missing.
+// If expiry overtakes it before its first record it fails, so that the read can begin again.
 func (l *Listing) Walk(pastMissing bool, walk func(log *timeline.Log, from, to history.Pos, visit Visit) error, visit Visit) error {
-	log, missing := l.log, slices.Clone(l.missing)
+	log, missing, begun := l.log, slices.Clone(l.missing), false
 	for _, r := range l.ranges {
 		if len(missing) > 0 && !pastMissing {
 			r.To = min(r.To, missing[0].From-1)
 		}
 		for r.From <= r.To {
 			err := walk(log, r.From, r.To, func(e *timeline.Entry, state history.StateHash) error {
-				r.From = e.Pos + 1
+				r.From, begun = e.Pos+1, true
 				return visit(e, state)
 			})
 			if err == nil {
 				break
-			} else if !pastMissing || !expiredMeanwhile(err) {
+			} else if !pastMissing || !begun || !expiredMeanwhile(err) {
 				return err
 			}
 			later, failed := log.Later()

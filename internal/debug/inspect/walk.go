@@ -25,11 +25,7 @@ func Read(ctx context.Context, src source.Source, name string, work func(*scope.
 		if err != nil {
 			return err
 		}
-		err = work(v, roomAt(ctx, src, name, head))
-		if !scope.UnknownReplica(err) {
-			v.Commit() // it may have printed
-		}
-		return err
+		return work(v, roomAt(ctx, src, name, head))
 	})
 }
 
