@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -110,25 +109,15 @@ func (in *inquiry) mayPrecedeCulprit(e *end) bool {
 	}
 }
 
-// unloadedTogether reports whether all the replicas in use checked their states and closed at about one time.
-// That one lacks the last events is then no sign that it has moved.
+// unloadedTogether is scope.UnloadedTogether, for all the replicas in use.
 func (in *inquiry) unloadedTogether() bool {
-	var times []time.Time
+	var logs []*timeline.Log
 	for _, e := range in.extent.ends {
-		if !e.inUse {
-			continue
+		if e.inUse {
+			logs = append(logs, e.life.Log)
 		}
-		log := e.life.Log
-		if log.Tail != source.Closed || log.End <= log.Expired {
-			return false
-		}
-		last, err := log.At(log.End)
-		if err != nil || last.Kind != history.Check {
-			return false
-		}
-		times = append(times, timeOf(last))
 	}
-	return len(times) > 0 && slices.MaxFunc(times, time.Time.Compare).Sub(slices.MinFunc(times, time.Time.Compare)) < holeGrace
+	return scope.UnloadedTogether(logs...)
 }
 
 // missMembers refuses to agree over a replica that is left behind, and that a running peer lists as a member.

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer/kv"
+)
+
+func TestSilenceRefusesAPageOfTwoLastStatesAsItDoesTheirRoom(t *testing.T) {
+	const unloaded, refused = "a: y1 x1-3 check \n b: y1 x1-2 check", "refused unflushed"
+	for name, c := range map[string]struct {
+		room   string
+		silent error
+		want   string
+	}{
+		"unloaded, with all heard":    {unloaded, nil, "agree "},
+		"unloaded, with one killed":   {unloaded, source.ErrUnheard, "agree , b unheard from 5"},
+		"unloaded, with one lapsed":   {unloaded, source.ErrLapsed, refused},
+		"unloaded, with many cut off": {unloaded, source.ErrCutOff, refused},
+		"closed with no check":        {"a: y1 x1-3 check \n b: y1 x1-2", source.ErrUnheard, refused},
+		"closed long before its peer": {"a: y1 x1-2 x3@600 check \n b: y1 x1-2 check", source.ErrUnheard, refused},
+		"closed while its peer runs":  {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			gist := func(r *verdict.Report) string {
+				text := fmt.Sprint(r.Outcome, " ", r.Reason)
+				for _, m := range r.Unheard {
+					if m.Replica == "b" {
+						text += fmt.Sprint(", b unheard from ", m.From)
+					}
+				}
+				return text
+			}
+			src := unheardOf{newCounters(c.room), c.silent}
+			Equal(t, "the room", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))), c.want)
+			Equal(t, "the page", gist(answerPage(t, src, 3, 2).Report), c.want)
+		})
+	}
+}
