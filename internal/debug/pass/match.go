@@ -71,7 +71,9 @@ type edge struct{ to, next int32 }
 var tables = sync.Pool{New: func() any { return new(table) }}
 
 // Settle judges and forgets the greatest set of events on which all lanes match.
-func (p *Pass) Settle() error {
+func (p *Pass) Settle() error { return p.learn(p.settle()) }
+
+func (p *Pass) settle() error {
 	if err := p.decideHoles(func(*lane) bool { return false }); err != nil || len(p.lanes) == 0 {
 		return err
 	}
@@ -224,7 +226,7 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 	}
 	step, waiting := l.Steps[index], judge.FirstUse(l.Steps[index+1:], key)
 	if l.Tied[key] > step.N && !p.foreknown[step.Dot] {
-		return hint(&p.Hints.Tying, step.Dot, true)
+		return errTying(step.Dot)
 	}
 	for e, err := range f.Between(step.At, l.At) {
 		if err != nil || waiting != nil && waiting.Thinned == nil && waiting.At == (history.Place{Replica: e.Log.Replica, Pos: e.Pos}) {
@@ -232,7 +234,7 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 		}
 		repeat := e.Kind != history.Event || !e.Changed() && e.Dot == step.Dot
 		if !repeat && e.Change(key) != nil && !p.foreknown[step.Dot] {
-			return hint(&p.Hints.Tying, step.Dot, true)
+			return errTying(step.Dot)
 		}
 	}
 	return nil

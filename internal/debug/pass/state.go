@@ -18,7 +18,7 @@ type State struct {
 	pairs     map[[2]uint32]*pairing
 	retired   *history.Cut    // the events that no lane is expected to get any more: those that ended lanes had heard of, or blind ones have lost
 	differing map[string]bool // the keys that some lane holds
-	// misdated is ErrWrongGuess once a drift has been put down to an earlier check. Reading goes on, so that a round goes back once for all.
+	// misdated is a wrongGuess once a drift has been put down to an earlier check. Reading goes on, so that a round goes back once for all.
 	misdated error
 	pageLane uint32 // the ID of the lane that stayed at a life's Page. Only a query has one, so it isn't stored.
 }

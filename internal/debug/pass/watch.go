@@ -52,7 +52,7 @@ func (l *lane) watches(e *timeline.Entry) bool {
 func (p *Pass) look(l *lane, key string, found uint64) error {
 	w, ok := l.Watched[key]
 	if delete(l.Watched, key); ok && w.Hash != found {
-		return hint(&p.Hints.Telling, [2]history.Place{w.Ended, l.At}, l.At)
+		return errTelling(w.Ended, l.At, l.At)
 	}
 	return nil
 }
