@@ -92,7 +92,7 @@ func joinGuesses(first, second error) error {
 func (p *Pass) learn(err error) error {
 	for _, shown := range []error{p.misdated, err} {
 		if guess, ok := errors.AsType[*wrongGuess](shown); ok {
-			p.Hints.add(guess.hints)
+			p.opt.Hints.add(guess.hints)
 		}
 	}
 	return err

@@ -115,7 +115,7 @@ func (p *Pass) settle() error {
 		return err
 	}
 	for _, l := range p.lanes {
-		l.keep(p.Growing)
+		l.keep(p.opt.Growing)
 	}
 	for _, l := range p.lanes {
 		l.release()
@@ -220,7 +220,7 @@ func (p *Pass) tie(t *table) (bool, error) {
 
 // checkUnmatched fails if an earlier match has taken a use of a key that came after one of a lane's steps.
 func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
-	f, err := p.Judge.Forest()
+	f, err := p.opt.Forest()
 	if err != nil {
 		return err
 	}
@@ -294,10 +294,10 @@ func (p *Pass) block(t *table) {
 		}
 		held := l.Lost != nil && !l.Joined
 		for _, id := range t.rows[i].events {
-			if !held && len(p.Hints.Tying) == 0 {
+			if !held && len(p.opt.Hints.Tying) == 0 {
 				break
 			} else if id >= 0 {
-				if held = held || int(t.events[id].lanes) < len(p.lanes) && p.Hints.Tying[t.events[id].dot]; held {
+				if held = held || int(t.events[id].lanes) < len(p.lanes) && p.opt.Hints.Tying[t.events[id].dot]; held {
 					block(id)
 				}
 			}
@@ -315,7 +315,7 @@ func (p *Pass) block(t *table) {
 
 // common reports whether an event is in range, and on every lane.
 func (p *Pass) common(e *event) bool {
-	return int(e.lanes) >= len(p.lanes) && (p.Judge.Limit == nil || p.Judge.Limit.Has(e.dot))
+	return int(e.lanes) >= len(p.lanes) && (p.opt.Limit == nil || p.opt.Limit.Has(e.dot))
 }
 
 // lose counts a lane among those that have each event from before its root, and reports whether there are any.

@@ -26,7 +26,7 @@ func (p *Pass) watch(l *lane, ended history.Place, incident *judge.Incident, sid
 			keys = split.Keys
 		}
 		for i := 0; i < len(keys) && !p.ending; i++ {
-			f, err := p.Judge.Forest()
+			f, err := p.opt.Forest()
 			if err != nil {
 				return err
 			}

@@ -49,7 +49,7 @@ type Replayer struct {
 	calls atomic.Int64
 }
 
-// memory is what a replayer shares with its branches.
+// memory is what a replayer shares with its forks.
 type memory struct {
 	reducer reducer.Reducer
 
@@ -62,12 +62,11 @@ type memory struct {
 // New returns a replayer.
 func New(r reducer.Reducer) *Replayer { return &Replayer{memory: &memory{reducer: r}} }
 
-// Branch returns a replayer that keeps its own count until merge is called, so
-// that many cores don't take turns at one counter.
-func (r *Replayer) Branch() (branch *Replayer, merge func()) {
-	branch = &Replayer{memory: r.memory}
-	return branch, func() { r.calls.Add(branch.Calls()) }
-}
+// Fork returns a replayer with a count of its own, so that many cores don't take turns at one counter.
+func (r *Replayer) Fork() *Replayer { return &Replayer{memory: r.memory} }
+
+// Count adds calls that another replayer has made.
+func (r *Replayer) Count(calls int64) { r.calls.Add(calls) }
 
 // Calls counts the reducer calls so far.
 func (r *Replayer) Calls() int64 { return r.calls.Load() }

@@ -20,13 +20,18 @@ type frontier struct {
 	common func() (*history.Cut, error) // the events that all had by then
 }
 
-// hasten has a pass make haste, if the book is likely to hold the answer.
-func (in *inquiry) hasten(p *pass.Pass) *frontier {
-	x, places := in.extent, p.Frontier()
-	early := func(at history.Place) bool { return at.Pos < in.lasting || x.At(at) == nil }
-	if p.Judge.Hasty = in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early); !p.Judge.Hasty {
+// mayHasten reports whether the book is likely to hold the answer, for a pass that stands at some places.
+func (in *inquiry) mayHasten(places []history.Place) bool {
+	early := func(at history.Place) bool { return at.Pos < in.lasting || in.extent.At(at) == nil }
+	return in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early)
+}
+
+// hasteFrom returns the frontier of a pass that has just been bound, or nil if it makes no haste.
+func (in *inquiry) hasteFrom(p *pass.Pass) *frontier {
+	if !p.Hasty() {
 		return nil
 	}
+	x, places := in.extent, p.Frontier()
 	for _, at := range places {
 		x.At(at).Log.Approach(at.Pos)
 	}

@@ -1,4 +1,4 @@
-package marks
+package replay
 
 import (
 	"bytes"
@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
@@ -16,7 +15,7 @@ import (
 // room's first splits, and the checker tries any later one that is named.
 const examCalls, examBytes = 512, 256 << 10
 
-// Exam is the replays on which the book's splits rest.
+// Exam is the replays on which a sweeper's splits rest.
 //
 // Records that the sweeper's reducer gave, and that ended equal, hold no split
 // under any other. So a reducer that passes can use all the marks, whatever its
@@ -45,7 +44,8 @@ func (c Call) size() int {
 	return size
 }
 
-func (x *Exam) drop(pick func(Call) bool) {
+// Drop removes the calls that pick chooses.
+func (x *Exam) Drop(pick func(Call) bool) {
 	x.Calls, x.Bytes = slices.DeleteFunc(x.Calls, pick), 0
 	for i := range x.Calls {
 		x.Bytes += x.Calls[i].size()
@@ -100,6 +100,8 @@ type Examiner struct {
 	Exam   *Exam
 	recent []Call
 	held   bool // its reducer holds states, so that no call tells what a replay was given
+	// inherited counts the calls that the exam had when it was forked.
+	inherited int
 }
 
 // Apply implements reducer.Reducer.
@@ -119,15 +121,16 @@ func (x *Examiner) Load(build string, state []byte) (reducer.Held, error) {
 	return held, err
 }
 
-// Branch returns an examiner for another goroutine. Merge adds what that one has settled.
-func (x *Examiner) Branch() (branch *Examiner, merge func(reach uint64)) {
-	known := len(x.Exam.Calls)
-	branch = &Examiner{Reducer: x.Reducer, Exam: &Exam{Calls: slices.Clip(x.Exam.Calls), Bytes: x.Exam.Bytes}}
-	return branch, func(reach uint64) {
-		x.recent = branch.Exam.Calls[known:]
-		x.recent = x.recent[:min(len(x.recent), max(examCalls-len(x.Exam.Calls), 0))]
-		x.Settle(true, reach)
-	}
+// Fork returns an examiner for another goroutine, with a copy of the exam.
+func (x *Examiner) Fork() *Examiner {
+	return &Examiner{Reducer: x.Reducer, Exam: &Exam{Calls: slices.Clip(x.Exam.Calls), Bytes: x.Exam.Bytes}, inherited: len(x.Exam.Calls)}
+}
+
+// Join adds to the exam what a fork has added to its own, as far as there is room.
+func (x *Examiner) Join(fork *Examiner, reach uint64) {
+	added, room := fork.Exam.Calls[fork.inherited:], max(examCalls-len(x.Exam.Calls), 0)
+	x.recent = added[:min(len(added), room)]
+	x.Settle(true, reach)
 }
 
 // Wants reports whether the exam has room for more calls.
@@ -136,7 +139,7 @@ func (x *Examiner) Wants() bool { return len(x.Exam.Calls) < examCalls && x.Exam
 // Settle adds the calls since the last Settle to the exam, if they decided something.
 func (x *Examiner) Settle(decisive bool, reach uint64) {
 	tooLarge := func(call Call) bool {
-		return len(call.Before) == 2 && call.Before[0].Key == history.WholeKey && call.Before[1].Key == replay.HashKey && x.Exam.Bytes+call.size() > examBytes
+		return len(call.Before) == 2 && call.Before[0].Key == history.WholeKey && call.Before[1].Key == HashKey && x.Exam.Bytes+call.size() > examBytes
 	}
 	if decisive && (x.held || slices.ContainsFunc(x.recent, tooLarge)) && !slices.ContainsFunc(x.Exam.Calls, Call.blank) {
 		x.Exam.Calls = append(x.Exam.Calls, Call{Reach: reach})
