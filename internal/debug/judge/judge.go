@@ -12,6 +12,9 @@
 //  4. If it ends unequal on a key that none of these explains, nor any earlier
 //     split: its shared faults on that key.
 //
+// rules.go applies them in turn. The first is in faults.go and floats.go, and the
+// others are in content.go, order.go and shared.go.
+//
 // A split has healed once all the keys that it left different, and those that
 // the difference spread to, have been equal at a later match.
 //
