@@ -41,10 +41,10 @@ func (c *comparison) judge(s *stretch) {
 		c.setAside(drifts, &v)
 	}
 	s.forgetHypotheticalEnds(&v)
-	harm := c.assess(s, &v)
-	c.judgeShared(s, &v, &harm) // rule 4
+	earlier, spread := c.assess(s, &v, make([]*Incident, 0, 4)) // so few stay on the stack
+	harm := c.judgeShared(s, &v, earlier, spread)               // rule 4
 
-	c.follow(s, &v, harm, unequal)
+	c.follow(s, &v, earlier, harm, unequal)
 	c.setAsideOutOfRange(s, &v)
 	c.report(s, faulty || v.untried || v.any())
 	c.leave(s)

@@ -9,18 +9,17 @@ import (
 
 // Rule 4: faults that both sides have count only where a key ends unequal, and nothing else explains that.
 
-// harm sorts the differences at a stretch's end that its own splits don't name.
+// harm sorts the keys that have come to differ in a stretch, and that its splits don't name.
 type harm struct {
-	earlier     []*Incident // that had left some of its keys different
-	spread      []string    // keys that have come to differ through those, or through its splits
-	unexplained []string    // keys that have come to differ otherwise
-	resorts     []*Split    // what answers for those
+	spread      []string // through those splits, or earlier ones
+	unexplained []string // otherwise
+	resorts     []*Split // what answers for the unexplained
 }
 
-// assess finds the incidents that a stretch goes on from, and takes each new difference with no split of its own for spread.
-func (c *comparison) assess(s *stretch, v *verdicts) harm {
+// assess appends to earlier the incidents that had left some of a stretch's keys different.
+// It also returns the keys that have come to differ, with no split of their own.
+func (c *comparison) assess(s *stretch, v *verdicts, earlier []*Incident) (_ []*Incident, spread []string) {
 	c.explainStarts(s, v)
-	var earlier []*Incident
 	touched := map[*Incident]bool{}
 	for _, k := range s.keys {
 		for _, incident := range c.pair.on(k.name) {
@@ -35,7 +34,6 @@ func (c *comparison) assess(s *stretch, v *verdicts) harm {
 			claimed[key] = true
 		}
 	}
-	var spread []string // keys that have come to differ, with no split of their own
 	for _, k := range s.keys {
 		if c.novel(k) && !claimed[k.name] {
 			spread = append(spread, strings.Clone(k.name))
@@ -55,17 +53,18 @@ func (c *comparison) assess(s *stretch, v *verdicts) harm {
 		}
 		return true
 	})
-	return harm{earlier: earlier, spread: spread}
+	return earlier, spread
 }
 
 // ragged reports whether a last stretch has steps beyond the events that both sides have.
 func (s *stretch) ragged() bool { return s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events) }
 
 // judgeShared takes from the spread the keys that no split can have reached, and finds what answers for them.
-func (c *comparison) judgeShared(s *stretch, v *verdicts, h *harm) {
+func (c *comparison) judgeShared(s *stretch, v *verdicts, earlier []*Incident, spread []string) harm {
+	h := harm{spread: spread}
 	switch {
 	case len(h.spread) == 0 || c.sight() == Gapped || c.unmatched:
-	case len(h.earlier)+len(v.splits) == 0:
+	case len(earlier)+len(v.splits) == 0:
 		h.unexplained, h.spread = h.spread, nil
 	case len(v.shared) > 0 && !s.blind:
 		reached := c.reached(s, v.splits)
@@ -75,6 +74,7 @@ func (c *comparison) judgeShared(s *stretch, v *verdicts, h *harm) {
 	if len(h.unexplained) > 0 {
 		h.resorts = c.lastResort(s, v, h.unexplained)
 	}
+	return h
 }
 
 // lastResort explains an unequal end that no split does: by the shared faults on its keys, or else by all of them.

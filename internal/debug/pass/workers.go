@@ -11,7 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// The pass uses several cores to read lanes, to replay records and to judge pairs, and each is the only way in which it does.
+// The pass uses several cores to read lanes, to replay records and to judge pairs, always through the method each.
 //
 // A task may read the pass and its forest. It writes only to its own lane, pair or share of a result, and to its
 // worker. Once all tasks have ended, merge takes what their workers hold, in the tasks' order. So neither the
@@ -80,8 +80,9 @@ func (p *Pass) each(tasks, width int, hire func(*Pass) *worker, do func(w *worke
 	var group errgroup.Group
 	group.SetLimit(width)
 	for task := range tasks {
-		workers[task] = hire(p)
 		group.Go(func() error {
+			// Workers that were allocated in a row would count their replays on one cache line.
+			workers[task] = hire(p)
 			errs[task] = do(workers[task], task)
 			return nil
 		})
