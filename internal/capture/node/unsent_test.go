@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// In each test a closed room stays closed in one past. In the other it splits, in a record that hasn't left its server.
+
+// agreesUpToTheClose demands an agreement that names only the records which unload made.
+func (r *rig) agreesUpToTheClose() *verdict.Report {
+	r.Helper()
+	report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+	Equal(r.T, "the outcome", report.Outcome, verdict.Agree)
+	Equal(r.T, "what it covers", report.Logs, []verdict.Log{{Replica: "a", From: 1, To: 1}, {Replica: "b", From: 1, To: 1}})
+	return report
+}
+
+func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
+	var known []string
+	for room, afterwards := range map[string]string{"other": "agree ", "r": "misapplied on a"} {
+		withCluster(t, 3, func(r *rig) {
+			waiting, finishLine := r.queueing(hook.Live)
+			r.unload("a", "b")
+			time.Sleep(time.Minute)
+			known = append(known, r.allKnown())
+			Equal(r.T, "the logs that may have gone on", len(r.agreesUpToTheClose().Unheard), 2)
+
+			addOne(Must(waiting.Log(room, "a")), 2, 99)
+			addOne(Must(waiting.Log(room, "b")), 2, 2)
+			finishLine()
+			time.Sleep(5 * time.Second)
+			Equal(r.T, "once the rest has come", r.answer(r.reader), afterwards)
+		})
+	}
+	Equal(t, "what the nodes know", known[0], known[1])
+}
+
+func TestAnAgreementEndsBeforeARunThatAPowerCutWiped(t *testing.T) {
+	var known []string
+	for _, loaded := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.unload("a", "b")
+			spool := r.TempDir()
+			next := r.recorderOn("next", spool)
+			time.Sleep(time.Second)
+			path := Must(filepath.Glob(filepath.Join(spool, "*.spool")))[0]
+			onDisk := Must(os.ReadFile(path))
+			r.cut("next", "*")
+			if loaded {
+				log := Must(next.Log("r", "a"))
+				addOne(log, 2, 99)
+				Equal(r.T, "acknowledged", log.Saved(), history.Pos(0))
+			}
+			crash(next)
+			Check(os.WriteFile(path, onDisk, 0o600))
+
+			Check(r.recorderOn("rebooted", spool).Close(r.soon()))
+			time.Sleep(time.Minute)
+			known = append(known, r.allKnown())
+			r.agreesUpToTheClose()
+		})
+	}
+	Equal(t, "what the nodes know", known[0], known[1])
+}
