@@ -4,7 +4,7 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
-[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. [Open leads](open-leads.md) has what is only suspected, and [What the fixes cost](cost-of-the-fixes.md) their price.
+[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. [Open leads](open-leads.md) has what is only suspected, and [What the fixes cost](cost-of-the-fixes.md) their price.
 
 Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
 
@@ -21,6 +21,10 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | Finding the culprit | The question |
 | --- | --- |
 | [The verdict's core](verdict-core.md) | What replaced windows and look-backs, and which rules failed on the way? |
+| [One gate, which can only refuse](the-gate.md) | What becomes of a culprit that rests on a guess, and what does each premise cost? |
+| [Loaders](loaders.md) | Who is named when a snapshot passes between replicas: blank logs, migrations, unchecked sources? |
+| [Unknown healing](unknown-healing.md) | What does a report say where no record proves a healing? |
+| [Two readings](two-readings.md) | What does it say where the event is sure and its kind isn't, and how far does an answer reach? |
 | [What the verdict's core costs](verdict-cost.md) | What made it linear, how is a stretch that never closes kept small, and where is it dearer than before? |
 | [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and how were the targets met? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
@@ -29,6 +33,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [From a bad deploy to one alert](alerts.md) | What stops a hung reducer from stalling every room, and how is each incident posted once, in its group? |
+| [Repeating alerts](repeated-alerts.md) | How does a page outlast a restart of Alertmanager, or of the sweeper? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
 | [From a page to its event](pages.md) | How are two hashes found, and how is a week of pages judged? |
@@ -45,6 +50,8 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |
+| [Checks that the recorder asks for](periodic-checks.md) | How is a host's state hashed at intervals, and never at the wrong position? |
+| [Saved in two zones](zones.md) | How does a recorder that counts nodes come to save in two zones? |
 | [Choosing nodes](choosing-nodes.md) | Why did help for slow nodes make them slower, and what kept an outage's backlog waiting? |
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |
@@ -54,12 +61,16 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Restarts and refills at the full load](repair-under-load.md) | What may a restart skip, and what limits a refill? |
 | [Lost disks and changed maps](lost-disks.md) | When does an acknowledgement stop counting, whom must a wiped node hear, and when may a node expire records? |
 | [Silent recorders](silent-recorders.md) | How does a node show a recorder that it no longer hears? |
+| [Runs that no node knows](unheard-runs.md) | Which answers should a silent recorder refuse, and what joins two runs? |
+| [Splitting the node](node-split.md) | Which parts has the node, why were its tests slow, and where did each file go? |
+| [Rolling upgrades](rolling-upgrades.md) | How does a cluster change formats a node at a time, and what stops a release that can't be changed? |
 | [Changing the map](membership.md) | Gossip, Raft or neither? |
 | [Operators and credentials](operators.md) | Who may seal, and where is the list of credentials kept? |
 
 | Storage and files | The question |
 | --- | --- |
 | [A node's storage](node-storage.md) | Our own blocks, or Pebble for everything? |
+| [Splitting the store](splitting-the-store.md) | Which parts has the store, what did that cost, and where did each file go? |
 | [What a node spends on a record](ingest-cost.md) | How does one node take 1.25M records a second from 240,000 logs? |
 | [How much three small nodes can take](node-capacity.md) | Why did a node that had fallen behind stay behind, and can the homes share their work? |
 | [Failing disks and moving floors](failing-disks.md) | How does a node start on a full or unreadable disk, and a reader tell expiry from loss? |
@@ -67,6 +78,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The local folder](local-folder.md) | How does a single copy show that it was shortened? |
 | [The exported file](exported-file.md) | How is a huge file written at disk speed, and refused for one bad byte? |
 | [One range for every reader](ranges.md) | What does a bound mean on each log, and what must a bounded export keep? |
+| [What an export may say](what-an-export-may-say.md) | How does a file avoid answers that its source would not give? |
 | [Cases](cases.md) | What must a small file hold to prove a culprit again? |
 
 | Checking and measuring | The question |
@@ -74,6 +86,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The generator](generator.md) | How is the truth known for 400 million events? |
 | [The oracle](oracle.md) | What did 100,000 rooms catch in the first core? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |
+| [The wider campaign](wider-campaign.md) | What do late captures, blank logs, migrations and strangers show, and which allowances did the judge lose? |
 | [Skips, ranges and ranking](skips-and-ranking.md) | Why did rooms with nothing lost still get wrong answers? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |

@@ -56,7 +56,7 @@ Each was corrected by its own author after a failure, and then read by the secon
 | | A log with nothing acknowledged may be refused. | **No**: any refusal passed, also `unavailable` with one node down. It must now name positions from 1 on. In an outage it may be `unavailable`, and no longer anything. |
 | | The next fault waits for `ready`, since a fixed schedule made two nodes faulty (42 refusals, no loss, no wrong verdict). | **No**: it dropped the overlap. `namespaces.sh` has one again, judged as an outage. |
 | Simulation | A replica that is behind needn't reach another's `--until`. Two nodes can't save with one faulty. Pages that are written again and synced are on the disk. | Yes |
-| | `agree` passes once a split and a gap have both expired. | **No**: a gap in any log excused it. Now every pair that could show the split must have one. What is left is a real limit, and [verdicts.md](../docs/verdicts.md#limits) states it. |
+| | `agree` passes once a split and a gap have both expired. | **No**: a gap in any log excused it. Now every pair that could show the split must have one. What is left is a real limit, and [limits.md](../docs/limits.md) states it. |
 | | A gap that expired on some nodes may show again. | **No**: it excused every refusal, error and delay for that room. Now only a true `gap`. With both narrowed, 400 schedules with short retention pass (`-first 30001`). |
 | Oracle | After retention, `agree` passes if only pairs with no common cut differ. | **No**, and no longer needed. Undone. |
 | | `healed` isn't checked under `--quick`. | **No**: it hid a wrong "the damage is still there" in 9 of 1,900 rooms, and skipped the positions. Those are checked again, and such a report now says that it didn't follow the damage. |

@@ -128,4 +128,4 @@ The price is size. The pass, the judge and the checker have 6,300 lines, against
 - The contract takes a replica out of use when a restore continues its last record. A resync from an idle peer does that too, so without members lines that peer isn't listed as behind.
 - `disjoint` goes by a replica's lineage in use. One that it abandoned doesn't refuse a room, nor save it.
 - Replicas with automatic positions that start unequal at a cut with events, with no `from`, are refused as `earlier` and not called a `drift`. A run that reached no node leaves the same records.
-- There are thirteen things that no log can decide, not three. [Verdicts](../docs/verdicts.md#what-no-log-can-decide) lists them.
+- There are thirteen things that no log can decide, not three. [Limits](../docs/limits.md) has those that remain.

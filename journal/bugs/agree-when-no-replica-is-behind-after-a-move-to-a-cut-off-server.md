@@ -18,4 +18,4 @@ Status: fixed; the residue is a limit
 
 **Residue.** A cut that closes [all of a recorder's connections](one-reset-connection-makes-a-silent-recorder-pass-for-killed.md) at once, as a failing proxy before it does, reaches the nodes as the same bytes as a kill. `TestNoNodeCanTellAnEndThatItMissedFromACut` plays both pasts. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. The same holds for a `record` that answers, but waits for its input: any idle writer that buffers by blocks leaves half a line, and would refuse every closed room.
 
-**[Rule](../unheard-runs.md).** Both now get `agree` with the closed ends under `unheard`: `TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold`.
+**[Rule](../unheard-runs.md).** Both now get `agree` with the closed ends under `unheard`: `TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold`. `TestNoNodeCanTellWhichRoomHalfALineIsOf` plays both pasts of the half line.

@@ -1,6 +1,6 @@
 # A cold key's drift after equal hashes is refused as expired
 
-Status: a stated limit
+Status: open, as a needless refusal
 
 **Found by.** A model tester of the clients.
 

@@ -10,6 +10,6 @@ Status: fixed; the residue is a limit
 
 **Fix.** The sweeper lists replicas as differing only by their last values of a key, or by hashes that they stated. The marks are still lost, so `bisect` refuses as `expired` until each replica logs a check at the same events.
 
-**Test.** `TestEqualReplicasAreNotListedWhenAnEarlyJoinerCostsTheMarks` in `internal/debug/verdict`.
+**Test.** `TestEqualReplicasAreNotListedWhenAnEarlyJoinerCostsTheMarks` in `internal/debug/verdict`. `TestAnExpiredDriftThatHealedHasTheRecordsOfASplitThatLasts` there plays both pasts.
 
 **Cost.** A real difference that only running hashes show isn't listed until a key or a check shows it.

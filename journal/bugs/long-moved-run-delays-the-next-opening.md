@@ -1,6 +1,6 @@
 # The opening after a long moved run read all of it
 
-Status: fixed, with a residue
+Status: fixed in part; the rest is open
 
 **Found by** a model tester that followed up the others' leads.
 

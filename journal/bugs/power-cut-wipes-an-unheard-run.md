@@ -18,4 +18,4 @@ Status: fixed; the residue is a limit
 
 **Rule.** An answer covers the logs that it names, up to the ends that it names. Nothing of the run was acknowledged, and a later run that doesn't join on by its values is a `gap`, never a culprit.
 
-**Two pasts.** `TestAPowerCutInARunsFirstMomentsLeavesItsLogAsItWas` in `recorder` plays that cut and a log that stayed closed, and the nodes get the same records. A verdict up to the close is true of both. `TestNothingDurableTellsOfARunInItsFirstMoments` shows that no disk was synced in between. A [later run's label](power-cut-drops-a-middle-run-with-no-gap.md) tells of the lost one, if that reaches the disk.
+**Two pasts.** `TestAPowerCutInARunsFirstMomentsLeavesItsLogAsItWas` in `recorder` plays that cut and a log that stayed closed, and the nodes get the same records. A verdict up to the close is true of both, and `TestAnAgreementEndsBeforeARunThatAPowerCutWiped` in `internal/capture/node` asks for it. `TestNothingDurableTellsOfARunInItsFirstMoments` shows that no disk was synced in between. A [later run's label](power-cut-drops-a-middle-run-with-no-gap.md) tells of the lost one, if that reaches the disk.

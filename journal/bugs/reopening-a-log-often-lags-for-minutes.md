@@ -1,6 +1,6 @@
 # A log that was opened often fell minutes behind
 
-Status: fixed, with a residue
+Status: fixed in part; the rest is open
 
 **Found by** a model tester of the clients.
 

@@ -1,0 +1,15 @@
+# A zone that is down delays openings, and refuses queries
+
+Status: open
+
+**Found by** a model tester of upgrades, and the fault simulation with zones. cfadaba has the first two as well.
+
+**How it showed.** No record was lost in any of these.
+
+- With two nodes of six frozen, a newly opened log waited 5 to 10 s for its first acknowledgement. Open logs went on saving.
+- With `--copies 4` in three zones, no log opened while the zone with two of its homes was down. Its records spooled.
+- With a zone of several nodes down, many queries were refused as `unavailable`.
+
+**Cause.** By reading, an opening waits 3 s for all its candidates when it screens them, and again when it puts its claim. It also needs most of its homes, and two of four are not most. Readers need all candidates but one, and make no use of [zones](../zones.md).
+
+**Test.** None. It was measured on real processes, on a shared machine.
