@@ -267,6 +267,13 @@ func TestTwinsOfADifferenceThatHealsAtTheEdgeOfRetention(t *testing.T) {
 		}
 		b.apply(late)
 		p.want(t, map[bool]string{false: "misapplied a:1 on b [k] healed", true: "agree"}[sound])
+		src := &memory.Source{Interval: 2}
+		p.captureMore(src, 0)
+		Equal(t, "what has expired", int(src.Expire(room, "b", 2)), 2)
+		report := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		Equal(t, "the answer", gist(report), "agree")
+		Equal(t, "where its range begins", string(Must(json.Marshal(report.Begins))), `[{"replica":"a","pos":3},{"replica":"b","pos":2}]`)
+		Equal(t, "the replicas end equal", a.hash(), b.hash())
 		kept[i] = string(Must(json.Marshal([]any{a.records, b.records[2:], b.values()})))
 	}
 	Equal(t, "the records that are kept", kept[0], kept[1])

@@ -18,7 +18,7 @@ func retainedIn(t *testing.T, src source.Source) string {
 	var all strings.Builder
 	for _, log := range Must(src.Head(t.Context(), room)).Logs {
 		start := Must(src.Checkpoint(t.Context(), room, log.Replica, log.Expired))
-		fmt.Fprintln(&all, log.Replica, log.Expired, log.End, start.State, start.Cut)
+		fmt.Fprintf(&all, "%s %d %d %v %x\n", log.Replica, log.Expired, log.End, start.State, start.Cut)
 		for _, span := range Must(src.Read(t.Context(), room, []source.Range{{Replica: log.Replica, From: log.Expired + 1, To: log.End}})) {
 			for _, record := range span.Records {
 				if record.Pos > log.Expired {
