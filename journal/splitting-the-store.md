@@ -76,7 +76,7 @@ the very instant of a pass of expiry. It lets that pass end first, and then pass
 
 ## Old names and new
 
-Patches made against cfadaba use the old ones. Other files kept theirs.
+cfadaba has the old ones. Other files kept theirs.
 
 | Old file | New |
 | --- | --- |

@@ -11,7 +11,7 @@
 | Option | Result |
 | --- | --- |
 | Refuse | For cascades alone that refused 249 of the week's 767 pages, and only 1 generated room. |
-| Name no replica for a minority | Not tried: the contract's case of two builds demands one. |
+| Name no replica for a minority | Not tried: a room with two builds and a majority must name one. |
 | Work the readings out where the text is written, as before | The sweeper's list keeps no values, so `splits` and alerts couldn't. |
 | **A list on the culprit, set by the checker** | Chosen. Every form words the same list, and a case keeps it. It refuses nothing. |
 
