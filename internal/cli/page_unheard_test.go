@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -40,4 +41,12 @@ func TestSilenceRefusesAPageOfTwoLastStatesAsItDoesTheirRoom(t *testing.T) {
 			Equal(t, "the page", gist(answerPage(t, src, 3, 2).Report), c.want)
 		})
 	}
+}
+
+func TestAPageThatIsRefusedForWhatFollowsAStateSaysHowToAskUpToIt(t *testing.T) {
+	s := newShell(t, newCounters("a: y1 x1-3 \n b: y1 x1-2 silent"))
+	code, output := s.run(pageOf(3, 1, 2, 1))
+	Equal(t, "the exit code", code, int(exitRefused))
+	around := regexp.MustCompile(` --around \S+`).FindString(output)
+	s.expect(pageOf(3, 1, 2, 1) + around + " => 0 b lacks event x:3")
 }
