@@ -20,7 +20,11 @@ import (
 func answerPage(t *testing.T, src source.Source, ax, bx int) inspect.Answer {
 	hash := func(x int) string { return hashOfCounts(map[string]int{"x": x, "y": 1}).String() }
 	search := inspect.AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash(ax), "b=" + hash(bx)}}
-	return Must(inspect.AnswerPage(t.Context(), src, search, verdict.Query{Reducer: kv.Reducer{}}))
+	answer, err := inspect.AnswerPage(t.Context(), src, search, verdict.Query{Reducer: kv.Reducer{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer
 }
 
 // justKilled is a room in which b's recorder has died since its last vouch, which only a fresh head shows.

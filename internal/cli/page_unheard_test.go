@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -49,4 +52,38 @@ func TestAPageThatIsRefusedForWhatFollowsAStateSaysHowToAskUpToIt(t *testing.T) 
 	Equal(t, "the exit code", code, int(exitRefused))
 	around := regexp.MustCompile(` --around \S+`).FindString(output)
 	s.expect(pageOf(3, 1, 2, 1) + around + " => 0 b lacks event x:3")
+}
+
+// headless is a room whose head can't be had.
+type headless struct {
+	*counters
+	err error
+}
+
+func (s headless) Head(context.Context, string) (source.Head, error) { return source.Head{}, s.err }
+
+func TestAPageIsRefusedForItsRoomsReason(t *testing.T) {
+	room := newCounters("a: y1 x1-3 \n c: y1 x1-3")
+	for name, c := range map[string]struct {
+		src  source.Source
+		want source.Reason
+	}{
+		"erased":             {headless{room, source.ErrErased}, source.Erased},
+		"out of reach":       {headless{room, source.ErrUnavailable}, source.Unavailable},
+		"an unheard room":    {headless{room, source.ErrUnheard}, source.Unflushed},
+		"an unheard replica": {unheardOf{room, source.ErrUnheard}, source.Unflushed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			q := verdict.Query{Room: "r", Replicas: []string{"a", "b"}, Reducer: kv.Reducer{}}
+			Equal(t, "the room", Must(verdict.Bisect(t.Context(), c.src, q)).Reason, c.want)
+			Equal(t, "the page", answerPage(t, c.src, 3, 2).Report.Reason, c.want)
+		})
+	}
+}
+
+func TestAHashOfAReplicaThatTheCallLeftOutIsAWrongCallWhoeverIsSilent(t *testing.T) {
+	src := unheardOf{newCounters("a: x1 \n b: x1 \n c: x1"), source.ErrUnheard}
+	search := inspect.AlertQuery{Room: "r", Replicas: []string{"a", "c"}, Hashes: [2]string{"b=1", "b=2"}}
+	_, err := inspect.AnswerPage(t.Context(), src, search, verdict.Query{Reducer: kv.Reducer{}})
+	Equal(t, fmt.Sprint(err, " is a wrong call"), scope.UnknownReplica(err) && !isRefusal(err), true)
 }
