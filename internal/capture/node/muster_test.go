@@ -80,7 +80,7 @@ func TestRollCallsShareTheVouchesThatANodeIsSizedFor(t *testing.T) {
 	})
 }
 
-func TestThreeSilentRecordersOfALargeFleetAreFew(t *testing.T) {
+func TestOnlyAMissingMemberMakesSilenceWorseAndNoCountDoes(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		for _, name := range []string{"a", "b", "c"} {
 			addOne(Must(r.recorder(name).Log("r", name, "a", "b", "c")), 1, 1)
@@ -96,6 +96,8 @@ func TestThreeSilentRecordersOfALargeFleetAreFew(t *testing.T) {
 		}
 		Equal(r.T, "with none", silenceWith(0), source.AllHeard)
 		Equal(r.T, "with three", silenceWith(3), source.Few)
-		Equal(r.T, "with a blackout", silenceWith(*fleetSize/protocol.Blackout), source.Many)
+		Equal(r.T, "with half", silenceWith(*fleetSize/2), source.Few)
+		addOne(Must(r.recorder("d").Log("r", "d", "a", "b", "c", "d", "e")), 1, 1)
+		Equal(r.T, "with a member that has no run", silenceWith(*fleetSize/2), source.Many)
 	})
 }

@@ -21,7 +21,6 @@ type rollCall struct {
 	roll
 	waiting map[protocol.Session]bool // for their input
 	leased  map[protocol.Session]bool // some node has heard them within protocol.Lease
-	fleet   int                       // the most recorders that one node is connected to
 }
 
 // addReply takes in one node's word. A recorder that has answered it is waited for no more than one that has left.
@@ -42,7 +41,6 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 			c.leased[session] = true
 		}
 	}
-	c.fleet = max(c.fleet, reply.Recorders)
 }
 
 // CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
@@ -114,7 +112,7 @@ func (c *Client) silenceIn(call *rollCall, room string) error {
 	if len(silent) == 0 {
 		return fmt.Errorf("%w (recorder %x, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Session[:4])
 	}
-	count := silentCount{fleet: call.fleet}
+	var count silentCount
 	for _, e := range silent {
 		switch {
 		case e.HungUp:
@@ -133,13 +131,13 @@ func (c *Client) silenceIn(call *rollCall, room string) error {
 	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), who, silence)
 }
 
-// silentCount sorts the recorders that haven't answered, in a fleet of some size.
-type silentCount struct{ leased, lapsed, killed, fleet int }
+// silentCount sorts the recorders that haven't answered.
+type silentCount struct{ leased, lapsed, killed int }
 
 // rank returns the error that stands for a source.Silence.
 func (c *Client) rank(count silentCount, room string) error {
 	switch {
-	case count.leased > 0 && c.mayHide(count, room):
+	case count.leased > 0 && c.mayMissMember(room):
 		return source.ErrCutOff
 	case count.leased > 0:
 		return source.ErrFew
@@ -151,15 +149,8 @@ func (c *Client) rank(count silentCount, room string) error {
 	return nil
 }
 
-// mayHide reports whether those within their leases are enough to serve a room with no sign of that in its logs.
-func (c *Client) mayHide(count silentCount, room string) bool {
+// mayMissMember reports whether a room's lists of members hint at a run that no node knows, or the room hasn't been read.
+func (c *Client) mayMissMember(room string) bool {
 	v, known := c.views.Peek(room)
-	if !known {
-		return true
-	}
-	enough := succession.Width(v.logs, v.heard)
-	if enough == succession.Wide { // a large fleet always has that many silent
-		enough = max(enough, count.fleet/protocol.Blackout)
-	}
-	return count.leased >= enough
+	return !known || succession.MissesMember(v.logs, v.heard)
 }

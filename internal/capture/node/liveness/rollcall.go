@@ -79,6 +79,5 @@ func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated 
 			reply.Lapsed = append(reply.Lapsed, id)
 		}
 	}
-	reply.Recorders = r.connected
 	return reply, ctx.Err()
 }

@@ -8,40 +8,20 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// Wide is the most that Width gives, since a room on five recorders may next be loaded on three.
-const Wide = 3
-
-// Width is how many recorders must be silent for the room to run on them unseen: as many as last served it together.
-// With fewer, some member would be heard, and its list would name the others. So it is 1 for
-// a room with no lists, and for one in which a list does name a replica that had no run, at some time after heard.
-func Width(logs []*Log, heard time.Time) int {
-	var last *Run
+// MissesMember reports whether, at some time after heard, a run has listed a member that had no run.
+// That hints at one which no node knows.
+func MissesMember(logs []*Log, heard time.Time) bool {
 	for _, l := range logs {
-		if r := l.Newest(); last == nil || r.lastUse() > last.lastUse() {
-			last = r
-		}
 		for _, r := range slices.Backward(l.Runs) {
 			if r.lastUse() < heard.UnixMicro() {
 				break
-			} else if r.missesMember(logs) {
-				return 1
+			}
+			if r.missesMember(logs) {
+				return true
 			}
 		}
 	}
-	width := 1
-	for _, l := range logs {
-		if !l.Newest().meets(last) {
-			continue
-		}
-		recorders := map[protocol.Session]bool{}
-		for _, name := range l.Newest().Members {
-			if member := Find(logs, name); member != nil {
-				recorders[member.Newest().Session] = true
-			}
-		}
-		width = max(width, len(recorders))
-	}
-	return min(width, Wide)
+	return false
 }
 
 // missesMember reports whether a run lists a replica that had no run beside it, or has none now though this one is open.
