@@ -140,7 +140,7 @@ func (c *Client) rank(count silentCount, room string) error {
 	case count.leased > 0 && c.mayMissMember(room):
 		return source.ErrCutOff
 	case count.leased > 0:
-		return source.ErrFew
+		return source.ErrLeased
 	case count.lapsed > 0:
 		return source.ErrLapsed
 	case count.killed > 0:

@@ -157,18 +157,18 @@ func TestTheSilentAreAwaitedOnlyIfTheyWouldRefuse(t *testing.T) {
 		{source.Now, nil, nil, 0, "try muster", source.AllHeard},
 		{source.Now, source.ErrUnheard, nil, 0, "try muster", source.Killed},
 		{source.Now, source.ErrCutOff, nil, 0, "try muster full", source.AllHeard},
-		{source.Now, source.ErrCutOff, source.ErrFew, 0, "try muster full", source.Few},
+		{source.Now, source.ErrCutOff, source.ErrLeased, 0, "try muster full", source.Leased},
 		{source.Now, errors.ErrUnsupported, nil, 0, "try muster full", source.AllHeard},
-		{source.Lately, source.ErrCutOff, nil, 1, "try muster", source.Many},
+		{source.Lately, source.ErrCutOff, nil, 1, "try muster", source.MemberMissing},
 		{source.Now, nil, nil, 1, "try muster try", source.AllHeard},
 		{source.LastRun, nil, nil, 1, "try muster try muster", source.AllHeard},
-		{source.LastRun, nil, source.ErrFew, 100, times(6, "try muster") + " full try", source.Few},
+		{source.LastRun, nil, source.ErrLeased, 100, times(6, "try muster") + " full try", source.Leased},
 	} {
 		s := newScripted()
 		s.muster, s.full, s.newRuns = c.muster, c.full, c.newRuns
 		var silent error
 		transcript := Must(s.read(t, scope.Request{}, func(v *scope.View, head source.Head) (err error) {
-			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.Few)
+			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.Leased)
 			return err
 		}))
 		Equal(t, fmt.Sprint(c), transcript, c.transcript)

@@ -66,16 +66,16 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Silence, error) {
 	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
 	if life == nil || life.Base != pos || !slices.Contains(log.Resumes, pos) { // with no restore, nothing says where it began
-		return source.Few, nil
+		return source.Leased, nil
 	}
 	restore, err := log.At(pos)
 	switch {
 	case err != nil:
 		return 0, err
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
-		return source.Few, nil
+		return source.Leased, nil
 	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
-		return source.Many, nil
+		return source.MemberMissing, nil
 	default:
 		return in.refusingUnsourced(life)
 	}
@@ -90,9 +90,9 @@ func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error)
 		}
 		last, err := other.Last()
 		if err != nil || last.Cut.Filled().Size() >= life.Size {
-			return source.Many, err
+			return source.MemberMissing, err
 		}
-		refusing = source.Few // it has events beyond all earlier logs
+		refusing = source.Leased // it has events beyond all earlier logs
 	}
 	return refusing, nil
 }

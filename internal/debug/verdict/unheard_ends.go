@@ -51,9 +51,9 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 		case !in.mayPrecedeCulprit(e): // it may only have healed there
 			runs = append(runs, runAfter(l, onlyListed))
 		case unloaded():
-			runs = append(runs, runAfter(l, source.Many))
+			runs = append(runs, runAfter(l, source.MemberMissing))
 		default:
-			runs = append(runs, runAfter(l, source.Few))
+			runs = append(runs, runAfter(l, source.Leased))
 		}
 	}
 	for _, l := range in.mayHaveReturned() {

@@ -24,7 +24,7 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		shown = claim.At[1]
 	}
 	refusing := in.refusingHole(shown, in.origins.Dot(*c.ID))
-	youngHole := refusing < source.Many
+	youngHole := refusing < source.MemberMissing
 	endsInHole := log.Unwritten() && c.Healed != Healed
 	reloaded := slices.ContainsFunc(in.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.Unproved) > 0 })
 	switch {
@@ -49,7 +49,7 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 // its records ended hints at a late parent, and then no lease convicts. An old one would be named in a live log too.
 func (in *inquiry) refusingHole(shown history.Place, event history.Dot) source.Silence {
 	if life := in.extent.At(shown); life != nil && holeLasted(life, shown.Pos, event) {
-		return source.Many
+		return source.MemberMissing
 	}
 	return source.Lapsed
 }

@@ -80,7 +80,7 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 	src, q := expect.Must(t.capture(ctx, view, unswept)), query(t.room, view)
 	for _, running := range [][]string{nil, staying} {
 		want, usual := fleet{src, running, nil}.ask(ctx, q)
-		for _, silence := range []error{source.ErrUnheard, source.ErrLapsed, source.ErrFew, source.ErrCutOff} {
+		for _, silence := range []error{source.ErrUnheard, source.ErrLapsed, source.ErrLeased, source.ErrCutOff} {
 			silent := fleet{src, running, silence}
 			got, took := silent.ask(ctx, q)
 			m := t.checkSilence(silent, view, want, got, took > usual)
@@ -128,8 +128,8 @@ func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool
 		return false
 	}
 	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool { return !slices.Contains(f.running, b.Replica) })
-	enoughToServeIt := source.SilenceOf(f.silence) == source.Many
-	return leftBehind || enoughToServeIt && t.reloads()
+	missesMember := source.SilenceOf(f.silence) == source.MemberMissing
+	return leftBehind || missesMember && t.reloads()
 }
 
 // anotherRunMayExplain reports whether such a run may have applied a skipped event, or taken a snapshot that seems to have drifted.
