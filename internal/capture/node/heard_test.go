@@ -46,6 +46,12 @@ func (r *rig) stayAway(count int) (home, away *recorder.Recorder) {
 }
 
 func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
+	duringTheCut := map[string]string{ // a restore has ended the unheard split, and leaves no hint of it
+		"it is resynced":    "agree  1",
+		"it is rolled back": "agree  1",
+		"it is only opened": "refused unflushed 0",
+		"a peer goes wrong": "misapplied on a 1",
+	}
 	for name, comeBack := range map[string]func(a, b *recorder.Log){
 		"it is resynced":    func(_, b *recorder.Log) { Check(b.Restore(counterAt(2, 2))); addOne(b, 3, 3) },
 		"it is rolled back": func(_, b *recorder.Log) { Check(b.Restore(counterAt(1, 1))); addOne(b, 2, 2); addOne(b, 3, 3) },
@@ -58,14 +64,14 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 				comeBack(Must(home.Log("r", "a")), Must(home.Log("r", "b")))
 				r.flush(home)
 				for _, when := range []string{"at once", "once its connections are given up"} {
-					Equal(r.T, when, r.answer(r.reader), "refused unflushed")
+					Equal(r.T, when, r.scoped(r.reader), duringTheCut[name])
 					time.Sleep(time.Minute)
 				}
-				Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
+				Equal(r.T, "an export", r.scoped(r.exported()), duringTheCut[name])
 				before := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 1}}
 				Equal(r.T, "the range before", Must(verdict.Bisect(r.soon(), r.reader, before)).Outcome, verdict.Agree)
 				r.restartInTurn()
-				Equal(r.T, "after the nodes' restart", r.answer(r.reader), "refused unflushed")
+				Equal(r.T, "after the nodes' restart", r.scoped(r.reader), duringTheCut[name])
 				r.heal()
 				r.flush(away)
 				time.Sleep(5 * time.Second) // for it to answer the roll again
@@ -416,9 +422,10 @@ func TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas(t *testing.T) 
 		withCluster(t, 3, func(r *rig) {
 			r.unload("a", "b", "c")
 			r.outlive()
-			home := r.recorder("home")
-			r.recorder("away")
+			home, away := r.recorder("home"), r.recorder("away")
 			r.cut("away", "*")
+			Check(Must(away.Log("r", "c")).Restore(counterAt(1, 1)))
+			addOne(Must(away.Log("r", "c")), 2, 99)
 			r.cut("home", "*")
 			time.AfterFunc(time.Second/10, func() { r.mend("home", "*") })
 			for _, replica := range []string{"a", "b"} {
@@ -430,6 +437,9 @@ func TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas(t *testing.T) 
 				r.flush(home)
 			}
 			Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+			r.heal()
+			time.Sleep(15 * time.Second)
+			Equal(r.T, "after the cut", r.answer(r.reader), "misapplied on c")
 		})
 	}
 }

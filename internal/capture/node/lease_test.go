@@ -60,7 +60,7 @@ func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 	}
 }
 
-func TestARoomThatIsLoadedAgainIsAnsweredPastTheLease(t *testing.T) {
+func TestARoomThatIsLoadedAgainWithNoHintIsAnsweredAtOnce(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
 		r.unload("a", "b")
@@ -73,11 +73,11 @@ func TestARoomThatIsLoadedAgainIsAnsweredPastTheLease(t *testing.T) {
 			addOne(Must(home.Log("r", replica)), 2, 2)
 		}
 		applyFound(Must(home.Log("r", "b")), 2, 2)
-		Equal(r.T, "within the lease", r.answer(r.reader), "refused unflushed")
+		Equal(r.T, "within the lease", r.scoped(r.reader), "duplicate on b 2")
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 4}}}
 		Equal(r.T, "a page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Split)
 		time.Sleep(pastTheLease)
-		Equal(r.T, "past it", r.answer(r.reader), "duplicate on b")
+		Equal(r.T, "past it", r.scoped(r.reader), "duplicate on b 2")
 	})
 }
 

@@ -206,3 +206,48 @@ func TestARoomThatIsUnloadedAtOneTimeLeavesNoReplicaBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestNoNumberOfSilentStrangersRefusesALiveRoomThatWasReloaded(t *testing.T) {
+	for count, want := range map[int]string{3: "agree  2", 99: "misapplied on b 2"} {
+		withCluster(t, 3, func(r *rig) {
+			home := r.threeHeardOfFive()['x']
+			for n := 2; n <= 3; n++ {
+				time.Sleep(15 * time.Second)
+				a, b := Must(home.Log("r", "a", "a", "b")), Must(home.Log("r", "b", "a", "b"))
+				Check(a.Restore(counterAt(n-1, n-1)))
+				Check(b.Restore(counterAt(n-1, n-1)))
+				addOne(a, n, n)
+				if n == 3 {
+					addOne(b, n, count)
+					break
+				}
+				addOne(b, n, n)
+				Check(a.Close())
+				Check(b.Close())
+			}
+			r.flush(home)
+			Equal(r.T, "the answer", r.scoped(r.reader), want)
+			Equal(r.T, "an export", r.scoped(r.exported()), want)
+		})
+	}
+}
+
+// No node alone can tell a kill from a cut, so the nodes must outlive it for long enough to compare what they saw.
+func TestAKillJustBeforeAnOutageIsNamedAsTheCauseOfRefusals(t *testing.T) {
+	for before, want := range map[time.Duration]string{15 * time.Millisecond: "refused unflushed 0", 5 * time.Second: "agree  2"} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.unload("a", "b")
+			crash(r.recorder("first"))
+			time.Sleep(15 * time.Second)
+			crash(r.recorder("last"))
+			time.Sleep(before)
+			r.kill(r.names()...)
+			r.start(r.names()...)
+			time.Sleep(15 * time.Second)
+			Equal(r.T, "the answer", r.scoped(r.reader), want)
+			silent := r.reader.CallRoll(r.soon(), "r").Error()
+			Equal(r.T, silent, strings.Contains(silent, ", besides 1 seen to be killed"), strings.HasPrefix(want, "refused"))
+		})
+	}
+}

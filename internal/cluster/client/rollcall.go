@@ -123,12 +123,24 @@ func (c *Client) silenceIn(call *rollCall, room string) error {
 			count.lapsed++
 		}
 	}
-	who := fmt.Sprintf("recorder %x", silent[0].Session[:4])
-	if len(silent) > 1 {
-		who += fmt.Sprintf(" and %d more", len(silent)-1)
-	}
 	silence := max(silent[len(silent)-1].For.Truncate(time.Second), protocol.MaxLag)
-	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), who, silence)
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), nameSilent(silent), silence)
+}
+
+// nameSilent counts the killed apart from those that are cut off, which refuse far more.
+func nameSilent(silent []protocol.Enrolled) string {
+	named := slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp })
+	if len(named) == 0 {
+		named = silent
+	}
+	who := fmt.Sprintf("recorder %x", named[0].Session[:4])
+	if len(named) > 1 {
+		who += fmt.Sprintf(" and %d more", len(named)-1)
+	}
+	if killed := len(silent) - len(named); killed > 0 {
+		who += fmt.Sprintf(", besides %d seen to be killed", killed)
+	}
+	return who
 }
 
 // silentCount sorts the recorders that haven't answered.

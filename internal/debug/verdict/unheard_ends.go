@@ -59,7 +59,24 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 	for _, l := range in.mayHaveReturned() {
 		runs = append(runs, runAfter(l, source.Lapsed))
 	}
+	return append(runs, in.runsOfTheUnlisted()...)
+}
+
+// runsOfTheUnlisted is for a room with no lists of members that was loaded while a recorder was silent.
+// A replica that hasn't come back with the others may have done so there, and a split of its would last.
+func (in *inquiry) runsOfTheUnlisted() (runs []unheardRun) {
+	if len(in.extent.Room.Members) > 0 || !in.loadedInSilence() {
+		return nil
+	}
+	for _, l := range in.expiredAfterClosing() {
+		runs = append(runs, runAfter(l, source.Leased))
+	}
 	return runs
+}
+
+// loadedInSilence reports whether some recorder hasn't vouched since a run of the room began.
+func (in *inquiry) loadedInSilence() bool {
+	return slices.ContainsFunc(in.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.Unproved) > 0 })
 }
 
 // mayGoOn reports whether the range takes in whatever follows a log that has no writer.
@@ -72,15 +89,20 @@ func (r *Report) behindOf(replica string) *Behind {
 	return nil
 }
 
-// mayHaveReturned lists the closed logs that an agreement on the whole history leaves out for having expired, though they are members.
-func (in *inquiry) mayHaveReturned() (logs []*timeline.Log) {
+// mayHaveReturned lists the members among expiredAfterClosing.
+func (in *inquiry) mayHaveReturned() []*timeline.Log {
+	return slices.DeleteFunc(in.expiredAfterClosing(), func(l *timeline.Log) bool { return !slices.Contains(in.extent.Room.Members, l.Replica) })
+}
+
+// expiredAfterClosing lists the closed logs that an agreement on the whole history leaves out for having expired.
+func (in *inquiry) expiredAfterClosing() (logs []*timeline.Log) {
 	x := in.extent
 	if in.report.Outcome != Agree || len(in.States) > 0 || !in.Until.IsZero() {
 		return nil
 	}
 	for _, replica := range x.departed {
 		l, err := x.Room.Log(replica)
-		if err == nil && l.Unwritten() && slices.Contains(x.Room.Members, replica) {
+		if err == nil && l.Unwritten() {
 			logs = append(logs, l)
 		}
 	}

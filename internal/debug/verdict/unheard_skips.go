@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -26,14 +25,13 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	refusing := in.refusingHole(shown, in.origins.Dot(*c.ID))
 	youngHole := refusing < source.MemberMissing
 	endsInHole := log.Unwritten() && c.Healed != Healed
-	reloaded := slices.ContainsFunc(in.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.Unproved) > 0 })
 	switch {
 	case !youngHole && len(in.States) > 0: // later records can't refuse a page
 	case endsInHole && in.report.behindOf(c.Replica) != nil && !in.unloadedTogether(): // it was left behind, which hints at a move
 		return []unheardRun{runAfter(log, source.Lapsed)}
 	case endsInHole:
 		return []unheardRun{runAfter(log, refusing)}
-	case log.Unwritten() && youngHole && reloaded: // it may have come back under another name
+	case log.Unwritten() && youngHole && in.loadedInSilence(): // it may have come back under another name
 		return []unheardRun{runAfter(log, refusing)}
 	default:
 		for _, pos := range log.Unproved {
