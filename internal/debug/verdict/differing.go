@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,10 +26,19 @@ func (f *findings) provesDifference(found *finding) bool {
 		}
 	}
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		x := slices.IndexFunc(f.inUse, func(e *end) bool { return f.holds(e, s.incident, 0) })
-		y := slices.IndexFunc(f.inUse, func(e *end) bool { return f.holds(e, s.incident, 1) })
-		return x >= 0 && y >= 0 && !s.incident.Healed() && f.endApart(f.inUse[x], f.inUse[y], s.incident.Damage)
+		x, y := f.holderInUse(s.incident, 0), f.holderInUse(s.incident, 1)
+		return x != nil && y != nil && !s.incident.Healed() && f.endApart(x, y, s.incident.Damage)
 	})
+}
+
+// holderInUse returns the first lineage in use on one side of an incident, or nil.
+func (f *findings) holderInUse(incident *judge.Incident, side int) *end {
+	for _, e := range f.inUse {
+		if f.holds(e, incident, side) {
+			return e
+		}
+	}
+	return nil
 }
 
 // endApart reports whether two lineages' last records differ: those at their ends, or those of one of some keys.
@@ -69,12 +79,28 @@ func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
 
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes.
 func (f *findings) lastChecksDiffer(x, y *end) bool {
+	equal, sameEvents := f.compareLastChecks(x, y)
+	return sameEvents && !equal
+}
+
+// checkedEqual reports whether a lineage's last check is that of each other in use.
+func (f *findings) checkedEqual(e *end) bool {
+	return !slices.ContainsFunc(f.inUse, func(other *end) bool {
+		if other == e || unwritten(other.place()) {
+			return false
+		}
+		equal, sameEvents := f.compareLastChecks(e, other)
+		return !sameEvents || !equal
+	})
+}
+
+func (f *findings) compareLastChecks(x, y *end) (equal, sameEvents bool) {
 	ours, ourCut := f.recentCheck(x)
 	theirs, theirCut := f.recentCheck(y)
 	if ours == nil || theirs == nil || ours.Rounded != theirs.Rounded {
-		return false
+		return false, false
 	}
-	return ourCut.Contains(theirCut) && theirCut.Contains(ourCut) && ours.Extra.State != theirs.Extra.State
+	return ours.Extra.State == theirs.Extra.State, ourCut.Contains(theirCut) && theirCut.Contains(ourCut)
 }
 
 // recentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
@@ -92,4 +118,14 @@ func (f *findings) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
 		return record, cut
 	}
 	return nil, nil
+}
+
+// describeDifference says what provesDifference has shown. An event that one side lacks may lie in records that weren't saved.
+func (f *findings) describeDifference(found *finding) string {
+	sides := found.sightings[0].incident.Sides
+	doubt := ""
+	if lacks, err := f.lacks(found.Split); len(lacks) > 0 || err != nil {
+		doubt = ", or whether they still do"
+	}
+	return fmt.Sprintf("replicas %q and %q differ, and the records don't show why%s: bisect says what is missing", shorten(sides[0].Replica), shorten(sides[1].Replica), doubt)
 }

@@ -3,13 +3,17 @@ package verdict_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
 
@@ -119,4 +123,50 @@ func TestAPassingDifferenceAtTheEdgeOfRetentionHasATwinWithAFault(t *testing.T) 
 		kept[i] = string(Must(json.Marshal([]any{a.records[16:], b.records[16:], b.values()})))
 	}
 	Equal(t, "the records that are kept", kept[0], kept[1])
+}
+
+func TestALateParentHidesNoExpiredDifference(t *testing.T) {
+	for result, want := range map[string]string{"k=1": "agree", "k=9": "expired"} {
+		p, a, b := newPlay()
+		b.botch(a.make("k=1"), result)
+		run(40, "n+1", a, b)
+		late := a.makeAs("u", "m+1")
+		run(3, "n+1", a, b)
+		b.log("check", "hash")
+		heir := p.cast("c")
+		heir.state, heir.cut, heir.heads = maps.Clone(b.state), maps.Clone(b.cut), slices.Clone(b.heads)
+		heir.log("restore", "hash")["from"] = object{"replica": "b", "pos": len(b.records)}
+		heir.apply(late)
+		src := p.capture()
+		src.Expire(room, "a", 32)
+		src.Expire(room, "b", 32)
+		for _, named := range [][]string{nil, {"a", "b"}, {"a", "c"}} {
+			Equal(t, fmt.Sprint(result, " on ", named), gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Replicas: named})), want)
+		}
+	}
+}
+
+func TestAReplicaThatGetsEveryEventWrongDoesNotDiscreditTheReducer(t *testing.T) {
+	for faulty := range 2 {
+		p, _, _ := newPlay()
+		wrong, right := p.actors[faulty], p.actors[1-faulty]
+		for i := range 5 {
+			wrong.botch(right.make("k%d=1", i), fmt.Sprintf("k%d=9", i))
+		}
+		swept := p.sweep(t, p.capture())
+		Equal(t, "the reducer is called wrong", swept.WrongReducer, false)
+		Equal(t, "the replica", swept.Splits[0].Replica, wrong.name)
+	}
+}
+
+func TestAHoleInASilentLogIsNotSaidToLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
+		w.SetTail(room, "b", source.Silent)
+		s := w.sweeper(w)
+		Must(s.Sweep(t.Context(), room))
+		time.Sleep(time.Minute)
+		said := Must(s.Sweep(t.Context(), room)).Unexplained
+		Equal(t, said, strings.Contains(said, "or whether they still do"), true)
+	})
 }

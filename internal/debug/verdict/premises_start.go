@@ -240,6 +240,11 @@ func (f *findings) hashedInRange(e *end) (bool, error) {
 	if i < 0 {
 		return false, nil
 	}
+	// That hash may or may not take in a drift, so the pass no longer goes by it.
+	drifted := func(found *finding) bool { return found.Kind == judge.Drift && e.life.Through(e.pos, found.Shown()) }
+	if slices.ContainsFunc(f.all, drifted) && !f.checkedEqual(e) {
+		return false, nil
+	}
 	checked, err := f.extent.cutAt(f.gauges[i].Replica, f.gauges[i].Pos)
 	if err != nil {
 		return false, err
