@@ -225,7 +225,7 @@ func TestLateCaptures(t *testing.T) {
 			if room.gaps || !room.enact() {
 				return noRoom
 			}
-			return room.examineLate(t.Context(), room.lateView())
+			return room.shrink(t.Context(), fmt.Sprint("late-", s.testName(), "-", seed), room.examineLate(t.Context(), room.lateView()))
 		})
 	}
 }

@@ -335,10 +335,13 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 			})
 		}},
 	} {
-		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
-			if c.Replica == "" && sieve.class == innocent {
-				return nil, miss("no replica for a drift that its own log shows", "%v", c.Keys)
-			}
+		kept := slices.DeleteFunc(slices.Clone(faults), func(f *fault) bool { return !sieve.keeps(f) })
+		switch {
+		case len(kept) > 0:
+			faults = kept
+		case c.Replica == "" && sieve.class == innocent && slices.ContainsFunc(faults, h.divides):
+			return nil, miss("no replica for a drift that its own log shows", "%v", c.Keys)
+		default:
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)
 		}
 	}
@@ -403,10 +406,14 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 	if f.kind != verdict.Skipped {
 		return false
 	}
-	cameLater := slices.ContainsFunc(h.room.Moments[f.planted.Replica], func(m *sim.Moment) bool {
-		return isEvent(m) && m.Record.ID == h.events[f.event].id && m.Record.Pos > f.planted.Record.Pos
+	comesAfter := func(at *sim.Moment) bool {
+		return slices.ContainsFunc(h.room.Log(at.Replica)[at.Record.Pos:], func(r history.Record) bool {
+			return r.Kind == history.Event && r.ID == h.events[f.event].id
+		})
+	}
+	return comesAfter(f.planted) && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
+		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !comesAfter(s.Moment)
 	})
-	return cameLater && slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment != nil && s.Replica == replica })
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.
@@ -424,6 +431,10 @@ func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 // "from", nothing says that one had it from another, and the records are those of a room in which this one drifted.
 func (h *hearing) outvoted(replica string) bool {
 	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == replica || !l.mayBeInUse })
-	untraced := !h.room.From || h.Late || h.Merged
-	return untraced && len(others) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
+	voices, untraced := map[string]bool{}, !h.room.From
+	for _, l := range others {
+		voices[l.replica] = true
+		untraced = untraced || h.merges(l) || len(h.sinceCapture(l)) < len(l.steps) // neither a merge nor a late opening has a "from"
+	}
+	return untraced && len(voices) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
 }

@@ -152,7 +152,8 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 // Those are the records of two replicas that start unequal.
 func (h *hearing) opensUnequal(f *fault) bool {
 	before := lastRecord(f.planted.Prev)
-	return before != nil && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
+	opening := before != nil && isRestore(before) && h.cut(before).empty()
+	return opening && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
 }
 
 // mayHaveHad reports whether a lineage has no opening restore, and no record of an event or of any of its ancestors.
