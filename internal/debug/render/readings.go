@@ -16,6 +16,8 @@ func Kind(kind verdict.Kind, readings []verdict.Reading) string {
 			words = append(words, "wrong reducer")
 		case verdict.OrLateParent:
 			words = append(words, "late parent")
+		case verdict.OrLateStart:
+			words = append(words, "late start")
 		default:
 			words = append(words, string(other))
 		}
@@ -45,6 +47,10 @@ func (s *split) addReadings(c *verdict.Culprit) {
 				s.Headline += ", or a parent only came late"
 			}
 			s.Doubts = append(s.Doubts, "Records after that hash are missing. If they hold the parent, it only came late. Either way its lack is why the two hashes differ.")
+		case verdict.OrLateStart:
+			s.Headline += ", or a log began late"
+			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. Events that its replica applied before it began leave the same records, "+
+				"and then nothing went wrong here. An opening restore decides it.")
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (f *findings) blame() {
 			if silent || found.Kind == judge.UnequalStart && awaitsSource(f.extent.At(p.At[side])) {
 				continue
 			}
-			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
+			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) && !f.awaitsAVote(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -103,6 +103,17 @@ func (f *findings) seconded(p party) bool {
 			return through(i.Sides[side], other) && !through(i.Sides[1-side], own) && !through(i.Sides[1-side], other)
 		}
 		return olderThanRecords(i) && (opposes(0) || opposes(1))
+	})
+}
+
+// awaitsAVote reports whether a replica in use has yet to reach the events at which one side of an unequal start began. It may come to agree with that side.
+func (f *findings) awaitsAVote(p party) bool {
+	life := f.extent.At(p.At[p.side])
+	if p.Kind != judge.UnequalStart || life == nil {
+		return false
+	}
+	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+		return e.life.Log != life.Log && !unwritten(e.place()) && e.cut != nil && e.cut.Filled().Size() < life.Size
 	})
 }
 

@@ -1,11 +1,14 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -30,14 +33,60 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 		if reaches, err := reachesWhole(forest, peer, at); err != nil || agreed && reaches && peer.Replica != at.Replica {
 			return err
 		}
-		c, claim, err := describeLone(forest, at)
+		c, claim, shown, err := describeLone(forest, at)
 		if err != nil {
 			return err
 		}
 		c.Evidence.Pair = [2]string{peer.Replica, at.Replica}
-		in.report.Outcome, in.report.Culprit = Split, c
-		return in.prove(room, claim, c)
+		if err := in.prove(room, claim, c); err != nil {
+			return err
+		}
+		return in.admitLone(room, c, shown, peer)
 	})
+}
+
+// admitLone reports a drift that no pass has found, if it passes the gate. Shown has a split for each of its keys.
+func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Split, peer history.Place) error {
+	at := shown[0].Shown()
+	in.Since, in.Until, in.States = Bound{}, Bound{}, []history.Place{peer, at}
+	if err := in.measure(room.Head()); err != nil {
+		return err
+	} else if len(in.extent.missing) > 0 {
+		return refuse(in.extent.missing)
+	}
+	for _, e := range in.extent.ends {
+		if err := in.extent.ProbeStart(e.life.Root()); err != nil {
+			return err
+		}
+	}
+	incident := &judge.Incident{Splits: shown, Sides: [2]history.Place{peer, at}, Damage: c.Keys}
+	f, err := in.gather(nil, pass.Tally{Closed: []*judge.Incident{incident}}, nil)
+	if err != nil {
+		return err
+	}
+	found := f.bySplit[shown[0]]
+	if found == nil {
+		in.report.Outcome = Agree
+		return nil
+	}
+	if err := f.refuseAcrossSeam(found); err != nil {
+		return err
+	}
+	doubt, err := f.doubt(found)
+	if err != nil {
+		return err
+	} else if doubt != nil {
+		doubt.suspect = c
+		return doubt
+	}
+	convicted, err := f.convicts(found)
+	if err != nil {
+		return err
+	} else if !convicted {
+		c.Replica = ""
+	}
+	in.report.Outcome, in.report.Culprit = Split, c
+	return f.noteLateStart(found, c)
 }
 
 // reachesWhole reports whether a state's replica goes on from it, with no gap, to all the events of some place.
@@ -58,11 +107,11 @@ func reachesWhole(forest *lineage.Forest, state, at history.Place) (bool, error)
 	return err == nil && last.Cut.Contains(there.Cut), err
 }
 
-// describeLone names the keys that a record didn't find as its lineage had left them.
-func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, error) {
+// describeLone names the keys that a record didn't find as its lineage had left them, and gives that as the judge would.
+func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, []*judge.Split, error) {
 	e, err := forest.Entry(at)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	c := &Culprit{Kind: Drift, Replica: at.Replica, Keys: []string{}, Positions: map[string]history.Pos{at.Replica: at.Pos}, Witnessed: true, Time: timeOf(e)}
 	claim := &claim{Version: proofVersion, Kind: Drift, At: [2]history.Place{1: at}}
@@ -70,29 +119,38 @@ func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, e
 	if life := forest.At(at); life != nil {
 		base = min(life.Base, at.Pos-1)
 	}
-	var since []history.Pos
+	keyless := judge.Split{Kind: judge.Drift, Side: 1, ID: e.ID, At: claim.At, Since: [2]history.Pos{1: base}, Witnessed: true}
+	var shown []*judge.Split
 	for _, change := range e.Changes {
 		left, err := forest.Recall(change.Key, at)
 		if err != nil {
-			return nil, nil, err
-		} else if !left.Known || left.Hash == lineage.Hash(change.Key, valueIn(e, change.Key, e.Kind == history.Event)) {
+			return nil, nil, nil, err
+		}
+		found := hashFound(e, change.Key)
+		if !left.Known || left.Hash == found {
 			continue
 		}
 		w := witness{Key: change.Key}
 		if left.At.Pos > 0 {
 			last, err := forest.Entry(left.At)
 			if err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			}
 			w.Value = lineage.After(last, w.Key)
 		}
-		if since = append(since, base); left.At.Replica == at.Replica {
-			since[len(since)-1] = left.At.Pos
+		split := keyless
+		split.Keys, split.Left, split.Change = []string{w.Key}, left.At, found-left.Hash
+		if left.At.Replica == at.Replica {
+			split.Since[1] = left.At.Pos
 		}
+		shown = append(shown, &split)
 		c.Keys, claim.From, claim.Left = append(c.Keys, w.Key), append(claim.From, w), append(claim.Left, left.At)
 	}
 	slices.Sort(c.Keys)
-	slices.Sort(since)
-	c.Between = &[2]history.Pos{append(since, base)[0], at.Pos}
-	return c, claim, nil
+	if len(shown) == 0 { // only a hash shows it
+		shown = append(shown, &keyless)
+	}
+	oldest := slices.MinFunc(shown, func(x, y *judge.Split) int { return cmp.Compare(x.Since[1], y.Since[1]) })
+	c.Between = &[2]history.Pos{oldest.Since[1], at.Pos}
+	return c, claim, shown, nil
 }

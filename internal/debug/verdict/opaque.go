@@ -13,8 +13,9 @@ import (
 // checkOpaque refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
 func (f *findings) checkOpaque() error {
-	// The sweeper has compared what is gone. And a late log's cut doesn't say all that it has.
-	if f.report.Background.Examined > 0 || slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached }) {
+	sweptWhatIsGone := f.report.Background.Examined > 0 && !f.extent.Intact()
+	someCutIsUnknown := slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached })
+	if sweptWhatIsGone || someCutIsUnknown {
 		return nil
 	}
 	var met map[*lineage.Life]bool

@@ -50,6 +50,69 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 	return s.beganWith(keys, history.Place{})
 }
 
+// sourceCanBeRead is the premise of a drift from a guessed source that has misapplied an event, where the restore names
+// another source. If that one got the event right, the snapshot is sound and the event is the split.
+func (f *findings) sourceCanBeRead(found *finding) (*refusal, error) {
+	guessed := f.guessBehind(found)
+	if !awaitsSource(guessed) || !f.spoiledSource(guessed, found) {
+		return nil, nil
+	}
+	return undecided("replica %q may differ from the snapshot of %q only by an event that it got wrong: the log of %q, where that snapshot was taken, settles it",
+		guessed.From.Replica, guessed.Begins.Replica, guessed.Awaits.Replica), nil
+}
+
+// noLateLogGaveIt is the premise of a drift that puts a restore with no `from` down to its own replica. A log
+// that began late with no restore doesn't say which events it had, so it may have held just that snapshot.
+func (f *findings) noLateLogGaveIt(found *finding) (*refusal, error) {
+	if found.load == nil {
+		return nil, nil
+	}
+	life := found.load.life
+	i := slices.IndexFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Attached && other.Log != life.Log && other != life.Root() })
+	if i < 0 {
+		return nil, nil
+	}
+	if named, err := f.namesSource(life); named || err != nil {
+		return nil, err
+	}
+	return earlier("the snapshot at position %d of replica %q may be that of %q, which may have differed before its log began: `from` on that restore settles it",
+		life.Base, life.Begins.Replica, f.extent.Lives[i].Begins.Replica), nil
+}
+
+// doubtLateSnapshots returns the refusal to agree if a restore isn't the state that a late log checked where it was taken.
+// That log doesn't say which events it had, so the two aren't linked, and the pass may never have compared them.
+func (f *findings) doubtLateSnapshots() (*refusal, error) {
+	if !f.capturedLate() {
+		return nil, nil
+	}
+	for _, life := range f.extent.Lives {
+		if !life.Needed || !life.Restored() || !life.Inferred {
+			continue
+		}
+		if before, err := f.beforeRange(life.Begins); err != nil {
+			return nil, err
+		} else if before {
+			continue
+		}
+		restore, err := f.extent.Entry(life.Begins)
+		if err != nil {
+			return nil, err
+		}
+		taken := restore.Extra.From
+		if source := f.extent.At(taken); source == nil || !source.Needed || !source.Attached {
+			continue
+		}
+		check, err := f.retained(taken)
+		if err != nil {
+			return nil, err
+		} else if check != nil && check.Kind == history.Check && check.Extra.State != restore.Extra.State {
+			return earlier("the restore at position %d of replica %q isn't the state that %q checked at position %d, and that one's log began in a running room: an opening restore settles it",
+				life.Base, life.Begins.Replica, taken.Replica, taken.Pos), nil
+		}
+	}
+	return nil, nil
+}
+
 // snapshotsHadTheirCuts is the premise of a drift between two states that only their cuts say should be equal.
 // If either goes on to change by an event that its restore claimed, that event may have been the difference.
 func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {

@@ -36,9 +36,33 @@ func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
-	for _, proves := range []func(*finding) (bool, error){s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart} {
-		if proved, err := proves(found); proved || err != nil {
-			return nil, err
+	if proved, err := provesAny(found, s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart); proved || err != nil {
+		return nil, err
+	}
+	return s.refuseFor(found.ID), nil
+}
+
+// beganWithoutItsMark is the premise of a skip in a late log that first gives the event's keys once it has gone on without it.
+// It must find one of them as it was before the event. Otherwise it may have had that before its log began, far ahead of a parent.
+func (f *findings) beganWithoutItsMark(found *finding) (*refusal, error) {
+	s := f.searchStart(found.Shown())
+	if found.Kind != judge.Skip || s == nil || f.extent.At(found.Shown()) != s.root {
+		return nil, nil
+	}
+	if hinted, err := s.hintsAtLateStart(found); !hinted || err != nil {
+		return nil, err
+	}
+	event, err := f.retained(found.At[1-found.Side])
+	if event == nil {
+		return nil, err
+	}
+	uses, err := firstUses(s.root, found.Keys)
+	if len(uses) == 0 || err != nil {
+		return nil, err
+	}
+	for key, use := range uses {
+		if value := hashFound(use, key); use.Pos < found.Shown().Pos || value == 0 || value == hashFound(event, key) {
+			return nil, nil
 		}
 	}
 	return s.refuseFor(found.ID), nil
@@ -74,6 +98,38 @@ func (f *findings) beganEmpty(found *finding) (*refusal, error) {
 		}
 	}
 	return nil, nil
+}
+
+// sourceBeganEmpty is the premise of a drift that only a snapshot's hash shows, if that is the first hash of its source's state.
+// A source that finds a value which it hasn't written may have begun with more, in keys that no record gives.
+func (f *findings) sourceBeganEmpty(found *finding) (*refusal, error) {
+	s := f.searchStart(found.Shown())
+	if s == nil {
+		return nil, nil
+	}
+	if first, err := s.atFirstSnapshot(found); !first || err != nil {
+		return nil, err
+	}
+	if proved, err := s.hashShowsEmptyStart(found); proved || err != nil {
+		return nil, err
+	}
+	if opening, err := s.readOpening(); !opening.occupied || err != nil {
+		return nil, err
+	}
+	return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
+}
+
+// atFirstSnapshot reports whether a drift has no key, and shows at a restore of the root's state from before any check of that.
+func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
+	life := s.extent.At(drift.Shown())
+	if drift.Kind != judge.Drift || len(drift.Keys) > 0 || life.Begins != drift.Shown() || life.Source != s.root {
+		return false, nil
+	}
+	check, _, err := s.firstHash()
+	if check == nil {
+		return err == nil && life.From.Pos <= firstRecords, err
+	}
+	return check.Pos > life.From.Pos, err
 }
 
 // doubtEmpty returns the refusal of a drift that some event from before the log would explain, or nil.

@@ -49,6 +49,18 @@ func (s *startSearch) refuse(format string, args ...any) *refusal {
 	return r
 }
 
+// A startProof reports whether the records show that a split isn't the work of events from before the log.
+type startProof func(*finding) (bool, error)
+
+func provesAny(found *finding, proofs ...startProof) (bool, error) {
+	for _, proves := range proofs {
+		if proved, err := proves(found); proved || err != nil {
+			return proved, err
+		}
+	}
+	return false, nil
+}
+
 // restoreLackedIt reports whether a skip shows after a restore whose cut hadn't heard of the event.
 func (s *startSearch) restoreLackedIt(skip *finding) (bool, error) {
 	life := s.extent.At(skip.Shown())
@@ -86,6 +98,18 @@ func (s *startSearch) cameLater(skip *finding) (bool, error) {
 		return false, err
 	}
 	s.captured = applied.Cut.Without(doubted)
+	return s.descends(event)
+}
+
+// cameAfterOpening is cameLater without the log's first records, hint or none.
+func (s *startSearch) cameAfterOpening(skip *finding) (bool, error) {
+	event, err := s.retained(skip.At[1-skip.Side])
+	if event == nil || event.Kind != history.Event {
+		return false, err
+	}
+	if _, err := s.captureAfterOpening(); err != nil {
+		return false, err
+	}
 	return s.descends(event)
 }
 
@@ -294,8 +318,9 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 
 // opening is what a root's first records show.
 type opening struct {
-	early *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
-	idle  []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+	early    *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
+	idle     []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+	occupied bool              // some key's first use finds a value
 }
 
 func (s *startSearch) readOpening() (opening, error) {
@@ -313,6 +338,7 @@ func (s *startSearch) readOpening() (opening, error) {
 		if e.Kind != history.Event || !seen.Add(e.Dot) {
 			continue
 		}
+		o.occupied = o.occupied || inherited && !e.Whole() // even an empty whole state has a hash
 		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {
 			o.early.Add(e.Dot)
 		}

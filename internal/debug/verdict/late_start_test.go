@@ -1,0 +1,102 @@
+package verdict_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// readings spells a room's answer with its culprit's readings, which the sweeper must list too.
+func (p *play) readings(t *testing.T) string {
+	t.Helper()
+	report, swept := p.askEveryWay(t, p.capture())
+	if report.Culprit == nil {
+		return doubts(report)
+	}
+	Equal(t, "the listed readings", fmt.Sprint(swept.Splits[0].Readings), fmt.Sprint(report.Culprit.Readings))
+	return fmt.Sprint(gist(report), " ", report.Culprit.Readings)
+}
+
+// In each, b is either at fault, or healthy with one event before its log, of which no record hints.
+func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
+	unmentioned := func(b *actor, late bool) {
+		if !late {
+			b.secretly("k+5")
+			return
+		}
+		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+5"})
+		beginCapture(b)
+	}
+	for want, past := range map[string]func(a, b *actor, late bool){
+		"skipped v:1 on b [cold] [skipped late_start]": func(a, b *actor, late bool) {
+			parent, child := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
+			if late {
+				b.apply(child)
+				beginCapture(b)
+			}
+			b.apply(parent)
+			run(2, "n+1", a, b)
+		},
+		"drift on b [k] between [0 3] [drift late_start]": func(a, b *actor, late bool) {
+			unmentioned(b, late)
+			b.apply(a.make("n+1"), a.make("n+1"), a.make("k+1"))
+		},
+		"drift [*] between [0 1] [drift late_start]": func(a, b *actor, late bool) {
+			a.whole, b.whole = true, true
+			unmentioned(b, late)
+			b.apply(a.make("n+1"), a.make("n+1"))
+		},
+	} {
+		faulty, a, b := newPlay()
+		past(a, b, false)
+		late, a, b := newPlay()
+		past(a, b, true)
+		sameRecords(t, faulty, late)
+		Equal(t, "the answer", late.readings(t), want)
+	}
+}
+
+func TestWhatRulesOutALateStart(t *testing.T) {
+	for name, proof := range map[string]func(p *play, a, b *actor){
+		"a use of the key":          func(_ *play, a, b *actor) { run(1, "cold+1", a, b) },
+		"a check":                   func(_ *play, _, b *actor) { b.log("check", "hash") },
+		"a parent past the opening": func(p *play, _, _ *actor) { p.spaceOut(time.Minute) },
+	} {
+		p, a, b := newPlay()
+		run(2, "n+1", a, b)
+		a.makeAs("v", "cold+1")
+		run(2, "n+1", a, b)
+		proof(p, a, b)
+		Equal(t, name, p.readings(t), "skipped v:1 on b [cold] []")
+	}
+	for _, kind := range []string{"restore", "check"} {
+		p, a, b := newPlay()
+		b.log(kind, "state")
+		run(1, "n+1", a, b)
+		b.secretly("k+5")
+		run(1, "k+1", a, b)
+		Equal(t, "a drift after a "+kind, len(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit.Readings), 0)
+	}
+}
+
+// The peer's log ends before the record that shows the drift, so no pass finds that.
+func TestALoneDriftPassesTheGate(t *testing.T) {
+	for change, want := range map[string]string{
+		"k+0": "earlier; suspect drift on b [k] between [0 3]",
+		"k+1": "drift on b [k] between [0 3]", // no event leaves that value
+	} {
+		p, a, b := newPlay()
+		first := b.make("k+5")
+		beginCapture(b)
+		b.secretly(change)
+		b.apply(a.make("n+1"), a.make("n+1"))
+		a.apply(first)
+		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"})
+		report := Must(verdict.LoneDrift(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}, b.end(), a.end(), false))
+		Equal(t, "after "+change, doubts(report), want)
+	}
+}
