@@ -31,6 +31,7 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		migrate           = sim.Act{Kind: sim.Load, Migrates: true, Payload: []byte(`{"key":"unit","n":1,"op":"add"}`)}
 		odd               = sim.Act{Kind: sim.Load, Payload: []byte(`{"key":"unit","n":2,"op":"add"}`)}
 		late              = begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
+		merged            = truth.View{Gaps: []source.Range{{Replica: "b", From: 2, To: 2}}, Merged: true}
 		traced            = sim.Style{From: true, Checked: true, Listed: true}
 		agree             = verdict.Report{Outcome: verdict.Agree}
 	)
@@ -76,6 +77,12 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		"whole logs leave a healing unknown": {
 			room: []acts{{x1, x2}, {ignored(x1), x2}}, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
 		},
+		"a merge that no other log reaches hides a healing": {
+			room: []acts{{x1}, {ignored(x1), x2}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure, Behind: []verdict.Behind{{Replica: "a", First: x2.ID, Events: 1}}},
+		},
+		"a merge that another log reaches hides none": {
+			room: []acts{{x1, x2}, {ignored(x1), x2}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+		},
 		"a shared migration heals": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Healed)},
 		"a shared migration lasts": {
 			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Unhealed), class: "not healed, though all have migrated",
@@ -99,9 +106,25 @@ func TestWrongListingsAreCaught(t *testing.T) {
 
 	expect.Equal(t, "a real split", classOf(split.CheckListing(named, all)), "")
 	expect.Equal(t, "a false one", classOf(healthy.CheckListing(named, all)), "listing: a false misapplied")
-	expect.Equal(t, "a false one on the way", classOf(healthy.CheckEarlyListing(named, all)), "early listing: a false misapplied")
+	expect.Equal(t, "a false one on the way", classOf(healthy.CheckEarlyListing(named, all, map[string]int{"a": 1, "b": 1})), "early listing: a false misapplied")
 	expect.Equal(t, "a real difference", classOf(split.CheckListing(differing, all)), "")
 	expect.Equal(t, "a false difference", classOf(healthy.CheckListing(differing, all)), "listing: equal replicas are said to differ")
 	named.Splits[0].Healed = verdict.Healed
 	expect.Equal(t, "a false healing", classOf(split.CheckListing(named, all)), "listing: healed, though never equal again")
+}
+
+func TestAnEarlyListingIsJudgedByWhatHasBeenSent(t *testing.T) {
+	type sent = map[string]int
+	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
+	late := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x1, x2}, []sim.Act{x2, x1}))
+	differing := verdict.Listing{Unexplained: "they differ"}
+	const equal = "early listing: equal replicas are said to differ"
+	expect.Equal(t, "with a hole", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 2, "b": 1})), "")
+	expect.Equal(t, "once it is filled", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 2, "b": 2})), equal)
+	expect.Equal(t, "only behind", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 1, "b": 2})), equal)
+
+	copied := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, {{Kind: sim.Load}}}), sim.Style{}))
+	onLoader := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: "c"}}}
+	expect.Equal(t, "before the source's records", classOf(copied.CheckEarlyListing(onLoader, truth.View{}, sent{"a": 2, "c": 1})), "")
+	expect.Equal(t, "after them", classOf(copied.CheckEarlyListing(onLoader, truth.View{}, sent{"a": 2, "b": 1, "c": 1})), "early listing: an innocent replica for skipped")
 }

@@ -237,7 +237,7 @@ func TestPinnedLateCaptures(t *testing.T) {
 		"a_fault_in_a_whole_state":             {3030},
 		"a_fault_among_restarts":               {324},
 		"a_fault_on_a_board":                   {260},
-		"a_fleet_that_deploys":                 {203, 216},
+		"a_fleet_that_deploys":                 {203, 216, 32000004},
 		"all_wrong_alike_then_a_split":         {364},
 		"healthy_parents_come_late":            {60},
 		"many_faults":                          {485},

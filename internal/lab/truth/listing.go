@@ -1,7 +1,11 @@
 package truth
 
 import (
+	"slices"
+
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // CheckListing returns the first mistake in what a sweeper lists once it has read all of a view, or nil.
@@ -23,19 +27,49 @@ func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
 	return m.about("listing")
 }
 
-// CheckEarlyListing is CheckListing for logs that have yet to grow. Each split is then a lead: real, as of some earlier end.
-func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View) (m *Mistake) {
+// CheckEarlyListing is CheckListing for logs that have sent only so many records. Each split is then a lead: real, as of some earlier end.
+func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[string]int) (m *Mistake) {
 	for _, c := range listing.Splits {
 		h := j.hear(&verdict.Report{Lead: c}, view)
-		h.growing = true
+		h.sent = sent
 		if listing.WrongReducer {
 			h.report.Reason = "reducer"
 		}
 		_, wrong := h.recognize(c)
 		m = worst(m, wrong)
 	}
-	if listing.Unexplained != "" && j.hear(new(verdict.Report), view).flawless() {
+	if listing.Unexplained != "" && j.hear(new(verdict.Report), view).flawless() && !j.lacksASentParent(sent) {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
 	return m.about("early listing")
+}
+
+func (h *hearing) growing() bool { return h.sent != nil }
+
+func isSent(m *sim.Moment, sent map[string]int) bool { return int(m.Record.Pos) <= sent[m.Replica] }
+
+// loadedAnUnsentHole reports whether a replica's snapshot lacks an event, and its source has yet to
+// send that state. Those are the records of a snapshot whose source was never captured, and there the skip is the loader's.
+func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
+	if !h.growing() || f.kind != verdict.Skipped {
+		return false
+	}
+	return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
+		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !isSent(lastRecord(s.Prev), h.sent)
+	})
+}
+
+// lacksASentParent reports whether a log so far ends without a parent that has changed another's state.
+// The two then really differ, and once the hole has lasted they leave the records of a skip.
+func (j *Judge) lacksASentParent(sent map[string]int) bool {
+	changed := func(e int) bool {
+		return slices.ContainsFunc(j.events[e].moments, func(m *sim.Moment) bool { return isSent(m, sent) && m.Record.Changed() })
+	}
+	for replica, records := range sent {
+		tip := j.room.At(history.Place{Replica: replica, Pos: history.Pos(records)})
+		if slices.ContainsFunc(j.cut(tip).without(j.newLineage(tip).held).list(), changed) {
+			return true
+		}
+	}
+	return false
 }

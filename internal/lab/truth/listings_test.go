@@ -67,7 +67,7 @@ func (t *trial) examineListings(ctx context.Context, view truth.View) (failed *f
 	for round := 1; round < rounds; round++ {
 		if expect.Check(t.grow(src, view, sent, round, rounds)); len(sent) > 0 {
 			listing := expect.Must(listingOf(ctx, sweeper))
-			failed = worse(failed, t.rejected(t.judge.CheckEarlyListing(listing, view), view, fmt.Sprint(describeListing(listing), "\nafter: ", sent)))
+			failed = worse(failed, t.rejected(t.judge.CheckEarlyListing(listing, view, sent), view, fmt.Sprint(describeListing(listing), "\nafter: ", sent)))
 		}
 	}
 	expect.Check(t.grow(src, view, sent, rounds, rounds))

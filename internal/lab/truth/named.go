@@ -30,7 +30,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if c.Kind == verdict.Order {
 		return h.recognizeOrder(c, e)
 	}
-	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && (!f.comes || h.growing) })
+	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && (!f.comes || h.growing()) })
 	if h.Merged && c.Healed != verdict.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}
@@ -45,7 +45,8 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return nil, mistake("malformed", "a disputed event has no replica")
 	case sided || c.Replica != "":
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool {
-			return f.planted.Replica != c.Replica && !h.inheritsSkip(f, c.Replica) && !h.loadedTheHole(f, c.Replica)
+			inherited := h.inheritsSkip(f, c.Replica) || h.loadedTheHole(f, c.Replica) || h.loadedAnUnsentHole(f, c.Replica)
+			return f.planted.Replica != c.Replica && !inherited
 		}); len(faults) == 0 {
 			return nil, mistake("an innocent replica for "+string(c.Kind), "%q", c.Replica)
 		}
@@ -384,7 +385,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			return true
 		}
 		inASnapshot := h.changedByTwoLoaders(f) || f.followsAChangedLoad() || h.unsourced(f) || slices.ContainsFunc(f.carriers, loadsUnchecked)
-		return f.atStart || inASnapshot || h.growing && len(f.carriers) > 0 || h.unwitnessed(f)
+		return f.atStart || inASnapshot || h.growing() && len(f.carriers) > 0 || h.unwitnessed(f)
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {

@@ -41,13 +41,15 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 }
 
 // mergeHides reports whether nothing says what a merge left of some keys: no record gives
-// them from there on, and a hash can't, since something else went wrong too.
+// them from there on, and a hash can't, since something else went wrong too, or no other lineage has its events.
 func (h *hearing) mergeHides(keys []string) bool {
 	given := slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		merge := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
 		return merge >= 0 && slices.ContainsFunc(keys, func(key string) bool { return h.room.Listed || h.gives(l.steps[merge:], key) })
 	})
-	return !given && (h.room.Whole > 0 || h.planted() > 1 || h.anyPair(h.orderMatters))
+	merged := h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To})
+	unmatched := all(h.compared, func(l *lineage) bool { return h.merges(l) || !l.held.covers(merged) })
+	return !given && (unmatched || h.room.Whole > 0 || h.planted() > 1 || h.anyPair(h.orderMatters))
 }
 
 func (h *hearing) hasRestores() bool {
