@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/replay"
 )
@@ -34,6 +35,7 @@ func (p *Pass) screen(t *table) error {
 	t.seen = cleared(t.seen, entries)
 	unsettled := p.unsettled()
 	var suspects []*judge.Step
+	contested := map[history.Dot]bool{} // events with two outcomes from the same inputs
 	for i, l := range p.lanes {
 		r, stamp := &t.rows[i], int32(len(p.lanes)+i+1)
 		all := r.keys
@@ -67,6 +69,9 @@ func (p *Pass) screen(t *table) error {
 			}
 			if e.differs {
 				known, differs := t.seen.put(mix(inputs, 6), outputs)
+				if differs {
+					contested[step.Dot] = true
+				}
 				if marked = marked || differs; !known && e.uncleared && !step.Sound {
 					suspects = append(suspects, step)
 				}
@@ -77,13 +82,38 @@ func (p *Pass) screen(t *table) error {
 			}
 		}
 	}
-	err := p.verify(suspects)
+	if err := p.verify(suspects); err != nil {
+		return err
+	}
+	p.scoreReducer(suspects, contested)
 	for _, step := range suspects {
 		if step.Wrong {
 			t.keys[t.root(t.keyID(&step.Uses[0]))].marked = true
 		}
 	}
-	return err
+	return nil
+}
+
+// scoreReducer counts the replayed steps that say whether the reducer is the replicas'. A failure says nothing
+// where the replicas contradict each other, or the reducer gives another's record of the event: a faulty replica fails so too.
+func (p *Pass) scoreReducer(replayed []*judge.Step, contested map[history.Dot]bool) {
+	failures := map[history.Dot]int64{}
+	for _, step := range replayed {
+		if !step.Wrong {
+			p.Tried++
+		} else if !contested[step.Dot] {
+			failures[step.Dot]++
+		}
+	}
+	for _, step := range replayed {
+		changed := slices.ContainsFunc(step.Uses, func(u judge.Use) bool { return u.Before != u.After })
+		if step.Sound && changed { // one that does nothing is right wherever a write loses
+			delete(failures, step.Dot)
+		}
+	}
+	for _, steps := range failures {
+		p.Tried, p.Failed = p.Tried+steps, p.Failed+steps
+	}
 }
 
 func (p *Pass) unsettled() (unsettled bool) {
@@ -149,9 +179,6 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 		return err
 	}
 	for i, step := range suspects {
-		if p.Tried++; verdicts[i] == replay.Wrong {
-			p.Failed++
-		}
 		// A wrong reducer can't work out a whole state, and then has no opinion of what follows.
 		if verdicts[i] != replay.Right {
 			if err := p.noteUnsound(step); err != nil {
