@@ -57,14 +57,27 @@ func (f *findings) explainOwnHashesAtRestores() {
 		}
 	}
 	for _, own := range f.all {
-		cause := cmp.Or(shown[own.At[0]], shown[own.At[1]])
-		if own.Kind != judge.OwnDrift || cause == nil {
+		if own.Kind != judge.OwnDrift {
+			continue
+		}
+		cause := cmp.Or(shown[own.At[0]], shown[own.At[1]], shown[f.guessSinceAgreed(own, 0)], shown[f.guessSinceAgreed(own, 1)])
+		if cause == nil {
 			continue
 		}
 		if outlasts := f.lasts(own) && !f.lasts(cause); !outlasts {
 			own.cause = cmp.Or(f.trace(own), cause.cause, f.trace(cause), cause)
 		}
 	}
+}
+
+// guessSinceAgreed returns the restore with a guessed source by which one side has gone on since the own hashes were last equal, or nothing.
+// If that gave no own hash, the next record is the first that can differ.
+func (f *findings) guessSinceAgreed(own *finding, side int) history.Place {
+	life := f.extent.At(own.At[side])
+	if life == nil || !life.Guessed || life == f.extent.At(own.Agreed[side]) {
+		return history.Place{}
+	}
+	return life.Begins
 }
 
 // beforeTheWholeLoad returns the drift of a whole state at a restore as it is, unless the loader holds just what the reducer

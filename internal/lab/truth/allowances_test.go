@@ -32,6 +32,7 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		odd               = sim.Act{Kind: sim.Load, Payload: []byte(`{"key":"unit","n":2,"op":"add"}`)}
 		late              = begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
 		merged            = truth.View{Gaps: []source.Range{{Replica: "b", From: 2, To: 2}}, Merged: true}
+		again             = write(id("x", 2), "add", "k")
 		traced            = sim.Style{From: true, Checked: true, Listed: true}
 		agree             = verdict.Report{Outcome: verdict.Agree}
 	)
@@ -82,6 +83,9 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		},
 		"a merge that another log reaches hides none": {
 			room: []acts{{x1, x2}, {ignored(x1), x2}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+		},
+		"a merge that writes the key hides a healing": {
+			room: []acts{{x1, again}, {ignored(x1), again}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure},
 		},
 		"a shared migration heals": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Healed)},
 		"a shared migration lasts": {

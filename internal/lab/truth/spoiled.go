@@ -52,7 +52,11 @@ func (h *hearing) fitsDamage(c *verdict.Culprit, cut *events) bool {
 		return true
 	}
 	if pos := c.Positions[c.Replica]; pos > 0 {
-		if last, _ := h.spoiled(h.newLineage(h.room.At(history.Place{Replica: c.Replica, Pos: pos}))); fits(last) {
+		found := h.room.At(history.Place{Replica: c.Replica, Pos: pos})
+		if isEvent(found) && h.kept(step{found, none}) && lastRecord(found.Prev) != nil { // it shows what it finds, and may overwrite that
+			found = found.Prev
+		}
+		if last, _ := h.spoiled(h.newLineage(found)); fits(last) {
 			return true
 		}
 	}

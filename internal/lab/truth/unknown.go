@@ -1,9 +1,12 @@
 package truth
 
 import (
+	"bytes"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // checkHealing judges all three answers. "Unknown" is a miss where the states allow only one of the others, and the records show that.
@@ -28,8 +31,10 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 	switch {
 	case !h.seesStart() && h.hasRestores(), h.Late:
 		return true // its wrong side may go on in a log whose start is lost
-	case h.Merged && h.mergeHides(c.Keys):
+	case h.Merged && (h.mergeHides(c.Keys) || h.mergeWrites(c.Keys)):
 		return true
+	case s.fault != nil && !s.fault.lineage.inUse && h.hasABlankMember():
+		return true // its wrong side may go on there
 	case c.Kind == verdict.Drift && len(c.Keys) == 0:
 		return h.planted() > 1 // only hashes show it, and another fault moves those too
 	}
@@ -50,6 +55,18 @@ func (h *hearing) mergeHides(keys []string) bool {
 	merged := h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To})
 	unmatched := all(h.compared, func(l *lineage) bool { return h.merges(l) || !l.held.covers(merged) })
 	return !given && (unmatched || h.room.Whole > 0 || h.planted() > 1 || h.anyPair(h.orderMatters))
+}
+
+// mergeWrites reports whether a merged event changed one of some keys. No record then ties the snapshot's value to the one before it.
+func (h *hearing) mergeWrites(keys []string) bool {
+	merge := h.Gaps[0]
+	return slices.ContainsFunc(h.room.Log(merge.Replica)[merge.From-1:merge.To], func(r history.Record) bool {
+		return slices.ContainsFunc(r.Changes, func(c history.Change) bool { return slices.Contains(keys, c.Key) && !bytes.Equal(c.Before, c.After) })
+	})
+}
+
+func (h *hearing) hasABlankMember() bool {
+	return h.room.Members != nil && slices.ContainsFunc(h.room.Blank, func(blank sim.Part) bool { return !blank.Left })
 }
 
 func (h *hearing) hasRestores() bool {
