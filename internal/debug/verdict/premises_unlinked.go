@@ -1,0 +1,26 @@
+package verdict
+
+import (
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// beganOutsideTheLogs is the premise of two snapshots that start unequal, with no source for either.
+// A log with no opening restore may have held one, with events from before it. Then an event in that log may be why they differ.
+func (f *findings) beganOutsideTheLogs(found *finding) (*refusal, error) {
+	if found.Kind != judge.UnequalStart {
+		return nil, nil
+	}
+	for _, at := range found.At {
+		life := f.extent.At(at)
+		if life == nil || !life.Restored() {
+			continue
+		}
+		first := f.extent.Of(at.Replica)[0]
+		if first.Start == timeline.Born || f.capturedLate() {
+			return earlier("the snapshot at position %d of replica %q may come from a log that began in a running room: an opening restore settles it, with the cut of all that the replica had",
+				at.Pos, at.Replica), nil
+		}
+	}
+	return nil, nil
+}
