@@ -41,12 +41,12 @@ func (s *Sweeper) queue(f *file) {
 		old[p.Incident] = p
 	}
 	f.unposted, f.alerts = nil, f.ledger.alerts()
-	for _, split := range append(f.ledger.owed(f.Splits), f.Splits...) {
+	for _, split := range slices.Concat(f.ledger.owed(f.Splits), f.Splits, f.suspects) {
 		e := f.ledger.entries[split.Incident]
 		if !s.options.Delivery.enabled() || e == nil || e.Announced {
 			continue
 		}
-		if p := old[split.Incident]; p != nil {
+		if p := old[split.Incident]; p != nil && (p.Suspect == nil) == (split.Suspect == nil) {
 			f.unposted = append(f.unposted, p)
 			continue
 		}
@@ -129,7 +129,7 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 	findings := make([]Finding, len(post))
 	alerts := map[*posting]*Finding{}
 	for i, p := range post {
-		findings[i] = p.Finding
+		findings[i] = p.asPosted()
 		if s.options.Delivery.Repeats {
 			// Found may be by a clock that is ahead, and Alertmanager rejects an alert that ends before it starts.
 			findings[i].FiresUntil = later(p.Found, time.Now()).Add(alertFor).Truncate(time.Second)

@@ -28,6 +28,7 @@ type file struct {
 
 	// Sweeper.mu guards the rest.
 	Report
+	suspects []Finding // at most one
 	unposted []*posting
 	alerts   []*Finding // as they were posted; never changed
 	notice   notice
@@ -65,7 +66,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	culprits := listing.Splits
 	s.mu.Lock()
 	f := s.files[room]
-	if len(culprits) > 0 {
+	if len(culprits) > 0 || listing.Suspect != nil {
 		f = s.open(room)
 	}
 	var listed, found, crowded []Finding
@@ -87,6 +88,13 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 			found = split.addTo(found)
 		}
 	}
+	proved := len(found)
+	if listing.Suspect != nil && complete {
+		suspect := suspectOf(room, listing.Suspect)
+		if !slices.ContainsFunc(found, func(split Finding) bool { return split.Incident == suspect.Incident }) {
+			found = append(found, suspect)
+		}
+	}
 	f.lock()
 	defer f.unlock()
 	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 {
@@ -105,7 +113,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if s.status.NewSplits += uint64(len(fresh)); err != nil {
 		return err
 	}
-	f.Splits = found
+	f.Splits, f.suspects = found[:proved:proved], found[proved:]
 	s.queue(f)
 	s.publish(f)
 	return nil

@@ -51,6 +51,8 @@ type Finding struct {
 	ShownBy string `json:"cause,omitempty"` // drift: own_hash, check or restore, unless an event showed it
 	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
 	Unlisted int `json:"unlisted,omitempty"`
+	// Suspect is set if it isn't proved. It is then posted, but is in no Report.
+	Suspect *Suspicion `json:"suspect,omitempty"`
 	// FiresUntil is when its alert resolves. It is set in a post that will be repeated.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
 }

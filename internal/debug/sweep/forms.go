@@ -40,7 +40,8 @@ func splitBody(findings []Finding) (any, error) {
 		Readings []verdict.Reading `json:"readings,omitempty"`
 		ShownBy  string            `json:"cause,omitempty"`
 		Unlisted int               `json:"unlisted,omitempty"`
-	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted}, nil
+		Suspect  *Suspicion        `json:"suspect,omitempty"`
+	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect}, nil
 }
 
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
@@ -61,7 +62,7 @@ func alertmanagerBody(findings []Finding) (any, error) {
 				"incident": fmt.Sprintf("%x.%d", f.Shown, f.Nth),
 			},
 			Annotations: map[string]string{
-				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + andUnlisted(f.Unlisted) + ".",
+				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + f.Suspect.caveat() + andUnlisted(f.Unlisted) + ".",
 				"command": bisectCommand(f.Room),
 			},
 			StartsAt: f.Found.UTC(), EndsAt: f.FiresUntil.UTC(),
@@ -137,8 +138,9 @@ func Template(document []byte) (Form, error) {
 			return nil, err
 		}
 		g, unlisted := groupsOf(findings)[0], CountUnlisted(findings)
+		cause := headline(g.Kind, g.Cause) + findings[0].Suspect.caveat() // a group has suspects alone, or none
 		return expand(value, execute, &templateData{
-			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)) + andUnlisted(unlisted),
+			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), cause) + andUnlisted(unlisted),
 			Readings: g.Readings, Unlisted: unlisted,
 			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings),

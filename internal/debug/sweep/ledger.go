@@ -32,6 +32,7 @@ type entry struct {
 	Announced bool      // the webhook has taken it
 	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
 	Gone      bool      `cbor:",omitempty"` // it is no longer listed
+	Suspected bool      `cbor:",omitempty"` // it has never been listed as a split
 	// Owed is the finding, if it left a full list before it was posted.
 	Owed *Finding `cbor:",omitempty"`
 	// Alert is the finding as it was posted, while that needs repeats. Later records may
@@ -39,6 +40,7 @@ type entry struct {
 	Alert *Finding `cbor:",omitempty"`
 
 	inherited bool // another sweeper found it
+	watched   bool // this one has seen it listed, and so would have seen it go
 }
 
 // ledger is when each of a room's incidents was found, and whether it was
@@ -50,7 +52,7 @@ type ledger struct {
 	unsaved bool
 }
 
-// enter sets Found in each finding, and returns those that no sweeper had found.
+// enter sets Found in each finding, and returns the splits that no sweeper had listed.
 // Those of crowded that are no longer listed only made way, and still get their post.
 func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Finding) (fresh []Finding, err error) {
 	if err := l.load(ctx, nodes); err != nil {
@@ -61,12 +63,16 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		delete(unlisted, f.Incident)
 	}
 	for _, f := range found {
-		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
+		isNew := l.entries[f.Incident] == nil && l.add(f, unlisted)
+		e := l.entries[f.Incident]
+		neverListed := isNew || e.Suspected
+		if neverListed && f.Suspect == nil {
 			fresh = append(fresh, f)
 		}
-		l.set(&l.entries[f.Incident].Over, f.Healed == verdict.Healed)
-		l.set(&l.entries[f.Incident].Gone, false)
-		l.entries[f.Incident].Owed = nil
+		l.set(&e.Suspected, neverListed && f.Suspect != nil)
+		l.set(&e.Over, f.Healed == verdict.Healed)
+		l.set(&e.Gone, false)
+		e.Owed, e.watched = nil, true
 	}
 	for _, f := range crowded {
 		if e := unlisted[f.Incident]; e != nil && !e.Announced {
@@ -120,7 +126,10 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	for old, e := range unlisted {
 		ended := e.Gone || e.Over && f.Healed != verdict.Healed
 		again := ended && old.Shown != 0 && old.Shown != f.Shown
-		if f.restates(old) && !again || !e.Over && f.explains(old) {
+		sameSplit := f.restates(old) && !again || !e.Over && f.explains(old)
+		nextSuspect := f.Suspect != nil && e.Suspected && e.watched && !e.Gone // the room has differed all along
+		if sameSplit || nextSuspect {
+			added.Suspected = e.Suspected
 			added.Found, added.Announced, added.Alert, added.inherited = e.Found, e.Announced, e.Alert, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)

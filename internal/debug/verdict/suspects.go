@@ -1,0 +1,79 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Suspect is the split that there is if a guess holds, in a room whose replicas are known to differ.
+type Suspect struct {
+	Split  *Culprit
+	Reason source.Reason // for which a verdict on it is refused
+}
+
+// chooseSuspect returns the first finding that shows a lasting difference, and is doubted or held back for records that may be missing.
+func (f *findings) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
+	for i, found := range slices.Concat(current, heldBack) {
+		if found.Kind == judge.Unexplained || !f.provesDifference(found) {
+			continue
+		}
+		why := f.whyDoubted
+		if i >= len(current) {
+			why = f.whyHeldBack
+		}
+		reason, err := why(found)
+		if err != nil {
+			return nil, err
+		}
+		if reason == "" {
+			continue
+		}
+		split, _, err := f.describe(cmp.Or(found.cause, found))
+		if errors.Is(err, errUnproved) || errors.As(err, new(*refusal)) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		split, err = abridge(split)
+		return &Suspect{split, reason}, err
+	}
+	return nil, nil
+}
+
+// whyDoubted returns no reason for a finding that passes the gate.
+func (f *findings) whyDoubted(found *finding) (source.Reason, error) {
+	doubt, err := f.doubt(found)
+	if doubt == nil {
+		return "", err
+	}
+	return doubt.reason, err
+}
+
+// whyHeldBack returns no reason for a hole that was young where its records end. Its parent may only have come late, and then nothing differs.
+func (f *findings) whyHeldBack(found *finding) (source.Reason, error) {
+	lacks, err := f.lacks(found.Split)
+	if err != nil || slices.ContainsFunc(lacks, f.endsYoung) {
+		return "", err
+	}
+	seam, err := f.seamUnder(cmp.Or(found.cause, found))
+	if seam.Pos > 0 || err != nil {
+		return source.Gap, err
+	}
+	reason, err := f.whyDoubted(found)
+	return cmp.Or(reason, source.Unflushed), err
+}
+
+// endsYoung reports whether the records of a hole's life fail to show it for the grace.
+func (f *findings) endsYoung(l lack) bool {
+	life := f.extent.At(l.shown)
+	if life == nil {
+		return true
+	}
+	first, err := life.Log.At(l.shown.Pos)
+	last, lastErr := life.Log.At(life.End)
+	return err != nil || lastErr != nil || timeOf(last).Sub(timeOf(first)) < holeGrace
+}
