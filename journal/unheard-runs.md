@@ -12,9 +12,26 @@ Four rules replace the cases. An answer covers the runs that have reached the no
 | Nobody, unless there is a hint | Some 500 lines fewer, by estimate. But 20 more of the roll's 71 tests fail, and a room that split 12 s ago on a paused server agrees. |
 | A lease in place of kills, heirs and excuses | On paper: every kill refuses closed rooms for five minutes, and hints lapse into false culprits. |
 | Hints, a lease, and a count of the silent against the room's width | 0 of 1,959 refused with provenance, and 61 of 1,895 without; 0.11 s. But a last session on fewer servers, all silent, got `agree` over a split that lasts. |
-| **The same, but any recorder that is cut off refuses `agree` past a close** | That false `agree` is gone. Of 209 such queries with provenance in `TestFleet` with 30 servers and 40 rooms, 31 are refused: all its closed healthy rooms, and no split or page. Without provenance, 10 of 184 more are, all bad loads. |
+| The same, but any recorder that is cut off refuses `agree` past a close | That false `agree` is gone. Of 209 such queries with provenance in `TestFleet` with 30 servers and 40 rooms, 31 are refused: all its closed healthy rooms, and no split or page. Without provenance, 10 of 184 more are, all bad loads. |
+| **The same, with no count** | See below. |
 
-A count alone doesn't scale, since 4,000 recorders always have three silent. The 2% is a judgement. With 3 of 30 silent the count refuses again.
+The count doesn't scale, since 4,000 recorders always have three silent, and a floor of 2% of the fleet was only a judgement. With three of 30 silent, or one if a room had one server or no lists, it refused every live room that had been reloaded. So it went. These are `TestFleet`'s refusals as `unflushed`, with 30 servers, 40 rooms and seed 1, in rooms that no silent server held:
+
+| Cut off | Queries | With the count | Without |
+| --- | --- | --- | --- |
+| 2 | 396 | 68 | 68 |
+| 4 | 278 | 62 | 50 |
+| 5, `-fleet.rack` | 197 | 54 | 39 |
+| 2, `-fleet.moves` | 72 | 5 | 5 |
+| 4, `-fleet.moves` | 50 | 35 | 1 |
+
+The rest are closed `agree`s, bad loads and skips. None of all 2,454 answers was wrong, or agreed over a split, either way.
+
+Older tests showed that the count had covered for three hints, which stay as hints:
+
+- A list names a member that had no run.
+- A room with no lists is loaded during a silence, and a replica whose log has expired doesn't come back. With no rule for that, it agreed over a split that lasts: `TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas`.
+- A reader's bound lies past one log's close, while another log runs.
 
 What is left is said in the report: a stay on a silent server that a resync has ended gets `agree` with `unheard`, and a split may not be the earliest.
 
@@ -44,6 +61,14 @@ Each was run once, on a busy machine.
 Both get one page of seed 71 judged wrong, for a real `misapplied` event that the judge doesn't count among its causes.
 
 `tools/faultcheck`, with a node paused and one killed, found skips that were never named: short closed logs end in young holes, and it always has a recorder cut off. That is the rule's price, so its judge now wants such a room listed as differing in time, and named within 30 s of the cuts. That run's load was three times what the nodes could save. It also had five splits listed late, and a closed room refused while the load's senders were 80 s behind. At 30,000 records a second no promise was broken.
+
+One of three runs of `namespaces.sh`, at 20,000 records a second, failed with 75 refusals and 33 unnamed skips. Its log shows this:
+
+- 42 refusals were of `agree` past a close: 37 healthy rooms, and five that ended before their fault. The other 33 were those skips, each in a closed log that ends under 10 s after its hole.
+- Each counted 37 silent recorders, and the probe had killed just 37 for good. So no live one was taken for silent.
+- One of those was killed 15 ms before the script killed all nodes. They compare closings only every 100 ms, so they came back with the roll of a cut, and nobody sealed it. `TestAKillJustBeforeAnOutageIsNamedAsTheCauseOfRefusals` plays that.
+
+That one recorder demands all 75, by [a limit](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md). The log can't say whether other kills were missed too, since a refusal counted the killed with those that are cut off, and 22 named another recorder. It now counts them apart. The judge is unchanged, so such a run still fails.
 
 ## What failed on the way
 

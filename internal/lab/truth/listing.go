@@ -41,6 +41,9 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 	if listing.Unexplained != "" && j.hear(new(verdict.Report), view).flawless() && !j.lacksASentParent(sent) {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
+	if listing.Suspect != nil && j.hear(new(verdict.Report), view).flawless() {
+		m = worst(m, mistake("a healthy room is posted", "as %s", listing.Suspect.Reason))
+	}
 	return m.about("early listing")
 }
 
