@@ -62,6 +62,8 @@ func (f *findings) settled() (settled bool, _ error) {
 			return false, nil
 		} else if f.guessBehind(found) != nil { // any split may bear on who is named
 			return false, nil
+		} else if f.healing(found) == HealingUnknown { // or show that it lasts
+			return false, nil
 		}
 		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
 			continue

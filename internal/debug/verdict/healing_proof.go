@@ -49,10 +49,23 @@ func (f *findings) mendedInPart(s sighting) bool {
 		} else if root.Blind() && s.Kind == judge.Skip && f.holds(e, s.incident, s.Side) && f.changedUnseenKey(s, e) {
 			return true
 		}
-		replaced := root.Blind() && slices.Contains(s.incident.Sides[:], history.Place{Replica: root.Begins.Replica, Pos: root.Begins.Pos - 1})
+		endsAtRoot := func(side history.Place) bool {
+			life := f.extent.At(side) // where in that life depends on the pass's rounds
+			return life != nil && life.Place(life.End+1) == root.Begins
+		}
+		replaced := root.Blind() && slices.ContainsFunc(s.incident.Sides[:], endsAtRoot) && !f.recordedEqual(s)
 		return (replaced || f.mayHaveBegunLate(root)) && slices.ContainsFunc(s.Keys, func(key string) bool {
 			return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return f.holds(e, i, 0) || f.holds(e, i, 1) })
 		})
+	})
+}
+
+// recordedEqual reports whether the two records that healed a sighting each give all its keys, and leave them alike.
+func (f *findings) recordedEqual(s sighting) bool {
+	x, _ := f.retained(s.incident.By[0]) // nothing unread heals
+	y, _ := f.retained(s.incident.By[1])
+	return x != nil && y != nil && !slices.ContainsFunc(s.Keys, func(key string) bool {
+		return x.Change(key) == nil || y.Change(key) == nil || !bytes.Equal(x.Change(key).After, y.Change(key).After)
 	})
 }
 

@@ -303,7 +303,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c.Replica)) {
 		return []split{{}}, nil
 	}
-	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) {
+	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })

@@ -173,3 +173,23 @@ func (h *hearing) ownHashesBeginApart() bool {
 		return slices.ContainsFunc(h.events, func(e *event) bool { return h.mayHaveHad(l, h.numbers[e.id]) })
 	})
 }
+
+// outvotedAtItsOpening reports whether a drift names an opening restore that all the other logs, at least two, open against: with one
+// other state at that cut, and no "from". Those are the records of one wrong start, though all the others may have changed its snapshot.
+func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
+	atOpening := slices.Contains(h.room.Replicas, c.Replica) && c.Between != nil && c.Between[1] == 1
+	if h.room.From || !h.seesAll() || !atOpening {
+		return false
+	}
+	own := h.room.At(history.Place{Replica: c.Replica, Pos: 1})
+	var against []history.StateHash
+	for _, replica := range h.room.Replicas {
+		opening := h.room.At(history.Place{Replica: replica, Pos: 1})
+		if !isRestore(opening) || !h.cut(opening).equal(h.cut(own)) {
+			return false
+		} else if opening != own {
+			against = append(against, opening.Record.Extra.State)
+		}
+	}
+	return len(against) >= 2 && against[0] != own.Record.Extra.State && len(slices.Compact(against)) == 1
+}

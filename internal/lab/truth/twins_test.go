@@ -88,6 +88,8 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		w, f    = write(id("w", 1), "set", "j"), write(id("f", 1), "set", "j")
 		e, last = write(id("e", 1), "set", "k"), batch(write(id("g", 1), "put", "k"), f)
 		tie     = batch(e, f)
+
+		open, stored = sim.Act{Kind: sim.Open}, sim.Act{Kind: sim.Open, Payload: spoiled.Payload}
 	)
 	split := func(c culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
 	skipped := func(replica string) verdict.Report {
@@ -164,6 +166,10 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			},
 			opaque: true,
 			right:  unfollowed(drifted("a", 0, 1)), wrong: drifted("b", 0, 1),
+		},
+		"one replica starts wrong, or the two others change its snapshot alike": {
+			rooms: [2][]acts{{{open, save, x}, {spoiled, x}, {spoiled, x}}, {{open, x}, {stored, x}, {stored, x}}},
+			right: drifted("a", 0, 1), wrong: drifted("a", 1, 2),
 		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
 			style: sim.Style{Listed: true, From: true},
