@@ -38,10 +38,11 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 		_, wrong := h.recognize(c)
 		m = worst(m, wrong)
 	}
-	if listing.Unexplained != "" && j.hear(new(verdict.Report), view).flawless() && !j.lacksASentParent(sent) {
+	healthy := j.hear(new(verdict.Report), view).flawless() && !j.lacksASentParent(sent)
+	if listing.Unexplained != "" && healthy {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
-	if listing.Suspect != nil && j.hear(new(verdict.Report), view).flawless() {
+	if listing.Suspect != nil && healthy {
 		m = worst(m, mistake("a healthy room is posted", "as %s", listing.Suspect.Reason))
 	}
 	return m.about("early listing")
