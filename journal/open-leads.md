@@ -14,7 +14,6 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
 - An export that was made without the reducer named another real skip than its source (1 of 1,431). One of a Yjs room once dropped its source's `lasting`.
 - `export --until` after a skip and 1,600 restarts took 25 s, against 4 s on d583ae0. `show` takes 10 s on a log with 3,000 restores.
-- A named pair agrees over an expired difference on an untouched key, if one of the two moved with a late parent. The whole room refuses.
 - With a named pair and `--until`, three of a tester's splits that d583ae0 called healed no longer are.
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
@@ -44,7 +43,6 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - A later incident on the same event is listed but not posted if it has healed when first seen, and the earlier one leaves the list in that very visit.
 - By reading, `Finding.explains` may take a drift for another of the same log, which was posted and listed as lasting until that visit. The new one is then listed, but not posted.
 - Two skips and a drift went unposted under a retention of 30 s. It wasn't reproduced.
-- A healthy room whose silent log ends in a hole was once listed as differing.
 
 ## Checkers that excuse too much
 

@@ -52,6 +52,34 @@ One run of `bench week --seed 43` on a loaded machine, with no run before the ch
 With pod names 714 were right, the same 2 refused, and 15 refused with records lost. One exited 2 because a log was rearranged during the read, which fails the benchmark. None of these rules gives those outcomes.
 That exit came from a log that changed on each try while a parent was awaited, and is a refusal now. The week wasn't run again.
 
-## Still wrong
+## A witness for `false`
 
-When this was written, five shrunk rooms had a wrong `healed`, all with a merged snapshot or a late start. They weren't traced. In `TestNewRooms` they are `late_with_restores` 80000205 (`many_faults`) and 80000323 (`one_key_drifts_on_most_replicas`), and `merged` 80000236 and 80000304 (`one_bug_many_times`) and 80000338 (`one_key_drifts_on_most_replicas`).
+Some 25 generated rooms still had a wrong `healed`, nearly all with a merged snapshot or a late start. In most, `false` was the default wherever a guess kept the split alive, and null was carved out of it case by case.
+That is turned round: `false` takes one sighting that is a witness (`healing_witness.go`).
+
+| No witness | The room that showed it, in `lab/truth/testdata` |
+| --- | --- |
+| The wrong side is in use only through a guessed source | `merged-all_migrate_one_snapshot-85000003` |
+| A side ended, and may go on in a log with no records or an unknown start | `listed-all_migrate_one_snapshot-82000601` |
+| The right side ended, and the wrong one equals its peers | `listed-all_migrate_one_snapshot-93000006` |
+| Only hashes show the damage, and another fault may have moved them | `listed-each_migrates_in_its_own_time-82000813` |
+| A late log is "behind" by an event that it may have had before capture | `late_with_none-two_errors_cancel-86000031` |
+
+Values can stand in for a lineage (`healing_values.go`): a snapshot of unknown source has the damaged value, or its hash is off by exactly the damage.
+
+`true` is withheld where the healing match leaves something out: a skipped event's key that the late log never gives, or the snapshot that replaced the healed end.
+It is given back where a lineage's hash was compared with all others in use. Without that, 23 of 1,200 rooms with opening restores, `from` and checks had a needless null.
+
+What failed:
+
+- Doubting every guessed source also doubted sound loaders, and 3 deployments of `TestOfLoadersThatMigrateOnlyTheOddOneIsNamed` no longer named the odd one. Loaders are left to their poll.
+- Naming `lasting` behind every null culprit named a drift with no replica in one pinned room. It was dropped.
+- Ignoring all blank logs as heirs gave a wrong `true` where the capture had missed a member's only restore. Only those that no member list has are ignored.
+- "The same log goes on, and the key still differs" would give `false` back to some merged rooms. It wasn't taken: a resync that spoils that key leaves the same records. Needless nulls among merged rooms went from 20 in 1,115 to 39 in 1,396, before the judge allowed for that twin.
+- Not listing a silent log's hole as a difference would take away its only page. The listing says that they may no longer differ.
+
+`bench week --seed 87` with these rules: no wrong answer, and no refusal with all records saved. With stable names 712 of 712 pages were right, and with pod names 697, the other 15 having lost records.
+
+## The sweeper's word on the reducer
+
+It called the reducer wrong once most replayed records had failed. But it replays one replica's record of most events, so one broken replica was enough. That count only calls for a trial, at two logs' ends.

@@ -29,3 +29,7 @@ If a run opens while the export is planned, the answer for "before the last run"
 An older program would ignore the flag, the seams and the roll, and agree. So every new file is version 3, which those refuse by name. Older files open as before, and have no flag.
 
 The marks' version rose to 10 as well, since the judge's rule for a rejected payload changed, and older marks could hold a split that isn't one. That costs one sweep of every room.
+
+## Files of version 2
+
+They have no flag. One that `--since` shortened is read as if it had it: it still opens and names its splits, but it no longer agrees. Nothing in the file could say more.

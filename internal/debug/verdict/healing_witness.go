@@ -16,7 +16,7 @@ import (
 func (f *findings) seenToLast(found *finding) bool {
 	return slices.ContainsFunc(found.effects, f.seenToLast) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		switch {
-		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident):
+		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident), f.equalsItsPeers(s):
 			return false
 		case !found.lasts && !f.stillHeld(found, s), f.lostSightOf(found, s), f.heldByAGuess(s):
 			return f.seenToLiveOn(s)
@@ -49,6 +49,22 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	})
 }
 
+// equalsItsPeers reports whether a sighting's right side has ended, and the wrong one differs from none in use, though one has come as far.
+func (f *findings) equalsItsPeers(s sighting) bool {
+	if s.side == judge.Neither || f.inSight(s.incident, 1-s.side) {
+		return false
+	}
+	wrong := f.holderInUse(s.incident, s.side)
+	if wrong == nil || f.differsStill(wrong) {
+		return false
+	}
+	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
+	return err == nil && slices.ContainsFunc(f.inUse, func(peer *end) bool {
+		cut, err := f.cutOf(peer)
+		return peer != wrong && !unwritten(peer.place()) && err == nil && cut.Contains(shown)
+	})
+}
+
 // mayBeNoMatch reports whether a side of an incident seems to be behind by an event that it may have had before its log began.
 func (f *findings) mayBeNoMatch(incident *judge.Incident) bool {
 	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached && !unwritten(e.place()) }) {
@@ -72,7 +88,7 @@ func (f *findings) lostSightOf(found *finding, s sighting) bool {
 		return false
 	}
 	unplaced := slices.ContainsFunc(f.inUse, func(e *end) bool {
-		return e.life.Root().Restored() && !f.placed(e, s.incident)
+		return !unwritten(e.place()) && !f.placed(e, s.incident)
 	})
 	if !unplaced && !f.hasUnrecordedReplica() {
 		return false
