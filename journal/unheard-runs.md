@@ -70,6 +70,8 @@ One of three runs of `namespaces.sh`, at 20,000 records a second, failed with 75
 
 That one recorder demands all 75, by [a limit](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md). The log can't say whether other kills were missed too, since a refusal counted the killed with those that are cut off, and 22 named another recorder. It now counts them apart. The judge is unchanged, so such a run still fails.
 
+One run after that had 400 senders and 240,000 logs, twenty times as many, on 32 cores with a load average over 120. It failed: 64 late acknowledgements, 17 late listings and one needless `unavailable`. All began before its second fault, and the sweeper found its first split 150 s after its start. Overload is the likely cause, but that wasn't proved. Nothing was lost or wrong.
+
 ## What failed on the way
 
 - A muster took a node of cfadaba, which lacks the call, for one that is down, and so missed a recorder that it alone knew.
