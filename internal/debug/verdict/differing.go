@@ -27,7 +27,10 @@ func (f *findings) provesDifference(found *finding) bool {
 	}
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
 		x, y := f.holderInUse(s.incident, 0), f.holderInUse(s.incident, 1)
-		return x != nil && y != nil && !s.incident.Healed() && f.endApart(x, y, s.incident.Damage)
+		if x == nil || y == nil || s.incident.Healed() {
+			return false
+		}
+		return f.endApart(x, y, s.incident.Damage) && !f.mayBeNoMatch(s.incident)
 	})
 }
 
