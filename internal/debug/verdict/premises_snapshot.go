@@ -26,8 +26,11 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 	if late, err := f.mayOpenLate(root, found.Keys); !late || err != nil {
 		return nil, err
 	}
-	return earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: `from` on the second one's restore settles it",
-		root.Begins.Replica, guessed.Begins.Replica), nil
+	r := earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: "+
+		"if the second loaded a recorded snapshot, `from` settles it; otherwise resync one of them, and give --since past that restore",
+		root.Begins.Replica, guessed.Begins.Replica)
+	r.opening = guessed.Begins
+	return r, nil
 }
 
 // mayPrecedeCapture reports whether a life's snapshot may hold what its replica did before its log: it opens that, or that began late.
@@ -189,7 +192,10 @@ func (f *findings) repeatedAlone(found *finding) (*refusal, error) {
 	for _, s := range found.sightings {
 		other = s.incident.Sides[1-s.Side]
 		life := f.extent.At(other)
-		alike := func(repeat *judge.Split) bool { return repeat.ID == found.ID && life.Through(life.End, repeat.Shown()) }
+		alike := func(repeat *judge.Split) bool {
+			another := repeat.ID == found.ID && repeat.Shown() != found.Shown() // a guessed link may lead through the suspect's own
+			return another && life.Through(life.End, repeat.Shown())
+		}
 		if life == nil || !slices.ContainsFunc(f.repeats, alike) {
 			return nil, nil
 		}

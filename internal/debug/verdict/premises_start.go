@@ -36,7 +36,7 @@ func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
-	if proved, err := provesAny(found, s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart); proved || err != nil {
+	if proved, err := provesAny(found, s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart, s.equalWithoutIt); proved || err != nil {
 		return nil, err
 	}
 	return s.refuseFor(found.ID), nil

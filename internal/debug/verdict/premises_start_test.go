@@ -186,10 +186,10 @@ func TestALateLogIsNotCalledBehindByAnEventThatMayPrecedeIt(t *testing.T) {
 }
 
 func TestASkipInALateLogIsNamedOnceItsParentIsPastTheFirstSeconds(t *testing.T) {
-	for step, want := range map[time.Duration]string{time.Millisecond: "earlier; suspect skipped a:1 on b [n]", time.Second: "skipped a:1 on b [n]"} {
+	for step, want := range map[time.Duration]string{time.Millisecond: "earlier; suspect skipped a:1 on b [cold]", time.Second: "skipped a:1 on b [cold]"} {
 		p, a, b := runningRoom()
 		run(20, "n+1", a, b)
-		a.make("n+1")
+		a.make("cold+1") // no value of b's shows the lack
 		run(3, "n+1", a, b)
 		p.spaceOut(step)
 		p.wantDoubts(t, want)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"testing"
-	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -300,7 +299,6 @@ func TestAFaultOnABusyKeyIsNamedInLogsWithNoRestore(t *testing.T) {
 			}
 			return round == 50 && fault(b, d)
 		})
-		p.spaceOut(time.Second)
 		p.want(t, want)
 	}
 }

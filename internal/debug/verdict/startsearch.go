@@ -22,6 +22,7 @@ type startSearch struct {
 	root, life *lineage.Life // where the lineage begins, and where it shows a split, or the last restart of that
 
 	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began
+	early    *history.Cut         // as in opening, once that has been read
 	follows  map[history.Dot]bool // the answers of followsStart so far
 	limit    string               // that the search has run into
 }
@@ -115,8 +116,16 @@ func (s *startSearch) cameAfterOpening(skip *finding) (bool, error) {
 
 // hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
 func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
-	if s.capturedLate() || s.differedFromTheStart(nil) {
+	if s.capturedLate() {
 		return true, nil
+	}
+	for _, found := range s.all { // a value that no earlier event could have left is a drift, and no hint
+		if !s.goesBackToTheStart(found, nil) {
+			continue
+		}
+		if doubt, err := s.beganEmpty(found); doubt != nil || err != nil {
+			return true, err
+		}
 	}
 	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
 		return true, err
@@ -249,8 +258,13 @@ func (s *startSearch) mayBeErased(skip *finding, key string) (bool, error) {
 	return false, nil
 }
 
-// differedFromTheStart reports whether the lineage may have begun with something that no record explains, in some keys or, given none, in any.
+// differedFromTheStart reports whether the lineage may have begun with something that no record explains, in some keys.
 func (s *startSearch) differedFromTheStart(keys []string) bool {
+	return slices.ContainsFunc(s.all, func(found *finding) bool { return s.goesBackToTheStart(found, keys) })
+}
+
+// goesBackToTheStart is differedFromTheStart for one finding. Given no keys, it takes any.
+func (s *startSearch) goesBackToTheStart(found *finding, keys []string) bool {
 	shows := func(seen sighting, side int) bool {
 		if len(keys) > 0 && !overlap(seen.Keys, keys) {
 			return false
@@ -259,9 +273,7 @@ func (s *startSearch) differedFromTheStart(keys []string) bool {
 		}
 		return s.unstarted(seen.At[side]) == s.root && driftsFromTheStart(seen.Split, side, s.root)
 	}
-	return slices.ContainsFunc(s.all, func(found *finding) bool {
-		return slices.ContainsFunc(found.sightings, func(seen sighting) bool { return shows(seen, 0) || shows(seen, 1) })
-	})
+	return slices.ContainsFunc(found.sightings, func(seen sighting) bool { return shows(seen, 0) || shows(seen, 1) })
 }
 
 func overlap(keys, others []string) bool {
@@ -324,7 +336,8 @@ type opening struct {
 }
 
 func (s *startSearch) readOpening() (opening, error) {
-	o := opening{early: history.NewCut(s.origins)}
+	s.early = history.NewCut(s.origins)
+	o := opening{early: s.early}
 	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
 	seen, beganWith := history.NewCut(s.origins), map[string]bool{}
 	for _, e := range records {
@@ -372,6 +385,9 @@ func parentsOf(e *timeline.Entry) []history.Dot {
 
 // followsStart reports whether an event descends from a captured one.
 func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
+	if s.early != nil && s.early.Has(dot) { // its ancestors are no later, and may be thousands
+		return false, nil
+	}
 	if follows, known := s.follows[dot]; known {
 		return follows, nil
 	} else if s.follows == nil {

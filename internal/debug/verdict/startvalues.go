@@ -63,7 +63,10 @@ func (s *startSearch) mayPrecede() (events []*timeline.Entry, unread history.ID,
 		return nil, unread, err
 	}
 	for _, first := range firsts {
-		for dot := s.origins.Dot(first); !applied.Has(dot); dot.Seq++ {
+		for dot := s.origins.Dot(first); !s.captured.Has(dot); dot.Seq++ {
+			if opening.early.Has(dot) { // it may have come late, after its origin's next
+				continue
+			}
 			follows, err := s.followsStart(dot)
 			if err != nil || s.limit != "" {
 				return nil, s.origins.ID(dot), err
