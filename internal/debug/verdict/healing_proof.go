@@ -144,12 +144,26 @@ func (f *findings) mayKeep(found *finding, s sighting, wrong int) bool {
 	}
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		if e.inUse {
-			// One that is only guessed to share the damage may be the sound one. Loaders are polled for that.
-			guessedAlike := found.load == nil && e.guessedSince(s.At[wrong]) && f.differsStill(e)
-			return guessedAlike || f.mayInherit(e, s, wrong) || f.unstated(e, s.incident.Sides[wrong])
+			return f.mayOnlySeemAlike(found, s, e, wrong) || f.mayInherit(e, s, wrong) || f.unstated(e, s.incident.Sides[wrong])
 		}
-		return f.holds(e, s.incident, wrong) && !f.mended(e, found, s.Split, 0) && f.badlyReplaced(e.life, s.incident.Damage)
+		if !f.holds(e, s.incident, wrong) || f.mended(e, found, s.Split, 0) {
+			return false
+		}
+		// It may still be in use if it is only guessed to have moved.
+		guessed := func(next *lineage.Life) bool { return next.Guessed && next.From == e.life.Place(e.life.Log.End) }
+		return found.load == nil && slices.ContainsFunc(e.life.Copies, guessed) || f.badlyReplaced(e.life, s.incident.Damage)
 	})
+}
+
+// mayOnlySeemAlike reports whether a lineage casts doubt on a split's passing for healed because all in use are wrong alike.
+// It is only guessed to share the damage, or it has that and wasn't compared with one of unknown start.
+func (f *findings) mayOnlySeemAlike(found *finding, s sighting, e *end, wrong int) bool {
+	if e.guessedSince(s.At[wrong]) && f.differsStill(e) {
+		oddLoader := func(other *finding) bool { return other.load != nil && f.lasts(other) }
+		return found.load == nil || !slices.ContainsFunc(f.all, oddLoader)
+	}
+	unmended := f.holds(e, s.incident, wrong) && !f.mended(e, found, s.Split, 0)
+	return unmended && s.side == wrong && f.lostSightOf(found, s) && !f.comparedWithAll(e)
 }
 
 // mayMoveUnseen reports whether the state at a log's end may have gone on in another log, of which no record is kept.

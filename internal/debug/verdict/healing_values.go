@@ -46,7 +46,7 @@ func (f *findings) keepsDamage(heir *end, incident *judge.Incident, wrong int, k
 	}
 	inherited := known && given && first == damaged
 	start := heir.life.Root().Begins
-	sameLog := start.Replica == incident.Sides[wrong].Replica
+	sameLog := start.Replica == incident.Sides[wrong].Replica && heir.life.Root().From.Pos == 0 // it names no other source
 	last, _ := left(heir.place())
 	return slices.ContainsFunc(f.inUse, func(right *end) bool {
 		if !f.holds(right, incident, 1-wrong) {
@@ -99,17 +99,36 @@ func (f *findings) driftsToSide(drift *finding, guessed *lineage.Life, incident 
 
 // hashKeepsDamage is seenToLiveOn for a lineage that gives none of the keys. One side has ended, and its hash differs from the other's by just as much.
 func (f *findings) hashKeepsDamage(heir *end, incident *judge.Incident) bool {
-	if f.placed(heir, incident) || !f.differsStill(heir) {
+	// Whether a constructed hash counts a drift depends on where the checkpoints lie.
+	drifts := len(f.older) > 0 || slices.ContainsFunc(f.all, func(found *finding) bool { return found.Kind == judge.Drift })
+	if drifts || f.placed(heir, incident) || !f.differsStill(heir) {
 		return false
 	}
 	for ended := range 2 {
 		other := f.holderInUse(incident, 1-ended)
 		if other != nil && !f.inSight(incident, ended) {
 			gap := f.hashGap(heir.place(), other)
-			return gap != history.StateHash{} && gap == f.hashGap(incident.Sides[ended], other)
+			return gap != history.StateHash{} && gap == f.hashGap(incident.Sides[ended], other) && f.isTheDamage(gap, incident, ended)
 		}
 	}
 	return false
+}
+
+// isTheDamage reports whether one side's hash exceeds the other's by just an incident's keys.
+func (f *findings) isTheDamage(gap history.StateHash, incident *judge.Incident, side int) bool {
+	rest := gap.Lo
+	for _, key := range incident.Damage {
+		if strings.HasPrefix(key, anyKey) {
+			return false
+		}
+		ours, failed := f.extent.Left(key, incident.Sides[side])
+		theirs, err := f.extent.Left(key, incident.Sides[1-side])
+		if cmp.Or(failed, err) != nil {
+			return false
+		}
+		rest -= ours.Hash - theirs.Hash
+	}
+	return rest == 0
 }
 
 // hashGap returns by how much a state's hash exceeds a lineage's at the events that both have, or zero if that isn't known.

@@ -38,11 +38,11 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	return slices.ContainsFunc(f.all, func(other *finding) bool {
 		follows := func(at history.Place) bool { return at.Pos > 0 && f.leadsTo(at, other.Shown()) }
 		ofAnEvent := kinds[other.Kind] != Drift && other.Kind != judge.Earlier
-		hidden := other.Kind == judge.Drift && len(other.Keys) == 0 && other.load == nil
+		plainDrift := other.Kind == judge.Drift && other.load == nil
 		switch {
 		case guessed && ofAnEvent: // the snapshot may be from its other side
 			return true
-		case aSideEnded && hidden && other != found: // its lineage may have drifted alike too
+		case aSideEnded && plainDrift && other != found: // its lineage may have drifted alike too
 			return true
 		}
 		return (other.Kind == judge.Drift || other.Kind == judge.Duplicate) && slices.ContainsFunc(found.At[:], follows)
