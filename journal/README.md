@@ -26,6 +26,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Unknown healing](unknown-healing.md) | What does a report say where no record proves a healing? |
 | [Two readings](two-readings.md) | What does it say where the event is sure and its kind isn't, and how far does an answer reach? |
 | [What the verdict's core costs](verdict-cost.md) | What made it linear, how is a stretch that never closes kept small, and where is it dearer than before? |
+| [Workers for the pass](pass-workers.md) | What may the pass's goroutines write, and did restructuring it change anything? |
 | [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and how were the targets met? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
@@ -33,6 +34,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [From a bad deploy to one alert](alerts.md) | What stops a hung reducer from stalling every room, and how is each incident posted once, in its group? |
+| [Posting suspects](posted-suspects.md) | How does a split that the gate doubts still page, with nobody blamed? |
 | [Repeating alerts](repeated-alerts.md) | How does a page outlast a restart of Alertmanager, or of the sweeper? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
@@ -78,6 +80,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The local folder](local-folder.md) | How does a single copy show that it was shortened? |
 | [The exported file](exported-file.md) | How is a huge file written at disk speed, and refused for one bad byte? |
 | [One range for every reader](ranges.md) | What does a bound mean on each log, and what must a bounded export keep? |
+| [One way to read a room](one-way-to-read.md) | Who waits and begins again when a room changes under a reader? |
 | [What an export may say](what-an-export-may-say.md) | How does a file avoid answers that its source would not give? |
 | [Cases](cases.md) | What must a small file hold to prove a culprit again? |
 
