@@ -36,8 +36,23 @@ The later premises, on the same rooms, against that prototype. They ended those 
 
 `bench week --seed 7301` with pod names got 687 of 701 pages right and none wrong. 13 were refused with records lost and 1 as `unflushed`, and none by the gate. With stable names all 701 were right.
 
+## Against the last release
+
+A separate model made rooms of 2 to 4 replicas with restarts, moves, resyncs and one fault, and put each to both programs.
+
+| Rooms | Lost to the gate | Rule | After it |
+| --- | --- | --- | --- |
+| 1,200, of which about 750 open late with restores | 2 duplicates, and 25 drifts with no replica, all from before some log began | A guessed link through the suspect's own record is no second repeat | The 25 stay refused |
+| 150 that differed before capture and misapply an event later | 85 answers, refused with no word of that event | The range past the opening restores gives a lead | 76 have it |
+| 200 late, with no restore, and a skip in their first 10 seconds, as in any file with no times | 86 of 179 culprits | Equal values at the events before it prove the lack | 16, of which 7 are leads |
+| Healthy small rooms 40,000 to 100,000 | 7 false culprits | Three premises were widened | 1, whose cut claims a late parent with no `except` (seed 85843) |
+
+In busy rooms the search for ancestors ran into its limit inside the log's first 10 seconds, and refused drifts thousands of records on. It stops at those records.
+
 ## What failed
 
+- **Taking a witnessed, lasting difference for proof of a skip.** The judge constructs a late log's values, so 164 of 20,000 healthy rooms got a culprit.
+- **Only recorded matches as that proof.** A key with one event always in flight has none, so the match is constructed by replay.
 - **Refusing a cascade whose key no record gives again** refused 249 of the week's 767 pages, but only 1 generated room.
 - **Never naming a replica against a guessed source** removed 1 false name and 53 true ones.
 - **Taking any check, or any use of the key, for proof of a skip.** Both may show just that the replica had the event. `TestNoStartOfCaptureConvictsAHealthyReplica` got a culprit in 117 of 3,000 small healthy rooms, which the big generator seldom makes: its logs rarely begin after just one or two events.

@@ -20,7 +20,9 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 		return nil, nil
 	}
 	root := guessed.Root()
-	if guessed.Size == root.Size || !f.unconvicted(found) {
+	// Others outvote it only by way of the guessed source, and one with no restore may have had more events than it shows.
+	outvoted := root.Start != timeline.Born && !f.unconvicted(found)
+	if guessed.Size == root.Size || outvoted {
 		return nil, nil
 	}
 	if late, err := f.mayOpenLate(root, found.Keys); !late || err != nil {

@@ -170,10 +170,14 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 		return false, nil
 	}
 	// A redelivery leaves no difference. Where one lasts, it takes a value that only this side began with, and a late log has those everywhere.
-	if s.healed(found) && !e.Whole() {
-		other = history.Place{}
-	} else if s.root.Attached && !s.healed(found) {
+	if s.root.Attached && !s.healed(found) {
 		return false, nil
+	}
+	marked, err := s.findsItsOwnMark(e)
+	if err != nil {
+		return false, err
+	} else if marked || s.healed(found) && !e.Whole() {
+		other = history.Place{}
 	}
 	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
 		return false, err
@@ -183,6 +187,20 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	}
 	follows, err := s.descends(e)
 	return !follows, err
+}
+
+// findsItsOwnMark reports whether a record finds in some key just what its event leaves in the empty state.
+func (s *startSearch) findsItsOwnMark(e *timeline.Entry) (bool, error) {
+	for _, c := range e.Changes {
+		if e.Whole() || len(c.Before) == 0 {
+			continue
+		}
+		values, _, err := s.reachable([]*timeline.Entry{e}, c.Key)
+		if err != nil || values[string(c.Before)] {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // matchedInTruth is the premise of an order split that has healed, in a log that began late. That may have had an

@@ -20,12 +20,12 @@ func TestTheSweeperHasNoSuspectWhereNoRecordShowsADifference(t *testing.T) {
 
 func TestADoubtedSkipWhoseKeyDiffersIsTheSweepersSuspect(t *testing.T) {
 	p, a, b := runningRoom()
-	b.make("n+5") // a may have begun with it, so no values prove the skip
-	run(20, "n+1", a, b)
+	b.secretly("n=9") // so no equal values prove the skip
+	run(20, "j+1", a, b)
 	a.make("n+1")
 	run(3, "n+1", a, b)
 	p.spaceOut(time.Millisecond)
-	Equal(t, "the suspect", p.sweptSuspect(t), "earlier: skipped a:1 on b [n] healing unknown")
+	Equal(t, "the suspect", p.sweptSuspect(t), "earlier: skipped a:1 on b [n]")
 }
 
 func (p *play) sweptSuspect(t *testing.T) string {
