@@ -255,6 +255,7 @@ func export(ctx context.Context, src source.Source) (*archive.File, error) {
 	if plan.Head, err = src.Head(ctx, roomName); err != nil {
 		return nil, err
 	}
+	plan.Head.Window = &source.Window{Through: time.Now()} // as the command's have, so that an open log is vouched for
 	if _, err := archive.Write(ctx, path, src, plan); err != nil {
 		return nil, err
 	}
