@@ -41,10 +41,11 @@ func (f *findings) blame() {
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
 			p := party{found, side}
-			if silent || found.Kind == judge.UnequalStart && awaitsSource(f.extent.At(p.At[side])) {
+			life := f.extent.At(p.At[side])
+			if silent || found.Kind == judge.UnequalStart && (awaitsSource(life) || f.awaitsAVote(life)) {
 				continue
 			}
-			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) && !f.awaitsAVote(p) {
+			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -106,14 +107,18 @@ func (f *findings) seconded(p party) bool {
 	})
 }
 
-// awaitsAVote reports whether a replica in use has yet to reach the events at which one side of an unequal start began. It may come to agree with that side.
-func (f *findings) awaitsAVote(p party) bool {
-	life := f.extent.At(p.At[p.side])
-	if p.Kind != judge.UnequalStart || life == nil {
+// awaitsAVote reports whether another replica in use has yet to reach the events at which a life began. It may come to agree with that start.
+func (f *findings) awaitsAVote(life *lineage.Life) bool {
+	if life == nil || life.Size == 0 {
 		return false
 	}
-	return slices.ContainsFunc(f.inUse, func(e *end) bool {
-		return e.life.Log != life.Log && !unwritten(e.place()) && e.cut != nil && e.cut.Filled().Size() < life.Size
+	first, err := life.First()
+	return err != nil || slices.ContainsFunc(f.inUse, func(e *end) bool { // nothing unread convicts
+		if e.life.Log == life.Log || unwritten(e.place()) {
+			return false
+		}
+		cut, err := f.extent.cutAt(e.life.Begins.Replica, e.pos)
+		return err != nil || !cut.Filled().Contains(first.Cut)
 	})
 }
 

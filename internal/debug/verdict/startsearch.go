@@ -93,6 +93,9 @@ func (s *startSearch) cameLater(skip *finding) (bool, error) {
 		for _, e := range opening.idle {
 			doubted.Add(e.Dot)
 		}
+	} else if opening.disordered { // nothing then bounds how long a parent takes
+		doubted = opening.all
+		s.limit = fmt.Sprintf(", since it applies events ahead of their parents, and no ancestor lies past its %d first records", firstRecords)
 	}
 	applied, err := s.extent.At(through).Log.ProgressAt(through.Pos)
 	if err != nil {
@@ -130,7 +133,23 @@ func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
 	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
 		return true, err
 	}
-	return s.beganWith(skip.Keys, skip.At[1-skip.Side])
+	if marked, err := s.beganWith(skip.Keys, skip.At[1-skip.Side]); marked || err != nil {
+		return marked, err
+	}
+	return s.opensAfterAnUnprovedSkip()
+}
+
+// opensAfterAnUnprovedSkip reports whether the root's first record follows an event that it lacks, and no value shows that the replica lacked it.
+func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
+	for _, found := range s.all {
+		if found.Kind != judge.Skip || found.Shown() != s.root.Place(s.root.FirstRecord()) {
+			continue
+		}
+		if proved, err := s.valuesShowTheLack(found); !proved || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
@@ -330,16 +349,18 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 
 // opening is what a root's first records show.
 type opening struct {
-	early    *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
-	idle     []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
-	occupied bool              // some key's first use finds a value
+	all        *history.Cut
+	disordered bool              // some event comes after a child of it
+	early      *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
+	idle       []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+	occupied   bool              // some key's first use finds a value
 }
 
 func (s *startSearch) readOpening() (opening, error) {
 	s.early = history.NewCut(s.origins)
-	o := opening{early: s.early}
+	o := opening{all: history.NewCut(s.origins), early: s.early}
 	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
-	seen, beganWith := history.NewCut(s.origins), map[string]bool{}
+	ancestors, beganWith := history.NewCut(s.origins), map[string]bool{}
 	for _, e := range records {
 		inherited := false
 		for _, c := range e.Changes {
@@ -348,8 +369,12 @@ func (s *startSearch) readOpening() (opening, error) {
 			}
 			inherited = inherited || beganWith[c.Key]
 		}
-		if e.Kind != history.Event || !seen.Add(e.Dot) {
+		if e.Kind != history.Event || !o.all.Add(e.Dot) {
 			continue
+		}
+		o.disordered = o.disordered || ancestors.Has(e.Dot) && e.Changed() // one that changes nothing may be a redelivery
+		for _, parent := range parentsOf(e) {
+			ancestors.AddThrough(parent)
 		}
 		o.occupied = o.occupied || inherited && !e.Whole() // even an empty whole state has a hash
 		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {

@@ -111,3 +111,22 @@ func TestNewRooms(t *testing.T) {
 		})
 	}
 }
+
+// What is left of these after shrinking is another case than the whole room.
+func TestPinnedNewRooms(t *testing.T) {
+	for _, pin := range []struct {
+		aspect, scenario string
+		seed             uint64
+	}{
+		{"late_with_none", "healthy_in_any_order_at_all", 86000011},
+		{"late_with_none", "healthy_in_any_order_at_all", 95000010},
+		{"late_with_restores", "two_builds", 82000022},
+	} {
+		failed := onAFakeClock(t, func(ctx context.Context) *failure {
+			return aspects[pin.aspect](newRoom(scenarioNamed(pin.scenario), pin.seed), ctx)
+		})
+		if failed != nil {
+			t.Errorf("%v: %s", pin, failed.String())
+		}
+	}
+}
