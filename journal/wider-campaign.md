@@ -67,44 +67,77 @@ These came, each by the contract:
 - I read a listing after one idle visit, and saw three splits go unlisted. The sweeper had asked to be called again.
 - My roll call always waited, so every refusal of a closed room looked slow. Only real nodes can show that time.
 
+## A second reading of the judge
+
+A model that wrote none of the above held each new allowance against the contract.
+
+| Allowance | Verdict |
+| --- | --- |
+| A drift from a snapshot older than the capture (`beganApart`) | Stands. `fitsDamage` demands that the key was really wrong on that replica, or on two others. |
+| Own hashes outvote a sound replica in late and merged rooms | Rule 7, but too wide: two lives of one replica had two votes, and any late room passed. It now takes two replicas, and a voter with a merge or an uncaptured start. |
+| A skip on the loader of a hole | Too wide: any replica of the lineage passed. It must have loaded the hole, and never apply the event. |
+| No replica for a drift at an unchecked load, or between two loaders | Stands, by rules 7 and 13. |
+| The same in a growing log | Stands. It doesn't ask whether the deciding record has been sent, which can hide a miss and no wrong answer. |
+| `opensUnequal` | Too wide: it never checked that the drift follows an opening restore. |
+| A lone wrong replica's unnamed drift is unhealed | Stands: no match has shown it equal. |
+| `reducer` by records past a page | Stands: rule 7 overrides "later records can't refuse it". |
+| `lasting` after `healed: null` | Stands: unequal ends must get a split that hasn't healed. |
+| A skip or first drift refused for its empty start | Stands, by rule 15. Tiny rooms are also asked with opening restores, and those must answer. |
+| A drift with no replica is only a miss | Too wide: so was one that is no split at all. |
+| Two refusals that differ are only a miss | Stands as a count. The contract forbids them, and they fail the test. |
+
+The same reader found the judge too strict in these, and loosened it. **No one else has checked them.** `TestAnEarlyListingIsJudgedByWhatHasBeenSent`, `TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne` and the twins try them, except that the fourth has only a specimen and the last has no test.
+
+- An early listing names a loader's skip while its source's records are unsent. A late capture already could.
+- An early listing posts a difference or a suspect over a hole that has lasted 10 seconds (rule 9).
+- An opening restore is outvoted by all the other openings, with no `from`.
+- `fitsDamage` goes by what the showing event found, and not by what it left.
+- `healed: null` where the merged events wrote the key, or no other log reaches the merge.
+- `healed: null` where the wrong side has left, and a member has no record.
+
+## What the campaign then found in the product
+
+Each has a specimen in `internal/lab/truth/testdata`, or a pinned seed, that failed before its rule.
+
+| Wrong answer | Cause, and rule |
+| --- | --- |
+| A swept room refused where an unswept one answered | A shortcut held that a late log's first value always makes a split. A skip can cancel it. The shortcut is deleted, so a log with no restore that lacks an origin's first event is read up to that key's first use. That wasn't timed. |
+| Whole states that were never compared agreed once swept | "The sweeper has compared what is gone" now needs something to be gone. |
+| The right reducer was called wrong | Failures count only on events where the replicas don't contradict each other. |
+| `healed` went by the way of asking | It looked at where a round had ended. And haste now ends at an unknown healing. |
+| A false skip in a late log | Refused if the log began with the event's mark, or is out of causal order. A first record after an unproved skip is a hint at a late start. |
+| A false drift at a snapshot | Refused if a late log may have held it, if it is the first hash of a log that began with values, or if its named source is unread and may explain it. Nor does such a room agree. |
+| A sound replica was outvoted at its opening | One that has yet to reach that cut hasn't voted. |
+| Own hashes after a guessed restore were a second drift | They are put down to that restore. |
+| A page that only a lone drift explains skipped the gate | It passes the same premises. |
+
+Three shapes have no hint at all in a log with no opening restore: a skip whose only ancestor lies in the first 10 seconds, a value from an event that no log mentions, and whole states that begin unequal. Rule 15 says that such a log began empty, so they are named, with the second reading `late_start`. `TestASplitWithTheRecordsOfALateStartGivesBothReadings` plays both pasts of each. Refusing them wasn't tried.
+
+`bench week` got 690 of 708 pages right on seed 7411, with 18 refused for lost records, and 740 of 740 on seed 7412. None was wrong or refused by the gate. The rules on causal order, on a first record's hint and on unsent sources came after those runs, and so did the vote's last form.
+
+What failed: doubting a log's first records only if some parent came 10 seconds late. The generator dates a record by its event, so no delay showed. And two rules passed their shrunk specimens while the whole rooms still failed, so run the seed again too.
+
 ## What still fails
 
-The goal was 20,000 new rooms with no wrong answer, and it wasn't reached. Some 16,000 rooms ran while the rules were being finished, in batches of 1,340. The first had 59 wrong answers, and the last 11. Most were listings that said equal replicas differ.
+**The goal was 20,000 new rooms with no wrong answer, and it wasn't reached.** The strangers weren't run again.
 
-On 5f848bc2, `-rooms 60 -first 86000000` gave this. A time limit cut the strangers' last quarter short.
+| Aspect | Rooms | Wrong on 5f848bc2, from 86000000 | Wrong on 12bc9898, from 95000000 | Misses then |
+| --- | --- | --- | --- | --- |
+| `whole` | 4,019 | 0 | 0 of 1,340, from 94000000 | 2 |
+| `listed` | 4,020 | 0 | 3 | 1 |
+| `strangers` | 3,014 | 0 | | |
+| `late_with_restores` | 4,020 | 1 | 1 | 2 |
+| `late_with_none` | 4,020 | 10 | 3 | 3 |
+| `merged` | about 3,400 | 7 | 2 | 26 |
 
-| Aspect | Rooms | Wrong answers | Misses |
-| --- | --- | --- | --- |
-| `whole` | 4,019 | 0 | 18 |
-| `listed` | 4,019 | 0 | 6 |
-| `strangers` | 3,014 | 0 | 0 |
-| `late_with_restores` | 4,019 | 1 | 1 |
-| `late_with_none` | 4,019 | 10 | 16 |
-| `merged` | 3,391 | 7 | 43 |
-
-Of the 84 misses, 54 are a needless `healed: null`, 24 two refusals that differ, and 5 needless refusals.
-
-Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. These 18 haven't been traced, so some may be the judge's mistakes.
-
-| Aspect | What is wrong | Scenario and seed |
-| --- | --- | --- |
-| `late_with_none` | A false skip is listed | `healthy_in_any_order_at_all` 86000011 |
-| | Healed, though it isn't | `a_bug_that_comes_back_after_restores` 86000028, `one_bug_many_times` 86000022 |
-| | Not healed, though it is | `gaps_among_lives` 86000057, `two_errors_cancel` 86000031 |
-| | It depends on the way of asking | `a_fault_among_restarts` 86000057, `shared_faults_of_any_kind` 86000059, `two_faults_ancestral` 86000023 and 86000043, `a_fleet_that_deploys` 86000052 |
-| `late_with_restores` | Not healed, though it is | `a_snapshot_that_is_spoiled_on_the_way` 86000008 |
-| `merged` | Listed as healed, though it isn't | `a_bug_that_comes_back_after_restores` 86000008, `a_run_that_is_applied_again` 86000012 and 86000037, `three_faults_on_one_key` 86000015 |
-| | Not healed, though it is | `parents_that_come_late_among_lives` 86000046 |
-| | It depends on the way of asking | `a_fault_among_lives` 86000052, `a_fault_among_lives_in_a_small_room` 86000017 |
-
-These failed on earlier commits. No fix for them is known, and they weren't run again.
+Two of those nine have been fixed since. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
 
 | Aspect or test | What is wrong | Scenario and seed |
 | --- | --- | --- |
-| `whole` | A shared migration isn't healed once one loader's restore has expired | `all_migrate_one_snapshot` 82000804 |
-| `listed` | The right reducer is called wrong after three misapplied events, or those are listed as `disputed` | `one_bug_many_times` 80000316, `a_bug_that_comes_back_after_restores` 82000813 |
-| | `witnessed` stays false after a witness has come | `a_fleet_that_deploys` 82000310 |
-| | While a restore's source has yet to arrive, its loader is named for a skip, or a misapplied event is listed as a drift | `a_fleet_that_deploys` 82000511, `each_migrates_in_its_own_time` 82000614 |
-| `late_with_restores` | Healthy whole states agree only once they are swept | `a_healthy_whole_state` 82000508 |
-| `TestLateCaptures` | A false drift on a named replica | `a_fleet_that_deploys` 32000004 |
-| | The oracle refuses, where a query names an `order` | `a_fault_in_a_whole_state` 1103 |
+| `listed` | A wrong `healed` | `a_bug_that_comes_back_after_restores` 95000048, `all_migrate_one_snapshot` 95000033 |
+| `merged` | The same, in the listing | `a_run_of_skipped_events` 95000024, `a_snapshot_that_is_spoiled_on_the_way` 95000021 |
+| `late_with_none` | The same | `a_fault_among_lives_in_a_small_room` 95000028 |
+| | Equal replicas are listed as differing | `a_fleet_that_deploys` 94000005 |
+| | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
+| `late_with_restores` | `behind` leaves out a replica, probably because a guessed restore continues its last record | `two_builds` 95000059 |
+| `TestLateCaptures` | The oracle refuses, where a query names a true `order` | `a_fault_in_a_whole_state` 1103 |

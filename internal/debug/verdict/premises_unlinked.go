@@ -24,3 +24,21 @@ func (f *findings) beganOutsideTheLogs(found *finding) (*refusal, error) {
 	}
 	return nil, nil
 }
+
+// sourcesHaveCome is the premise of two snapshots that start unequal: neither was taken past the end of its source's log.
+// The records up to there may hold the event by which they differ.
+func (f *findings) sourcesHaveCome(found *finding) (*refusal, error) {
+	if found.Kind != judge.UnequalStart {
+		return nil, nil
+	}
+	for _, at := range found.At {
+		life := f.extent.At(at)
+		if !awaitsSource(life) {
+			continue
+		}
+		if log, err := f.extent.Log(life.Awaits.Replica); err == nil && log.End < life.Awaits.Pos {
+			return undecided("the snapshot of replica %q was taken at position %d of %q: that log's records up to there settle it", at.Replica, life.Awaits.Pos, log.Replica), nil
+		}
+	}
+	return nil, nil
+}

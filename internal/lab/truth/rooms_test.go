@@ -119,7 +119,7 @@ func TestPinnedNewRooms(t *testing.T) {
 		seed             uint64
 	}{
 		{"late_with_none", "healthy_in_any_order_at_all", 86000011},
-		{"late_with_none", "healthy_in_any_order_at_all", 95000010},
+		{"listed", "a_fault_among_restarts", 95000012},
 		{"late_with_restores", "two_builds", 82000022},
 	} {
 		failed := onAFakeClock(t, func(ctx context.Context) *failure {
