@@ -113,7 +113,7 @@ Each has a specimen in `internal/lab/truth/testdata`, or a pinned seed, that fai
 
 Three shapes have no hint at all in a log with no opening restore: a skip whose only ancestor lies in the first 10 seconds, a value from an event that no log mentions, and whole states that begin unequal. Rule 15 says that such a log began empty, so they are named, with the second reading `late_start`. `TestASplitWithTheRecordsOfALateStartGivesBothReadings` plays both pasts of each. Refusing them wasn't tried.
 
-`bench week` got 690 of 708 pages right on seed 7411, with 18 refused for lost records, and 740 of 740 on seed 7412. None was wrong or refused by the gate. The rules on causal order, on a first record's hint and on unsent sources came after those runs, and so did the vote's last form.
+`bench week` got 690 of 708 pages right on seed 7411, with 18 refused for lost records, 740 of 740 on seed 7412, and 742 of 742 on seed 7413. None was wrong or refused by the gate. The last run had every rule but the one on an unequal start with unsent sources.
 
 What failed: doubting a log's first records only if some parent came 10 seconds late. The generator dates a record by its event, so no delay showed. And two rules passed their shrunk specimens while the whole rooms still failed, so run the seed again too.
 
@@ -130,14 +130,11 @@ What failed: doubting a log's first records only if some parent came 10 seconds 
 | `late_with_none` | 4,020 | 10 | 3 | 3 |
 | `merged` | about 3,400 | 7 | 2 | 26 |
 
-Two of those nine have been fixed since. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
+Seven of those nine are no longer wrong, though two of them are still misses. No new batch has run since. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
 
 | Aspect or test | What is wrong | Scenario and seed |
 | --- | --- | --- |
-| `listed` | A wrong `healed` | `a_bug_that_comes_back_after_restores` 95000048, `all_migrate_one_snapshot` 95000033 |
-| `merged` | The same, in the listing | `a_run_of_skipped_events` 95000024, `a_snapshot_that_is_spoiled_on_the_way` 95000021 |
-| `late_with_none` | The same | `a_fault_among_lives_in_a_small_room` 95000028 |
-| | Equal replicas are listed as differing | `a_fleet_that_deploys` 94000005 |
-| | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
+| `merged` | Not healed, though all end equal | `one_key_drifts_on_most_replicas` 93000017 |
+| `late_with_none` | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
 | `late_with_restores` | `behind` leaves out a replica, probably because a guessed restore continues its last record | `two_builds` 95000059 |
 | `TestLateCaptures` | The oracle refuses, where a query names a true `order` | `a_fault_in_a_whole_state` 1103 |
