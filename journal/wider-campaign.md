@@ -130,11 +130,12 @@ What failed: doubting a log's first records only if some parent came 10 seconds 
 | `late_with_none` | 4,020 | 10 | 3 | 3 |
 | `merged` | about 3,400 | 7 | 2 | 26 |
 
-Seven of those nine are no longer wrong, though two of them are still misses. No new batch has run since. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
+Seven of those nine are no longer wrong, though two of them are still misses. On 79769985, 1,340 more rooms from 96000000 had one wrong answer and 11 misses, in the four aspects other than `whole` and `strangers`. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
 
 | Aspect or test | What is wrong | Scenario and seed |
 | --- | --- | --- |
 | `merged` | Not healed, though all end equal | `one_key_drifts_on_most_replicas` 93000017 |
 | `late_with_none` | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
+| | The oracle's answer isn't an unswept query's | `healthy_lives` 96000013 |
 | `late_with_restores` | `behind` leaves out a replica, probably because a guessed restore continues its last record | `two_builds` 95000059 |
 | `TestLateCaptures` | The oracle refuses, where a query names a true `order` | `a_fault_in_a_whole_state` 1103 |
