@@ -76,6 +76,7 @@ What failed:
 - Naming `lasting` behind every null culprit named a drift with no replica in one pinned room. It was dropped.
 - Ignoring all blank logs as heirs gave a wrong `true` where the capture had missed a member's only restore. Only those that no member list has are ignored.
 - "The same log goes on, and the key still differs" would give `false` back to some merged rooms. It wasn't taken: a resync that spoils that key leaves the same records. Needless nulls among merged rooms went from 20 in 1,115 to 39 in 1,396, before the judge allowed for that twin.
+- A constructed hash counts a drift or a repeat, or doesn't, by where the checkpoints lie. As a witness it made 3 of 3,400 merged rooms depend on the way of asking, so it is none in a room that has either.
 - Not listing a silent log's hole as a difference would take away its only page. The listing says that they may no longer differ.
 
 `bench week --seed 87` with these rules: no wrong answer, and no refusal with all records saved. With stable names 712 of 712 pages were right, and with pod names 697, the other 15 having lost records.

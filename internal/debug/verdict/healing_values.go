@@ -99,9 +99,10 @@ func (f *findings) driftsToSide(drift *finding, guessed *lineage.Life, incident 
 
 // hashKeepsDamage is seenToLiveOn for a lineage that gives none of the keys. One side has ended, and its hash differs from the other's by just as much.
 func (f *findings) hashKeepsDamage(heir *end, incident *judge.Incident) bool {
-	// Whether a constructed hash counts a drift depends on where the checkpoints lie.
-	drifts := len(f.older) > 0 || slices.ContainsFunc(f.all, func(found *finding) bool { return found.Kind == judge.Drift })
-	if drifts || f.placed(heir, incident) || !f.differsStill(heir) {
+	// Whether a constructed hash counts a drift or a repeat depends on where the checkpoints lie.
+	inNoCut := func(found *finding) bool { return found.Kind == judge.Drift || found.Kind == judge.Duplicate }
+	unsteady := len(f.older) > 0 || slices.ContainsFunc(f.all, inNoCut)
+	if unsteady || f.placed(heir, incident) || !f.differsStill(heir) {
 		return false
 	}
 	for ended := range 2 {
