@@ -139,15 +139,14 @@ func (f *findings) mayLiveOn(found *finding) bool {
 
 // mayKeep is mayLiveOn for one side of one sighting.
 func (f *findings) mayKeep(found *finding, s sighting, wrong int) bool {
-	if !f.owners(s.incident, wrong).inUse && f.mayMoveUnseen(s.incident.Sides[wrong]) {
-		return true
-	}
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		if e.inUse {
 			return f.mayOnlySeemAlike(found, s, e, wrong) || f.mayInherit(e, s, wrong) || f.unstated(e, s.incident.Sides[wrong])
 		}
 		if !f.holds(e, s.incident, wrong) || f.mended(e, found, s.Split, 0) {
 			return false
+		} else if !e.continued && f.mayMoveUnseen(e.place()) {
+			return true
 		}
 		// It may still be in use if it is only guessed to have moved.
 		guessed := func(next *lineage.Life) bool { return next.Guessed && next.From == e.life.Place(e.life.Log.End) }
