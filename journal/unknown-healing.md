@@ -84,3 +84,13 @@ What failed:
 ## The sweeper's word on the reducer
 
 It called the reducer wrong once most replayed records had failed. But it replays one replica's record of most events, so one broken replica was enough. That count only calls for a trial, at two logs' ends.
+
+## What is left
+
+Two batches of 2,010 rooms, each in five aspects, had 5 and then 3 wrong answers. Seven were about `healed`, and were mended. So rarer ones may remain.
+
+| `TestNewRooms` | What it gives |
+| --- | --- |
+| `listed/one_key_drifts_on_most_replicas` 87600012 | An early listing names a drift with the wrong keys. Not traced. |
+| `late_with_restores/a_run_of_skipped_events` 87500008 | The listing lacks the culprit that `bisect` names. Not traced. |
+| About 1 merged room in 100, such as `two_faults_ancestral` 87600006 and `two_faults_concurrent` 87500010 | A null that the judge calls needless |
