@@ -74,22 +74,22 @@ A model that wrote none of the above held each new allowance against the contrac
 | Allowance | Verdict |
 | --- | --- |
 | A drift from a snapshot older than the capture (`beganApart`) | Stands. `fitsDamage` demands that the key was really wrong on that replica, or on two others. |
-| Own hashes outvote a sound replica in late and merged rooms | Rule 7, but too wide: two lives of one replica had two votes, and any late room passed. It now takes two replicas, and a voter with a merge or an uncaptured start. |
+| Own hashes outvote a sound replica in late and merged rooms | Two others may convict, but it was too wide: two lives of one replica had two votes, and any late room passed. It now takes two replicas, and a voter with a merge or an uncaptured start. |
 | A skip on the loader of a hole | Too wide: any replica of the lineage passed. It must have loaded the hole, and never apply the event. |
 | No replica for a drift at an unchecked load, or between two loaders | Stands, by rules 7 and 13. |
 | The same in a growing log | Stands. It doesn't ask whether the deciding record has been sent, which can hide a miss and no wrong answer. |
 | `opensUnequal` | Too wide: it never checked that the drift follows an opening restore. |
 | A lone wrong replica's unnamed drift is unhealed | Stands: no match has shown it equal. |
-| `reducer` by records past a page | Stands: rule 7 overrides "later records can't refuse it". |
+| `reducer` by records past a page | Stands: the reducer's trial may use later records, which overrides "later records can't refuse it". |
 | `lasting` after `healed: null` | Stands: unequal ends must get a split that hasn't healed. |
-| A skip or first drift refused for its empty start | Stands, by rule 15. Tiny rooms are also asked with opening restores, and those must answer. |
+| A skip or first drift refused for its empty start | Stands, since a guessed start never convicts. Tiny rooms are also asked with opening restores, and those must answer. |
 | A drift with no replica is only a miss | Too wide: so was one that is no split at all. |
 | Two refusals that differ are only a miss | Stands as a count. The contract forbids them, and they fail the test. |
 
 The same reader found the judge too strict in these, and loosened it. **No one else has checked them.** `TestAnEarlyListingIsJudgedByWhatHasBeenSent`, `TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne` and the twins try them, except that the fourth has only a specimen and the last has no test.
 
 - An early listing names a loader's skip while its source's records are unsent. A late capture already could.
-- An early listing posts a difference or a suspect over a hole that has lasted 10 seconds (rule 9).
+- An early listing posts a difference or a suspect over a hole that has lasted 10 seconds.
 - An opening restore is outvoted by all the other openings, with no `from`.
 - `fitsDamage` goes by what the showing event found, and not by what it left.
 - `healed: null` where the merged events wrote the key, or no other log reaches the merge.
