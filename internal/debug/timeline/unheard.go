@@ -13,8 +13,18 @@ import (
 func (l *Log) Unwritten() bool { return l.Tail == source.Closed || l.Inherited }
 
 // StartsInDoubt returns the positions, in order, at which a run begins that some recorder has not vouched since.
+// It leaves out the one that BeganInDoubt reports.
 func (l *Log) StartsInDoubt() []history.Pos {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Unproved, l.Unvouched))))
+	starts := slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Unproved, l.Unvouched))))
+	if l.BeganInDoubt() {
+		return starts[1:]
+	}
+	return starts
+}
+
+// BeganInDoubt reports whether the log's first run has no opening restore, and some recorder has not vouched since it began.
+func (l *Log) BeganInDoubt() bool {
+	return slices.Contains(l.Unvouched, 1) && !slices.Contains(l.Restores, 1) && !slices.Contains(l.Unproved, 1)
 }
 
 // Heard is Fresh, for replicas whose logs may be Unwritten, or have Unproved positions. It then calls the roll,

@@ -62,6 +62,17 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 	return runs, nil
 }
 
+// runsBeforeFirsts lists the starts of the logs that began in doubt, and have no record or lack events.
+// With no restore, such a log goes on from any earlier run, and that one may hold what it lacks.
+func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
+	for _, l := range in.extent.logs {
+		if l.BeganInDoubt() && (l.End == 0 || in.report.behindOf(l.Replica) != nil) {
+			runs = append(runs, unheardRun{unflushedFrom(l.Replica, 1), onlyListed, source.Lately}) // every newcomer looks so, which is worth no wait
+		}
+	}
+	return runs
+}
+
 // refusingBefore says how much silence it takes to suspect a run before the one that begins at a position.
 func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Silence, error) {
 	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
