@@ -127,6 +127,16 @@ func TestAnEarlyListingIsJudgedByWhatHasBeenSent(t *testing.T) {
 	expect.Equal(t, "once it is filled", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 2, "b": 2})), equal)
 	expect.Equal(t, "only behind", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 1, "b": 2})), equal)
 
+	suspecting := func(kind verdict.Kind, event sim.Act, fromB int) string {
+		listing := verdict.Listing{Suspect: &verdict.Suspect{Split: &verdict.Culprit{Kind: kind, ID: &event.ID, Replica: "b"}}}
+		return classOf(late.CheckEarlyListing(listing, truth.View{}, sent{"a": 2, "b": fromB}))
+	}
+	const posted = "early listing: a healthy room is posted"
+	expect.Equal(t, "the hole as a suspect", suspecting(verdict.Skipped, x1, 1), "")
+	expect.Equal(t, "the same once it is filled", suspecting(verdict.Skipped, x1, 2), posted)
+	expect.Equal(t, "another event beside the hole", suspecting(verdict.Skipped, x2, 1), posted)
+	expect.Equal(t, "another kind", suspecting(verdict.Misapplied, x1, 1), posted)
+
 	copied := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, {{Kind: sim.Load}}}), sim.Style{}))
 	onLoader := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: "c"}}}
 	expect.Equal(t, "before the source's records", classOf(copied.CheckEarlyListing(onLoader, truth.View{}, sent{"a": 2, "c": 1})), "")

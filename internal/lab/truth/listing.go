@@ -38,14 +38,21 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 		_, wrong := h.recognize(c)
 		m = worst(m, wrong)
 	}
-	healthy := j.hear(new(verdict.Report), view).flawless() && !j.lacksASentParent(sent)
-	if listing.Unexplained != "" && healthy {
+	if !j.hear(new(verdict.Report), view).flawless() {
+		return m.about("early listing")
+	}
+	holes := j.lackedParents(sent)
+	if listing.Unexplained != "" && len(holes) == 0 {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
-	if listing.Suspect != nil && healthy {
+	if listing.Suspect != nil && !skipsOneOf(listing.Suspect.Split, holes) {
 		m = worst(m, mistake("a healthy room is posted", "as %s", listing.Suspect.Reason))
 	}
 	return m.about("early listing")
+}
+
+func skipsOneOf(c *verdict.Culprit, events []history.ID) bool {
+	return c.Kind == verdict.Skipped && slices.Contains(events, *c.ID)
 }
 
 func (h *hearing) growing() bool { return h.sent != nil }
@@ -63,17 +70,19 @@ func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
 	})
 }
 
-// lacksASentParent reports whether a log so far ends without a parent that has changed another's state.
+// lackedParents lists the parents without which some log so far ends, and which have changed another's state.
 // The two then really differ, and once the hole has lasted they leave the records of a skip.
-func (j *Judge) lacksASentParent(sent map[string]int) bool {
+func (j *Judge) lackedParents(sent map[string]int) (parents []history.ID) {
 	changed := func(e int) bool {
 		return slices.ContainsFunc(j.events[e].moments, func(m *sim.Moment) bool { return isSent(m, sent) && m.Record.Changed() })
 	}
 	for replica, records := range sent {
 		tip := j.room.At(history.Place{Replica: replica, Pos: history.Pos(records)})
-		if slices.ContainsFunc(j.cut(tip).without(j.newLineage(tip).held).list(), changed) {
-			return true
+		for _, e := range j.cut(tip).without(j.newLineage(tip).held).list() {
+			if changed(e) {
+				parents = append(parents, j.events[e].id)
+			}
 		}
 	}
-	return false
+	return parents
 }

@@ -130,3 +130,13 @@ func TestPinnedNewRooms(t *testing.T) {
 		}
 	}
 }
+
+// Its two refusals give different suspects, which is a miss. Any wrong answer comes before that.
+func TestAPinnedRoomThatIsStillMissedGetsNoWrongAnswer(t *testing.T) {
+	failed := onAFakeClock(t, func(ctx context.Context) *failure {
+		return aspects["late_with_none"](newRoom(scenarioNamed("healthy_in_any_order_at_all"), 95000010), ctx)
+	})
+	if failed != nil && !failed.Miss {
+		t.Error(failed.String())
+	}
+}
