@@ -28,7 +28,11 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - By reading: `findSilent` doesn't know of a disk that hangs.
 - After all nodes were restored from a backup, `bisect` once agreed over a lost split, while a recorder that had started since was paused. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` shows the limit behind it. The paused recorder wasn't played again.
 - After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks. By reading, its next visit withdraws that, within five minutes.
-- `cat` and `diff` exit 3 as `expired` in about 1 query of 1,000 at a retention of 10 s. Only `bisect` and `export` begin again when expiry overtakes them.
+- `replay` of a log that has wholly expired prints only a note and exits 0, where `bisect` refuses.
+- A reader that is frozen for seconds, probably while it connects, may be refused as `unavailable` with all nodes up (about 1 query of 40 that were frozen).
+- With no `members` lists, a replica whose only run is on a server that is cut off has no log. The two others get `agree` over its split, and nothing says that a recorder is silent.
+- A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
+- By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - With `--copies 2`, opening a log again copies its whole earlier run to a spare, and saving took 2.9 s.
@@ -42,10 +46,13 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - After an upgrade from 9c810b3, 400 rooms with 899 posts gave six more, all drifts. Two look like old ones at new positions.
 - A later incident on the same event is listed but not posted if it has healed when first seen, and the earlier one leaves the list in that very visit.
 - By reading, `Finding.explains` may take a drift for another of the same log, which was posted and listed as lasting until that visit. The new one is then listed, but not posted.
+- When an unheard run arrives, a room may be posted twice: a suspect and then the real culprit (10 of 15 suspects), or the same skip again (15 of 40, on an overloaded machine; 0 of 6 in a small run).
+- A drift between two runs with no restore is a suspect, whose `suspect.replica` may be a healthy one with an unheard run there.
 - Two skips and a drift went unposted under a retention of 30 s. It wasn't reproduced.
 
 ## Checkers that excuse too much
 
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
 - It doesn't judge `healed` under `--until`, past a gap, or after a drifted snapshot with no `from`. Nor does it judge `behind` in a late capture with no restores.
+- It excuses an unknown `healed` beside a blank member, and no test bounds that. It doesn't time a hole that an early listing posts.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.

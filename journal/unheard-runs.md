@@ -84,3 +84,13 @@ One run after that had 400 senders and 240,000 logs, twenty times as many, on 32
   - A parent that came 0.15 s after a move was posted as skipped, if the log had closed with no check. A log whose last record is under 10 s old now gets the grace too. That goes by the record's time, so a clock that is far off loses it.
   - A faithful load of an unheard snapshot was a refusal's `lead`. Only skips had been held back there.
 - In the same runs, 15 refusals gave an `--until` that was refused in its turn, some in a circle. A log that has all of the cut's events now ends there, and the range is moved back until the same silence allows it. None of 124 suggested commands failed after that.
+
+## A run before a log's first
+
+A replica may begin on a server that is cut off, and go on elsewhere with no restore. Its log is then blank, or only behind, and the room got `agree` with nothing under `unheard` (18 of 1,440 rooms on real processes had a lasting split there).
+
+| Option | Result |
+| --- | --- |
+| Refuse | Not built: every newcomer leaves the same records, so they are no hint. |
+| List position 1 of every log that began in the silence | It hid the later, likelier place of each replica, and failed the tests of those. |
+| List it only if the log is blank or behind | Chosen. It waits for no recorder. |
