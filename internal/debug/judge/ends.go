@@ -27,8 +27,8 @@ func (c *comparison) walkBoth(s *stretch) [2][]drift {
 			if !c.beginsAlike(s, side, d) {
 				return false
 			}
-			d.key.start[side] = found(d.step, d.step.Use(d.key.name))
 			c.addToSum(s, side, d)
+			d.key.start[side] = found(d.step, d.step.Use(d.key.name))
 			return true
 		})
 		for _, d := range drifts[side] {

@@ -144,13 +144,23 @@ func (c *comparison) sums() [2]uint64 {
 
 // addToSum counts in a side's state hash a drift that only made it alike with a blind side. Its running hash misses that too.
 func (c *comparison) addToSum(s *stretch, side int, d drift) {
+	// A late log's first stated hash may take the drift in, unless a check has listed the value before it.
+	late := c.sides[side].Root.Sight >= Attached
 	switch {
-	case c.sides[side].Root.Sight >= Attached: // its first stated hash may take that in
-	case s.last:
+	case s.last && (!late || c.listed(d.key.start[side])):
 		c.moved[side] += d.found - d.left
-	default:
+	case !late:
 		c.pair.Drifted[side] += d.found - d.left
 	}
+}
+
+// listed reports whether a value is known from a check or a restore.
+func (c *comparison) listed(v value) bool {
+	if v.assumed || v.At.Pos == 0 {
+		return false
+	}
+	e := c.entry(v.step, v.At)
+	return e != nil && e.Kind != history.Event
 }
 
 // laterFinds adds up the drifts that each side's events have shown since its first hidden change.

@@ -64,6 +64,8 @@ func (f *findings) settled() (settled bool, _ error) {
 			return false, nil
 		} else if f.healing(found) == HealingUnknown { // or show that it lasts
 			return false, nil
+		} else if found.Kind == judge.OwnDrift && found.cause == nil { // or be the drift that the own hashes showed
+			return false, nil
 		}
 		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
 			continue

@@ -19,7 +19,7 @@ import (
 func (f *findings) healing(found *finding) Healing {
 	found = cmp.Or(found.cause, found)
 	switch healed := f.healed(found); {
-	case !healed && f.seenToLast(found):
+	case !healed && f.seenToLast(found) && !f.sourceMayShare(found):
 		return Unhealed
 	case !healed:
 		return HealingUnknown
@@ -33,7 +33,7 @@ func (f *findings) healing(found *finding) Healing {
 	case slices.ContainsFunc(found.sightings, f.mendedInPart):
 		return HealingUnknown
 	}
-	return Healed
+	return f.healingOfItsKeys(found)
 }
 
 // mendedInPart reports whether the match that healed a sighting leaves out some of its damage, which a lineage of unknown start may have.
@@ -277,7 +277,7 @@ func (f *findings) badlyReplaced(life *lineage.Life, damage []string) bool {
 		})
 		if i < 0 {
 			return false
-		} else if !f.healed(f.all[i]) {
+		} else if !f.healed(f.all[i]) || f.all[i].upheld() { // what is left of that one was put down to an odd loader
 			return true
 		}
 	}

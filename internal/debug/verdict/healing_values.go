@@ -38,7 +38,7 @@ func (f *findings) keepsDamage(heir *end, incident *judge.Incident, wrong int, k
 		value, err := f.extent.Left(key, at)
 		return value.Hash, err == nil && value.Known
 	}
-	damaged, known := left(incident.Sides[wrong])
+	damaged, known := left(f.abandonedAt(incident, wrong))
 	first, given := left(heir.life.Root().Begins)
 	if !given {
 		find, err := f.firstFind(heir, key)
@@ -58,6 +58,18 @@ func (f *findings) keepsDamage(heir *end, incident *judge.Incident, wrong int, k
 			return f.between(i, heir, right) && (inherited || sameLog && f.beginsWith(i, start))
 		})
 	})
+}
+
+// abandonedAt returns the last record of an incident's side, if its life is out of use. If the other side ended
+// first, the incident has only how far the pass had read this one.
+func (f *findings) abandonedAt(incident *judge.Incident, side int) history.Place {
+	life := f.extent.At(incident.Sides[side])
+	for _, e := range f.extent.ends {
+		if e.life == life && !e.inUse && f.holds(e, incident, side) {
+			return e.place()
+		}
+	}
+	return incident.Sides[side]
 }
 
 // guessKeepsDamage is seenToLiveOn for a snapshot whose source is a guess. Its drift gives it the

@@ -42,26 +42,64 @@ func (f *findings) recordedDrift(own *finding) *finding {
 	if f.drifts == nil {
 		f.drifts = indexDrifts(f.all)
 	}
-	for _, s := range own.sightings {
-		for side, apart := range s.At {
-			again := s.incident.By[side]
-			inLog := f.drifts.byLog[apart.Replica]
-			inLog = inLog[sort.Search(len(inLog), func(i int) bool { return inLog[i].blamed.Pos > s.Since[side] }):]
-			if s.incident.Healed() && again.Replica == apart.Replica {
-				inLog = inLog[:sort.Search(len(inLog), func(i int) bool { return inLog[i].blamed.Pos > again.Pos })]
-			}
-			spans := func(drift *finding) bool {
-				return f.mayHaveShown(s, side, drift) &&
-					(s.incident.Healed() && !f.leadsTo(again, drift.blamed) || !s.incident.Healed() && (f.lasts(drift) || !f.lasts(own)))
-			}
-			for _, drifts := range [][]*finding{inLog, f.drifts.crossing} {
-				if i := slices.IndexFunc(drifts, spans); i >= 0 {
-					return cmp.Or(drifts[i].cause, f.trace(drifts[i]), drifts[i])
-				}
-			}
+	sides := orderedSides(own)
+	for _, s := range sides {
+		if drift := f.firstSpanning(own, s, f.drifts.inLog(s)); drift != nil {
+			return drift
+		}
+	}
+	for _, s := range sides {
+		if drift := f.firstSpanning(own, s, f.drifts.crossing); drift != nil {
+			return drift
 		}
 	}
 	return nil
+}
+
+// ownSide is one side of a sighting of unequal own hashes.
+type ownSide struct {
+	sighting
+	index int
+}
+
+// orderedSides lists the sides of a finding's sightings by their records, its own first. The sightings' order depends on the pass's rounds.
+func orderedSides(own *finding) (sides []ownSide) {
+	for _, s := range own.sightings {
+		sides = append(sides, ownSide{s, 0}, ownSide{s, 1})
+	}
+	rank := func(s ownSide) int { return count(!slices.Contains(own.At[:], s.At[s.index])) }
+	slices.SortStableFunc(sides, func(x, y ownSide) int {
+		return cmp.Or(rank(x)-rank(y), judge.ComparePlaces(x.At[x.index], y.At[y.index]))
+	})
+	return sides
+}
+
+// inLog returns the drifts that a side's log shows while the own hashes weren't known to be equal.
+func (x *driftIndex) inLog(s ownSide) []*finding {
+	replica, again := s.At[s.index].Replica, s.incident.By[s.index]
+	drifts := x.byLog[replica]
+	drifts = drifts[sort.Search(len(drifts), func(i int) bool { return drifts[i].blamed.Pos > s.Since[s.index] }):]
+	if s.incident.Healed() && again.Replica == replica {
+		drifts = drifts[:sort.Search(len(drifts), func(i int) bool { return drifts[i].blamed.Pos > again.Pos })]
+	}
+	return drifts
+}
+
+// firstSpanning returns the first of some drifts that accounts for a side's own hashes, or its cause, or nil.
+func (f *findings) firstSpanning(own *finding, s ownSide, drifts []*finding) *finding {
+	i := slices.IndexFunc(drifts, func(drift *finding) bool {
+		switch {
+		case !f.mayHaveShown(s.sighting, s.index, drift):
+			return false
+		case s.incident.Healed():
+			return !f.leadsTo(s.incident.By[s.index], drift.blamed)
+		}
+		return f.lasts(drift) || !f.lasts(own)
+	})
+	if i < 0 {
+		return nil
+	}
+	return cmp.Or(drifts[i].cause, f.trace(drifts[i]), drifts[i])
 }
 
 // mayHaveShown reports whether a drift may have come just before two own hashes were first seen to differ.

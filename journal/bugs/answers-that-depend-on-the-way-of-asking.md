@@ -1,0 +1,27 @@
+# Some answers depended on the way of asking, and some healings were wrong
+
+**Found by** a campaign of generated rooms: 117,466 room-aspects with 30 wrong answers, 16 of these kinds. Four more were known from earlier campaigns. Each room is asked by the oracle, in small rounds, swept and from an export.
+
+**Status.** Partly fixed. Three seeds are open, and in one more the judge seems to be wrong.
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 90000136, 90000147 | Whether a late log skipped an event or began with it was decided on the records read so far. | It waits for a parent that the log will apply, and for the other logs' records of the event (`pass/ancestry.go`). |
+| 90000046 (two aspects) | Unequal own hashes went to the first drift in the order of the sightings, which goes by the rounds. | The sides are tried in the order of their records, and a drift in a side's own log comes first (`recordedDrift`). |
+| 90000226 (`a_fault_with_own_hashes`, two aspects) | A hasty query missed the key's drift behind unequal own hashes. | Haste doesn't stand beside an own hash's drift with no cause (`settled`). Such a query reads its tail twice; that wasn't timed. |
+| 95000050 | A late log's hash left out a drift after a listed check. | It counts if a check or a restore gave the earlier value (`addToSum`). |
+| 90000203 | An abandoned side's last value was read where the pass stood. | It is read at that life's end (`abandonedAt`). |
+| 90000113 | A merged snapshot kept the damage, and passed for a sound load beside an odd one. | The healing is null (`badlyReplaced`). |
+| 90000174 | A check's drift went on under a key whose earlier value no record gives. | It heals only with that key (`healingOfItsKeys`). |
+| 90000160, 90000249 | All drifted alike, and a merged snapshot showed it before its guessed source did. | With another drift, or own hashes that end equal, the healing is null (`sourceMayShare`). The judge counts both as misses. |
+
+90000200 and 90000204 fail without these rules and pass with them; neither was traced. 90000166 had become a miss before them, and 90000226 of `a_fleet_that_deploys` passed.
+
+**Tests.** Nine specimens in `internal/lab/truth/testdata`, named for their seeds, and `TestADriftThatAGuessedSourceMayShareIsNotSaidToLast`. All fail without the rules. No campaign of fresh seeds and no `bench week` was run on them.
+
+## Open
+
+- `late_with_none/healthy_lives` 96000013. An abandoned life is compared with a late log that gives a key only in a later check. If the pass has read that check, it refuses needlessly. Otherwise it rightly agrees.
+- `TestLateCaptures/a_fault_in_a_whole_state` 1103. The oracle refuses, and the pass names an `order`. Not traced.
+- `merged/one_key_drifts_on_most_replicas` 93000017 gets `healed: false`. Both replicas drift alike on a key that no event touches, and only one's merged snapshot states a hash. Its records look like those of a room in which only that one drifted, but no test plays both pasts. The shrunk form of 90000160, which ends at the merge, still gets that answer too.
+- `merged/merge_bug_here_and_there` 90000297 gets `healed: true`, which the judge rejects. In the shrunk room the next write leaves the key equal on both sides, and a later, separate order parts them again. Every event also counts in one key, in two orders, so the judge seems to find no match between the two. The judge is unchanged.
