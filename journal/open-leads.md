@@ -17,7 +17,6 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - With a named pair and `--until`, three of a tester's splits that d583ae0 called healed no longer are.
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
-- `Pass.Finish` doesn't look at its context, so a long one ignores SIGTERM.
 - In a log with no opening restore, a child that was applied before capture, and whose parent came late, is named as skipped if no record hints at a late start.
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.

@@ -6,6 +6,8 @@ Status: open
 
 **How it showed.** With 2,000 loads that migrate and no `members` lines, `bisect` ran for over 7 minutes, took 4 GB and ignored SIGTERM. With 500 bad loads it took over 25 s, and the room wasn't swept in 10 minutes. cfadaba does the same.
 
-**Cause.** The time goes in `pass.holdIdle` and `Pass.Finish`, which doesn't look at its context.
+**Cause.** The time goes in `pass.holdIdle` and `Pass.Finish`.
 
-**Test.** None.
+**Fixed in part.** The pass looks at its context between pairs and keys. Sent SIGTERM after 90 s on one core, the query ended in 0.7 s, where it had still been in `Finish` 15 s later. Earlier signals took up to 3.3 s, since a round's matching isn't interrupted. Each is one run on a shared machine. The time and memory stay.
+
+**Test.** `TestFinishJudgesNoFurtherPairOnceItIsInterrupted` in `internal/debug/pass`. None for the cost.

@@ -30,6 +30,9 @@ func (p *Pass) hold(sides []judge.Side) error {
 		}
 	}
 	for key, values := range ends {
+		if err := p.interrupted(); err != nil {
+			return err
+		}
 		var first lineage.Value
 		differs := false
 		for i, l := range p.lanes {
@@ -91,6 +94,9 @@ func (p *Pass) holdIdle() error {
 			key := strings.Clone(step.Uses[0].Key)
 			p.differing[key] = true
 			for i, other := range p.lanes {
+				if err := p.interrupted(); err != nil {
+					return err
+				}
 				if value, err := waiting[i].Unused(f, key); err != nil {
 					return err
 				} else if value.Known && other.Lost == nil {

@@ -24,6 +24,9 @@ func (p *Pass) judgePairs(sides []judge.Side) error {
 		width = inTurn
 	}
 	err := p.each(len(trials), width, (*Pass).judgeWorker, func(w *worker, i int) (err error) {
+		if err := p.interrupted(); err != nil {
+			return err
+		}
 		w.incidents, err = w.judge.Match(&trials[i].pair.Pair, trials[i].sides)
 		return err
 	})
