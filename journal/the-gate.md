@@ -45,7 +45,7 @@ A separate model made rooms of 2 to 4 replicas with restarts, moves, resyncs and
 | 1,200, of which about 750 open late with restores | 2 duplicates, and 25 drifts with no replica, all from before some log began | A guessed link through the suspect's own record is no second repeat | The 25 stay refused |
 | 150 that differed before capture and misapply an event later | 85 answers, refused with no word of that event | The range past the opening restores gives a lead | 76 have it |
 | 200 late, with no restore, and a skip in their first 10 seconds, as in any file with no times | 86 of 179 culprits | Equal values at the events before it prove the lack | 16, of which 7 are leads |
-| Healthy small rooms 40,000 to 100,000 | 7 false culprits | Three premises were widened | 1, whose cut claims a late parent with no `except` (seed 85843) |
+| Healthy small rooms 40,000 to 100,000 | 7 false culprits | Three premises were widened | 1 (seed 85843), which [a further premise](bugs/claimed-parent-that-changes-nothing-makes-a-drift.md) refuses |
 
 In busy rooms the search for ancestors ran into its limit inside the log's first 10 seconds, and refused drifts thousands of records on. It stops at those records.
 

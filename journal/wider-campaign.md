@@ -141,6 +141,3 @@ Seven of those nine are no longer wrong, though two of them are still misses. On
 | `TestLateCaptures` | The oracle refuses, where a query names a true `order` | `a_fault_in_a_whole_state` 1103 |
 | `listed` | An early listing gives a drift the wrong keys | `one_key_drifts_on_most_replicas` 87600012 |
 | `late_with_restores` | A miss: the sweeper doesn't list a lasting skip | `a_run_of_skipped_events` 87500008, 91000001 |
-| `TestNoStartOfCaptureConvictsAHealthyReplica`, in `internal/debug/verdict` | A false drift, where a restore's cut claims a late parent that changes nothing when it comes | 85843, with `-starts 100000` |
-
-A model tester's own rooms showed one more, which cfadaba has too: a skip just before a move with no `from` is named as the heir's drift.

@@ -15,3 +15,74 @@ func (life *Life) FirstSince(after history.Place, through history.Pos, wanted fu
 	}
 	return nil, nil
 }
+
+// Redeliveries returns the life's records past a position whose events its cut already had, or claimed.
+func (life *Life) Redeliveries(past history.Pos) ([]*timeline.Entry, error) {
+	from, err := life.Log.ProgressAt(max(past, life.Base))
+	if err != nil {
+		return nil, err
+	}
+	last, err := life.Last()
+	if err != nil {
+		return nil, err
+	}
+	return life.redeliveries(from, last)
+}
+
+// redeliveries reads no stretch in which each record adds an event to the cut.
+func (life *Life) redeliveries(from, to *history.Progress) (found []*timeline.Entry, _ error) {
+	records := to.Pos - from.Pos
+	if uint64(records) == to.Cut.Size()-from.Cut.Size() {
+		return nil, nil
+	}
+	if records > 2*history.DefaultInterval {
+		middle, err := life.Log.ProgressAt(from.Pos + records/2)
+		if err != nil {
+			return nil, err
+		}
+		early, err := life.redeliveries(from, middle)
+		if err != nil {
+			return nil, err
+		}
+		late, err := life.redeliveries(middle, to)
+		return append(early, late...), err
+	}
+	had := from.Cut.Clone()
+	for e, err := range life.Log.Scan(from.Pos+1, to.Pos) {
+		if err != nil {
+			return nil, err
+		} else if e.Kind == history.Event && !had.Add(e.Dot) {
+			found = append(found, e)
+		}
+	}
+	return found, nil
+}
+
+// UnawareSource returns a life that held the state of this one's snapshot, whose source is unnamed, and never heard
+// of all that its cut claims. That one may have skipped the rest, with no record to show it. It is nil if there is none.
+func (life *Life) UnawareSource() (*Life, error) {
+	probe, err := life.probeUnnamed()
+	if probe == nil {
+		return nil, err
+	}
+	for _, donor := range life.tree.forest.Lives {
+		if donor.Size >= life.Size || donor.FollowsGap() || donor.Through(donor.End, life.Begins) {
+			continue
+		}
+		last, err := donor.Last()
+		if err != nil {
+			return nil, err
+		} else if last.Cut.Filled().Contains(probe.cut) {
+			continue
+		}
+		pos, fit, err := probe.bestIn(donor)
+		if err != nil {
+			return nil, err
+		}
+		hadEvents := donor.Size > 0 || pos > donor.Base // any log has held the empty state
+		if fit.state && hadEvents {
+			return donor, nil
+		}
+	}
+	return nil, nil
+}

@@ -10,13 +10,15 @@ import (
 )
 
 // To say that a split lasts takes a witness: two lineages that still differ by it at their last match.
-// A guessed source, a lost side, a hash that another fault has moved and a doubtful match are none.
+// A guessed source, a lost side, a log that may have moved, a hash that another fault has moved and a doubtful match are none.
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
 func (f *findings) seenToLast(found *finding) bool {
 	return slices.ContainsFunc(found.effects, f.seenToLast) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		switch {
 		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident), f.equalsItsPeers(s):
+			return false
+		case f.onlyAMoverDiffers(s.incident):
 			return false
 		case !found.lasts && !f.stillHeld(found, s), f.lostSightOf(found, s), f.heldByAGuess(s):
 			return f.seenToLiveOn(s)

@@ -121,12 +121,8 @@ func (f *findings) doubtLateSnapshots() (*refusal, error) {
 // snapshotsHadTheirCuts is the premise of a drift between two states that only their cuts say should be equal.
 // If either goes on to change by an event that its restore claimed, that event may have been the difference.
 func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
-	var states [2]history.Place
-	if guessed := f.guessBehind(found); guessed != nil {
-		states = [2]history.Place{guessed.Begins, guessed.From}
-	} else if found.Kind == judge.UnequalStart {
-		states = found.At
-	} else {
+	states := f.equalByCuts(found)
+	if states == nil {
 		return nil, nil
 	}
 	for _, repeat := range f.repeats {
@@ -139,7 +135,7 @@ func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
 		if err != nil {
 			return nil, err
 		} else if original.Replica != at.Replica {
-			return undecided("the restore of replica %q claims event %s, which it went on to apply at position %d: `except` on that restore settles it", at.Replica, repeat.ID, at.Pos), nil
+			return claimedTooSoon(repeat.ID, at), nil
 		}
 	}
 	return nil, nil

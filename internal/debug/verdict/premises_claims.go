@@ -1,0 +1,121 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// This file has the gate's premises about a drift that rests on a restore's cut, where no record that changes the state
+// shows that the cut claims too much. premises_snapshot.go has those for which one does.
+
+// noSourceSkippedIt is the premise of a bad load with no `from`. A replica that skips an event and then moves leaves no sign
+// of that in its old log, so its faithful snapshot seems to be a spoiled one of another's.
+func (f *findings) noSourceSkippedIt(found *finding) (*refusal, error) {
+	if found.load == nil {
+		return nil, nil
+	}
+	life := found.load.life
+	donor, err := life.UnawareSource()
+	if donor == nil {
+		return nil, err
+	}
+	return undecided("the snapshot at position %d of replica %q is a state of %q, which may have skipped an event that its cut claims: `from` on that restore settles it",
+		life.Base, life.Begins.Replica, donor.Begins.Replica), nil
+}
+
+// noClaimedEventCameIdly is snapshotsHadTheirCuts for a late parent that changes nothing when it comes, since a later event has done its work.
+func (f *findings) noClaimedEventCameIdly(found *finding) (*refusal, error) {
+	for _, state := range f.equalByCuts(found) {
+		e, err := f.idleArrival(state, found.Keys)
+		if err != nil {
+			return nil, err
+		} else if e != nil {
+			return claimedTooSoon(f.origins.ID(e.Dot), history.Place{Replica: e.Log.Replica, Pos: e.Pos}), nil
+		}
+	}
+	return nil, nil
+}
+
+// equalByCuts returns a drift's two states if only their cuts say that they should be equal, or else none.
+func (f *findings) equalByCuts(found *finding) []history.Place {
+	if guessed := f.guessBehind(found); guessed != nil {
+		return []history.Place{guessed.Begins, guessed.From}
+	} else if found.Kind == judge.UnequalStart {
+		return found.At[:]
+	}
+	return nil
+}
+
+func claimedTooSoon(id history.ID, applied history.Place) *refusal {
+	return undecided("the restore of replica %q claims event %s, which it went on to apply at position %d: `except` on that restore settles it", applied.Replica, id, applied.Pos)
+}
+
+// idleArrival returns a record that goes on from a state, and may be the first application of an event which only a restore says it had, or nil.
+func (f *findings) idleArrival(state history.Place, keys []string) (*timeline.Entry, error) {
+	life := f.extent.At(state)
+	claimer := lastUnsourced(life)
+	if claimer == nil || !claimer.Restored() {
+		return nil, nil
+	}
+	claimed, err := claimer.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, start := range startsOnward(life, state.Pos) {
+		records, err := f.extent.At(start).Redeliveries(start.Pos)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range records {
+			if e.Changed() || !claimed.Cut.Has(e.Dot) {
+				continue
+			}
+			if overtaken, err := f.overtakenSince(state, e, keys); overtaken || err != nil {
+				return e, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// startsOnward returns a place in a life, and the beginning of each life that descends from there by no guess.
+func startsOnward(life *lineage.Life, pos history.Pos) []history.Place {
+	starts := []history.Place{life.Place(pos)}
+	for _, next := range life.Copies {
+		if next.From.Pos >= pos && !next.Guessed {
+			starts = append(starts, startsOnward(next, next.Base)...)
+		}
+	}
+	return starts
+}
+
+// lastUnsourced returns the last life in a lineage whose source is a guess, or else its root.
+func lastUnsourced(life *lineage.Life) *lineage.Life {
+	for life != nil && life.Source != nil && !life.Guessed {
+		life = life.Source
+	}
+	return life
+}
+
+// overtakenSince reports whether an event that changed nothing might have changed one of some keys in an earlier state.
+// The reducer must do nothing there either, and the key must have been used in between. No keys stand for any.
+func (f *findings) overtakenSince(state history.Place, e *timeline.Entry, keys []string) (bool, error) {
+	for _, c := range e.Changes {
+		if len(keys) > 0 && !slices.Contains(keys, c.Key) {
+			continue
+		}
+		left, err := f.extent.Left(c.Key, history.Place{Replica: e.Log.Replica, Pos: e.Pos - 1})
+		if err != nil {
+			return false, err
+		} else if f.leadsTo(state, left.At) {
+			replayed, err := f.replayer.Verify(e)
+			return replayed != replay.Wrong, err
+		}
+	}
+	return false, nil
+}
