@@ -31,6 +31,8 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - A reader that is frozen for seconds, probably while it connects, may be refused as `unavailable` with all nodes up (about 1 query of 40 that were frozen).
 - With no `members` lists, a replica whose only run is on a server that is cut off has no log. The two others get `agree` over its split, and nothing says that a recorder is silent.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
+- After `seal --silent-for`, no report says that a run which no node knew may be lost. Its replica reads as closed and behind, so a room that no running peer keeps got `agree` over a split in that run. A late parent that came there is then named as skipped.
+- A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
 - By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
@@ -45,7 +47,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - After an upgrade from 9c810b3, 400 rooms with 899 posts gave six more, all drifts. Two look like old ones at new positions.
 - A later incident on the same event is listed but not posted if it has healed when first seen, and the earlier one leaves the list in that very visit.
 - By reading, `Finding.explains` may take a drift for another of the same log, which was posted and listed as lasting until that visit. The new one is then listed, but not posted.
-- When an unheard run arrives, a room may be posted twice: a suspect and then the real culprit (10 of 15 suspects), or the same skip again (15 of 40, on an overloaded machine; 0 of 6 in a small run).
+- When an unheard run arrives, a room may be posted twice: a suspect and then the real culprit (10 of 15 suspects), a second suspect (2 of 15 in another run), or the same skip again (15 and 9 of 40, on an overloaded machine).
 - A drift between two runs with no restore is a suspect, whose `suspect.replica` may be a healthy one with an unheard run there.
 - Two skips and a drift went unposted under a retention of 30 s. It wasn't reproduced.
 

@@ -94,3 +94,9 @@ A replica may begin on a server that is cut off, and go on elsewhere with no res
 | Refuse | Not built: every newcomer leaves the same records, so they are no hint. |
 | List position 1 of every log that began in the silence | It hid the later, likelier place of each replica, and failed the tests of those. |
 | List it only if the log is blank or behind | Chosen. It waits for no recorder. |
+
+## A run whose recorder is sealed
+
+A healthy replica closed while a parent was late, and got it on a server that was cut off. That was refused, until `seal --silent-for` took the server off the roll. Then the parent was named and posted as skipped (1 of 150 rooms on real processes).
+
+A running peer still listed the replica as a member, which already refuses an `agree`. It refuses such a skip too, and the sweeper holds it back. `bench week --seed 81 --names stable` gets 721 of 721 pages right with that. Without the hint the records are those of a real skip, and it is named.

@@ -89,7 +89,7 @@ A model that wrote none of the above held each new allowance against the contrac
 The same reader found the judge too strict in these, and loosened it. **No one else has checked them.** `TestAnEarlyListingIsJudgedByWhatHasBeenSent`, `TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne` and the twins try them, except that the fourth has only a specimen and the last has no test.
 
 - An early listing names a loader's skip while its source's records are unsent. A late capture already could.
-- An early listing posts a difference or a suspect over a hole that has lasted 10 seconds.
+- An early listing posts a difference over a hole that has lasted 10 seconds, or that very skip as a suspect.
 - An opening restore is outvoted by all the other openings, with no `from`.
 - `fitsDamage` goes by what the showing event found, and not by what it left.
 - `healed: null` where the merged events wrote the key, or no other log reaches the merge.

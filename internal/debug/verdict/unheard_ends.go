@@ -23,8 +23,7 @@ func (in *inquiry) runsOfTheLeftBehind() (runs []unheardRun) {
 		}
 	}
 	for _, l := range in.mayHaveReturned() {
-		lists := func(peer *log) bool { return peer.Running && slices.Contains(peer.Members, l.Replica) }
-		if slices.ContainsFunc(in.extent.logs, lists) && in.lacksEvents(l) {
+		if in.extent.listerOf(l.Replica) != nil && in.lacksEvents(l) {
 			runs = append(runs, runAfter(l, source.Killed))
 		}
 	}
@@ -142,31 +141,36 @@ func (in *inquiry) unloadedTogether() bool {
 	return scope.UnloadedTogether(logs...)
 }
 
-// missMembers refuses to agree over a replica that is left behind, and that a running peer lists as a member.
-// By that one's word it runs too, so it must be on a server that is on no roll.
+// missMembers refuses to agree over a replica that is left behind, or to call its young hole a skip, if a running
+// peer lists it as a member. By that one's word it runs too, so it must be on a server that is on no roll.
 func (in *inquiry) missMembers() error {
-	if in.report.Outcome != Agree {
-		return nil
-	}
 	var missed *refusal
-	for _, run := range in.runsOfTheLeftBehind() {
-		for _, peer := range in.extent.logs {
-			if !peer.Running || !slices.Contains(peer.Members, run.Replica) {
-				continue
-			}
-			if missed == nil {
-				missed = &refusal{reason: source.Unflushed, detail: fmt.Sprintf(
-					"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
-					run.Replica, peer.Replica)}
-			}
-			missed.missing = append(missed.missing, run.Missing)
-			break
+	for _, place := range refusedBy(onlyListed, append(in.runsOfTheLeftBehind(), in.runsAfterYoungHoles()...)) {
+		peer := in.extent.listerOf(place.Replica)
+		if peer == nil {
+			continue
 		}
+		if missed == nil {
+			missed = &refusal{reason: source.Unflushed, suspect: in.report.Culprit, detail: fmt.Sprintf(
+				"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
+				place.Replica, peer.Replica)}
+		}
+		missed.missing = append(missed.missing, place)
 	}
 	if missed == nil {
 		return nil
 	}
 	return missed
+}
+
+// listerOf returns a running replica that lists another as a member, or nil.
+func (x *extent) listerOf(replica string) *log {
+	for _, peer := range x.logs {
+		if peer.Running && slices.Contains(peer.Members, replica) {
+			return peer
+		}
+	}
+	return nil
 }
 
 // withOpenEnds returns a head in which the logs with no writer read as silent, if a refusal misses what follows them.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -18,11 +19,7 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	if err != nil {
 		return nil
 	}
-	var shown history.Place
-	if claim, err := readProof(c); err == nil {
-		shown = claim.At[1]
-	}
-	refusing := in.refusingHole(shown, in.origins.Dot(*c.ID))
+	refusing := in.refusingSkip(c)
 	youngHole := refusing < source.MemberMissing
 	endsInHole := log.Unwritten() && c.Healed != Healed
 	switch {
@@ -41,6 +38,37 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		}
 	}
 	return nil
+}
+
+// runsAfterYoungHoles lists the ends of the logs at which a parent may have been on its way, though the report calls it skipped.
+func (in *inquiry) runsAfterYoungHoles() (runs []unheardRun) {
+	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+		if log := in.closedInYoungHole(c); log != nil {
+			runs = append(runs, runAfter(log, source.Lapsed))
+		}
+	}
+	return runs
+}
+
+// closedInYoungHole returns a skip's log if it has no writer, and ends before the hole had lasted. Later records can't refuse a page.
+func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
+	if c == nil || c.Kind != Skipped || c.Healed == Healed || len(in.States) > 0 {
+		return nil
+	}
+	log, err := in.extent.Log(c.Replica)
+	if err != nil || !log.Unwritten() || in.refusingSkip(c) != source.Lapsed {
+		return nil
+	}
+	return log
+}
+
+// refusingSkip is refusingHole for a culprit.
+func (in *inquiry) refusingSkip(c *Culprit) source.Silence {
+	var shown history.Place
+	if claim, err := readProof(c); err == nil {
+		shown = claim.At[1]
+	}
+	return in.refusingHole(shown, in.origins.Dot(*c.ID))
 }
 
 // refusingHole says how much silence keeps a hole from being called a skip. One that was young when
