@@ -31,7 +31,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - A reader that is frozen for seconds, probably while it connects, may be refused as `unavailable` with all nodes up (about 1 query of 40 that were frozen).
 - With no `members` lists, a replica whose only run is on a server that is cut off has no log. The two others get `agree` over its split, and nothing says that a recorder is silent.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
-- After `seal --silent-for`, no report says that a run which no node knew may be lost. Its replica reads as closed and behind, so a room that no running peer keeps got `agree` over a split in that run. A late parent that came there is then named as skipped.
+- A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
 - A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
 - By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.

@@ -99,4 +99,4 @@ A replica may begin on a server that is cut off, and go on elsewhere with no res
 
 A healthy replica closed while a parent was late, and got it on a server that was cut off. That was refused, until `seal --silent-for` took the server off the roll. Then the parent was named and posted as skipped (1 of 150 rooms on real processes).
 
-A running peer still listed the replica as a member, which already refuses an `agree`. It refuses such a skip too, and the sweeper holds it back. `bench week --seed 81 --names stable` gets 721 of 721 pages right with that. Without the hint the records are those of a real skip, and it is named.
+A running peer still listed the replica as a member, which already refuses an `agree`. It refuses such a skip too, and the sweeper holds it back. `bench week --seed 81 --names stable` gets 721 of 721 pages right with that. Without the hint the records are those of a real skip, and it is named: a later run of 150 rooms had one such, and one `agree` over a split in a lost run, both in rooms with no lists.
