@@ -49,23 +49,55 @@ func (f *findings) beganWithoutItsMark(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || s == nil || f.extent.At(found.Shown()) != s.root {
 		return nil, nil
 	}
+	if marked, err := s.findsMarkOf(found); !marked || err != nil {
+		return nil, err
+	}
 	if hinted, err := s.hintsAtLateStart(found); !hinted || err != nil {
 		return nil, err
 	}
-	event, err := f.retained(found.At[1-found.Side])
+	return s.refuseFor(found.ID), nil
+}
+
+// findsMarkOf reports whether the root first gives a skipped event's keys past the skip, and finds none as it was before that event.
+func (s *startSearch) findsMarkOf(skip *finding) (bool, error) {
+	event, err := s.retained(skip.At[1-skip.Side])
 	if event == nil {
-		return nil, err
+		return false, err
 	}
-	uses, err := firstUses(s.root, found.Keys)
+	uses, err := firstUses(s.root, skip.Keys)
 	if len(uses) == 0 || err != nil {
-		return nil, err
+		return false, err
 	}
 	for key, use := range uses {
-		if value := hashFound(use, key); use.Pos < found.Shown().Pos || value == 0 || value == hashFound(event, key) {
-			return nil, nil
+		if value := hashFound(use, key); use.Pos < skip.Shown().Pos || value == 0 || value == hashFound(event, key) {
+			return false, nil
 		}
 	}
-	return s.refuseFor(found.ID), nil
+	return true, nil
+}
+
+// beganWithoutTheirMarks is beganWithoutItsMark for all the events that one record is the first to go on without.
+// If the replica may have had one of them before its log began, it may have had the others too.
+func (f *findings) beganWithoutTheirMarks(found *finding) (*refusal, error) {
+	s := f.searchStart(found.Shown())
+	if found.Kind != judge.Skip || s == nil {
+		return nil, nil
+	}
+	opening, err := s.readOpening()
+	if err != nil {
+		return nil, err
+	}
+	foundWrittenLater := func(key string) bool { return opening.foundWritten[key] >= found.Shown().Pos }
+	for _, other := range f.all {
+		sibling := other != found && other.Kind == judge.Skip && other.Shown() == found.Shown()
+		if !sibling || !slices.ContainsFunc(other.Keys, foundWrittenLater) {
+			continue
+		}
+		if r, err := f.beganWithoutItsMark(other); r != nil || err != nil {
+			return s.refuseFor(found.ID), err
+		}
+	}
+	return nil, nil
 }
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -32,13 +33,23 @@ func (f *findings) sourcesHaveCome(found *finding) (*refusal, error) {
 		return nil, nil
 	}
 	for _, at := range found.At {
-		life := f.extent.At(at)
-		if !awaitsSource(life) {
-			continue
-		}
-		if log, err := f.extent.Log(life.Awaits.Replica); err == nil && log.End < life.Awaits.Pos {
-			return undecided("the snapshot of replica %q was taken at position %d of %q: that log's records up to there settle it", at.Replica, life.Awaits.Pos, log.Replica), nil
+		if life := f.extent.At(at); f.outranItsSource(life) {
+			return awaitSource(life), nil
 		}
 	}
 	return nil, nil
+}
+
+// outranItsSource reports whether a life's snapshot was taken past the end of another replica's log.
+func (f *findings) outranItsSource(life *lineage.Life) bool {
+	if !awaitsSource(life) {
+		return false
+	}
+	log, err := f.extent.Log(life.Awaits.Replica)
+	return err == nil && log.End < life.Awaits.Pos
+}
+
+func awaitSource(life *lineage.Life) *refusal {
+	return undecided("the snapshot of replica %q was taken at position %d of %q: that log's records up to there settle it",
+		life.Begins.Replica, life.Awaits.Pos, life.Awaits.Replica)
 }

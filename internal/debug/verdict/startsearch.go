@@ -139,13 +139,23 @@ func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
 	return s.opensAfterAnUnprovedSkip()
 }
 
-// opensAfterAnUnprovedSkip reports whether the root's first record follows an event that it lacks, and no value shows that the replica lacked it.
+// opensAfterAnUnprovedSkip reports whether some log's first record follows an event that it lacks, and no value shows
+// that the replica lacked it. Capture may then have begun in a running room, on the other replicas too.
 func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
 	for _, found := range s.all {
-		if found.Kind != judge.Skip || found.Shown() != s.root.Place(s.root.FirstRecord()) {
+		if found.Kind != judge.Skip {
 			continue
 		}
-		if proved, err := s.valuesShowTheLack(found); !proved || err != nil {
+		root := s.unstarted(found.Shown())
+		if root == nil || found.Shown() != root.Place(root.FirstRecord()) {
+			continue
+		}
+		proofs := []startProof{s.valuesShowTheLack}
+		if root != s.root {
+			other := s.searchStart(found.Shown())
+			proofs = []startProof{other.valuesShowTheLack, other.hashShowsEmptyStart}
+		}
+		if proved, err := provesAny(found, proofs...); !proved || err != nil {
 			return true, err
 		}
 	}
@@ -354,11 +364,13 @@ type opening struct {
 	early      *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
 	idle       []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
 	occupied   bool              // some key's first use finds a value
+
+	foundWritten map[string]history.Pos // where each key's first use does
 }
 
 func (s *startSearch) readOpening() (opening, error) {
 	s.early = history.NewCut(s.origins)
-	o := opening{all: history.NewCut(s.origins), early: s.early}
+	o := opening{all: history.NewCut(s.origins), early: s.early, foundWritten: map[string]history.Pos{}}
 	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
 	ancestors, beganWith := history.NewCut(s.origins), map[string]bool{}
 	for _, e := range records {
@@ -366,6 +378,9 @@ func (s *startSearch) readOpening() (opening, error) {
 		for _, c := range e.Changes {
 			if _, used := beganWith[c.Key]; !used {
 				beganWith[c.Key] = hashFound(e, c.Key) != 0
+				if beganWith[c.Key] {
+					o.foundWritten[c.Key] = e.Pos
+				}
 			}
 			inherited = inherited || beganWith[c.Key]
 		}

@@ -1,0 +1,97 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+)
+
+// This file has the gate's premises about a split that shows at a restore, and may belong to the snapshot's source.
+
+// holeAroseInTheLoad is the premise of a skip that only a restore's cut shows: the snapshot wasn't
+// taken past the end of its source's log. The records up to there may show that the source skipped the event.
+func (f *findings) holeAroseInTheLoad(found *finding) (*refusal, error) {
+	life := f.extent.At(found.Shown())
+	if found.Kind != judge.Skip || !f.outranItsSource(life) || life.Begins != found.Shown() {
+		return nil, nil
+	}
+	return awaitSource(life), nil
+}
+
+// onlyOwnHashesDiffer is the premise of a drift in unrecorded state: the recorded states were equal where it shows.
+// A restore and its guessed source have different ones, which would part their own hashes anyway.
+func (f *findings) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift {
+		return nil, nil
+	}
+	for side := range found.At {
+		if restore := f.guessSinceAgreed(found, side); restore.Pos > 0 {
+			return undecided("the restore at position %d of replica %q differs from %q in its recorded state, which may be all that the own hashes show: `from` on that restore settles it",
+				restore.Pos, restore.Replica, f.extent.At(restore).From.Replica), nil
+		}
+	}
+	return nil, nil
+}
+
+// noLateLogGaveTheHole is the premise of a skip that only the cut of a restore with no `from` shows. A log
+// that began late can't be linked to that snapshot, so if it seems to skip the event too, the skip may be its alone.
+func (f *findings) noLateLogGaveTheHole(found *finding) (*refusal, error) {
+	life := f.extent.At(found.Shown())
+	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() {
+		return nil, nil
+	}
+	i := slices.IndexFunc(f.all, func(other *finding) bool {
+		if other.Kind != judge.Skip || other.ID != found.ID || other.Shown().Replica == life.Begins.Replica {
+			return false
+		}
+		root := f.unstarted(other.Shown())
+		return root != nil && root.Attached
+	})
+	if i < 0 {
+		return nil, nil
+	}
+	if unnamed, err := life.SourceUnnamed(); !unnamed || err != nil {
+		return nil, err
+	}
+	return earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: `from` on that restore settles it",
+		life.Base, life.Begins.Replica, f.all[i].Shown().Replica, found.ID), nil
+}
+
+// noLateLogCopiedIt is the premise of a drift with no key: some other replica is without it.
+// One whose log began afterwards, and has given no hash, may have begun as a copy of the drifted state.
+func (f *findings) noLateLogCopiedIt(found *finding) (*refusal, error) {
+	if found.Kind != judge.Drift || len(found.Keys) > 0 || f.extent.expired(found.Shown()) {
+		return nil, nil
+	}
+	var told *refusal
+	for _, s := range found.sightings {
+		other := s.incident.Sides[1-s.Side]
+		if copied, err := f.mayBeginAsACopy(other, found.Shown()); !copied || err != nil {
+			return nil, err
+		} else if told == nil {
+			told = f.searchStart(other).refuse("another replica may have begun with the state of %q after its drift", found.Shown().Replica)
+		}
+	}
+	return told, nil
+}
+
+// mayBeginAsACopy reports whether a place's lineage began late, has given no hash, and has no record of an event that a state had.
+func (f *findings) mayBeginAsACopy(at, state history.Place) (bool, error) {
+	root := f.unstarted(at)
+	if root == nil || !root.Attached || root == f.unstarted(state) {
+		return false, nil
+	}
+	if whole, err := root.Whole(); whole || err != nil { // each such record has a hash
+		return false, err
+	}
+	if slices.ContainsFunc(f.gauges, func(check history.Place) bool { return f.unstarted(check) == root }) {
+		return false, nil
+	}
+	had, err := f.extent.cutAt(state.Replica, state.Pos)
+	if err != nil {
+		return false, err
+	}
+	last, err := root.Last()
+	return err == nil && last.Cut.Intersect(had).Size() == 0, err
+}
