@@ -388,5 +388,5 @@ func (f *findings) doubtRank(first *finding) (*refusal, error) {
 				ignored.At.Replica, ignored.ID, ignored.At.Pos), nil
 		}
 	}
-	return nil, nil
+	return f.doubtMaskedRepeats(first)
 }
