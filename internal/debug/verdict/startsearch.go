@@ -428,6 +428,9 @@ func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
 	if s.early != nil && s.early.Has(dot) { // its ancestors are no later, and may be thousands
 		return false, nil
 	}
+	if dot.Seq > 1 && s.captured.Has(history.Dot{Origin: dot.Origin, Seq: dot.Seq - 1}) { // that is a parent, and needs no lookup
+		return true, nil
+	}
 	if follows, known := s.follows[dot]; known {
 		return follows, nil
 	} else if s.follows == nil {
