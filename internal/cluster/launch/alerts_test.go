@@ -29,11 +29,11 @@ func installed(t *testing.T, program string) string {
 	return path
 }
 
-// documented writes the last block in a language in docs/alerts.md to a file, with more after it.
-func documented(t *testing.T, language, more string) (path string) {
-	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(Must(os.ReadFile("../../../docs/alerts.md")), -1)
+// documented writes the block of docs/alerts.md that has a word in it to a file, with more after it.
+func documented(t *testing.T, language, word, more string) (path string) {
+	block := regexp.MustCompile("```" + language + "\n([^`]*" + word + "[^`]*)```").FindSubmatch(Must(os.ReadFile("../../../docs/alerts.md")))
 	path = filepath.Join(t.TempDir(), "example."+language)
-	if err := os.WriteFile(path, append(blocks[len(blocks)-1][1], more...), 0o600); err != nil {
+	if err := os.WriteFile(path, append(block[1], more...), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -75,7 +75,7 @@ func receive(t *testing.T) (url string, next func() (authorization, body string)
 
 // startAlertmanager runs one with the documented route, which waits groupWait before it notifies onCall.
 func startAlertmanager(t *testing.T, addr, onCall, groupWait string) (kill func()) {
-	config := documented(t, "yaml", "  group_wait: "+groupWait+"\n  group_interval: 1s\nreceivers: [{name: on-call, webhook_configs: [{url: '"+onCall+"'}]}]\n")
+	config := documented(t, "yaml", "group_by", "  group_wait: "+groupWait+"\n  group_interval: 1s\nreceivers: [{name: on-call, webhook_configs: [{url: '"+onCall+"'}]}]\n")
 	alertmanager := exec.Command(installed(t, "prometheus-alertmanager"),
 		"--config.file", config, "--storage.path", t.TempDir(), "--web.listen-address", addr, "--cluster.listen-address=")
 	Check(alertmanager.Start())
@@ -169,7 +169,7 @@ func TestUpPassesATemplateAndHeadersOn(t *testing.T) {
 	wantText(t, run(t, 2, "", "up", "--dir", dir, "--webhook", url, "--webhook-header", "A: ${NO_SUCH_VARIABLE}"), "NO_SUCH_VARIABLE")
 	wantText(t, run(t, 2, "", "up", "--dir", dir, "--webhook", url, "--webhook", url), "only --webhook-format alertmanager takes several")
 	up := serve(t, "up", "--dir", dir, "--nodes", "1", "--sweepers", "1",
-		"--webhook", url, "--webhook-template", documented(t, "json", ""), "--webhook-header", "Authorization: Bearer ${TOKEN}")
+		"--webhook", url, "--webhook-template", documented(t, "json", "Summary", ""), "--webhook-header", "Authorization: Bearer ${TOKEN}")
 	defer terminate(t, up)
 	run(t, 0, badDeploy(1), "record", "--complete", "--cluster", filepath.Join(dir, "cluster.json"))
 	authorization, body := next()
