@@ -81,6 +81,23 @@ What failed:
 
 `bench week --seed 87` with these rules: no wrong answer, and no refusal with all records saved. With stable names 712 of 712 pages were right, and with pod names 697, the other 15 having lost records.
 
+## Two more doubts about merged snapshots
+
+Each can only make `healed` null. The specimens are named for these seeds.
+
+| Seed | It said | Null if | The judge's word on that |
+| --- | --- | --- | --- |
+| 93000017, and 90000160 shrunk | `false` | No replica is convicted of a snapshot's drift, and its guessed source may have had that unseen (`mayEqualItsSource`) | Right; a miss |
+| 90000297 | `true` | The two records that healed it before a merge leave another key unequal, so they are at no match (`recordedEqual`) | A miss |
+
+In 90000297 the damaged key was indeed equal again. But the contract asks for a match, and a counter that every event adds to allowed none there. So the judge stays as it is.
+
+The two misses are in `testdata/unproved`, where null passes and the opposite answer fails.
+The first rule also reaches a spoiled resync from a peer, if it has no `from` and that peer never again shows the key or a hash. No campaign and no week was run with these rules.
+
+What failed: the first rule at first asked that the source had ended. That mended both shrunk rooms and neither whole one, where the source goes on with its drift unseen.
+Doubting every such snapshot then broke seven tests of `debug/verdict`, which demand `false` where it opens a log and its source goes on. Those are left out of the rule, so `false` is still wrong there if that source did have the drift unseen.
+
 ## The sweeper's word on the reducer
 
 It called the reducer wrong once most replayed records had failed. But it replays one replica's record of most events, so one broken replica was enough. That count only calls for a trial, at two logs' ends.

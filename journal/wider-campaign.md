@@ -134,7 +134,6 @@ Seven of those nine are no longer wrong, though two of them are still misses. On
 
 | Aspect or test | What is wrong | Scenario and seed |
 | --- | --- | --- |
-| `merged` | Not healed, though all end equal | `one_key_drifts_on_most_replicas` 93000017 |
 | `late_with_none` | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
 | | The oracle's answer isn't an unswept query's | `healthy_lives` 96000013 |
 | `late_with_restores` | `behind` leaves out a replica, probably because a guessed restore continues its last record | `two_builds` 95000059 |

@@ -2,7 +2,7 @@
 
 **Found by** a campaign of generated rooms: 117,466 room-aspects with 30 wrong answers, 16 of these kinds. Four more were known from earlier campaigns. Each room is asked by the oracle, in small rounds, swept and from an export.
 
-**Status.** Partly fixed. Three seeds are open, and in one more the judge seems to be wrong.
+**Status.** Partly fixed. Two seeds are open. The rules for 93000017 and 90000297 are in [unknown-healing.md](../unknown-healing.md).
 
 | Seeds | Cause | Rule |
 |---|---|---|
@@ -23,5 +23,3 @@
 
 - `late_with_none/healthy_lives` 96000013. An abandoned life is compared with a late log that gives a key only in a later check. If the pass has read that check, it refuses needlessly. Otherwise it rightly agrees.
 - `TestLateCaptures/a_fault_in_a_whole_state` 1103. The oracle refuses, and the pass names an `order`: two `put`s on one key that did come in two orders. Probably thinning gives the pass a whole state to replay from, which the oracle lacks; that is unconfirmed.
-- `merged/one_key_drifts_on_most_replicas` 93000017 gets `healed: false`. Both replicas drift alike on a key that no event touches, and only one's merged snapshot states a hash. Its records look like those of a room in which only that one drifted, but no test plays both pasts. The shrunk form of 90000160, which ends at the merge, still gets that answer too.
-- `merged/merge_bug_here_and_there` 90000297 gets `healed: true`, which the judge rejects. In the shrunk room the next write leaves the key equal on both sides, and a later, separate order parts them again. Every event also counts in one key, in two orders, so the judge seems to find no match between the two. The judge is unchanged.

@@ -60,13 +60,19 @@ func (f *findings) mendedInPart(s sighting) bool {
 	})
 }
 
-// recordedEqual reports whether the two records that healed a sighting each give all its keys, and leave them alike.
+// recordedEqual reports whether the two records that healed a sighting each give all its keys, and leave alike all that both give.
+// If they leave another key unequal, they are at no match.
 func (f *findings) recordedEqual(s sighting) bool {
 	x, _ := f.retained(s.incident.By[0]) // nothing unread heals
 	y, _ := f.retained(s.incident.By[1])
-	return x != nil && y != nil && !slices.ContainsFunc(s.Keys, func(key string) bool {
-		return x.Change(key) == nil || y.Change(key) == nil || !bytes.Equal(x.Change(key).After, y.Change(key).After)
-	})
+	if x == nil || y == nil {
+		return false
+	}
+	missing := func(key string) bool { return x.Change(key) == nil || y.Change(key) == nil }
+	unequal := func(c history.Change) bool {
+		return y.Change(c.Key) != nil && !bytes.Equal(c.After, y.Change(c.Key).After)
+	}
+	return !slices.ContainsFunc(s.Keys, missing) && !slices.ContainsFunc(x.Changes, unequal)
 }
 
 // mayHaveBegunLate reports whether a log with no opening restore shows a sign of events before it, which no match takes into account.

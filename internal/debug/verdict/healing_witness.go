@@ -16,7 +16,7 @@ import (
 func (f *findings) seenToLast(found *finding) bool {
 	return slices.ContainsFunc(found.effects, f.seenToLast) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		switch {
-		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident), f.equalsItsPeers(s):
+		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident), f.equalsItsPeers(s), f.mayEqualItsSource(found, s):
 			return false
 		case f.onlyAMoverDiffers(s.incident):
 			return false
@@ -65,6 +65,23 @@ func (f *findings) equalsItsPeers(s sighting) bool {
 		cut, err := f.cutOf(peer)
 		return peer != wrong && !unwritten(peer.place()) && err == nil && cut.Contains(shown)
 	})
+}
+
+// mayEqualItsSource reports whether a snapshot's guessed source may have had the same drift unseen, and so may still be equal to it.
+// One that opens a log is taken at its word while it differs from a lineage in use.
+func (f *findings) mayEqualItsSource(found *finding, s sighting) bool {
+	if found.load == nil || !found.load.life.Guessed {
+		return false
+	}
+	opensALog := found.load.life.Base == 1
+	if opensALog && f.inSight(s.incident, 0) && f.inSight(s.incident, 1) {
+		return false
+	}
+	if convicted, err := f.convicts(found); convicted && err == nil {
+		return false
+	}
+	shared, err := f.mayBeTheSources(found.load)
+	return shared || err != nil // nothing unread is a witness
 }
 
 // mayBeNoMatch reports whether a side of an incident seems to be behind by an event that it may have had before its log began.
