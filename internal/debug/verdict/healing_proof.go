@@ -54,9 +54,10 @@ func (f *findings) mendedInPart(s sighting) bool {
 			return life != nil && life.Place(life.End+1) == root.Begins
 		}
 		replaced := root.Blind() && slices.ContainsFunc(s.incident.Sides[:], endsAtRoot) && !f.recordedEqual(s)
-		return (replaced || f.mayHaveBegunLate(root)) && slices.ContainsFunc(s.Keys, func(key string) bool {
+		damagedAgain := slices.ContainsFunc(s.Keys, func(key string) bool {
 			return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return f.holds(e, i, 0) || f.holds(e, i, 1) })
 		})
+		return damagedAgain && (replaced || f.mayHaveBegunLate(root)) // the last reads records
 	})
 }
 
