@@ -41,8 +41,7 @@ func (f *findings) blame() {
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
 			p := party{found, side}
-			life := f.extent.At(p.At[side])
-			if silent || found.Kind == judge.UnequalStart && (awaitsSource(life) || f.awaitsAVote(life)) {
+			if silent || f.voteIsOpen(p) {
 				continue
 			}
 			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
@@ -75,8 +74,14 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 	// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
 	// So have two of one replica, whose snapshots may both be from before its records.
 	heard, voices := map[history.Place]bool{}, map[string]bool{}
+	// Hashes that were equal only by way of an inferred snapshot may never have been, so then any common past counts.
+	neverEqual := accused.Kind == judge.OwnDrift && !f.traced(accused.Agreed[accused.side], accused.At[accused.side])
 	for _, p := range against {
-		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] && !voices[p.At[p.side].Replica] {
+		since := cmp.Or(p.Agreed[p.side], p.At[p.side])
+		if neverEqual {
+			since = f.sureStart(since)
+		}
+		if !heard[since] && !voices[p.At[p.side].Replica] {
 			heard[since] = true
 			maps.Copy(voices, f.voices(p))
 		}
@@ -107,18 +112,48 @@ func (f *findings) seconded(p party) bool {
 	})
 }
 
-// awaitsAVote reports whether another replica in use has yet to reach the events at which a life began. It may come to agree with that start.
+// sureStart returns the earliest place from which a record is known to descend.
+func (f *findings) sureStart(at history.Place) history.Place {
+	for life := f.extent.At(at); life != nil; life = life.Source {
+		at = life.Begins
+		if !life.Sure {
+			break
+		}
+	}
+	return at
+}
+
+// voteIsOpen reports whether a party may have differed since it began, and some replica has yet to be heard on that.
+func (f *findings) voteIsOpen(p party) bool {
+	at := p.At[p.side]
+	life := f.extent.At(at)
+	if p.Kind == judge.UnequalStart {
+		return awaitsSource(life) || f.awaitsAVote(life)
+	}
+	if life == nil || p.Agreed[p.side] != life.Root().Begins {
+		return false
+	}
+	shown, err := f.extent.cutAt(at.Replica, at.Pos)
+	return err != nil || f.awaitsAVoteAt(life, shown) // nothing unread convicts
+}
+
+// awaitsAVote reports whether another replica in use has yet to reach the events at which a life began.
 func (f *findings) awaitsAVote(life *lineage.Life) bool {
 	if life == nil || life.Size == 0 {
 		return false
 	}
 	first, err := life.First()
-	return err != nil || slices.ContainsFunc(f.inUse, func(e *end) bool { // nothing unread convicts
+	return err != nil || f.awaitsAVoteAt(life, first.Cut) // nothing unread convicts
+}
+
+// awaitsAVoteAt reports whether another replica in use has yet to reach some events of a life. It may come to agree with it there.
+func (f *findings) awaitsAVoteAt(life *lineage.Life, events *history.Cut) bool {
+	return slices.ContainsFunc(f.inUse, func(e *end) bool {
 		if e.life.Log == life.Log || unwritten(e.place()) {
 			return false
 		}
 		cut, err := f.extent.cutAt(e.life.Begins.Replica, e.pos)
-		return err != nil || !cut.Filled().Contains(first.Cut)
+		return err != nil || !cut.Filled().Contains(events)
 	})
 }
 
