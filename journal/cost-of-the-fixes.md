@@ -67,3 +67,24 @@ A split takes about a quarter longer, and `agree` on a big room over twice as lo
 - A node whose folder was copied or restored needs every peer once before it is ready.
 - A cluster of one node answers nothing between `admin add` and the second node's start.
 - After the upgrade every room is swept again.
+
+## The gate, against cfadaba
+
+`splitpoint bench --events 2000000 --rooms 6000 --senders 40 --rate 200000 --duration 5s --queries 80 --seed 6`, alternately on an idle machine of 32 cores, three runs each. No answer was wrong or needlessly refused.
+
+| | cfadaba | 7cb8d98 |
+| --- | --- | --- |
+| A split, p50, ms | 64, 63, 57 | 76, 81, 68 |
+| A split, the slowest of 64 | 587, 630, 472 | 457, 546, 479 |
+| A true refusal as `earlier`, p50 | 87, 76, 72 | 101, 118, 97 |
+| `agree` on a small closed room, the slowest of 9 | 1,265, 1,358, 1,358 | 162, 157, 142 |
+| Nodes, CPU-s per million records of the load | 11.5, 11.3, 10.2 | 11.4, 11.4, 10.3 |
+
+**What failed first.** On bde2f0c the like benchmark with 4 million events didn't end in 130 s, where cfadaba took 51 to 68. No test had shown it, since generated rooms have few origins. Each doubt of a log's start looked up an event for every origin on which that log was behind, and each healed finding asked for that doubt. A query took several seconds.
+
+| Change | Effect, in single runs on a busy machine |
+| --- | --- |
+| An event follows the start if its origin's previous one does, with no lookup | A split's p50 fell to 115 ms, and the whole room's query to 1.1 s |
+| `mendedInPart` tests its cheap condition first | That query's CPU fell from 1 s to 70 ms |
+
+Of those 70 ms, 50 are still `findings.doubt`, which keeps no results between calls. Keeping them wasn't tried, since the stages change the findings in between.

@@ -268,6 +268,10 @@ Two clustered Alertmanagers paged for each of four splits, through kills of both
 | Bad loads in place of drifts at a seam; both orders of a race; the tests of seams; `unread.txtar` | Yes, or stricter. |
 | Open bugs of nodes, disks and runs that became limits | They were skipped, and their replacements run. Those assert the limit, not the answer that was wanted. |
 
+### After the node was split
+
+`namespaces.sh --rate 20000`, with the default 240,000 logs, ran once more on 9f02f3ee, to see whether a quieter machine ends the lateness. The machine's load rose past 120 again, so that is still unknown. **It failed.** Acknowledgements took up to 14 s with one node faulty, some splits were listed late or never, and 76 whole histories were refused at the end, as in the run above. The load's reading back fell into the phase that cuts off all nodes, so this run doesn't show that its records were kept.
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.

@@ -6,6 +6,7 @@ Seen once, or found by reading, and not yet shown or traced. What has been shown
 
 The generated rooms that still fail are in [the wider campaign](wider-campaign.md#what-still-fails).
 
+- In `bench room big --events 2000000 --seed 5`, `bisect big --since b:1242621 --until b:1381340` names c's skip of a:2, where the benchmark expects a later drift. cfadaba names the same.
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - Two testers' random rooms with late parents, resyncs and rollbacks gave many skips that their models hadn't planted, on d583ae0 too. Some are the models' own mistakes, and the rest weren't read.
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
