@@ -119,24 +119,51 @@ What failed: doubting a log's first records only if some parent came 10 seconds 
 
 ## What still fails
 
-**The goal was 20,000 new rooms with no wrong answer, and it wasn't reached.** The strangers weren't run again.
+**The goal was 20,000 new rooms with no wrong answer, and it wasn't reached.** Each room is asked in up to six aspects.
 
-| Aspect | Rooms | Wrong on 5f848bc2, from 86000000 | Wrong on 12bc9898, from 95000000 | Misses then |
+| Commit | Rooms | From seed | Wrong answers | Misses |
 | --- | --- | --- | --- | --- |
-| `whole` | 4,019 | 0 | 0 of 1,340, from 94000000 | 2 |
-| `listed` | 4,020 | 0 | 3 | 1 |
-| `strangers` | 3,014 | 0 | | |
-| `late_with_restores` | 4,020 | 1 | 1 | 2 |
-| `late_with_none` | 4,020 | 10 | 3 | 3 |
-| `merged` | about 3,400 | 7 | 2 | 26 |
+| 5f848bc2 | 4,019 | 86000000 | 18 | 84 |
+| 12bc9898, in four aspects | 4,020 | 95000000 | 9 | 32 |
+| 3599a50f | 20,100 | 90000000 | 30 | 199 |
+| 7cb8d98a | 20,100 | 97000000 | 35 | 238 |
 
-Seven of those nine are no longer wrong, though two of them are still misses. On 79769985, 1,340 more rooms from 96000000 had one wrong answer and 11 misses, in the four aspects other than `whole` and `strangers`. Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
+Between the last two, about twenty small rules mended most of those 30 seeds, and the rate on new seeds didn't fall. Of the seeds below, 34 were wrong before those rules too, so the rest is a long tail. Mending seed by seed won't reach the goal.
 
-| Aspect or test | What is wrong | Scenario and seed |
+Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. None of these has been traced, so some may be the judge's mistakes. A listing that lacks the culprit is only a miss.
+
+| Aspect | What the judge says | Scenario and seed |
 | --- | --- | --- |
-| `late_with_none` | The oracle agrees, and an unswept query refuses | `each_migrates_in_its_own_time` 95000050 |
-| | The oracle's answer isn't an unswept query's | `healthy_lives` 96000013 |
-| `late_with_restores` | `behind` leaves out a replica, probably because a guessed restore continues its last record | `two_builds` 95000059 |
-| `TestLateCaptures` | The oracle refuses, where a query names a true `order` | `a_fault_in_a_whole_state` 1103 |
-| `listed` | An early listing gives a drift the wrong keys | `one_key_drifts_on_most_replicas` 87600012 |
-| `late_with_restores` | A miss: the sweeper doesn't list a lasting skip | `a_run_of_skipped_events` 87500008, 91000001 |
+| `late_with_none` | A false drift | `healthy_in_any_order_at_all` 97000134 |
+| `late_with_none` | A false order | `many_faults` 97000040 |
+| `late_with_none` | Agree on a late log with no hash | `one_fault_ragged` 97000211 |
+| `late_with_none` | Agree, though they end unequal | `state_that_only_own_hashes_cover` 97000243 |
+| `late_with_none` | Another answer unswept | `each_migrates_in_its_own_time` 97000292, `gaps_among_lives` 97000065 |
+| `late_with_none` | Listing: a false skipped | `healthy_in_any_order_at_all` 97000276 |
+| `late_with_none` | Listing: healed, though never equal again | `three_faults_on_one_key` 97000031 |
+| `late_with_restores` | Another answer unswept | `a_fault_among_restarts` 97000177, `a_fault_in_a_whole_board` 97000090 |
+| `late_with_restores` | Listing: healed, though never equal again | `a_run_of_skipped_events` 97000102 |
+| `listed` | Early listing: a false drift | `a_fleet_that_deploys` 97000271 |
+| `listed` | Listing: a drift in another place | `each_migrates_in_its_own_time` 97000281, `each_migrates_in_its_own_time_one_of_them_wrongly` 97000016 |
+| `listed` | Listing: a sound loader is named for an odd one | `each_migrates_in_its_own_time_one_of_them_wrongly` 97000249 |
+| `listed` | Listing: healed, though never equal again | `a_run_of_skipped_events` 97000065 |
+| `listed` | Listing: it lacks the culprit | `one_bug_many_times` 97000206 |
+| `listed` | Listing: not healed, though equal again | `many_faults` 97000092 |
+| `merged` | Another answer swept | `state_that_only_own_hashes_cover` 97000235 |
+| `merged` | Another answer unswept | `gaps_among_lives` 97000158, `one_bug_many_times` 97000086, `one_fault_ragged` 97000047, `one_key_drifts_on_most_replicas` 97000046 |
+| `merged` | Healed, though never equal again | `a_fault_in_a_whole_board` 97000004 |
+| `merged` | Listing: a false drift | `a_fault_among_lives` 97000245, `a_fault_on_a_board` 97000287 |
+| `merged` | Listing: healed, though never equal again | `one_bug_many_times` 97000097, `three_faults_on_one_key` 97000090, `two_builds` 97000214 |
+| `merged` | Listing: it lacks the culprit | `a_run_of_skipped_events` 97000030, `one_bug_many_times` 97000206 |
+| `merged` | Listing: not healed, though equal again | `one_bug_many_times` 97000299 |
+| `merged` | Listing: wrong keys for drift | `a_fleet_that_deploys` 97000285 |
+| `whole` | A drift in another place | `each_migrates_in_its_own_time` 97000281 |
+| `whole` | Agree on a late log with no hash | `one_fault_ragged` 97000077 |
+| `whole` | Another answer swept as the logs grew | `a_run_of_skipped_events` 97000216 |
+| `whole` | Not the earliest, after a skipped fault | `many_faults` 97000263 |
+
+These older seeds still fail too:
+
+- Another answer than the oracle's: [96000013 and 1103](bugs/answers-that-depend-on-the-way-of-asking.md).
+- Probably the judge's mistakes, with no twin test to show it: [90000018, 90000254, 87600012, 90000107, 90000109, 90000053 and 95000059](bugs/split-of-a-source-or-a-late-start-is-named.md).
+- A miss, where the sweeper doesn't list a lasting skip: `late_with_restores/a_run_of_skipped_events` 87500008 and 91000001.

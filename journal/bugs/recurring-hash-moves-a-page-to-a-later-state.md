@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** That is the documented meaning of a hash that recurs. The answer is true of the two places that it names, but they aren't the page's.
 
+**Probably the same.** Seeds 9102 (board 5) and 9103 (boards 29 and 58) fail in both weeks, and on cfadaba too. In the last, two replicas delete one card at once, and the bad build leaves its comment behind by whichever deletion comes first. The hash's newest place is a resync from the other wrong replica, so the answer names that one's deletion. Board 29 also has two deletions of one card, and board 5 wasn't read.
+
 **Options, neither tried.** With no `--around`, prefer the newest two places that have the same events, since those are what a product compares. That changes a documented rule. Or have the benchmark give the page's time, which leaves the trap for on-call.
 
 **Test.** None but the benchmark.
