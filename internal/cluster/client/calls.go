@@ -17,7 +17,7 @@ import (
 // callTimeout bounds a call to a node that is connected, but whose disk hangs.
 const callTimeout = 30 * time.Second
 
-// call is a question that any node can be asked.
+// call is a question that any node can be asked, also twice.
 type call[T any] func(ctx context.Context, node *wire.Peer) (T, error)
 
 // result is one node's answer.
@@ -31,6 +31,10 @@ type result[T any] struct {
 func start[T any](ctx context.Context, c *Client, node string, ask call[T], results chan<- result[T]) {
 	go func() {
 		value, err := ask(ctx, c.wire.Peer(node))
+		// The end of an old connection says nothing of a node that has restarted, so only a new one can fail a call.
+		if errors.Is(err, wire.ErrHungUp) {
+			value, err = ask(ctx, c.wire.Peer(node))
+		}
 		if err != nil {
 			err = fmt.Errorf("%s: %w", node, err)
 		}

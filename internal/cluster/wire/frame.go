@@ -84,6 +84,8 @@ var (
 	// ErrUnreachable has no code, so that a node's trouble in reaching another
 	// doesn't pass for the caller's.
 	ErrUnreachable = errors.New("unreachable")
+	// ErrHungUp is the ErrUnreachable of a working connection that was closed or reset. The node may be back already.
+	ErrHungUp = fmt.Errorf("%w", ErrUnreachable)
 )
 
 func (e *Error) Error() string { return e.Message }
