@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/scope"
@@ -70,7 +71,7 @@ func (l *listing) print(ctx context.Context, src source.Source, name, replica st
 	defer bar.Stop()
 	return inspect.Read(ctx, src, name, func(v *scope.View, room *timeline.Room) error {
 		notes = nil
-		if _, err := findLogs(room, replica); err != nil {
+		if _, err := ask.FindLogs(room, replica); err != nil {
 			return err
 		}
 		list, err := inspect.List(room, replica, l.since, l.until)

@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -21,11 +21,8 @@ func TestAPageWaitsForTheLogOfANewMember(t *testing.T) {
 		defer time.AfterFunc(3*time.Second, func() { src.changed.Store(true) }).Stop()
 
 		hash := func(x int) string { return hashOfCounts(map[string]int{"x": x, "y": 1}).String() }
-		page := &bisectCall{
-			app: &App{Stderr: io.Discard}, from: &sourceFlags{}, hashes: []string{"a=" + hash(3), "b=" + hash(2)},
-			query: verdict.Query{Room: "r", Reducer: kv.Reducer{}},
-		}
-		v := Must(page.ask(t.Context(), src))
+		page := ask.Question{Room: "r", Hashes: []string{"a=" + hash(3), "b=" + hash(2)}}
+		v := Must((&ask.Asker{Source: src, Reducer: kv.Reducer{}}).Bisect(t.Context(), page))
 		Equal(t, "the outcome "+string(v.Reason), v.Outcome, verdict.Split)
 		Equal(t, "the culprit", v.Culprit.ID.String(), "x:2")
 	})

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -75,8 +75,8 @@ func askAboutEnds(t *testing.T, before, after *counters) (*verdict.Report, error
 	for _, log := range Must(inspect.Open(t.Context(), before, "r")).Logs {
 		hashes = append(hashes, log.Replica+"="+Must(log.ProgressAt(log.End)).State.String())
 	}
-	b := &bisectCall{app: &App{Stderr: io.Discard}, from: &sourceFlags{}, hashes: hashes, query: verdict.Query{Room: "r", Reducer: kv.Reducer{}}}
-	v, err := b.ask(t.Context(), &searched{changing: &changing{Source: before, after: after}})
+	asker := &ask.Asker{Source: &searched{changing: &changing{Source: before, after: after}}, Reducer: kv.Reducer{}}
+	v, err := asker.Bisect(t.Context(), ask.Question{Room: "r", Hashes: hashes})
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ type reducerFlags struct {
 	builds  []string // BUILD=COMMAND
 	timeout time.Duration
 	shared  bool // as in process.Options
+	apart   bool // a Go reducer runs in processes of its own
 }
 
 func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
@@ -59,7 +60,7 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 	_, builtIn := r.app.Reducer.(kv.Reducer)
 	if chosen = r.app.Reducer; r.command != "" {
 		chosen = run(r.command)
-	} else if r.shared && !builtIn {
+	} else if r.apart && !builtIn {
 		chosen = namedProcess{run(ownReducerCommand()), chosen.Name()}
 	}
 	if len(r.builds) == 0 {

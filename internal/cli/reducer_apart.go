@@ -12,8 +12,8 @@ import (
 	"example.com/splitpoint/reducer/process"
 )
 
-// A sweeper runs a team's Go reducer in copies of its own program. Go can't catch an overflow
-// of the stack or an exit, nor stop a loop, so one room could otherwise end the sweeping of all.
+// A service runs a team's Go reducer in copies of its own program. Go can't catch an overflow
+// of the stack or an exit, nor stop a loop, so one room could otherwise end the work on all.
 const (
 	serveReducer = "serve-reducer"
 	// answersFD keeps the answers apart from whatever the program prints.
@@ -32,10 +32,10 @@ func newServeReducer(app *App) *cobra.Command {
 }
 
 // ownReducerCommand runs the very program of this process, even after an upgrade has replaced
-// its file, with any words that led to the sweeper's command in its arguments.
+// its file, with any words that led to the service's command in its arguments.
 func ownReducerCommand() string {
 	args := os.Args[1:]
-	before := args[:max(slices.IndexFunc(args, func(arg string) bool { return arg == "sweeper" || strings.HasPrefix(arg, "-") }), 0)]
+	before := args[:max(slices.IndexFunc(args, func(arg string) bool { return arg == "sweeper" || arg == "serve" || strings.HasPrefix(arg, "-") }), 0)]
 	words := slices.Concat([]string{fmt.Sprintf("/proc/%d/exe", os.Getpid())}, before, []string{serveReducer})
 	return fmt.Sprintf("exec %s %d>&1 >&2", render.Command(words...), answersFD)
 }

@@ -4,16 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -26,23 +24,6 @@ func (from *sourceFlags) with(ctx context.Context, work func(source.Source) erro
 	}
 	defer src.Close()
 	return work(src)
-}
-
-// findLogs is inspect.Logs, and tells whoever mistyped a name which there are.
-func findLogs(room *timeline.Room, replicas ...string) ([]*timeline.Log, error) {
-	logs, err := inspect.Logs(room, replicas...)
-	if scope.UnknownReplica(err) {
-		err = fmt.Errorf("%w; the captured ones are %s", err, render.Names(replicasOf(room)))
-	}
-	return logs, err
-}
-
-func replicasOf(room *timeline.Room) []string {
-	names := make([]string, len(room.Logs))
-	for i, log := range room.Logs {
-		names[i] = log.Replica
-	}
-	return names
 }
 
 // buffered runs work with a buffer on standard output, and keeps what it wrote even if it fails.
@@ -77,7 +58,7 @@ func namesAfter(ctx context.Context, from *sourceFlags, args []string) (names []
 	defer src.Close()
 	if len(args) > 0 {
 		if room, err := timeline.Open(ctx, src, args[0]); err == nil {
-			names = replicasOf(room)
+			names = ask.ReplicasOf(room)
 		}
 		return names
 	}

@@ -1,15 +1,14 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
 )
 
 func newShow(app *App) *cobra.Command {
@@ -30,14 +29,9 @@ says where the reducer gives something else. --json has long values in full.`,
 			return usageError{err}
 		}
 		var event *inspect.Event
-		ctx := cmd.Context()
-		err = from.with(ctx, func(src source.Source) error {
-			return reducers.replaying(ctx, func(r *replay.Replayer) error {
-				return inspect.Read(ctx, src, args[0], func(_ *scope.View, room *timeline.Room) (err error) {
-					event, err = inspect.FindEvent(room, id, r)
-					return err
-				})
-			})
+		err = withAsker(cmd.Context(), from, reducers, func(ctx context.Context, asker *ask.Asker) (err error) {
+			event, err = asker.Event(ctx, args[0], id)
+			return err
 		})
 		if err != nil {
 			return err

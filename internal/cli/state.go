@@ -8,12 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer"
 )
 
 func newState(app *App) *cobra.Command {
@@ -61,7 +60,7 @@ type stateFlags struct {
 func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
 	s := &stateFlags{app: app, from: addSourceFlags(cmd), reducers: addReducerFlags(cmd, app)}
 	cmd.Flags().Func("at", "take only the events up to `P`, an RFC 3339 time or REPLICA:POS; repeatable", func(text string) error {
-		bound, err := parseBound(text)
+		bound, err := ask.ParseBound(text)
 		s.at = append(s.at, bound)
 		return err
 	})
@@ -74,18 +73,9 @@ func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
 func readAtCut[T any](ctx context.Context, s *stateFlags, src source.Source, args []string, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
 	bar := s.app.startProgress("reading back")
 	s.query.Progress = bar.Update
-	err = s.reducers.replaying(ctx, func(r *replay.Replayer) error {
-		return inspect.Read(ctx, src, args[0], func(_ *scope.View, room *timeline.Room) error {
-			found, points = nil, nil
-			logs, err := findLogs(room, args[1:]...)
-			if err == nil {
-				points, err = inspect.Match(logs, r, s.at...)
-			}
-			if err == nil {
-				found, err = read(points)
-			}
-			return err
-		})
+	err = s.reducers.with(ctx, func(r reducer.Reducer) (err error) {
+		found, points, err = ask.ReadAt(ctx, &ask.Asker{Source: src, Reducer: r}, ask.Cut{Room: args[0], Replicas: args[1:], At: s.at}, read)
+		return err
 	})
 	bar.Stop()
 	for i, p := range points {

@@ -2,16 +2,16 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/cli/host"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/reducer"
+	"example.com/splitpoint/reducer/kv"
 )
 
 func newSweeper(app *App) *cobra.Command {
@@ -43,49 +43,34 @@ over from one that stops. They keep nothing that they can't work out again.`,
 
 // sweeperFlags are those that `up` passes on to its sweepers.
 type sweeperFlags struct {
-	reducers *reducerFlags
-	rooms    []string // PREFIX=COMMAND
+	reducers *roomReducerFlags
 	webhook  *webhookFlags
 }
 
 func addSweeperFlags(cmd *cobra.Command, app *App) *sweeperFlags {
-	s := &sweeperFlags{reducers: addReducerFlags(cmd, app), webhook: addWebhookFlags(cmd)}
-	s.reducers.shared = true
-	cmd.Flags().StringArrayVar(&s.rooms, "room-cmd", nil, "as --reducer-cmd, for the rooms whose names start with a prefix: `PREFIX=COMMAND`, repeatable")
-	return s
+	return &sweeperFlags{reducers: addRoomReducerFlags(cmd, app), webhook: addWebhookFlags(cmd)}
 }
 
 // with fills in the options' reducers and webhook, for as long as work runs. It starts no process by itself.
 func (s *sweeperFlags) with(ctx context.Context, options *host.SweeperOptions, work func() error) (err error) {
-	options.Delivery, err = s.webhook.open()
+	options.Delivery, err = s.webhook.open(s.shell)
 	if err != nil {
 		return err
 	}
-	byPrefix := map[string]*reducerFlags{"": s.reducers}
-	for _, text := range s.rooms {
-		prefix, command, _ := strings.Cut(text, "=")
-		if strings.TrimSpace(command) == "" || byPrefix[prefix] != nil {
-			return usagef("--room-cmd %q: want PREFIX=COMMAND, once for each prefix", text)
-		}
-		flags := *s.reducers
-		flags.command, flags.builds, byPrefix[prefix] = command, nil, &flags
-	}
-	options.Reducers = map[string]reducer.Reducer{}
-	for prefix, flags := range byPrefix {
-		chosen, finish, failed := flags.open(ctx)
-		if failed != nil {
-			return failed
-		}
-		defer func() { err = errors.Join(err, finish()) }()
-		options.Reducers[prefix] = chosen
-	}
-	return work()
+	return s.reducers.withAll(ctx, func(byPrefix map[string]reducer.Reducer) error {
+		options.Reducers = byPrefix
+		return work()
+	})
 }
 
-func (s *sweeperFlags) args() []string {
-	args := slices.Concat(s.reducers.args(), s.webhook.args())
-	for _, text := range s.rooms {
-		args = append(args, "--room-cmd", text)
+// shell is for an alert's command. It names no source, since the reader has a credential of their own.
+func (s *sweeperFlags) shell(room string) ask.Shell {
+	flags := s.reducers.of(room)
+	shell := ask.Shell{ReducerFlags: flags.args()}
+	if _, isStock := flags.app.Reducer.(kv.Reducer); !isStock {
+		shell.Program = flags.app.program()
 	}
-	return args
+	return shell
 }
+
+func (s *sweeperFlags) args() []string { return slices.Concat(s.reducers.args(), s.webhook.args()) }

@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/sweep"
 )
 
@@ -19,6 +23,7 @@ const defaultWebhookFormat = "split"
 type webhookFlags struct {
 	format, template string
 	urls, headers    []string
+	link             string
 }
 
 func addWebhookFlags(cmd *cobra.Command) *webhookFlags {
@@ -27,8 +32,24 @@ func addWebhookFlags(cmd *cobra.Command) *webhookFlags {
 	flags.StringVar(&w.format, "webhook-format", defaultWebhookFormat, "the body's `FORMAT`: split, with a post for each, or alertmanager, with one for each group")
 	flags.StringVar(&w.template, "webhook-template", "", "post each group as the JSON in `FILE`, whose strings are Go templates")
 	flags.StringArrayVar(&w.headers, "webhook-header", nil, "send the header `'NAME: VALUE'`, in which ${VARIABLE} is taken from the environment; repeatable")
+	flags.Func("link", "link each post to its incident's page, on the 'splitpoint serve' at `URL`", func(text string) error {
+		root, err := parseServeURL(text)
+		if err == nil {
+			w.link = root.String()
+		}
+		return err
+	})
 	cmd.MarkFlagsMutuallyExclusive("webhook-format", "webhook-template")
 	return w
+}
+
+// parseServeURL reads where serve is. It drops a query and a password, so that pasting the line which serve prints puts no token in links.
+func parseServeURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || !slices.Contains([]string{"http", "https"}, u.Scheme) {
+		return nil, errors.New("want an http or https URL")
+	}
+	return &url.URL{Scheme: u.Scheme, Host: u.Host, Path: strings.TrimSuffix(u.Path, "/") + "/"}, nil
 }
 
 // variable returns the URLs as the environment gives them, with spaces in between. It is no flag's default, since the help would print it.
@@ -43,9 +64,9 @@ func (w *webhookFlags) variable() string {
 	return strings.Join(urls, " ")
 }
 
-func (w *webhookFlags) open() (sweep.Delivery, error) {
+func (w *webhookFlags) open(shell func(room string) ask.Shell) (sweep.Delivery, error) {
 	urls := strings.Fields(w.variable())
-	if len(urls) == 0 && len(w.args()) > 0 {
+	if len(urls) == 0 && len(w.formArgs()) > 0 {
 		return sweep.Delivery{}, usagef("the webhook has no URL: give --webhook or $%s", launch.WebhookVariable)
 	}
 	form, err := w.form()
@@ -59,6 +80,7 @@ func (w *webhookFlags) open() (sweep.Delivery, error) {
 	if err != nil {
 		return sweep.Delivery{}, err
 	}
+	form.Pointers = sweep.Pointers{Serve: w.link, Shell: shell}
 	delivery := sweep.Delivery{Groups: form.Groups, Repeats: form.Repeats}
 	for _, url := range urls {
 		receiver, err := sweep.Webhook(url, header, form)
@@ -109,7 +131,15 @@ func (w *webhookFlags) header() (_ http.Header, err error) {
 }
 
 // args returns the flags for a sweeper that we start, but for the URL.
-func (w *webhookFlags) args() (args []string) {
+func (w *webhookFlags) args() []string {
+	if w.link == "" {
+		return w.formArgs()
+	}
+	return append(w.formArgs(), "--link", w.link)
+}
+
+// formArgs returns the flags that are a mistake without a URL.
+func (w *webhookFlags) formArgs() (args []string) {
 	if w.format != defaultWebhookFormat {
 		args = append(args, "--webhook-format", w.format)
 	}

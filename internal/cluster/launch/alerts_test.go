@@ -174,7 +174,9 @@ func TestUpPassesATemplateAndHeadersOn(t *testing.T) {
 	run(t, 0, badDeploy(1), "record", "--complete", "--cluster", filepath.Join(dir, "cluster.json"))
 	authorization, body := next()
 	Equal(t, "authorization", authorization, "Bearer sesame")
-	Equal(t, "body", body, `{"text":"1 new split in 1 room: misapplied, on build v2. Start with: splitpoint bisect deploy-0"}`)
+	body = regexp.MustCompile(`@[0-9a-f]{8}`).ReplaceAllString(body, "@TAG") // which goes by the time of recording
+	program := filepath.Base(os.Args[0])                                     // which has a reducer of its own
+	Equal(t, "body", body, `{"text":"1 new split in 1 room: misapplied, on build v2. Start with: `+program+` bisect deploy-0 --incident a:5@TAG"}`)
 }
 
 func TestTheAlertRules(t *testing.T) {

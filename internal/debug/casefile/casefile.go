@@ -5,7 +5,7 @@
 // whose attachment is this JSON:
 //
 //	version   1
-//	report    the original one, without the values that the records give again
+//	report    the original one, without large values, or those of its outcomes, which the records give again
 //	expected  for a misapplied event, the hash of its keys as they should have been
 //	lasting   the same, for the lasting split
 package casefile
@@ -65,7 +65,8 @@ func decode(attachment []byte) (*Case, error) {
 	return &c, nil
 }
 
-func (c *Case) culprits() []*verdict.Culprit {
+// Culprits returns the splits that the case proves.
+func (c *Case) Culprits() []*verdict.Culprit {
 	if c.Report.Lasting != nil {
 		return []*verdict.Culprit{c.Report.Culprit, c.Report.Lasting}
 	}

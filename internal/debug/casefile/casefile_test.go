@@ -220,7 +220,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"version":1,"report":{"room":"r","culprit":{"id":"a:1","kind":"order"}}}`))
 	f.Add([]byte(`{"version":2}`))
 	f.Fuzz(func(t *testing.T, attachment []byte) {
-		if c, err := decode(attachment); err == nil && (c.Version != version || c.culprits()[0] == nil) {
+		if c, err := decode(attachment); err == nil && (c.Version != version || c.Culprits()[0] == nil) {
 			t.Errorf("accepted %+v", c)
 		}
 	})

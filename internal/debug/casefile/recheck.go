@@ -26,6 +26,8 @@ type Recheck struct {
 	Original *verdict.Culprit `json:"-"`
 }
 
+const everyByte = "Every byte of the file."
+
 var proofs = map[verdict.Kind]string{
 	verdict.Misapplied: "Replayed from the same inputs, twice, the event doesn't give what the replica recorded.",
 	verdict.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
@@ -91,20 +93,26 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
 	}
-	recheck := &Recheck{Rechecked: []string{"Every byte of the file."}, Taken: c.taken(), Original: culprit}
+	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(), Original: culprit}
 	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
 		return nil, nil, err
 	}
 	switch {
 	case report.Outcome == verdict.Split:
 		recheck.Rechecked = append(recheck.Rechecked, proofs[report.Culprit.Kind])
-		report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
-		report.Unheard, report.Begins = original.Unheard, original.Begins
+		c.copyContext(report)
 	case report.Outcome == verdict.Agree && recheck.worth() != mended:
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
 		report.Outcome, report.Reason = verdict.Refused, source.Reducer
 	}
 	return report, recheck, nil
+}
+
+// copyContext gives a report what only the original query knew.
+func (c *Case) copyContext(report *verdict.Report) {
+	original := &c.Report
+	report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
+	report.Unheard, report.Begins = original.Unheard, original.Begins
 }
 
 func (c *Case) taken() []string {

@@ -23,6 +23,9 @@ import (
 // MaxBytes is what a case is cut down to. Only the culprit's own records can take it past that.
 const MaxBytes = 5_000_000
 
+// maxValueBytes is the most of a split's values that a case keeps for readers who lack its reducer.
+const maxValueBytes = 64 << 10
+
 // reaches are the numbers of records to keep before each one that matters, in
 // the order tried. The proof tries the reducer on these neighbours.
 var reaches = []history.Pos{256, 32, 4, 0}
@@ -30,6 +33,7 @@ var reaches = []history.Pos{256, 32, 4, 0}
 // Write saves the case of a report's culprit, and returns its size. The file
 // appears only once the culprit has been proved from it.
 func Write(ctx context.Context, path string, src source.Source, report *verdict.Report, r reducer.Reducer) (int64, error) {
+	report = narrow(report)
 	head, err := src.Head(ctx, report.Room)
 	if err != nil {
 		return 0, err
@@ -71,6 +75,17 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 	return written.Bytes, disk.SyncDir(disk.OS(), filepath.Dir(path))
 }
 
+// narrow makes a report's incident its culprit, so that a fix for it isn't held to the room's other splits.
+// It is then marked as Quick: real, and not known to be the earliest.
+func narrow(report *verdict.Report) *verdict.Report {
+	narrowed := *report
+	narrowed.Incident = nil
+	if report.Incident != nil && report.Incident != report.Culprit {
+		narrowed.Culprit, narrowed.Lasting, narrowed.Quick = report.Incident, nil, true
+	}
+	return &narrowed
+}
+
 func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {
 	c := &Case{Version: version, Report: *report}
 	c.Report.Culprit, c.Report.Lasting = slim(report.Culprit), slim(report.Lasting)
@@ -106,6 +121,13 @@ func slim(c *verdict.Culprit) *verdict.Culprit {
 	}
 	kept := *c
 	kept.Evidence, kept.Outcomes = verdict.Evidence{Pair: c.Evidence.Pair}, slices.Clone(c.Outcomes)
+	size := 0
+	for _, value := range c.Evidence.Values {
+		size += len(value.Key) + len(value.Before) + len(value.Expected) + len(value.Actual)
+	}
+	if size <= maxValueBytes {
+		kept.Evidence.Values = c.Evidence.Values
+	}
 	for i := range kept.Outcomes {
 		kept.Outcomes[i].After = nil
 	}
@@ -122,7 +144,7 @@ func recordOf(room *timeline.Room, replica string, pos history.Pos) (*timeline.E
 
 // ranges picks the records to keep. The smallest cases hold only the two replicas of each proof.
 func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.Range, err error) {
-	for _, culprit := range c.culprits() {
+	for _, culprit := range c.Culprits() {
 		landmarks, err := inspect.Landmarks(inspect.Involved(room, &c.Report, culprit), culprit)
 		if err != nil {
 			return nil, err

@@ -11,6 +11,8 @@ import (
 type Step struct {
 	Why     string `json:"why"`
 	Command string `json:"command"` // quoted for a shell
+	// Address asks serve the same, if that has a page for it.
+	Address string `json:"-"`
 }
 
 var bareWord = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\w@+:,./-][\w@+:,./=-]*$`) })

@@ -131,8 +131,6 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 	for i, p := range post {
 		findings[i] = p.asPosted()
 		if s.options.Delivery.Repeats {
-			// Found may be by a clock that is ahead, and Alertmanager rejects an alert that ends before it starts.
-			findings[i].FiresUntil = later(p.Found, time.Now()).Add(alertFor).Truncate(time.Second)
 			alerts[p] = new(findings[i])
 		}
 	}
@@ -151,6 +149,9 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 			for incident, e := range l.entries {
 				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
 					e.Announced, e.Owed, e.Alert, l.unsaved = true, nil, alerts[p], true
+					if e.Over && e.Alert != nil {
+						e.Alert = e.Alert.endingIn(healedAlertFor)
+					}
 				}
 			}
 		}

@@ -66,7 +66,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	culprits := listing.Splits
 	s.mu.Lock()
 	f := s.files[room]
-	if len(culprits) > 0 || listing.Suspect != nil {
+	if len(culprits) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
 		f = s.open(room)
 	}
 	var listed, found, crowded []Finding
@@ -97,13 +97,14 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	}
 	f.lock()
 	defer f.unlock()
-	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 {
+	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 && listing.Unexplained == "" {
 		return nil
 	}
 	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
 		crowded = listed
 	}
-	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded)
+	mayDiffer := !complete || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
+	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded, mayDiffer)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
 	}

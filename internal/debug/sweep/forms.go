@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/template"
 	"time"
@@ -17,9 +18,10 @@ import (
 
 // Form is what a webhook's receiver wants.
 type Form struct {
-	Groups  bool // a post holds the findings of one cause
-	Repeats bool // the receiver forgets, and takes a repeat for the same alert
-	body    func([]Finding) (any, error)
+	Groups   bool // a post holds the findings of one cause
+	Repeats  bool // the receiver forgets, and takes a repeat for the same alert
+	Pointers Pointers
+	body     func([]Finding, Pointers) (any, error)
 }
 
 // Forms are those that are built in, by name. They hold names, and nothing of a payload or a value.
@@ -28,7 +30,7 @@ var Forms = map[string]Form{
 	"alertmanager": {body: alertmanagerBody, Groups: true, Repeats: true},
 }
 
-func splitBody(findings []Finding) (any, error) {
+func splitBody(findings []Finding, pointers Pointers) (any, error) {
 	f := findings[0]
 	return struct {
 		Format int    `json:"format"`
@@ -41,17 +43,19 @@ func splitBody(findings []Finding) (any, error) {
 		ShownBy  string            `json:"cause,omitempty"`
 		Unlisted int               `json:"unlisted,omitempty"`
 		Suspect  *Suspicion        `json:"suspect,omitempty"`
-	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect}, nil
+		Link     string            `json:"link,omitempty"`
+	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect, pointers.Link(&f)}, nil
 }
 
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
 // counts them across posts and sweepers, and takes a repeat for the same alert.
-func alertmanagerBody(findings []Finding) (any, error) {
+func alertmanagerBody(findings []Finding, pointers Pointers) (any, error) {
 	type alert struct {
 		Labels      map[string]string `json:"labels"`
 		Annotations map[string]string `json:"annotations"`
 		StartsAt    time.Time         `json:"startsAt"`
 		EndsAt      time.Time         `json:"endsAt"`
+		Link        string            `json:"generatorURL,omitempty"`
 	}
 	alerts := make([]alert, len(findings))
 	for i, f := range findings {
@@ -63,9 +67,12 @@ func alertmanagerBody(findings []Finding) (any, error) {
 			},
 			Annotations: map[string]string{
 				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + f.Suspect.caveat() + andUnlisted(f.Unlisted) + ".",
-				"command": bisectCommand(f.Room),
+				"command": pointers.command(&f),
 			},
-			StartsAt: f.Found.UTC(), EndsAt: f.FiresUntil.UTC(),
+			StartsAt: f.Found.UTC(), EndsAt: f.endsAt().UTC(), Link: pointers.Link(&f),
+		}
+		if link := alerts[i].Link; link != "" {
+			alerts[i].Annotations["link"] = link
 		}
 	}
 	return alerts, nil
@@ -89,37 +96,31 @@ func andUnlisted(incidents int) string {
 	return fmt.Sprintf(" (and %s, too many to post)", render.Count(incidents, "more incident"))
 }
 
-func bisectCommand(room string) string {
-	if strings.HasPrefix(room, "-") {
-		return render.Command("splitpoint", "bisect", "--", room)
-	}
-	return render.Command("splitpoint", "bisect", room)
-}
-
 // templateData is what a template is given.
 type templateData struct {
-	Summary, Command     string
-	Group, Kind, Build   string
-	Builds               []string
-	Payload, Room, First string
-	Splits, Rooms        int
-	Unlisted             int
-	Readings             []verdict.Reading
-	Servers              []Server
-	Findings             []templateFinding
+	Summary, Command, Link string
+	Group, Kind, Build     string
+	Builds                 []string
+	Payload, Room, First   string
+	Splits, Rooms          int
+	Unlisted               int
+	Readings               []verdict.Reading
+	Servers                []Server
+	Findings               []templateFinding
 }
 
 // templateFinding lets a template ask `if .Healed`, which holds only where the records prove it.
 type templateFinding struct {
 	Finding
-	Healed  bool
-	Healing string // yes, no or unknown
+	Healed        bool
+	Healing       string // yes, no or unknown
+	Command, Link string
 }
 
-func templateFindings(findings []Finding) []templateFinding {
+func templateFindings(findings []Finding, pointers Pointers) []templateFinding {
 	all := make([]templateFinding, len(findings))
 	for i, f := range findings {
-		all[i] = templateFinding{f, f.Healed == verdict.Healed, f.Healed.String()}
+		all[i] = templateFinding{f, f.Healed == verdict.Healed, f.Healed.String(), pointers.command(&f), pointers.Link(&f)}
 	}
 	return all
 }
@@ -130,7 +131,7 @@ func Template(document []byte) (Form, error) {
 	if !json.Valid(document) {
 		return Form{}, errors.New("it is not JSON")
 	}
-	body := func(findings []Finding, execute func(*template.Template, io.Writer, any) error) (any, error) {
+	body := func(findings []Finding, pointers Pointers, execute func(*template.Template, io.Writer, any) error) (any, error) {
 		var value any
 		decoder := json.NewDecoder(bytes.NewReader(document))
 		decoder.UseNumber()
@@ -139,18 +140,22 @@ func Template(document []byte) (Form, error) {
 		}
 		g, unlisted := groupsOf(findings)[0], CountUnlisted(findings)
 		cause := headline(g.Kind, g.Cause) + findings[0].Suspect.caveat() // a group has suspects alone, or none
+		start := &findings[slices.IndexFunc(findings, func(f Finding) bool { return f.Room == g.Room })]
 		return expand(value, execute, &templateData{
 			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), cause) + andUnlisted(unlisted),
 			Readings: g.Readings, Unlisted: unlisted,
-			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
-			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings),
+			Command: pointers.command(start), Link: pointers.Link(start),
+			Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
+			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings, pointers),
 		})
 	}
-	form := Form{Groups: true, body: func(findings []Finding) (any, error) { return body(findings, executeOrSummarize) }}
+	form := Form{Groups: true, body: func(findings []Finding, pointers Pointers) (any, error) {
+		return body(findings, pointers, executeOrSummarize)
+	}}
 	// A mistake should show now, and not in an incident.
-	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}}}}, (*template.Template).Execute)
+	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}}}}, Pointers{}, (*template.Template).Execute)
 	if err == nil {
-		_, err = body(sampleFindings(), rehearse)
+		_, err = body(sampleFindings(), Pointers{}, rehearse)
 	}
 	return form, err
 }

@@ -15,7 +15,7 @@ func TestEachIncidentOnOneEventIsAnAlertOfItsOwn(t *testing.T) {
 		return Finding{Room: "r", Incident: Incident{Kind: verdict.Duplicate, ID: "x:1", Replica: "b", Shown: shown, Nth: nth}, Found: found}
 	}
 	now := time.Now()
-	body := Must(alertmanagerBody([]Finding{repeat(1, 0, now), repeat(1, 1, now), repeat(2, 0, now), repeat(1, 0, now.Add(time.Minute))}))
+	body := Must(alertmanagerBody([]Finding{repeat(1, 0, now), repeat(1, 1, now), repeat(2, 0, now), repeat(1, 0, now.Add(time.Minute))}, Pointers{}))
 	var alerts []struct{ Labels json.RawMessage }
 	Check(json.Unmarshal(Must(json.Marshal(body)), &alerts))
 	distinct := map[string]bool{}

@@ -54,7 +54,8 @@ type ledger struct {
 
 // enter sets Found in each finding, and returns the splits that no sweeper had listed.
 // Those of crowded that are no longer listed only made way, and still get their post.
-func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Finding) (fresh []Finding, err error) {
+// A split may leave the list unhealed, as when its records expire, so its alert goes on while the room differs.
+func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Finding, roomDiffers bool) (fresh []Finding, err error) {
 	if err := l.load(ctx, nodes); err != nil {
 		return nil, err
 	}
@@ -70,6 +71,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 			fresh = append(fresh, f)
 		}
 		l.set(&e.Suspected, neverListed && f.Suspect != nil)
+		l.followAlert(e, f)
 		l.set(&e.Over, f.Healed == verdict.Healed)
 		l.set(&e.Gone, false)
 		e.Owed, e.watched = nil, true
@@ -82,6 +84,9 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 	for _, e := range unlisted {
 		l.set(&e.Over, true)
 		l.set(&e.Gone, true)
+		if !roomDiffers {
+			l.resolveAlert(e)
+		}
 	}
 	if excess := len(l.entries) - maxEntries; excess > 0 {
 		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })

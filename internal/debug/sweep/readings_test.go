@@ -30,7 +30,7 @@ func TestEachFormSaysWhatIsNotSureAndWhatIsNotPosted(t *testing.T) {
 			summary:                    Forms["alertmanager"],
 			summary + " false unknown": Must(Template([]byte(`"{{.Summary}}{{range .Findings}} {{.Healed}} {{.Healing}}{{end}}"`))),
 		} {
-			if body := string(Must(json.Marshal(Must(form.body(w.posts[0]))))); !strings.Contains(body, want) {
+			if body := string(Must(json.Marshal(Must(form.body(w.posts[0], Pointers{}))))); !strings.Contains(body, want) {
 				t.Errorf("%s lacks %s", body, want)
 			}
 		}

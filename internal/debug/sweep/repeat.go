@@ -1,24 +1,69 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // Alertmanager keeps alerts only in memory, and its instances don't pass them on. Its API asks
 // clients to send each one again while it fires, and for five minutes after it has resolved.
 const (
-	alertFor    = time.Hour
 	resolvedFor = 5 * time.Minute
 	repeatEvery = 30 * time.Second
+	// alertLease is how long an alert outlives its last repeat, so that an outage of the sweepers doesn't pass for a healing.
+	alertLease = time.Hour
+	// healedAlertFor is how long the alert fires of a split that had healed before it was posted. Its bug is
+	// still there, and Alertmanager tells nobody of an alert that resolves within its group's waits.
+	healedAlertFor = 10 * time.Minute
 )
 
+// lasts reports whether a finding was posted as an alert that has no end yet.
+func (f *Finding) lasts() bool { return f != nil && f.FiresUntil.IsZero() }
+
 // needsRepeats reports whether a finding was posted as an alert that still fires, or has only just resolved.
-func (f *Finding) needsRepeats() bool { return f != nil && time.Since(f.FiresUntil) < resolvedFor }
+func (f *Finding) needsRepeats() bool {
+	return f.lasts() || f != nil && time.Since(f.FiresUntil) < resolvedFor
+}
+
+// endsAt is when Alertmanager is to resolve an alert, if it hears no more of it.
+func (f *Finding) endsAt() time.Time {
+	if f.lasts() {
+		return f.endingIn(alertLease).FiresUntil
+	}
+	return f.FiresUntil
+}
+
+// endingIn returns a copy of an alert that has an end.
+func (f Finding) endingIn(d time.Duration) *Finding {
+	// Found may be by a clock that is ahead, and Alertmanager rejects an alert that ends before it starts.
+	f.FiresUntil = later(f.Found, time.Now()).Add(d).Truncate(time.Second)
+	return &f
+}
+
+// resolveAlert ends an entry's alert, unless it has an end.
+func (l *ledger) resolveAlert(e *entry) {
+	if e.Alert.lasts() {
+		e.Alert, l.unsaved = e.Alert.endingIn(0), true
+	}
+}
+
+// followAlert resolves a listed split's alert once it has healed, and fires it again if its damage has come back.
+func (l *ledger) followAlert(e *entry, listed Finding) {
+	switch {
+	case listed.Healed == verdict.Healed:
+		l.resolveAlert(e)
+	case e.Over && e.Announced:
+		again := *cmp.Or(e.Alert, new(listed.asPosted()))
+		again.Found, again.FiresUntil = e.Found, time.Time{}
+		e.Alert, l.unsaved = &again, true
+	}
+}
 
 // repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no node, and no other receiver.
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {

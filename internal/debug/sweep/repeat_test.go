@@ -39,7 +39,7 @@ func (a *alertmanager) receive(ctx context.Context, post []Finding) error {
 		Labels json.RawMessage
 		EndsAt time.Time
 	}
-	Check(json.Unmarshal(Must(json.Marshal(Must(alertmanagerBody(post)))), &alerts))
+	Check(json.Unmarshal(Must(json.Marshal(Must(alertmanagerBody(post, Pointers{})))), &alerts))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, alert := range alerts {
@@ -65,19 +65,78 @@ func (a *alertmanager) want(t *testing.T, when string, firing, resolved int) {
 	Equal(t, "alerts firing and resolved "+when, [2]int{fires[true], fires[false]}, [2]int{firing, resolved})
 }
 
-func TestAnAlertIsRepeatedUntilFiveMinutesAfterItResolves(t *testing.T) {
+// list has the room "r" list one split.
+func (w *world) list(healed verdict.Healing) {
+	split := &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Healed: healed}
+	w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{split} })
+}
+
+// wantRepeated lets time pass, and checks what an instance that restarts then is told.
+func (a *alertmanager) wantRepeated(t *testing.T, after time.Duration, when string, firing, resolved int) {
+	t.Helper()
+	time.Sleep(after)
+	a.restart(nil)
+	time.Sleep(repeatEvery + time.Second)
+	a.want(t, when, firing, resolved)
+}
+
+func TestAnAlertFiresWhileItsSplitLastsAndIsRepeatedForFiveMinutesMore(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
-		w.split("r")
-		began := time.Now()
-		for _, step := range []struct{ minute, firing, resolved int }{{1, 1, 0}, {58, 1, 0}, {63, 0, 1}, {66, 0, 0}} {
-			time.Sleep(time.Until(began.Add(time.Duration(step.minute) * time.Minute)))
-			a.restart(nil)
-			time.Sleep(repeatEvery + time.Second)
-			a.want(t, "after "+time.Since(began).String(), step.firing, step.resolved)
-			w.change("r", func(r *counters) { r.splitsAt = nil }) // the alert outlives the split's records
-		}
+		w.list(verdict.Unhealed)
+		a.wantRepeated(t, time.Minute, "at first", 1, 0)
+		a.wantRepeated(t, alertLease+2*resolvedFor, "past its first lease", 1, 0)
+		w.list(verdict.HealingUnknown)
+		a.wantRepeated(t, promise, "while nothing proves a healing", 1, 0)
+		w.list(verdict.Healed)
+		a.wantRepeated(t, promise, "once it has healed", 0, 1)
+		a.wantRepeated(t, 2*time.Minute, "a little later", 0, 1)
+		a.wantRepeated(t, 3*time.Minute, "in the end", 0, 0)
+		w.list(verdict.Unhealed)
+		a.wantRepeated(t, promise, "when its damage is back", 1, 0)
+	})
+}
+
+func TestAnAlertOutlivesItsRecordsWhileTheRoomDiffers(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		w.change("r", func(r *counters) { r.found.Listing = verdict.Listing{Unexplained: "a and b differ"} })
+		a.wantRepeated(t, 2*resolvedFor, "after expiry", 1, 0)
+		crash()
+		w.startSweeper()
+		a.wantRepeated(t, 2*resolvedFor, "after a takeover", 1, 0)
+		w.change("r", func(r *counters) { r.found.Listing = verdict.Listing{} })
+		a.wantRepeated(t, promise, "once the replicas are equal", 0, 1)
+	})
+}
+
+func TestASplitThatHealedBeforeItsPostPagesBriefly(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		w.startSweeper()
+		w.list(verdict.Healed)
+		a.wantRepeated(t, healedAlertFor-2*time.Minute, "at first", 1, 0)
+		a.wantRepeated(t, 3*time.Minute, "after its time", 0, 1)
+	})
+}
+
+func TestTheNextSweeperResolvesWhatHealedWhileNoneRan(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		crash()
+		w.list(verdict.Healed)
+		time.Sleep(alertLease / 2)
+		a.want(t, "in the outage", 1, 0)
+		w.startSweeper()
+		time.Sleep(promise + repeatEvery)
+		a.want(t, "after it", 0, 1)
 	})
 }
 
@@ -103,8 +162,9 @@ func TestTheNextSweeperRepeatsAnAlertAsItWasPosted(t *testing.T) {
 			a.restart(nil)
 			time.Sleep(repeatEvery + time.Second)
 			a.want(t, "after a restart", 1, 0)
-			time.Sleep(50 * time.Minute)
-			a.want(t, "an hour after the first post", 0, 1)
+			w.list(verdict.Healed)
+			time.Sleep(promise + repeatEvery)
+			a.want(t, "once it has healed", 0, 1)
 		})
 	}
 }
@@ -134,15 +194,15 @@ func TestAnAlertmanagerThatHangsHoldsUpNoOtherAndCatchesUp(t *testing.T) {
 	})
 }
 
-func TestAnAlertFiresForAnHourHoweverLongNobodyTookIt(t *testing.T) {
+func TestAnAlertFiresHoweverLongNobodyTookIt(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		a.restart(func(context.Context, []Finding) error { return io.EOF })
 		w.startSweeper()
 		w.split("r")
-		time.Sleep(alertFor + 2*resolvedFor)
+		time.Sleep(alertLease + 2*resolvedFor)
 		a.restart(nil)
-		time.Sleep(alertFor - time.Minute)
+		time.Sleep(alertLease - time.Minute)
 		a.want(t, "at last", 1, 0)
 	})
 }

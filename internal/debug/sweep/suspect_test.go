@@ -53,7 +53,7 @@ func TestEachFormPostsASuspectWithoutBlame(t *testing.T) {
 			"suspect [] [] x:1 []":                                             template("{{.Kind}} [{{.Build}}] [{{(index .Servers 0).Replica}}] {{range .Findings}}{{.ID}} [{{.Replica}}]{{end}}"),
 			"b earlier":                                                        template("{{range .Findings}}{{with .Suspect}}{{.Replica}} {{.Reason}}{{end}}{{end}}"),
 		} {
-			if body := string(Must(json.Marshal(Must(form.body(w.posts[0]))))); !strings.Contains(body, want) {
+			if body := string(Must(json.Marshal(Must(form.body(w.posts[0], Pointers{}))))); !strings.Contains(body, want) {
 				t.Errorf("%s lacks %s", body, want)
 			}
 		}

@@ -40,7 +40,7 @@ func Webhook(target string, header http.Header, form Form) (Receiver, error) {
 	// Following a redirect would turn the POST into a GET, which passes for success, or send names to another host.
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return func(ctx context.Context, findings []Finding) error {
-		value, err := form.body(findings)
+		value, err := form.body(findings, form.Pointers)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,7 @@ func TestWebhook(t *testing.T) {
 
 func TestATemplateKeepsNamesInTheirStrings(t *testing.T) {
 	form := Must(Template([]byte(`{"id":12345678901234567890,"blocks":[{"text":"{{.Splits}} from {{.Room}}"}]}`)))
-	body := Must(json.Marshal(Must(form.body([]Finding{{Room: `","x":"{{.Kind}}`}}))))
+	body := Must(json.Marshal(Must(form.body([]Finding{{Room: `","x":"{{.Kind}}`}}, Pointers{}))))
 	Equal(t, "body", string(body), `{"blocks":[{"text":"1 from \",\"x\":\"{{.Kind}}"}],"id":12345678901234567890}`)
 	for _, bad := range []string{`{"a":{{.Splits}}}`, `["{{.Nope}}"]`, `{"a":"{{"}`, ``} {
 		if _, err := Template([]byte(bad)); err == nil {
@@ -76,7 +76,7 @@ func TestAMistakeInAnyBranchOfATemplateShowsAtTheStart(t *testing.T) {
 
 func TestATemplateThatFailsOnOneIncidentStillPostsIt(t *testing.T) {
 	form := Must(Template([]byte(`{"to":"on-call","text":"{{if .Build}}{{slice .Build 0 7}}{{end}}"}`)))
-	body := Must(form.body([]Finding{{Room: "r", Incident: Incident{Kind: "order"}, Cause: Cause{Build: "v2"}}})).(map[string]any)
+	body := Must(form.body([]Finding{{Room: "r", Incident: Incident{Kind: "order"}, Cause: Cause{Build: "v2"}}}, Pointers{})).(map[string]any)
 	if text := body["text"].(string); body["to"] != "on-call" || !strings.Contains(text, "splitpoint bisect r") {
 		t.Errorf("got %v", body)
 	}

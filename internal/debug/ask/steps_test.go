@@ -1,4 +1,4 @@
-package cli
+package ask
 
 import (
 	"testing"
@@ -10,7 +10,6 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
-	"example.com/splitpoint/reducer/process"
 )
 
 func TestARefusalsFirstStepProvesItsLead(t *testing.T) {
@@ -28,10 +27,10 @@ func TestARefusalsFirstStepProvesItsLead(t *testing.T) {
 		"a page": {verdict.Report{Reason: source.Gap, Lead: lead(), Whole: &verdict.Range{Since: "b:6"}}, true,
 			"splitpoint bisect r --local data --hash a=1 --hash b=2 --around 1970-01-01T00:00:01Z --since b:6"},
 	} {
-		b := &bisectCall{app: &App{}, from: &sourceFlags{local: "data"}, reducers: &reducerFlags{command: "python3 kv.py", timeout: process.DefaultTimeout}}
+		b := adviser{Asker: &Asker{Shell: Shell{SourceFlags: []string{"--local", "data"}, ReducerFlags: []string{"--reducer-cmd", "python3 kv.py"}}}}
 		v := &render.Verdict{Report: &c.report}
-		if b.query.Room = "r"; c.paged {
-			b.hashes, b.around, v.Alert = []string{"a=1", "b=2"}, time.Unix(1, 0).UTC(), &inspect.Alert{Meaning: inspect.Incomparable}
+		if b.asked.Room = "r"; c.paged {
+			b.asked.Hashes, b.asked.Around, v.Alert = []string{"a=1", "b=2"}, time.Unix(1, 0).UTC(), &inspect.Alert{Meaning: inspect.Incomparable}
 		}
 		c.report.Outcome, c.report.Room = verdict.Refused, "r"
 		Equal(t, name, b.stepsAfter(v)[0].Command, c.want+flags)

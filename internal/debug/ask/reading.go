@@ -1,0 +1,66 @@
+package ask
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Event finds an event on every replica of a room.
+func (a *Asker) Event(ctx context.Context, room string, id history.ID) (event *inspect.Event, err error) {
+	replayer := replay.New(a.Reducer)
+	err = inspect.Read(ctx, a.Source, room, func(_ *scope.View, room *timeline.Room) (err error) {
+		event, err = inspect.FindEvent(room, id, replayer)
+		return err
+	})
+	return event, err
+}
+
+// Cut names the events that some replicas share, up to some bounds.
+type Cut struct {
+	Room     string
+	Replicas []string
+	At       []source.Bound
+}
+
+// ReadAt brings a cut's replicas to its events, and reads there. What was read may come with an error that says what it lacks.
+func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
+	replayer := replay.New(a.Reducer)
+	err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error {
+		found, points = nil, nil
+		logs, err := FindLogs(room, cut.Replicas...)
+		if err == nil {
+			points, err = inspect.Match(logs, replayer, cut.At...)
+		}
+		if err == nil {
+			found, err = read(points)
+		}
+		return err
+	})
+	return found, points, err
+}
+
+// FindLogs is inspect.Logs, and tells whoever mistyped a name which there are.
+func FindLogs(room *timeline.Room, replicas ...string) ([]*timeline.Log, error) {
+	logs, err := inspect.Logs(room, replicas...)
+	if scope.UnknownReplica(err) {
+		err = fmt.Errorf("%w; the captured ones are %s", err, render.Names(ReplicasOf(room)))
+	}
+	return logs, err
+}
+
+// ReplicasOf lists the names of a room's logs.
+func ReplicasOf(room *timeline.Room) []string {
+	names := make([]string, len(room.Logs))
+	for i, log := range room.Logs {
+		names[i] = log.Replica
+	}
+	return names
+}

@@ -1,0 +1,191 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// IncidentName picks out one of a room's splits, as in "a:4@5e1f90c2" or, for a drift, "17@5e1f90c2".
+// Later records can change a split's kind and whom it blames, but not its event. So the event
+// finds it, and the tag only chooses among several splits of that event.
+type IncidentName struct {
+	Event history.ID  // zero for a drift
+	Pos   history.Pos // of the record that showed a drift
+	Tag   string      // as IncidentTag gives it; optional
+}
+
+// IncidentTag is a digest of the replica at fault, if any is, and the time of the record that shows the split.
+func IncidentTag(replica string, shown time.Time) string {
+	return fmt.Sprintf("%08x", xxh3.HashStringSeed(replica, uint64(shown.UnixNano()))>>32)
+}
+
+var taggedName = regexp.MustCompile(`(?s)^(.*)@([0-9a-f]{8})$`)
+
+// ParseIncidentName reads what String writes.
+func ParseIncidentName(text string) (name IncidentName, err error) {
+	if parts := taggedName.FindStringSubmatch(text); parts != nil {
+		text, name.Tag = parts[1], parts[2]
+	}
+	if pos, notNumber := strconv.ParseUint(text, 10, 64); notNumber == nil {
+		name.Pos = history.Pos(pos)
+	} else {
+		name.Event, err = history.ParseID(text)
+	}
+	if err != nil || name.IsZero() {
+		return IncidentName{}, errors.New("want an event such as a:4, or the position at which a drift showed")
+	}
+	return name, nil
+}
+
+// IsZero reports whether no incident is named.
+func (n IncidentName) IsZero() bool { return n == IncidentName{} }
+
+func (n IncidentName) isDrift() bool { return n.Event == history.ID{} }
+
+func (n IncidentName) String() string {
+	text := n.Event.String()
+	switch {
+	case n.IsZero():
+		return ""
+	case n.isDrift():
+		text = strconv.FormatUint(uint64(n.Pos), 10)
+	}
+	if n.Tag != "" {
+		text += "@" + n.Tag
+	}
+	return text
+}
+
+// Fits reports whether a split may be the one that is named. A late tail can move a drift's record, which keeps its tag.
+func (n IncidentName) Fits(c *Culprit) bool {
+	switch {
+	case c == nil || n.IsZero():
+		return false
+	case n.isDrift():
+		return c.Between != nil && (c.Between[1] == n.Pos || n.tags(c))
+	}
+	return c.ID != nil && *c.ID == n.Event || c.With != nil && *c.With == n.Event
+}
+
+func (n IncidentName) tags(c *Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
+
+// nameIncident adds the split that was asked for to a report that has a culprit, if it passes all that a culprit must.
+func (f *findings) nameIncident() error {
+	r := f.report
+	if r.Incident = nil; f.Incident.IsZero() || r.Outcome != Split {
+		return nil
+	}
+	found, err := f.findIncident()
+	if found == nil {
+		return err
+	}
+	if r.Incident, err = f.nameIfSure(found); r.Incident == nil {
+		return err
+	}
+	for _, named := range []*Culprit{r.Lasting, r.Culprit} {
+		if named != nil && string(named.Proof) == string(r.Incident.Proof) {
+			r.Incident = named
+			return nil
+		}
+	}
+	if f.mayBeExplained(r.Incident) {
+		r.Incident = nil
+	}
+	return nil
+}
+
+// leadWithIncident makes the split that was asked for a refusal's lead, if two records from the same inputs show it.
+// Any other may rest on the very guess, or the reducer, for which the room is refused.
+func (f *findings) leadWithIncident(outcome error) error {
+	refused, isRefusal := errors.AsType[*refusal](outcome)
+	if !isRefusal || f.Incident.IsZero() {
+		return outcome
+	}
+	found, err := f.findIncident()
+	if found == nil || !found.SameInputs {
+		return cmp.Or(err, outcome)
+	}
+	name := f.nameIfSure
+	if refused.reason == source.Reducer {
+		name = f.dispute
+	}
+	if lead, err := name(found); lead != nil && err == nil { // the refusal stands without one
+		refused.lead = lead
+	}
+	return outcome
+}
+
+// findIncident returns the range's split that best fits the name, or nil.
+func (f *findings) findIncident() (*finding, error) {
+	current, _, err := f.sortOut()
+	if err != nil {
+		return nil, err
+	}
+	var untagged *finding
+	for _, found := range f.Incident.candidates(current) {
+		c, _, err := f.describe(cmp.Or(found.cause, found))
+		switch {
+		case isDoubt(err):
+		case err != nil:
+			return nil, err
+		case f.Incident.Fits(c) && f.Incident.tags(c):
+			return found, nil
+		case f.Incident.Fits(c):
+			untagged = cmp.Or(untagged, found)
+		}
+	}
+	return untagged, nil
+}
+
+// candidates returns the findings that are worth describing: those at the name's event or position or, for a drift that has moved, all drifts.
+func (n IncidentName) candidates(all []*finding) []*finding {
+	var inPlace, moved []*finding
+	for _, found := range all {
+		split := cmp.Or(found.cause, found)
+		switch {
+		case split.Kind == judge.Unexplained || n.isDrift() != (kinds[split.Kind] == Drift):
+		case !n.isDrift():
+			if split.ID == n.Event || split.With == n.Event {
+				inPlace = append(inPlace, found)
+			}
+		case split.At[0].Pos == n.Pos || split.At[1].Pos == n.Pos:
+			inPlace = append(inPlace, found)
+		case n.Tag != "":
+			moved = append(moved, found)
+		}
+	}
+	if len(inPlace) > 0 {
+		return inPlace
+	}
+	return moved
+}
+
+// nameIfSure is name, and gives nil for a split that a verdict would refuse.
+func (f *findings) nameIfSure(found *finding) (*Culprit, error) {
+	if doubt, err := f.doubt(found); doubt != nil || err != nil {
+		return nil, err
+	}
+	var c *Culprit
+	err := f.checkNeverCame(found, new(*f.report))
+	if err == nil {
+		c, err = f.name(found)
+	}
+	if isDoubt(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func isDoubt(err error) bool { return errors.Is(err, errUnproved) || errors.As(err, new(*refusal)) }
