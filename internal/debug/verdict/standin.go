@@ -195,10 +195,10 @@ func (f *findings) followHeirs() error {
 	_ = wider.readBook(nil) // it can do without marks
 	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
 		wider.lasting = 0 // or the judge would make haste
-		all, err := wider.find()
+		all, err := wider.findSurely()
 		if errors.Is(err, marks.ErrUnusable) {
 			wider.book = marks.New(f.src, f.Room)
-			all, err = wider.find()
+			all, err = wider.findSurely()
 		}
 		if err != nil {
 			return err

@@ -234,7 +234,7 @@ func TestLateCaptures(t *testing.T) {
 func TestPinnedLateCaptures(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"a_bug_that_comes_back_after_restores": {97, 3030},
-		"a_fault_in_a_whole_state":             {3030},
+		"a_fault_in_a_whole_state":             {3030, 1103},
 		"a_fault_among_restarts":               {324},
 		"a_fault_on_a_board":                   {260},
 		"a_fleet_that_deploys":                 {203, 216, 32000004},

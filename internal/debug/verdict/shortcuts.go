@@ -1,0 +1,161 @@
+package verdict
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A query takes short cuts. It resumes from the sweeper's marks, forgets what all lanes have matched, thins long
+// stretches, judges a lane that has ended against what the others have read by then, and makes haste. Where each of
+// those falls depends on the sweeper's progress, and all assume that a split is local: the records of its own
+// stretch show it, with its keys and its cause. The judge gets that stretch whole, wherever a round ends.
+//
+// Other findings come from sums over a lineage, or from a value that any later record may be the first to give.
+// So the short cuts' findings stand only if the range is plain (see oddity). Otherwise the query takes the
+// full pass, which depends on the records alone.
+
+// way is how a query's pass goes over the range.
+type way uint8
+
+const (
+	byShortCuts   way = iota
+	byWholeLogs       // the full pass: the judge gets all the records at once
+	byFixedRounds     // the full pass over logs too long for that: from the start, in rounds that end at the same records on every run
+)
+
+// course is how a query's pass goes, and how its last one ended.
+type course struct {
+	way       way
+	lastLanes []history.Place // where the lanes stood that were left to be judged, once all was read
+}
+
+// findSurely returns findings that don't depend on the way of asking.
+func (in *inquiry) findSurely() (*findings, error) {
+	f, err := in.findByShortCuts()
+	if err != nil || in.Oracle || in.marksOutliveRecords() {
+		return f, err
+	}
+	oddity := f.oddity()
+	if oddity == "" {
+		return f, nil
+	}
+	swept := in.report.Background.Examined > 0
+	f, err = in.findFully(byWholeLogs)
+	if errors.Is(err, pass.ErrTooLong) {
+		f, err = in.findFully(byFixedRounds)
+	}
+	if swept {
+		in.report.Notes = append(in.report.Notes, oddity+", so the history was examined afresh")
+	}
+	return f, err
+}
+
+// findByShortCuts goes over the tail again if haste may have missed something.
+func (in *inquiry) findByShortCuts() (*findings, error) {
+	f, err := in.find()
+	if err != nil {
+		return nil, err
+	}
+	if settled, err := f.settled(); settled || err != nil {
+		return f, err
+	}
+	in.lasting = 0
+	return in.findByShortCuts()
+}
+
+// findFully works out the lineages again, since earlier passes' findings have shaped them, and passes over all their records.
+func (in *inquiry) findFully(full way) (*findings, error) {
+	in.way, in.book.Links, in.book.Recalled = full, nil, nil
+	defer func() { in.way = byShortCuts }()
+	if err := in.measure(in.extent.Room.Head()); err != nil {
+		return nil, err
+	}
+	if missing := in.extent.missing; len(missing) > 0 {
+		return nil, refuse(missing)
+	}
+	return in.find()
+}
+
+// marksOutliveRecords reports whether the sweeper may have seen records that no pass can read any more.
+func (in *inquiry) marksOutliveRecords() bool {
+	expired := func(l *timeline.Log) bool { return l.Expired > 0 }
+	return in.report.Background.Examined > 0 && slices.ContainsFunc(in.extent.Room.Logs, expired)
+}
+
+// oddity says why the range isn't plain, or is empty. In a plain range each lineage begins where its log does, at a
+// known cut. And either each split is local, or the judge had every record and every value when it took its sums.
+func (f *findings) oddity() string {
+	for _, life := range f.extent.Lives {
+		if oddity := oddStart(life); oddity != "" {
+			return fmt.Sprintf("replica %q %s", life.Begins.Replica, oddity)
+		}
+	}
+	blind := slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Root().Blind() })
+	if f.judgedAtTheEnd() && (!blind || f.onlyLastHashesDiffer()) {
+		return ""
+	}
+	for _, incident := range f.incidents {
+		for _, split := range incident.Splits {
+			if oddity := f.oddSplit(split); oddity != "" {
+				return oddity
+			}
+		}
+	}
+	return ""
+}
+
+// judgedAtTheEnd reports whether no lane was ended while another had records to read.
+func (f *findings) judgedAtTheEnd() bool {
+	return !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return !slices.Contains(f.lastLanes, e.life.Place(e.stop())) })
+}
+
+// onlyLastHashesDiffer reports whether no stretch held a split, so that none has moved the sums of a blind lineage.
+func (f *findings) onlyLastHashesDiffer() bool {
+	inAStretch := func(split *judge.Split) bool {
+		return split.Kind != judge.Earlier || len(split.Keys) > 0 || split.Side != judge.Neither
+	}
+	return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, inAStretch) })
+}
+
+func oddStart(life *lineage.Life) string {
+	switch {
+	case !life.Needed || life.Source != nil:
+		return ""
+	case life.Attached:
+		return "began in a running room with no restore"
+	case life.Restored() && life.Base > life.Log.Expired+1:
+		return "loaded a snapshot that no log leads to"
+	}
+	return ""
+}
+
+func (f *findings) oddSplit(split *judge.Split) string {
+	switch split.Kind {
+	case judge.Skip, judge.Content, judge.Misapplied, judge.Disputed, judge.Duplicate, judge.Order, judge.Rounding:
+		return ""
+	case judge.Drift:
+		if len(split.Keys) == 0 {
+			return "only a check's hash shows a drift"
+		}
+		if f.extent.isRestore(split.Shown()) {
+			return "a restore differs from its source"
+		}
+		return ""
+	case judge.OwnDrift:
+		return "only own hashes show a difference"
+	default:
+		return "a difference has no recorded cause"
+	}
+}
+
+func (x *extent) isRestore(at history.Place) bool {
+	life := x.At(at)
+	return life != nil && life.Start == timeline.Restored && life.Begins == at
+}
