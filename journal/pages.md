@@ -17,6 +17,21 @@ So the hashes are found first and become the question. The explanation, which br
 
 The week's first run gave exit 2, "no such room", for pages raised milliseconds after a board was loaded. Nothing tells of a log before it is opened, so a search that fails on a cluster waits a second, and looks again if a log has appeared. Waiting the whole 10 s that capture may lag would make each typing mistake cost that.
 
+## A hash that recurs
+
+The newest place of a hash [wasn't the page's](bugs/recurring-hash-moves-a-page-to-a-later-state.md) about once in 700 of the week's pages, since half of them are followed by a resync.
+
+| Option | Result |
+| --- | --- |
+| Have the benchmark give `--around` | Not built. It leaves the trap for on-call, and in three of five failures the two places are adjacent records, which no rough time parts. |
+| Prefer the same events | By the boards' records, it mends seeds 72 and 9101. In 9102 and 9103 both places have the same events. |
+| Also prefer a computed state to a loaded one | Mends all five, but is a guess: the page may have come after the resync. |
+| Refuse as `undecided` where two pairs lead to different events | Not built. Each answer is a proved split or lag of the places that it names, so a refusal would only hide both. |
+| **Answer for the likeliest, and give the others first** | Chosen. It takes a verdict for each pair, six at most. |
+| Seek every place in the whole history | Not built. Hashes have no index, so each page would cost a scan. The search goes back past the older hash's newest place, which it had to reach on one log anyway, and the report says where it stopped. |
+
+The others' commands needed `--hash REPLICA:POS=HASH`: one `--around` can't pick two places, and records may share a time.
+
 ## Suggestions after a refusal
 
 The command line used to work out the whole ranges around gaps by itself, oldest first, and so led to an `agree` from before the incident. The verdict has to find a whole range for its lead anyway, so that one is the suggestion.

@@ -1,15 +1,16 @@
 # A hash that recurs moves a page to a later state
 
-Status: open
+Status: fixed
 
-**Found by** `bench week`: seed 72 with pod names (board 33), and seed 9101 with stable names (board 58). Each is one page of about 700, and fails its run. It takes a query that comes after the recurrence, so it depends on timing.
+**Found by** `bench week`: seeds 72 (pod names, board 33), 9101 (board 58), 9102 (board 5) and 9103 (boards 29 and 58). Each is one page of about 700. It takes a query that comes after the recurrence, so seed 72 fails only in some runs.
 
-**How it shows.** A replica applies a vote twice, and pages. A resync undoes the repeat, and the next vote on that card gives the paged hash again. `bisect --hash` takes the newest place, and says that the peer only lacks that vote. On seed 72 `--around` the page's time names the duplicate.
+**How it shows.** In two ways.
 
-**Cause.** That is the documented meaning of a hash that recurs. The answer is true of the two places that it names, but they aren't the page's.
+- Seeds 72 and 9101: a replica applies a vote twice, and pages. A resync undoes the repeat, and the next vote on that card gives the paged hash again. The answer said that the peer only lacks that vote.
+- Seeds 9102 and 9103: two replicas of the bad build come to one wrong state by different deletions. Right after the page one resyncs from the other, so the hash's newest place is that restore. The answer named the other's deletion.
 
-**Probably the same.** Seeds 9102 (board 5) and 9103 (boards 29 and 58) fail in both weeks, and on cfadaba too. In the last, two replicas delete one card at once, and the bad build leaves its comment behind by whichever deletion comes first. The hash's newest place is a resync from the other wrong replica, so the answer names that one's deletion. Board 29 also has two deletions of one card, and board 5 wasn't read.
+**Cause.** A hash that recurs meant its newest place. The answer was true of the two places that it named, but they weren't the page's.
 
-**Options, neither tried.** With no `--around`, prefer the newest two places that have the same events, since those are what a product compares. That changes a documented rule. Or have the benchmark give the page's time, which leaves the trap for on-call.
+**Rule.** With no `--around`, a page means two places with the same events, then those that the replicas computed, then the newest. Other pairs that lead to other events are in the first lines and in `alert.others`. [Options](../pages.md#a-hash-that-recurs)
 
-**Test.** None but the benchmark.
+**Test.** `TestAPageWhoseHashRecursMeansThePlacesThatAProductCompared`, `TestAPageThatMayMeanOtherPlacesSaysSoFirstAndGivesTheirCommands`

@@ -168,7 +168,7 @@ func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 		return x.at == at || x.after > h.records || !d.forest.At(x.at).Through(x.at.Pos, at)
 	}
 	for _, w := range d.unfound {
-		if h.blind || !d.looksOn(w, at.Replica) {
+		if h.blind || !d.looksOn(w, at.Replica) || !w.mayBeAt(at.Pos) {
 			continue
 		}
 		if h.late {

@@ -32,7 +32,8 @@ func (v *Verdict) tellAlert(s *story) {
 			places = append(places, Name(seen.Hash)+" is nowhere in the saved history.")
 		}
 	}
-	s.add("The reported hashes", places...)
+	s.add("The reported hashes", append(places, placesLeftOut(v.Alert)...)...)
+	tellOtherPlaces(s, v.Alert.Others)
 }
 
 func lacksEvents(b verdict.Behind) string {

@@ -81,6 +81,9 @@ func (r *Room) Play(script string) {
 	}
 }
 
+// Source returns what was captured, in which the room is named "r".
+func (r *Room) Source() *memory.Source { return r.source }
+
 // Forest returns the room's lives as they are now. Each is compared at its end.
 func (r *Room) Forest(ctx context.Context) *lineage.Forest {
 	room := expect.Must(timeline.Open(ctx, r.source, roomName))

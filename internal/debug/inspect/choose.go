@@ -1,0 +1,100 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// mostChoices is how many of its likeliest pairs a page is judged at, apart from its newest. The report counts the rest.
+const mostChoices = 6
+
+// OtherPlace is another pair of places that a page's hashes have, and what lies behind it.
+type OtherPlace struct {
+	Meaning Meaning          `json:"meaning"`
+	Hashes  [2]Sighting      `json:"hashes"`
+	Split   *verdict.Culprit `json:"split,omitempty"`   // if Diverged
+	Lacks   *verdict.Behind  `json:"lacks,omitempty"`   // if Behind
+	Reason  source.Reason    `json:"reason,omitempty"`  // if Incomparable
+	Command string           `json:"command,omitempty"` // that asks about it; left to the command line
+}
+
+// Argument spells the sighting as a hash of AlertQuery that means only this place.
+func (s Sighting) Argument() string { return fmt.Sprintf("%s:%d=%s", s.Replica, s.Pos, s.Hash) }
+
+// choose judges the pairs that a page may mean, given the answer on its newest
+// places. It answers for the likeliest, and lists the others that lead elsewhere.
+func (p *page) choose(v *scope.View, newest Answer) (Answer, error) {
+	var answers []Answer
+	replayed := newest.Report.Replayed
+	for i, alert := range newest.Alert.choices {
+		answer := newest
+		if !alert.SamePlaces(newest.Alert) {
+			if i >= mostChoices {
+				continue
+			}
+			var err error
+			if answer, err = p.judge(v, alert, false); err != nil || answer.Alert == nil {
+				return answer, err
+			}
+			replayed += answer.Report.Replayed
+		}
+		answers = append(answers, answer)
+	}
+	chosen := answers[0]
+	if meaning := chosen.Alert.Meaning; meaning == Behind || meaning == Same {
+		chosen = newest // an older place with no split doesn't clear a later one
+	}
+	a := chosen.Alert
+	a.SoughtFrom, a.Unjudged = newest.Alert.SoughtFrom, len(newest.Alert.choices)-len(answers)
+	chosen.Report.Replayed = replayed
+	told := []string{chosen.asOther().cause()}
+	for _, answer := range answers {
+		if other := answer.asOther(); !slices.Contains(told, other.cause()) {
+			told, a.Others = append(told, other.cause()), append(a.Others, other)
+		}
+	}
+	return chosen, nil
+}
+
+func (a Answer) asOther() OtherPlace {
+	other := OtherPlace{Meaning: a.Alert.Meaning, Hashes: a.Alert.Hashes, Reason: a.Report.Reason}
+	switch other.Meaning {
+	case Diverged:
+		other.Split = cmp.Or(a.Report.Lasting, a.Report.Culprit)
+	case Behind:
+		other.Lacks = &a.Report.Behind[0]
+	case Same, NotFound, Incomparable:
+	}
+	return other
+}
+
+// cause is equal for two pairs that lead to the same events.
+func (o OtherPlace) cause() string {
+	switch c := o.Split; {
+	case o.Lacks != nil:
+		return fmt.Sprintln(o.Meaning, o.Lacks.First)
+	case c == nil:
+		return string(o.Meaning)
+	case c.ID == nil:
+		return fmt.Sprintf("%s %q %q", c.Kind, c.Replica, c.Keys)
+	case c.With != nil:
+		return fmt.Sprintf("%q %q", min(c.ID.String(), c.With.String()), max(c.ID.String(), c.With.String()))
+	default:
+		return fmt.Sprintf("%q", c.ID)
+	}
+}
+
+// positionsOf returns the last of some places on each replica.
+func positionsOf(places []history.Place) map[string]history.Pos {
+	positions := map[string]history.Pos{}
+	for _, at := range places {
+		positions[at.Replica] = max(positions[at.Replica], at.Pos)
+	}
+	return positions
+}
