@@ -110,6 +110,6 @@ func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture
 			waits, delays = append(waits, s.saved-s.due), append(delays, s.sent-s.due)
 		}
 	}
-	c.Waits, c.Delays = spreadOf(waits), spreadOf(delays)
+	c.Waits, c.Delays = SpreadOf(waits), SpreadOf(delays)
 	return c, nil
 }

@@ -136,7 +136,7 @@ func TestSpreadTakesNearestRanks(t *testing.T) {
 	for i := 200; i > 0; i-- {
 		values = append(values, i)
 	}
-	if got, want := spreadOf(values), (Spread[int]{Count: 200, P50: 100, P99: 198, Max: 200}); got != want {
+	if got, want := SpreadOf(values), (Spread[int]{Count: 200, P50: 100, P99: 198, Max: 200}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

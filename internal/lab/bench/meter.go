@@ -42,7 +42,8 @@ type Meter struct {
 // Reading is the usage of a cluster's parts, and of this process, which offers the load.
 type Reading struct{ Nodes, Sweepers, Senders Usage }
 
-func (r Reading) since(earlier Reading) Reading {
+// Since returns what was used after an earlier reading.
+func (r Reading) Since(earlier Reading) Reading {
 	return Reading{r.Nodes.since(earlier.Nodes), r.Sweepers.since(earlier.Sweepers), r.Senders.since(earlier.Senders)}
 }
 

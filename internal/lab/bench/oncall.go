@@ -173,7 +173,7 @@ func (o *onCall) report(out Output) (err error) {
 		}
 	}
 	out.figure("pages", "%d: %d right, %d wrong, %d refused with all records saved, %d refused with records lost", len(o.pages), right, wrong, refused, lost)
-	out.figure("one command, p50 / p99 / max", "%s", formatTimes(spreadOf(times)))
+	out.figure("one command, p50 / p99 / max", "%s", formatTimes(SpreadOf(times)))
 	if wrong > 0 || 100*right < 99*(right+refused) || right == 0 {
 		err = errors.Join(err, errors.New("no page may get a wrong answer, and 99% of those whose records were saved must get their event"))
 	}

@@ -61,7 +61,7 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	if err != nil {
 		return err
 	}
-	capture := Capture{Elapsed: time.Since(start), Used: meter.Read().since(before)}
+	capture := Capture{Elapsed: time.Since(start), Used: meter.Read().Since(before)}
 	for _, end := range ends {
 		capture.Records += int64(end)
 	}

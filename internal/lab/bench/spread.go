@@ -13,8 +13,8 @@ type Spread[T cmp.Ordered] struct {
 	P50, P99, Max T
 }
 
-// spreadOf sorts values, and takes their percentiles by nearest rank.
-func spreadOf[T cmp.Ordered](values []T) Spread[T] {
+// SpreadOf sorts values, and takes their percentiles by nearest rank.
+func SpreadOf[T cmp.Ordered](values []T) Spread[T] {
 	if len(values) == 0 {
 		return Spread[T]{}
 	}

@@ -85,7 +85,7 @@ func awaitSweepers(ctx context.Context, out Output, meter Meter, limit time.Dura
 			return err
 		}
 		now := meter.Read()
-		if now.since(before).Sweepers.CPU < idle {
+		if now.Since(before).Sweepers.CPU < idle {
 			out.figure("sweepers done", "%.0f s later, %.1f CPU-s in all", lag.Seconds(), now.Sweepers.CPU.Seconds())
 			break
 		}

@@ -99,9 +99,9 @@ func summary(answers []answer) string {
 	for _, a := range answers {
 		times, replays, read = append(times, a.elapsed), append(replays, a.report.Replayed), append(read, a.report.BytesRead)
 	}
-	return fmt.Sprintf("%s, %s, %s", formatTimes(spreadOf(times)),
-		spreadOf(replays).format("replayed", func(n int64) string { return strconv.FormatInt(n, 10) }),
-		spreadOf(read).format("MB read", megabytes))
+	return fmt.Sprintf("%s, %s, %s", formatTimes(SpreadOf(times)),
+		SpreadOf(replays).format("replayed", func(n int64) string { return strconv.FormatInt(n, 10) }),
+		SpreadOf(read).format("MB read", megabytes))
 }
 
 // healthyQuestions asks about rooms of a load, from the busiest down to the
