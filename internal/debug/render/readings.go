@@ -18,6 +18,8 @@ func Kind(kind verdict.Kind, readings []verdict.Reading) string {
 			words = append(words, "late parent")
 		case verdict.OrLateStart:
 			words = append(words, "late start")
+		case verdict.OrSharedFault:
+			words = append(words, "others' fault")
 		default:
 			words = append(words, string(other))
 		}
@@ -51,6 +53,11 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Headline += ", or a log began late"
 			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. Events that its replica applied before it began leave the same records, "+
 				"and then nothing went wrong here. An opening restore decides it.")
+		case verdict.OrSharedFault:
+			s.Headline += ", or the others share a fault"
+			s.Meaning = "No event is to blame. If the others are right, " + driftCause(c)
+			s.Doubts = append(s.Doubts, fmt.Sprintf("Replica %s is named because all the others agree against it. "+
+				"If they share a wrong snapshot, migration or build, the records are the same, and it is the sound one.", Name(c.Replica)))
 		}
 	}
 }

@@ -2,12 +2,12 @@ package verdict
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // party is one side of a split that convicts neither by itself.
@@ -38,13 +38,8 @@ func (f *findings) blame() {
 	var convicted []party
 	for _, found := range open {
 		for side := range 2 {
-			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
-			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
 			p := party{found, side}
-			if silent || f.voteIsOpen(p) {
-				continue
-			}
-			if len(f.voices(p)) == 1 && f.outvote(p, opponents) && !f.seconded(p) {
+			if f.mayBeOutvoted(p) && f.outvote(p, opponents) && !f.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -83,9 +78,11 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 		}
 		if !heard[since] && !voices[p.At[p.side].Replica] {
 			heard[since] = true
-			maps.Copy(voices, f.voices(p))
+			for _, replica := range f.voices(p) {
+				voices[replica] = true
+			}
 		}
-		if !f.traced(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
+		if !f.keptItsState(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
 			return false
 		}
 	}
@@ -123,27 +120,19 @@ func (f *findings) sureStart(at history.Place) history.Place {
 	return at
 }
 
-// voteIsOpen reports whether a party may have differed since it began, and some replica has yet to be heard on that.
-func (f *findings) voteIsOpen(p party) bool {
+// mayBeOutvoted reports whether a party stands alone, and every replica has been heard on it.
+func (f *findings) mayBeOutvoted(p party) bool {
 	at := p.At[p.side]
 	life := f.extent.At(at)
 	if p.Kind == judge.UnequalStart {
-		return awaitsSource(life) || f.awaitsAVote(life)
+		return len(foundedAlike(life)) == 1
 	}
 	if life == nil || p.Agreed[p.side] != life.Root().Begins {
-		return false
+		return true
 	}
+	// It may have differed since it began.
 	shown, err := f.extent.cutAt(at.Replica, at.Pos)
-	return err != nil || f.awaitsAVoteAt(life, shown) // nothing unread convicts
-}
-
-// awaitsAVote reports whether another replica in use has yet to reach the events at which a life began.
-func (f *findings) awaitsAVote(life *lineage.Life) bool {
-	if life == nil || life.Size == 0 {
-		return false
-	}
-	first, err := life.First()
-	return err != nil || f.awaitsAVoteAt(life, first.Cut) // nothing unread convicts
+	return err == nil && !f.awaitsAVoteAt(life, shown) // nothing unread convicts
 }
 
 // awaitsAVoteAt reports whether another replica in use has yet to reach some events of a life. It may come to agree with it there.
@@ -241,24 +230,33 @@ func (f *findings) traced(from, to history.Place) bool {
 	return !f.extent.expired(from)
 }
 
+// keptItsState reports whether a lineage came from one place to another by snapshots of known source, none of which it changed.
+// One that changed its own state, as by a migration, is no witness against another's.
+func (f *findings) keptItsState(from, to history.Place) bool {
+	loader, err := f.changedLoadBetween(from, to)
+	return f.traced(from, to) && loader == nil && err == nil // nothing unread convicts
+}
+
 // voices returns the replicas for which one side of a split speaks.
-func (f *findings) voices(p party) map[string]bool {
-	replicas := map[string]bool{p.At[p.side].Replica: true}
-	if life := f.extent.At(p.At[p.side]); p.Kind == judge.UnequalStart && life != nil {
-		for _, alike := range beganAlike(life) {
-			replicas[alike.Begins.Replica] = true
+func (f *findings) voices(p party) []string {
+	if p.Kind == judge.UnequalStart {
+		return foundedAlike(f.extent.At(p.At[p.side]))
+	}
+	return []string{p.At[p.side].Replica}
+}
+
+// foundedAlike returns the replicas whose logs open with a life's snapshot, before the room's first event. Only they have a voice on how it began.
+// Equal snapshots from later on may be copies of one, and the start of a log with no restore is a guess.
+func foundedAlike(life *lineage.Life) []string {
+	opensItsLog := life != nil && life.Start == timeline.Restored && life.Base == 1
+	if !opensItsLog || life.Blind() || awaitsSource(life) {
+		return nil
+	}
+	replicas := []string{life.Begins.Replica}
+	for _, next := range life.Copies {
+		if next.Compared && next.Inferred && next.From == life.Begins {
+			replicas = append(replicas, foundedAlike(next)...)
 		}
 	}
 	return replicas
-}
-
-// beganAlike returns a life, and those of other logs that pass for its copies only because they began as it did.
-func beganAlike(life *lineage.Life) []*lineage.Life {
-	lives := []*lineage.Life{life}
-	for _, next := range life.Copies {
-		if next.Compared && next.Inferred && next.From == life.Begins && next.Log != life.Log {
-			lives = append(lives, beganAlike(next)...)
-		}
-	}
-	return lives
 }

@@ -24,6 +24,7 @@ type deployment struct {
 	loaders     []*actor
 	odd         *actor // the one whose migration went wrong, if any did
 	oddSaysFrom bool
+	oddIsNew    bool            // its log opens with its load
 	spoiled     map[*actor]bool // it holds what the odd one made
 	pastOdd     map[*actor]bool // its snapshot goes back to the odd one's load
 	voters      int             // the others that migrated by themselves, and said from what
@@ -71,9 +72,6 @@ func newDeployment(seed uint64, withOdd bool) *deployment {
 			from = map[bool]*actor{true: a, false: running[0]}[rolling]
 		}
 		named, checked, change, how := names(), checks(), "", form()
-		if d.spoiled[from] && !named { // see TestACopyAtTheSameCutWithNoFromHasTheRecordsOfASecondVoice
-			work(1)
-		}
 		if checked {
 			from.log("check", form())
 		}
@@ -82,6 +80,7 @@ func newDeployment(seed uint64, withOdd bool) *deployment {
 			d.spoiled[a] = d.spoiled[from]
 			d.seconded = d.seconded || d.spoiled[a] && !named
 		case withOdd && a == unlucky:
+			d.oddIsNew = !rolling
 			d.odd, d.oddSaysFrom, d.spoiled[a], change = a, named, true, migration[1]
 		default:
 			change = migration[0]
@@ -127,7 +126,8 @@ func eachDeployment(t *testing.T, withOdd bool, test func(*testing.T, *deploymen
 
 func TestOfLoadersThatMigrateOnlyTheOddOneIsNamed(t *testing.T) {
 	eachDeployment(t, true, func(t *testing.T, d *deployment) {
-		outvoted := d.voters >= 2 && !d.seconded
+		sourceIsAGuess := d.oddIsNew && !d.oddSaysFrom
+		outvoted := d.voters >= 2 && !d.seconded && !sourceIsAGuess
 		judge := func(way string, splits []*verdict.Culprit, mustName bool) {
 			for _, c := range splits {
 				if c.Kind != verdict.Drift || c.Replica != "" && c.Replica != d.odd.name {

@@ -112,8 +112,8 @@ func (x *loads) of(life *lineage.Life) (*load, error) {
 	sourceDrifted := slices.ContainsFunc(x.all, func(found *finding) bool {
 		return found.Kind == judge.Drift && found.load == nil && x.extent.At(found.blamed) == life.Source && found.blamed.Pos <= life.From.Pos
 	})
-	if sourceDrifted {
-		return nil, nil
+	if check, err := x.checkAtSource(life); err != nil || check == nil && sourceDrifted {
+		return nil, err
 	}
 	return x.add(life), nil
 }
@@ -154,12 +154,37 @@ func (f *findings) compareWithSource(life *lineage.Life) (faithful, changed bool
 		faithful = held.Hash == lineage.Hash(history.WholeKey, restore.Changes[0].After)
 		return faithful, !faithful, nil
 	}
+	if check, err := f.checkAtSource(life); err != nil {
+		return false, false, err
+	} else if check != nil {
+		faithful = check.Extra.State == restore.Extra.State
+		return faithful, !faithful, nil
+	}
 	held, err := life.Source.Log.ProgressAt(life.From.Pos)
 	if err != nil || f.unhashed(&end{life: life.Source, pos: life.From.Pos}) {
 		return false, false, err
 	}
 	faithful = held.State == restore.Extra.State
 	return faithful, !faithful, nil
+}
+
+// changedLoadBetween returns the last life between two places of a lineage whose restore isn't its source's state, or nil.
+func (f *findings) changedLoadBetween(from, to history.Place) (*lineage.Life, error) {
+	for life := f.extent.At(to); life != nil && life.Source != nil && life != f.extent.At(from); life = life.Source {
+		if _, changed, err := f.compareWithSource(life); changed || err != nil {
+			return life, err
+		}
+	}
+	return nil, nil
+}
+
+// checkAtSource returns the record in which a life's source stated its hash at the snapshot, or nil.
+func (f *findings) checkAtSource(life *lineage.Life) (*timeline.Entry, error) {
+	e, err := f.retained(life.From)
+	if e == nil || e.Kind == history.Event {
+		return nil, err
+	}
+	return e, nil
 }
 
 // valueLoaded returns what a load's snapshot should have held in a key that it changed.

@@ -115,23 +115,6 @@ func TestTwoSnapshotsThatAreSpoiledOnDifferentKeysNameBothLoaders(t *testing.T) 
 	Equal(t, "the listing", spell(swept.Splits[0])+"; "+spell(swept.Splits[1]), "drift on p [x] between [0 1]; drift on q [y] between [0 1]")
 }
 
-// As after an unequal start, two replicas that open alike outvote a third, even if the second had its state from the first.
-func TestACopyAtTheSameCutWithNoFromHasTheRecordsOfASecondVoice(t *testing.T) {
-	past := func(copies, named bool) *play {
-		p, old, first := newPlay()
-		run(1, "n+1", old)
-		old.log("check", "state")
-		first.restores(old, "unit=1", "state", named)
-		p.cast("c").restores(map[bool]*actor{true: first, false: old}[copies], "unit=1", "state", named)
-		p.cast("z").restores(old, "unit=2", "state", named)
-		return p
-	}
-	Equal(t, "the records", past(true, false).logged(), past(false, false).logged())
-	past(false, false).want(t, "drift on z [unit] between [0 1]")
-	past(false, true).want(t, "drift on z [unit] between [0 1]")
-	past(true, true).want(t, "drift [unit] between [0 1]")
-}
-
 func TestLoadersOfALogWithNoHashAgreeOnlyIfTheirOwnHashesDo(t *testing.T) {
 	for change, want := range map[string]string{"unit=1": "agree", "unit=2": "earlier"} {
 		for _, form := range []string{"state", "hash"} {

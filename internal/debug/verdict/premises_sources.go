@@ -34,6 +34,24 @@ func (f *findings) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
+// noLoadPartedOwnHashes is the premise of a lasting drift in unrecorded state: neither side has changed a snapshot since the
+// own hashes were equal. They may show only that, and the other side may have made the same change since it last gave one.
+func (f *findings) noLoadPartedOwnHashes(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift || f.healed(found) {
+		return nil, nil
+	}
+	for side, at := range found.At {
+		loader, err := f.changedLoadBetween(found.Agreed[side], at)
+		if err != nil {
+			return nil, err
+		} else if loader != nil {
+			return undecided("the restore at position %d of replica %q changed its snapshot, which may be all that the own hashes show: an own hash from each replica at their next event settles it",
+				loader.Base, loader.Begins.Replica), nil
+		}
+	}
+	return nil, nil
+}
+
 // noLateLogGaveTheHole is the premise of a skip that only the cut of a restore with no `from` shows. A log
 // that began late can't be linked to that snapshot, so if it seems to skip the event too, the skip may be its alone.
 func (f *findings) noLateLogGaveTheHole(found *finding) (*refusal, error) {
