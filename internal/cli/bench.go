@@ -10,7 +10,9 @@ import (
 
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/lab/bench"
+	"example.com/splitpoint/internal/lab/objects"
 	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer"
 )
 
 func newBench(app *App) *cobra.Command {
@@ -42,9 +44,23 @@ against what was planted and every record is read back: a miss fails the run.`,
 			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
 		})
 	}
-	cmd.AddCommand(newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app), newBenchKanban(app),
-		newBenchFailures(app), newBenchWatch(app))
+	cmd.AddCommand(newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
+		newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"))
 	return cmd
+}
+
+// newBenchProgram is the whole program with a benchmark's reducer, under that reducer's name.
+func newBenchProgram(app *App, r reducer.Reducer, benchmark string) *cobra.Command {
+	return &cobra.Command{
+		Use:                r.Name() + " COMMAND...",
+		Short:              "Run any command as a program built with the " + benchmark + "'s reducer",
+		DisableFlagParsing: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			built := *app
+			built.Reducer = r
+			return exitStatus(built.Run(cmd.Context(), args))
+		},
+	}
 }
 
 func (app *App) benchOutput() bench.Output {
@@ -67,6 +83,7 @@ func benchDebugger(from *sourceFlags, flags []string) (bench.Debugger, error) {
 type benchSetup struct {
 	launch.Options
 	recorders recorder.Options
+	create    func(context.Context, launch.Options) error // if set, makes the cluster's files
 }
 
 func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
@@ -93,6 +110,11 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 		return err
 	}
 	defer os.RemoveAll(options.Dir)
+	if s.create != nil {
+		if err := s.create(ctx, options); err != nil {
+			return err
+		}
+	}
 	running, err := launch.Start(ctx, options)
 	if err != nil {
 		return err

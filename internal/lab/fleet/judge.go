@@ -1,0 +1,219 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// Grade is how good an answer or a post is.
+type Grade string
+
+// The grades. All but the first are misses, and the last two fail the run.
+const (
+	Right   Grade = "right"
+	Refused Grade = "refused"
+	Vague   Grade = "vague"   // it is true, but leaves out a replica or a key that the records show
+	Unheard Grade = "unheard" // it agrees over a fault in a run that no node knows, and says that there may be such a run
+	Failed  Grade = "failed"  // an error, and no report
+	Wrong   Grade = "wrong"
+)
+
+// judge holds what was said during a period to the truth of a room.
+type judge struct {
+	*truth
+	period
+}
+
+// answer grades a report, and says why unless it is right or an honest refusal.
+func (j judge) answer(q question, report *verdict.Report) (Grade, error) {
+	switch {
+	case report.Room != j.Room:
+		return Wrong, fmt.Errorf("it is about room %q", report.Room)
+	case (report.Outcome == verdict.Split) != (report.Culprit != nil):
+		return Wrong, fmt.Errorf("its outcome, %q, doesn't fit its culprit", report.Outcome)
+	}
+	switch report.Outcome {
+	case verdict.Refused:
+		return j.refusal(report)
+	case verdict.Agree:
+		return j.agreement(q, report)
+	case verdict.Split:
+		return j.split(q, report)
+	default:
+		return Wrong, fmt.Errorf("its outcome is %q", report.Outcome)
+	}
+}
+
+// refusal checks the lead, which claims to be a real split. A suspect claims nothing.
+func (j judge) refusal(report *verdict.Report) (Grade, error) {
+	if report.Lead == nil {
+		return Refused, nil
+	}
+	// A lead's range may end before the split heals.
+	if err := cmp.Or(j.names(report.Lead), j.mayCallHealed(report.Lead)); err != nil {
+		return Wrong, fmt.Errorf("its lead: %w", err)
+	}
+	return Refused, nil
+}
+
+func (j judge) agreement(q question, report *verdict.Report) (Grade, error) {
+	switch f := j.Fault; {
+	case f == nil:
+		if err := j.covers(q, report); err != nil {
+			return Wrong, err
+		}
+		return Right, nil
+	case f.cameLate() && len(f.Heirs) == 0:
+		return Right, nil
+	case len(q.Hashes) == 0 && len(report.Unheard) > 0 && f.mayBeUnheard(j.period):
+		return Unheard, errors.New("the fault lies in a run that no node knows")
+	default:
+		return Wrong, errors.New("it agrees over the fault")
+	}
+}
+
+// covers checks that an agreement speaks for all that the replicas had when the question was asked.
+func (j judge) covers(q question, report *verdict.Report) error {
+	if len(report.Unheard) > 0 && j.touched(j.period) {
+		return nil // it says that it may not
+	}
+	for replica, had := range q.Had {
+		reaches := func(log verdict.Log) bool { return log.Replica == replica && log.To >= had.End }
+		if !slices.ContainsFunc(report.Logs, reaches) {
+			return fmt.Errorf("it agrees without comparing %s up to position %d", replica, had.End)
+		}
+	}
+	for _, behind := range report.Behind {
+		if q.Had[behind.Replica].Events.has(behind.First) && !j.died(behind.Replica) {
+			return fmt.Errorf("it says that %s lacks %s", behind.Replica, behind.First)
+		}
+	}
+	return nil
+}
+
+// died reports whether a replica went back to a stored snapshot since the question.
+func (j judge) died(replica string) bool {
+	return slices.ContainsFunc(j.Runs, func(r *run) bool { return r.Replica == replica && r.Died.After(j.From) })
+}
+
+func (j judge) split(q question, report *verdict.Report) (Grade, error) {
+	c := report.Culprit
+	if err := cmp.Or(j.names(c), j.mayCallHealed(c)); err != nil {
+		return Wrong, err
+	}
+	f, aboutHashes := j.Fault, len(q.Hashes) > 0
+	longAlike := happenedBefore(f.AlikeSince, j.From.Add(-protocol.MaxLag)) && !j.touched(j.period)
+	// With no check at the snapshot, the records can't say whether its source or its loader drifted.
+	mayNameNobody := f.AtLoad && !j.FollowsGuide
+	switch {
+	case report.Lasting != nil:
+		return Wrong, fmt.Errorf("it names a second split, %s", describe(report.Lasting))
+	case aboutHashes && c.Healed == verdict.Healed:
+		return Wrong, errors.New("it calls the split healed, and the two states differ by it")
+	case !aboutHashes && c.Healed == verdict.Unhealed && longAlike:
+		return Wrong, errors.New("it says that the split lasts, and the replicas are alike")
+	case blamesReplica(c.Kind) && c.Replica == "" && !mayNameNobody:
+		return Vague, errors.New("it names no replica")
+	case len(c.Keys) == 0:
+		return Vague, errors.New("it names no key")
+	}
+	return Right, nil
+}
+
+func blamesReplica(kind verdict.Kind) bool {
+	return !slices.Contains([]verdict.Kind{verdict.Disputed, verdict.Order, verdict.Content}, kind)
+}
+
+// names checks that all that a culprit says of the fault is true, healing aside.
+func (j judge) names(c *verdict.Culprit) error {
+	f := j.Fault
+	var flaw string
+	switch {
+	case f == nil || f.Planted.After(j.To):
+		flaw = "the room is healthy"
+	case c.Kind != f.Kind:
+		flaw = "the fault is of another kind"
+	case !f.hasEvents(c):
+		flaw = "the fault is in another event"
+	case !f.mayBlame(c.Replica):
+		flaw = "that replica isn't to blame"
+	case slices.ContainsFunc(c.Keys, func(key string) bool { return key != f.Key }):
+		flaw = "the fault is on another key"
+	case !j.touched(j.period) && !f.hasPositions(c): // a run that the nodes lack moves the positions after it
+		flaw = "the fault is at other positions"
+	default:
+		return nil
+	}
+	return fmt.Errorf("it names %s, and %s", describe(c), flaw)
+}
+
+func (f *fault) hasEvents(c *verdict.Culprit) bool {
+	switch {
+	case c.ID == nil:
+		return len(f.Events) == 0
+	case c.With == nil: // a post gives only one of an order's two
+		return slices.Contains(f.Events, *c.ID)
+	default:
+		return *c.ID != *c.With && slices.Contains(f.Events, *c.ID) && slices.Contains(f.Events, *c.With)
+	}
+}
+
+func (f *fault) mayBlame(replica string) bool {
+	switch {
+	case replica == "":
+		return true
+	case !blamesReplica(f.Kind):
+		return false
+	case f.cameLate() && slices.Contains(f.Heirs, replica): // it has gone on without the event, which the victim has since applied
+		return true
+	default:
+		return replica == f.Replica
+	}
+}
+
+func (f *fault) hasPositions(c *verdict.Culprit) bool {
+	if f.Kind == verdict.Drift {
+		inVictimsLog := c.Between != nil && c.Replica != ""
+		return !inVictimsLog || c.Between[0] <= f.DriftedAfter && f.DriftedAfter < c.Between[1]
+	}
+	for replica, pos := range c.Positions {
+		if !slices.Contains(f.Applied[replica], pos) {
+			return false
+		}
+	}
+	return true
+}
+
+func (j judge) mayCallHealed(c *verdict.Culprit) error {
+	if c.Healed == verdict.Healed && j.Fault != nil && !happenedBefore(j.Fault.FirstAlike, j.To) {
+		return errors.New("it calls the split healed, and the replicas have differed ever since")
+	}
+	return nil
+}
+
+// post grades what a sweeper has posted or listed. A suspect's post claims only that the replicas differ.
+func (j judge) post(c *verdict.Culprit) (Grade, error) {
+	if c.Kind == suspectKind && j.Fault != nil && j.Fault.Planted.Before(j.To) {
+		return Vague, errors.New("it is only a suspect")
+	}
+	if err := cmp.Or(j.names(c), j.mayCallHealed(c)); err != nil {
+		return Wrong, err
+	}
+	return Right, nil
+}
+
+func describe(c *verdict.Culprit) string {
+	text := string(c.Kind)
+	if c.ID != nil {
+		text += " " + c.ID.String()
+	}
+	if c.Between != nil {
+		text += fmt.Sprint(" between ", *c.Between)
+	}
+	return fmt.Sprintf("%s on %s, keys %v", text, cmp.Or(c.Replica, "no replica"), c.Keys)
+}

@@ -1,0 +1,161 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+const (
+	suspectKind verdict.Kind = "suspect" // of a post whose split isn't proved
+	absent                   = "absent"  // the reason given for a fault that no sweeper has told of
+
+	sweepersFindWithin = 30 * time.Second // as docs/alerts.md promises
+	largestPost        = 1 << 20
+)
+
+// Posts is a webhook that keeps what the sweepers post.
+type Posts struct {
+	URL    string
+	server http.Server
+
+	mu       sync.Mutex
+	received []post
+}
+
+type post struct {
+	body []byte
+	at   time.Time
+}
+
+// ListenForPosts starts a webhook. Close it afterwards.
+func ListenForPosts(address string) (*Posts, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	p := &Posts{URL: "http://" + listener.Addr().String()}
+	p.server.Handler, p.server.ReadTimeout = http.MaxBytesHandler(http.HandlerFunc(p.receive), largestPost), patience
+	go p.server.Serve(listener) //nolint:errcheck // it ends with Close
+	return p, nil
+}
+
+// Close stops the webhook.
+func (p *Posts) Close() error { return p.server.Close() }
+
+func (p *Posts) receive(w http.ResponseWriter, request *http.Request) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil || !json.Valid(body) {
+		http.Error(w, "want a sweeper's post", http.StatusBadRequest)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.received = append(p.received, post{body, time.Now()})
+}
+
+func (p *Posts) all() []post {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.received)
+}
+
+// finding is a post, or a split that `splits` lists. Most of its fields are named as a culprit's.
+type finding struct {
+	verdict.Culprit
+	Room string      `json:"room"`
+	Pos  history.Pos `json:"pos"` // where a drift showed
+}
+
+// judgeSweepers grades all that the sweepers have posted and list, once they have had their time for the last fault.
+func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
+	var last time.Time
+	d.eachFault(func(t *truth) {
+		if t.Fault.Planted.After(last) {
+			last = t.Fault.Planted
+		}
+	})
+	if err := wait.For(ctx, time.Until(last.Add(sweepersFindWithin))); err != nil {
+		return err
+	}
+	stdout, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
+	var listing struct{ Splits []json.RawMessage }
+	if err := json.Unmarshal(stdout, &listing); err != nil {
+		return errors.Join(failure, err)
+	}
+	var splits []post
+	for _, split := range listing.Splits {
+		splits = append(splits, post{split, time.Now()})
+	}
+	if err := d.judgeFindings(listed, splits); err != nil || posts == nil {
+		return err
+	}
+	return d.judgeFindings(posted, posts.all())
+}
+
+// judgeFindings grades those in this run's rooms. A fault that has none counts as refused.
+func (d *day) judgeFindings(topic Topic, findings []post) error {
+	found := map[string]bool{}
+	for _, p := range findings {
+		var f finding
+		if err := json.Unmarshal(p.body, &f); err != nil {
+			return fmt.Errorf("a sweeper's %s: %w", topic, err)
+		}
+		if !strings.HasPrefix(f.Room, d.prefix) {
+			continue
+		}
+		found[f.Room] = true
+		known, _ := d.truths.LoadOrStore(f.Room, sharedTruth{&truth{Room: f.Room}, new(sync.Mutex)}) // a server's probe is healthy
+		a := f.grade(topic, p, known.(sharedTruth))
+		d.onCall.asking.Go(func() { d.onCall.note(a) })
+	}
+	d.eachFault(func(t *truth) {
+		if found[t.Room] || t.Fault.cameLate() {
+			return
+		}
+		a := &answer{question: question{Topic: topic, Room: t.Room}, period: period{t.Fault.Planted, time.Now()}, Reason: absent}
+		a.settle(t, Refused, fmt.Errorf("no sweeper has told of a fault of the kind %s", t.Fault.Kind))
+		d.onCall.asking.Go(func() { d.onCall.note(a) })
+	})
+	return nil
+}
+
+// grade judges a finding as the answer to a question that was asked when the fault was planted.
+func (f *finding) grade(topic Topic, p post, t sharedTruth) *answer {
+	t.Lock()
+	defer t.Unlock()
+	a := &answer{question: question{Topic: topic, Room: f.Room}, period: period{p.at, p.at}, Said: p.body}
+	if t.Fault != nil && t.Fault.Planted.Before(p.at) {
+		a.From = t.Fault.Planted
+	}
+	if f.Kind == verdict.Drift {
+		f.Between = &[2]history.Pos{0, f.Pos}
+	}
+	grade, why := judge{t.truth, a.period}.post(&f.Culprit)
+	a.settle(t.truth, grade, why)
+	return a
+}
+
+// eachFault visits the truth of each room that has had a fault, under its lock.
+func (d *day) eachFault(visit func(*truth)) {
+	for _, known := range d.truths.Range {
+		t := known.(sharedTruth)
+		t.Lock()
+		if t.Fault != nil {
+			visit(t.truth)
+		}
+		t.Unlock()
+	}
+}

@@ -1,0 +1,140 @@
+package fleet
+
+import (
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// truth is what really happened in a room. The debugger never sees it.
+type truth struct {
+	Room string `json:"room"`
+	// FollowsGuide says that it takes a Snapshot at each close, and restores with its provenance.
+	FollowsGuide bool   `json:"follows_guide"`
+	PodNames     bool   `json:"pod_names"`    // a replica is named after its server, so a move renames it
+	ListsStates  bool   `json:"lists_states"` // its restores and checks give values, not a hash
+	OwnHashes    bool   `json:"own_hashes"`   // it records the product's own hashes, and pages with them
+	Runs         []*run `json:"runs"`
+	Fault        *fault `json:"fault,omitempty"` // a room has at most one, so that each difference has one cause
+}
+
+// sharedTruth is a truth with the lock under which its room changes it.
+type sharedTruth struct {
+	*truth
+	*sync.Mutex
+}
+
+// run is a replica's stay on a server.
+type run struct {
+	Replica string    `json:"replica"`
+	Pod     string    `json:"pod"`
+	Placed  time.Time `json:"placed"` // from here on the others list it as a member
+	Opened  time.Time `json:"opened,omitzero"`
+	Loaded  time.Time `json:"loaded,omitzero"`
+	Closed  time.Time `json:"closed,omitzero"`
+	Died    time.Time `json:"died,omitzero"` // when the room saw that its server had
+	Chart   *chart    `json:"server"`
+}
+
+// fault is what was planted in a room.
+type fault struct {
+	Kind    verdict.Kind `json:"kind"`
+	Planted time.Time    `json:"planted"`
+	Replica string       `json:"replica"` // the one that came to differ from the others
+	Key     string       `json:"key"`
+	Events  []history.ID `json:"events,omitempty"` // none for a drift, and two for an order
+	// Applied has the positions at which each replica applied one of Events.
+	Applied map[string][]history.Pos `json:"applied,omitempty"`
+	// A drift came right after the position DriftedAfter, and with a restore if AtLoad.
+	DriftedAfter history.Pos `json:"drifted_after,omitempty"`
+	AtLoad       bool        `json:"at_load,omitempty"`
+	// Heirs are the replicas that have loaded a snapshot with the damage.
+	Heirs []string `json:"heirs,omitempty"`
+	// FirstAlike is when all the room's replicas first had the damage, or none did. AlikeSince is zero while they differ.
+	FirstAlike time.Time `json:"first_alike,omitzero"`
+	AlikeSince time.Time `json:"alike_since,omitzero"`
+
+	victim    *run
+	witnesses []*run // the others that were running
+}
+
+// cameLate reports whether a skipped event was applied after all, as after a reload of an older snapshot.
+func (f *fault) cameLate() bool { return f.Kind == verdict.Skipped && len(f.Applied[f.Replica]) > 0 }
+
+// period is a stretch of time, such as from a question to its answer.
+type period struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// sickness lasts until the nodes have all that its server held, which is for ever if the spool is lost.
+type sickness struct {
+	Ailment ailment   `json:"ailment"`
+	Flushed time.Time `json:"flushed"` // all that the server did before this is saved
+	Began   time.Time `json:"began"`
+	Ended   time.Time `json:"ended,omitzero"`
+}
+
+// chart lists a server's sicknesses. It is safe for concurrent use.
+type chart struct {
+	mu         sync.Mutex
+	sicknesses []sickness
+}
+
+func (c *chart) begin(s sickness) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sicknesses = append(c.sicknesses, s)
+}
+
+func (c *chart) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sicknesses[len(c.sicknesses)-1].Ended = time.Now()
+}
+
+func (c *chart) all() []sickness {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.sicknesses)
+}
+
+func (c *chart) during(p period) []sickness {
+	return slices.DeleteFunc(c.all(), func(s sickness) bool { return s.Began.After(p.To) || happenedBefore(s.Ended, p.From) })
+}
+
+// MarshalJSON writes the list.
+func (c *chart) MarshalJSON() ([]byte, error) { return json.Marshal(c.all()) }
+
+// touched reports whether a sick server held a log or a record of the room, at any moment of a period.
+func (t *truth) touched(p period) bool {
+	return slices.ContainsFunc(t.Runs, func(r *run) bool { return r.held(p) })
+}
+
+func (r *run) held(p period) bool {
+	if r.Opened.IsZero() && happenedBefore(r.Died, p.From) {
+		return false // it never had a log
+	}
+	return slices.ContainsFunc(r.Chart.during(p), func(s sickness) bool {
+		leftBefore, cameAfter := happenedBefore(r.Closed, s.Flushed), happenedBefore(s.Ended, r.Placed)
+		return !leftBefore && !cameAfter
+	})
+}
+
+// mayBeUnheard reports whether a sickness may have kept the whole run from the nodes.
+func (r *run) mayBeUnheard(p period) bool {
+	return slices.ContainsFunc(r.Chart.during(p), func(s sickness) bool { return r.Opened.After(s.Flushed) })
+}
+
+// mayBeUnheard reports whether no node may know of the run that went wrong, or of any that it differs from.
+func (f *fault) mayBeUnheard(p period) bool {
+	someWitnessIsHeard := slices.ContainsFunc(f.witnesses, func(r *run) bool { return !r.mayBeUnheard(p) })
+	return f.victim.mayBeUnheard(p) || !someWitnessIsHeard
+}
+
+// happenedBefore is Before for a time that is zero until its thing happens.
+func happenedBefore(t, limit time.Time) bool { return !t.IsZero() && t.Before(limit) }
