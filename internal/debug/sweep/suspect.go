@@ -41,5 +41,5 @@ func (s *Suspicion) caveat() string {
 	if s == nil {
 		return ""
 	}
-	return render.Line(fmt.Sprintf(" (not proved, perhaps %s; the verdict is refused as %s)", s.Kind, s.Reason))
+	return render.Line(fmt.Sprintf(" (not proved, perhaps %s; reason: %s)", s.Kind, s.Reason))
 }

@@ -41,7 +41,7 @@ func TestEachFormPostsASuspectWithoutBlame(t *testing.T) {
 		w.wantPosted("r x:1")
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		const words = "suspect, on v1 and v2 (not proved, perhaps skipped; the verdict is refused as earlier)"
+		const words = "suspect, on v1 and v2 (not proved, perhaps skipped; reason: earlier)"
 		template := func(text string) Form { return Must(Template([]byte(`"` + text + `"`))) }
 		for want, form := range map[string]Form{
 			`{"format":1,"room":"r","kind":"suspect","id":"x:1","keys":["k"],`: Forms["split"],

@@ -65,7 +65,7 @@ func (f *findings) endApart(x, y *end, keys []string) bool {
 func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
 	settled := func(e, other *end) (hash uint64, known bool) {
 		left, err := f.extent.Left(key, e.place())
-		if err != nil || !left.Known {
+		if err != nil || !left.Known || f.hashMayHideAChange(left.At, e) {
 			return 0, false
 		}
 		last, err := f.retained(left.At)
@@ -78,6 +78,12 @@ func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
 	ours, known := settled(x, y)
 	theirs, alsoKnown := settled(y, x)
 	return known && alsoKnown && ours != theirs
+}
+
+// hashMayHideAChange reports whether a lineage has stated a hash since some record, and its records don't account for that hash.
+func (f *findings) hashMayHideAChange(since history.Place, e *end) bool {
+	follows := func(at history.Place) bool { return f.leadsTo(since, at) && e.life.Through(e.pos, at) }
+	return slices.ContainsFunc(f.gauges, follows) || slices.ContainsFunc(f.hidden, func(drift *finding) bool { return follows(drift.Shown()) })
 }
 
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes.

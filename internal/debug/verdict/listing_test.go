@@ -106,9 +106,9 @@ func TestADriftThatOwnHashesShowedFirstIsListedByItsKeyOnceThatShowsIt(t *testin
 	for replica, before := range map[string]int{"a": 1, "b": 7} {
 		w.write(replica, 4, `"id":"p:4","payload":"x+1","before":{"x":%d},"after":{"x":%d},"own_hash":"4%[1]d"`, before, before+1)
 	}
-	for _, c := range sweep(t, s).Splits {
-		Equal(t, "a listed split", fmt.Sprint(c.Kind, " on ", c.Replica, c.Keys), "drift on b[x]")
-	}
+	splits := sweep(t, s).Splits
+	Equal(t, "splits then", len(splits), 1)
+	Equal(t, "the listed split", fmt.Sprint(splits[0].Kind, " on ", splits[0].Replica, splits[0].Keys), "drift on b[x]")
 }
 
 func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {

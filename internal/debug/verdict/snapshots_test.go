@@ -182,5 +182,6 @@ func TestAGuessedSourceLendsADriftNoKeyOnWhichTheReplicasDiffered(t *testing.T) 
 	src := p.capture()
 	src.SetMembers(room, "a", "b", "c")
 	_, swept := p.askEveryWay(t, src)
-	Equal(t, "the last listed split", spell(swept.Splits[len(swept.Splits)-1]), "drift [n] between [0 1]")
+	Equal(t, "the listing", listedGists(swept), "misapplied a:1 on b [k]")
+	Equal(t, "past that split", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Since: verdict.Bound{Replica: "a", Pos: 2}})), "drift [n] between [0 1]")
 }

@@ -16,14 +16,14 @@ type Suspect struct {
 }
 
 // chooseSuspect returns the first finding that shows a lasting difference, and is doubted or held back for records that may be missing.
-func (f *findings) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
+func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
 	for i, found := range slices.Concat(current, heldBack) {
-		if found.Kind == judge.Unexplained || !f.provesDifference(found) {
+		if found.Kind == judge.Unexplained || !g.provesDifference(found) {
 			continue
 		}
-		why := f.whyDoubted
+		why := g.whyDoubted
 		if i >= len(current) {
-			why = f.whyHeldBack
+			why = g.whyHeldBack
 		}
 		reason, err := why(found)
 		if err != nil {
@@ -32,7 +32,7 @@ func (f *findings) chooseSuspect(current, heldBack []*finding) (*Suspect, error)
 		if reason == "" {
 			continue
 		}
-		split, _, err := f.describe(cmp.Or(found.cause, found))
+		split, _, err := g.describe(cmp.Or(found.cause, found))
 		if errors.Is(err, errUnproved) || errors.As(err, new(*refusal)) {
 			continue
 		} else if err != nil {
@@ -45,8 +45,8 @@ func (f *findings) chooseSuspect(current, heldBack []*finding) (*Suspect, error)
 }
 
 // whyDoubted returns no reason for a finding that passes the gate.
-func (f *findings) whyDoubted(found *finding) (source.Reason, error) {
-	doubt, err := f.doubt(found)
+func (g listingGate) whyDoubted(found *finding) (source.Reason, error) {
+	doubt, err := g.doubtListing(found)
 	if doubt == nil {
 		return "", err
 	}
@@ -54,16 +54,16 @@ func (f *findings) whyDoubted(found *finding) (source.Reason, error) {
 }
 
 // whyHeldBack returns no reason for a hole that was young where its records end. Its parent may only have come late, and then nothing differs.
-func (f *findings) whyHeldBack(found *finding) (source.Reason, error) {
-	lacks, err := f.lacks(found.Split)
-	if err != nil || slices.ContainsFunc(lacks, f.endsYoung) {
+func (g listingGate) whyHeldBack(found *finding) (source.Reason, error) {
+	lacks, err := g.lacks(found.Split)
+	if err != nil || slices.ContainsFunc(lacks, g.endsYoung) {
 		return "", err
 	}
-	seam, err := f.seamUnder(cmp.Or(found.cause, found))
+	seam, err := g.seamUnder(cmp.Or(found.cause, found))
 	if seam.Pos > 0 || err != nil {
 		return source.Gap, err
 	}
-	reason, err := f.whyDoubted(found)
+	reason, err := g.whyDoubted(found)
 	return cmp.Or(reason, source.Unflushed), err
 }
 

@@ -22,3 +22,22 @@ func TestTheSweeperGoesBackForAGuessThatOnlyTheEndShowsWrong(t *testing.T) {
 	examineListedRoom(t, "late_with_restores", "a_run_of_skipped_events", 87500008)
 	examineListedRoom(t, "late_with_restores", "a_run_of_skipped_events", 91000001)
 }
+
+func TestALaterSplitThatRestsOnAGuessIsNotListed(t *testing.T) {
+	examineListedRoom(t, "late_with_none", "healthy_in_any_order_at_all", 97000276)
+	examineListedRoom(t, "merged", "a_fault_among_lives", 97000245)
+	examineListedRoom(t, "merged", "a_fault_on_a_board", 97000287)
+	examineListedRoom(t, "merged", "a_fleet_that_deploys", 97000285)
+	examineListedRoom(t, "late_with_none", "a_fleet_that_deploys", 110000118)
+	examineListedRoom(t, "listed", "many_faults", 110000086)
+}
+
+func TestASnapshotIsNotListedAsADriftWhileItsSourceMayBeUnsent(t *testing.T) {
+	examineListedRoom(t, "listed", "a_fleet_that_deploys", 97000271)
+	examineListedRoom(t, "listed", "a_fleet_that_deploys", 110000142)
+	examineListedRoom(t, "listed", "gaps_among_lives", 110000168)
+}
+
+func TestAListedDriftIsWrittenUpAgainWhenLaterRecordsChangeItsReplica(t *testing.T) {
+	examineListedRoom(t, "listed", "each_migrates_in_its_own_time_one_of_them_wrongly", 110000002)
+}

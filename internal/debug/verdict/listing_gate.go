@@ -1,0 +1,120 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+)
+
+// The premises are argued for a split that no other precedes. A listing has later ones too, and those may be only
+// an earlier one seen through a guess: a snapshot that carries its damage differs from a guessed source, and a
+// late log that had one event before it began may have had the next. So a later split must rest on no guess.
+
+// listingGate decides which of a room's splits may be listed as real.
+type listingGate struct {
+	*findings
+	first     *finding                 // the earliest split, unless it is in doubt
+	firstOpen func() (*finding, error) // the earliest that isn't proved to have healed
+}
+
+// newListingGate takes all the splits in the range, also those that are held back.
+func (f *findings) newListingGate(current []*finding) (listingGate, error) {
+	g := listingGate{findings: f, firstOpen: sync.OnceValues(func() (*finding, error) {
+		return f.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return f.healing(found) == Healed }))
+	})}
+	first, err := f.earliest(current)
+	if first == nil {
+		return g, err
+	}
+	doubt, err := f.doubt(first)
+	if doubt == nil {
+		g.first = first
+	}
+	return g, err
+}
+
+// doubtListing returns why a split can be no more than a suspect, or nil.
+func (g listingGate) doubtListing(found *finding) (*refusal, error) {
+	if found == g.first {
+		return nil, nil
+	}
+	if r, err := g.doubt(found); r != nil || err != nil {
+		return r, err
+	}
+	if guessed, err := g.restsOnAGuess(cmp.Or(found.cause, found)); !guessed || err != nil {
+		return nil, err
+	}
+	if lasting, err := g.outlastsAllBefore(found); lasting || err != nil {
+		return nil, err
+	}
+	return undecided("an earlier split may explain it"), nil
+}
+
+// outlastsAllBefore reports whether a split lasts though all before it have healed, so that a verdict names it too.
+func (g listingGate) outlastsAllBefore(found *finding) (bool, error) {
+	if g.first == nil || g.healing(found) != Unhealed {
+		return false, nil
+	}
+	open, err := g.firstOpen()
+	return open == found, err
+}
+
+// restsOnAGuess reports whether a split needs more than its own records, and no record proves how its lineages came there.
+func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
+	switch found.Kind {
+	case judge.UnequalStart:
+		return true, nil
+	case judge.Drift:
+		traced, err := g.driftIsTraced(found)
+		return !traced, err
+	case judge.Content, judge.Disputed, judge.Misapplied:
+		if !found.Shared {
+			return g.needsItsPayload(found), nil
+		}
+	}
+	return slices.ContainsFunc(found.At[:], g.hasGuessedPast), nil
+}
+
+// needsItsPayload reports whether only a replay shows a split, of a payload on which the replicas disagree.
+func (g listingGate) needsItsPayload(found *finding) bool {
+	twoPayloads := func(other *finding) bool { return other.Kind == judge.Content && other.ID == found.ID }
+	return found.Kind == judge.Misapplied && !found.Witnessed && slices.ContainsFunc(g.all, twoPayloads)
+}
+
+// driftIsTraced reports whether records say how the state that a drift is held against led to the one that shows it.
+// Each restore between the two must be a restart, or name its source.
+func (g listingGate) driftIsTraced(drift *finding) (bool, error) {
+	life := g.extent.At(drift.Shown())
+	if life == nil || drift.Shared {
+		return false, nil
+	}
+	from := g.extent.At(drift.Left)
+	if len(drift.Keys) == 0 && life.Begins != drift.Shown() && drift.Since[drift.Side] > 0 { // two of its own hashes show it
+		from = life
+	}
+	for ; life != from && life.Source != nil; life = life.Source {
+		named, err := g.namesSource(life)
+		if err != nil || !named && !life.Restarts() {
+			return false, err
+		}
+	}
+	return life == from || !g.mayHaveBegunLate(life.Begins), nil
+}
+
+// hasGuessedPast reports whether a place's lineage passes through a guessed source, or may have begun late with no restore.
+func (g listingGate) hasGuessedPast(at history.Place) bool {
+	for life := g.extent.At(at); life != nil; life = life.Source {
+		if life.Guessed {
+			return true
+		}
+	}
+	return g.mayHaveBegunLate(at)
+}
+
+// mayHaveBegunLate reports whether a place's lineage has no opening restore, in a room that is known to be captured late or whose earliest split is in doubt.
+func (g listingGate) mayHaveBegunLate(at history.Place) bool {
+	return g.unstarted(at) != nil && (g.first == nil || g.capturedLate())
+}
