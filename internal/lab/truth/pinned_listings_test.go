@@ -41,3 +41,7 @@ func TestASnapshotIsNotListedAsADriftWhileItsSourceMayBeUnsent(t *testing.T) {
 func TestAListedDriftIsWrittenUpAgainWhenLaterRecordsChangeItsReplica(t *testing.T) {
 	examineListedRoom(t, "listed", "each_migrates_in_its_own_time_one_of_them_wrongly", 110000002)
 }
+
+func TestAReducerThatFailedItsTrialIsTriedAgainAtTheNextListing(t *testing.T) {
+	examineListedRoom(t, "listed", "all_wrong_alike_then_a_split", 110000238)
+}
