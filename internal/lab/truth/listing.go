@@ -70,6 +70,21 @@ func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
 	})
 }
 
+// awaitsEarlierValue reports whether a drift's lineage has unsent records, and none since has given the key.
+// Those are the records of a log that opens in a running room, where the key's first value shows nothing.
+func (h *hearing) awaitsEarlierValue(f *fault) bool {
+	if !h.growing() {
+		return false
+	}
+	before := f.lineage.steps[:f.step]
+	for i, s := range slices.Backward(before) {
+		if s.Moment != nil && s.Record != nil && !isSent(s.Moment, h.sent) {
+			return !h.gives(before[i+1:], f.keys[0])
+		}
+	}
+	return false
+}
+
 // lackedParents lists the parents without which some log so far ends, and which have changed another's state.
 // The two then really differ, and once the hole has lasted they leave the records of a skip.
 func (j *Judge) lackedParents(sent map[string]int) (parents []history.ID) {

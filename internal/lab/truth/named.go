@@ -315,6 +315,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		{"a false drift", func(*fault) bool { return true }},
 		{"wrong keys for drift", func(f *fault) bool {
 			keyed := isEvent(f.shown) && !f.atStart && h.seesStart() && len(f.carriers) == 0 && h.room.Whole == 0 // its own log gives the key
+			keyed = keyed && !h.awaitsEarlierValue(f)
 			return len(c.Keys) == 0 && !keyed || slices.Contains(c.Keys, f.keys[0])
 		}},
 		{innocent, func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
