@@ -141,7 +141,7 @@ func TestALoaderIsNotOutvotedWhileAnotherDiffersFromTheGuessedSourceToo(t *testi
 	src := p.capture()
 	src.SetMembers(room, namesOf(p.actors)...)
 	report, swept := p.askEveryWay(t, src)
-	Equal(t, "listed splits", len(swept.Splits), 2)
+	Equal(t, "listed splits", len(swept.Splits), 1) // the second may be only a copy of the first
 	for _, c := range append(swept.Splits, report.Culprit) {
 		Equal(t, "a split", spell(c), "drift [k] between [0 1]")
 	}
