@@ -15,22 +15,22 @@ import (
 // What can't be read proves no difference, and the next listing tries again.
 
 // provesDifference reports whether a finding that can't be named shows that two replicas still differ.
-func (f *findings) provesDifference(found *finding) bool {
-	if found.Rounded || f.healed(found) {
+func (g listingGate) provesDifference(found *finding) bool {
+	if found.Rounded || g.healed(found) {
 		return false
 	}
-	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && f.healing(found) == Unhealed {
+	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healing(found) == Unhealed {
 		// It was judged on its own records, which may have expired since.
-		if doubt, err := f.doubt(found); doubt == nil && err == nil {
+		if doubt, err := g.doubtListing(found); doubt == nil && err == nil {
 			return true
 		}
 	}
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		x, y := f.holderInUse(s.incident, 0), f.holderInUse(s.incident, 1)
+		x, y := g.holderInUse(s.incident, 0), g.holderInUse(s.incident, 1)
 		if x == nil || y == nil || s.incident.Healed() {
 			return false
 		}
-		return f.endApart(x, y, s.incident.Damage) && !f.mayBeNoMatch(s.incident)
+		return g.endApart(x, y, s.incident.Damage) && !g.mayBeNoMatch(s.incident)
 	})
 }
 

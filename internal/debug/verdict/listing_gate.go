@@ -64,6 +64,9 @@ func (g listingGate) outlastsAllBefore(found *finding) (bool, error) {
 
 // restsOnAGuess reports whether a split needs more than its own records, and no record proves how its lineages came there.
 func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
+	if g.expired(found) { // it was judged while its lineages were known
+		return false, nil
+	}
 	switch found.Kind {
 	case judge.UnequalStart:
 		return true, nil
@@ -72,7 +75,7 @@ func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
 		return !traced, err
 	case judge.Content, judge.Disputed, judge.Misapplied:
 		if !found.Shared {
-			return g.needsItsPayload(found), nil
+			return g.needsItsPayload(found) || g.assumesAValue(found), nil
 		}
 	}
 	return slices.ContainsFunc(found.At[:], g.hasGuessedPast), nil
@@ -82,6 +85,19 @@ func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
 func (g listingGate) needsItsPayload(found *finding) bool {
 	twoPayloads := func(other *finding) bool { return other.Kind == judge.Content && other.ID == found.ID }
 	return found.Kind == judge.Misapplied && !found.Witnessed && slices.ContainsFunc(g.all, twoPayloads)
+}
+
+// assumesAValue reports whether a split rests on a key that one record leaves out, and the two sides aren't known to have begun equal in it.
+func (g listingGate) assumesAValue(found *finding) bool {
+	if len(found.Unlisted[0])+len(found.Unlisted[1]) == 0 {
+		return false
+	}
+	x, y := g.extent.At(found.At[0]), g.extent.At(found.At[1])
+	if x == nil || y == nil {
+		return true
+	}
+	beganApart := x.Root() != y.Root() && (x.Root().Restored() || y.Root().Restored())
+	return beganApart || slices.ContainsFunc(found.At[:], g.hasGuessedPast)
 }
 
 // driftIsTraced reports whether records say how the state that a drift is held against led to the one that shows it.
@@ -104,10 +120,11 @@ func (g listingGate) driftIsTraced(drift *finding) (bool, error) {
 	return life == from || !g.mayHaveBegunLate(life.Begins), nil
 }
 
-// hasGuessedPast reports whether a place's lineage passes through a guessed source, or may have begun late with no restore.
+// hasGuessedPast reports whether a place's lineage passes through a guessed source or a merge, or may have begun late with no restore.
 func (g listingGate) hasGuessedPast(at history.Place) bool {
 	for life := g.extent.At(at); life != nil; life = life.Source {
-		if life.Guessed {
+		merged := life.Source == nil && life.Restored() && life.Base > 1 && g.extent.Intact()
+		if life.Guessed || merged {
 			return true
 		}
 	}

@@ -80,3 +80,17 @@ func TestAValueFromBeforeAnUnexplainedHashShowsNoDifference(t *testing.T) {
 	run(1, "n+1", a, b)
 	Equal(t, "what is said to differ", p.sweep(t, p.capture()).Unexplained, "")
 }
+
+// Replica b's merged snapshot has a plain version vector, which claims the parent that comes after it.
+func TestAParentThatComesAfterAMergeClaimedItIsNoSkip(t *testing.T) {
+	p, a, b := newPlay()
+	a.log("restore", "state")
+	b.log("restore", "state")
+	parent, child, merged := a.make("k+1"), a.make("j+1"), a.make("n+1")
+	b.apply(child, merged)
+	b.make("m+1")
+	b.records = b.records[:2]
+	b.log("restore", "hash")
+	b.apply(parent)
+	p.wantDoubts(t, "undecided; suspect skipped a:1 on b [k]")
+}

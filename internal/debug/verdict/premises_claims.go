@@ -10,7 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// This file has the gate's premises about a drift that rests on a restore's cut, where no record that changes the state
+// This file has the gate's premises about a split that rests on a restore's cut, where no record that changes the state
 // shows that the cut claims too much. premises_snapshot.go has those for which one does.
 
 // noSourceSkippedIt is the premise of a bad load with no `from`. A replica that skips an event and then moves leaves no sign
@@ -36,6 +36,31 @@ func (f *findings) noClaimedEventCameIdly(found *finding) (*refusal, error) {
 			return nil, err
 		} else if e != nil {
 			return claimedTooSoon(f.origins.ID(e.Dot), history.Place{Replica: e.Log.Replica, Pos: e.Pos}), nil
+		}
+	}
+	return nil, nil
+}
+
+// noClaimHidItsArrival is the premise of a skip that a snapshot with no known source has ended: its cut didn't claim too much.
+// If the replica goes on to apply the event, that may have been only late.
+func (f *findings) noClaimHidItsArrival(found *finding) (*refusal, error) {
+	if found.Kind != judge.Skip {
+		return nil, nil
+	}
+	for _, life := range f.extent.Of(found.Shown().Replica) {
+		claimer := lastUnsourced(life)
+		endedTheSkip := claimer.Log == life.Log && claimer.Base > found.Shown().Pos && claimer.Restored()
+		if !life.Needed || !endedTheSkip {
+			continue
+		}
+		records, err := life.Redeliveries(life.Base)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range records {
+			if e.Dot == f.origins.Dot(found.ID) && e.Pos <= life.Stop {
+				return claimedTooSoon(found.ID, life.Place(e.Pos)), nil
+			}
 		}
 	}
 	return nil, nil

@@ -45,3 +45,20 @@ func TestAListedDriftIsWrittenUpAgainWhenLaterRecordsChangeItsReplica(t *testing
 func TestAReducerThatFailedItsTrialIsTriedAgainAtTheNextListing(t *testing.T) {
 	examineListedRoom(t, "listed", "all_wrong_alike_then_a_split", 110000238)
 }
+
+func examineListedMerge(t *testing.T, scenario string, seed uint64, m merge) {
+	t.Helper()
+	examine := enacted(func(room *trial, ctx context.Context) *failure { return room.examineMerge(ctx, m) })
+	failed := onAFakeClock(t, func(ctx context.Context) *failure { return examine(newRoom(scenarioNamed(scenario), seed), ctx) })
+	if failed != nil && !failed.Miss { // a merge may hide a healing
+		t.Error(failed.String())
+	}
+}
+
+func TestACascadeThatAnEarlierSplitDivertedIsNotListedPastAMerge(t *testing.T) {
+	examineListedMerge(t, "a_merge_bug_on_a_board", 63000130, merge{Replica: "a", From: 98, To: 99})
+}
+
+func TestASplitThatRestsOnAGuessProvesNoDifferenceByItself(t *testing.T) {
+	examineListedMerge(t, "a_fault_in_a_whole_board", 63000196, merge{Replica: "b", From: 41, To: 46})
+}
