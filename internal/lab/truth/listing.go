@@ -73,7 +73,7 @@ func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
 // awaitsEarlierValue reports whether a drift's lineage has unsent records, and none since has given the key.
 // Those are the records of a log that opens in a running room, where the key's first value shows nothing.
 func (h *hearing) awaitsEarlierValue(f *fault) bool {
-	if !h.growing() {
+	if !h.growing() || !isSent(f.shown, h.sent) {
 		return false
 	}
 	before := f.lineage.steps[:f.step]

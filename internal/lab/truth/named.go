@@ -438,5 +438,22 @@ func (h *hearing) outvoted(replica string) bool {
 		voices[l.replica] = true
 		untraced = untraced || h.merges(l) || len(h.sinceCapture(l)) < len(l.steps) // neither a merge nor a late opening has a "from"
 	}
-	return untraced && len(voices) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
+	if len(voices) < 2 {
+		return false
+	}
+	return all(others, h.driftedUnseenByItself) || untraced && all(others, func(l *lineage) bool { return l.hidesDrift })
+}
+
+// driftedUnseenByItself reports whether a lineage's own replica had a drift that no record so far shows, but for its own hash.
+// Several that do so alike leave the records of one drift, on the replica that didn't.
+func (h *hearing) driftedUnseenByItself(l *lineage) bool {
+	return slices.ContainsFunc(l.steps, func(s step) bool {
+		if s.Moment == nil || s.Fault != sim.Drift || s.Replica != l.replica {
+			return false
+		}
+		if h.growing() && int(s.After) >= h.sent[s.Replica] { // it is yet to come
+			return false
+		}
+		return !slices.ContainsFunc(l.faults, func(f *fault) bool { return f.planted == s.Moment && (!h.growing() || isSent(f.shown, h.sent)) })
+	})
 }

@@ -1,6 +1,8 @@
 package truth_test
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -28,4 +30,33 @@ func TestADriftNeedsNoKeyWhileTheKeysEarlierValueIsUnsent(t *testing.T) {
 	expect.Equal(t, "after them", judged(beforeItsUse, 2), wrong)
 	expect.Equal(t, "where its own log has given the key", judged([][]sim.Act{{x1, save, x2, x3}, {load, x2, drift, x3, check}}, 0), wrong)
 	examineListedRoom(t, "listed", "a_bug_that_comes_back_after_restores", 110000165)
+}
+
+// An own hash says only which states are equal. So b and c drifting alike leave the records of a drift on a, until one gives the key.
+func TestTwoThatDriftAlikeOutvoteAThirdUntilARecordGivesTheKey(t *testing.T) {
+	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "k")
+	sound, astray := []sim.Act{x1, x2, x3}, []sim.Act{x1, drift("d", "k"), x2, x3}
+	style := sim.Style{From: true, OwnHash: true}
+	records := func(parts ...[]sim.Act) string {
+		numbers := map[string]int{}
+		text := string(capturedLines(sim.Enact(storyOf(parts), style), truth.View{}))
+		return regexp.MustCompile(`"own_hash":"\w+"`).ReplaceAllStringFunc(text, func(hash string) string {
+			if numbers[hash] == 0 {
+				numbers[hash] = len(numbers) + 1
+			}
+			return fmt.Sprint(numbers[hash])
+		})
+	}
+	expect.Equal(t, "the records", records(sound[:2], astray[:3], astray[:3]), records(astray[:3], sound[:2], sound[:2]))
+
+	judged := func(fromB int, parts ...[]sim.Act) string {
+		onA := verdict.Listing{Splits: []*verdict.Culprit{drifted("a", 1, 2).Culprit}}
+		judge := truth.NewJudge(sim.Enact(storyOf(parts), style))
+		return classOf(judge.CheckEarlyListing(onA, truth.View{}, map[string]int{"a": 2, "b": fromB, "c": 2}))
+	}
+	const rejected = "early listing: wrong keys for drift"
+	expect.Equal(t, "two against it", judged(2, sound, astray, astray), "")
+	expect.Equal(t, "once one gives the key", judged(3, sound, astray, astray), rejected)
+	expect.Equal(t, "before one has drifted", judged(1, sound, astray, astray), rejected)
+	expect.Equal(t, "one against it", judged(2, sound, sound, astray), rejected)
 }
