@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/timeline"
 )
@@ -92,10 +91,8 @@ func (in *inquiry) marksOutliveRecords() bool {
 // oddity says why the range isn't plain, or is empty. In a plain range each lineage begins where its log does, at a
 // known cut. And either each split is local, or the judge had every record and every value when it took its sums.
 func (f *findings) oddity() string {
-	for _, life := range f.extent.Lives {
-		if oddity := oddStart(life); oddity != "" {
-			return fmt.Sprintf("replica %q %s", life.Begins.Replica, oddity)
-		}
+	if oddity := f.extent.oddStart(); oddity != "" {
+		return oddity
 	}
 	blind := slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Root().Blind() })
 	if f.judgedAtTheEnd() && (!blind || f.onlyLastHashesDiffer()) {
@@ -124,18 +121,25 @@ func (f *findings) onlyLastHashesDiffer() bool {
 	return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, inAStretch) })
 }
 
-func oddStart(life *lineage.Life) string {
-	switch {
-	case !life.Needed || life.Source != nil:
-		return ""
-	case life.Attached:
-		return "began in a running room with no restore"
-	case life.Restored() && life.Base > life.Log.Expired+1:
-		return "loaded a snapshot that no log leads to"
+// oddStart says which lineage begins at no known cut, or in the middle of what is read of its log.
+func (x *extent) oddStart() string {
+	begun := map[string]bool{}
+	for _, life := range x.Lives {
+		replica := life.Begins.Replica
+		switch {
+		case !life.Needed:
+			continue
+		case life.Attached:
+			return fmt.Sprintf("replica %q began in a running room with no restore", replica)
+		case life.Restored() && life.Source == nil && begun[replica]:
+			return fmt.Sprintf("replica %q loaded a snapshot that no log leads to", replica)
+		}
+		begun[replica] = true
 	}
 	return ""
 }
 
+// oddSplit says why a split isn't local.
 func (f *findings) oddSplit(split *judge.Split) string {
 	switch split.Kind {
 	case judge.Skip, judge.Content, judge.Misapplied, judge.Disputed, judge.Duplicate, judge.Order, judge.Rounding:
