@@ -45,7 +45,7 @@ func (s *stateFlags) diff(ctx context.Context, src source.Source, args []string,
 	if err == nil && len(found) > 0 {
 		err = exitSplit
 	} else if err == nil {
-		fmt.Fprintln(s.app.Stderr, sameKeys(points[0], points[1], s.query))
+		fmt.Fprintln(s.app.Stderr, render.SameKeys(points[0], points[1], s.query))
 	}
 	return cmp.Or(s.app.buffered(func(out *bufio.Writer) error {
 		for _, d := range found {
@@ -55,17 +55,6 @@ func (s *stateFlags) diff(ctx context.Context, src source.Source, args []string,
 		}
 		return nil
 	}), err)
-}
-
-func sameKeys(x, y *inspect.Point, q inspect.StateQuery) string {
-	switch {
-	case len(q.Keys) > 0:
-		return "none of those keys differs"
-	case x.Sure && y.Sure && x.Hash != y.Hash:
-		return "no recorded key differs, but the hashes do: a state has changed outside the reducer, which bisect reports as drift"
-	default:
-		return "no key differs"
-	}
 }
 
 func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSON bool) error {

@@ -1,18 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/verdict"
-	"example.com/splitpoint/internal/format/source"
 )
 
 func newReplicas(app *App) *cobra.Command {
@@ -45,81 +39,14 @@ func newReplicas(app *App) *cobra.Command {
 			return fmt.Errorf("room %q: %w", args[0], err)
 		}
 		rows := newRows(app.Stdout, *asJSON, "REPLICA", "POSITIONS", "LAST RECORD", "TAIL", "RESTORES", "MISSING")
-		for _, r := range replicaRows(head) {
-			positions := "none"
-			if r.To >= r.From {
-				positions = fmt.Sprintf("%d-%d", r.From, r.To)
-			}
-			if err := rows.add(r, render.Name(r.Replica), positions, clock(r.Time), r.Tail, r.Restores, r.lacks()); err != nil {
+		for _, r := range render.ReplicaRows(head) {
+			if err := rows.add(r, render.Name(r.Replica), r.Positions(), clock(r.Time), r.Tail, r.Restores, r.Lacks()); err != nil {
 				return err
 			}
 		}
 		return rows.flush()
 	}
 	return cmd
-}
-
-type replicaRow struct {
-	verdict.Log
-	Time     time.Time    `json:"time,omitzero"`
-	Tail     string       `json:"tail"`
-	Restores int          `json:"restores"`
-	Missing  []missingRow `json:"missing"`
-}
-
-type missingRow struct {
-	From   history.Pos   `json:"from"`
-	To     history.Pos   `json:"to,omitempty"`
-	Reason source.Reason `json:"reason"`
-}
-
-var tailNames = map[source.Tail]string{
-	source.Silent: "silent", source.Live: "live", source.Closed: "closed",
-	source.Sealed: "sealed", source.Excerpt: "excerpt", source.Unreachable: "unreachable",
-}
-
-func replicaRows(head source.Head) (rows []replicaRow) {
-	for _, log := range head.Logs {
-		row := replicaRow{
-			Log:  verdict.Log{Replica: log.Replica, From: log.Expired + 1, To: log.End},
-			Tail: tailNames[log.Tail], Restores: len(log.Restores), Missing: []missingRow{},
-		}
-		if log.End > 0 {
-			row.Time = log.Time.UTC()
-		}
-		for _, m := range log.Missing {
-			row.Missing = append(row.Missing, missingRow{m.From, m.To, m.Reason})
-		}
-		switch log.Tail {
-		case source.Silent:
-			row.Missing = append(row.Missing, missingRow{From: log.End + 1, Reason: source.Unflushed})
-		case source.Unreachable:
-			row.Missing = append(row.Missing, missingRow{From: log.End + 1, Reason: source.Unavailable})
-		}
-		rows = append(rows, row)
-	}
-	for _, member := range head.Members {
-		if !slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Replica == member }) {
-			rows = append(rows, replicaRow{Log: verdict.Log{Replica: member, From: 1}, Tail: "uncaptured", Missing: []missingRow{{From: 1, Reason: source.Gap}}})
-		}
-	}
-	return rows
-}
-
-func (r replicaRow) lacks() string {
-	const most = 3
-	var ranges []string
-	for _, m := range r.Missing[:min(len(r.Missing), most)] {
-		if m.To == 0 {
-			ranges = append(ranges, fmt.Sprintf("%d on (%s)", m.From, m.Reason))
-		} else {
-			ranges = append(ranges, fmt.Sprintf("%d-%d (%s)", m.From, m.To, m.Reason))
-		}
-	}
-	if len(r.Missing) > most {
-		ranges = append(ranges, fmt.Sprintf("and %d more", len(r.Missing)-most))
-	}
-	return cmp.Or(strings.Join(ranges, ", "), "none")
 }
 
 func clock(t time.Time) string {

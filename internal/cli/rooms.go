@@ -102,15 +102,15 @@ func (r *roomRow) fill(ctx context.Context, src source.Source) error {
 	case err != nil:
 		return err
 	}
-	for _, replica := range replicaRows(head) {
+	for _, replica := range render.ReplicaRows(head) {
 		r.Replicas, r.Records = append(r.Replicas, replica.Replica), max(r.Records, replica.To+1-replica.From)
 		if replica.Time.After(r.Time) {
 			r.Time = replica.Time
 		}
 		switch replica.Tail {
-		case tailNames[source.Live]:
+		case render.TailName(source.Live):
 			r.Live++
-		case tailNames[source.Silent]:
+		case render.TailName(source.Silent):
 			r.Silent++
 		}
 		for _, m := range replica.Missing {

@@ -20,9 +20,15 @@ type serviceFlags struct {
 }
 
 func addServiceFlags(cmd *cobra.Command, app *App) *serviceFlags {
+	s := addLogFlags(cmd, app)
+	cmd.Flags().StringVar(&s.metrics, "metrics", monitor.DefaultAddr, "serve /metrics, /healthz and /readyz at `HOST:PORT`, without authentication")
+	return s
+}
+
+// addLogFlags is addServiceFlags for a service with no metrics.
+func addLogFlags(cmd *cobra.Command, app *App) *serviceFlags {
 	s := &serviceFlags{app: app}
 	flags := cmd.Flags()
-	flags.StringVar(&s.metrics, "metrics", monitor.DefaultAddr, "serve /metrics, /healthz and /readyz at `HOST:PORT`, without authentication")
 	flags.BoolVar(&s.json, "log-json", false, "log in JSON")
 	flags.TextVar(&s.level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
 	return s

@@ -12,7 +12,7 @@ import (
 func TestAnAddressAndACommandAskTheSame(t *testing.T) {
 	for address, command := range map[string]string{
 		"bisect?room=doc-42&incident=a%3A4%405e1f90c2":                        "splitpoint bisect doc-42 --incident a:4@5e1f90c2",
-		"bisect?room=..%2Fa+b%26c&replica=a&replica=b&incident=17":            "splitpoint bisect '../a b&c' a b --incident 17",
+		"bisect?room=..%2Fa%20b%26c&replica=a&replica=b&incident=17":          "splitpoint bisect '../a b&c' a b --incident 17",
 		"bisect?room=-r&since=a%3A2&until=2026-03-01T02%3A55%3A00%2B01%3A00":  "splitpoint bisect --since a:2 --until 2026-03-01T02:55:00+01:00 -- -r",
 		"bisect?room=r&hash=a%3D5e&hash=90&around=2026-03-01T02%3A55%3A00.5Z": "splitpoint bisect r --hash a=5e --hash 90 --around 2026-03-01T02:55:00.5Z",
 	} {

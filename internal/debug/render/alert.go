@@ -46,7 +46,7 @@ func lacksEvents(b verdict.Behind) string {
 
 func behind(all []verdict.Behind) (lines []string) {
 	for _, b := range all {
-		line := capital(lacksEvents(b)) + "."
+		line := Capital(lacksEvents(b)) + "."
 		if !b.Since.IsZero() {
 			line += fmt.Sprintf(" Another applied %s at %s.", eventName(&b.First), moment(b.Since))
 		}

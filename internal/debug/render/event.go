@@ -16,6 +16,9 @@ var fates = map[inspect.Fate]string{
 	inspect.Unknown:    "may have applied it in a missing range",
 }
 
+// Absence says why a replica has no record of an event. It follows the replica's name.
+func Absence(fate inspect.Fate) string { return fates[fate] }
+
 // Event writes an event, and then its outcome on each replica.
 func Event(w io.Writer, event *inspect.Event) error {
 	var text bytes.Buffer
@@ -24,16 +27,16 @@ func Event(w io.Writer, event *inspect.Event) error {
 	var first *inspect.Application
 	if i := slices.IndexFunc(event.Outcomes, func(o inspect.Outcome) bool { return o.Application != nil }); i >= 0 {
 		first = event.Outcomes[i].Application
-		fmt.Fprintf(out, "  parents\t%s\n  payload\t%s\n", eventNames(first.Parents), Value(first.Payload, pageWidth))
+		fmt.Fprintf(out, "  parents\t%s\n  payload\t%s\n", EventNames(first.Parents), Value(first.Payload, pageWidth))
 	}
 	for _, o := range event.Outcomes {
 		if o.Application == nil {
-			fmt.Fprintf(out, "\n%s %s\n", Name(o.Replica), fates[o.Fate])
+			fmt.Fprintf(out, "\n%s %s\n", Name(o.Replica), Absence(o.Fate))
 			continue
 		}
 		fmt.Fprintf(out, "\n%s applied it at position %d, %s, with build %s\n", Name(o.Replica), o.Pos, o.Time.Format(time.RFC3339Nano), Name(o.Build))
 		if !slices.Equal(o.Parents, first.Parents) {
-			fmt.Fprintf(out, "  OTHER PARENTS\t%s\n", eventNames(o.Parents))
+			fmt.Fprintf(out, "  OTHER PARENTS\t%s\n", EventNames(o.Parents))
 		}
 		if !bytes.Equal(o.Payload, first.Payload) {
 			_, other := Contrast(first.Payload, o.Payload, TextWidth)

@@ -39,12 +39,12 @@ type box struct {
 	stop *inspect.Stop
 }
 
-func draw(scene *inspect.Scene, c *verdict.Culprit) *drawing {
+func draw(scene *inspect.Scene, c *verdict.Culprit, masked bool) *drawing {
 	d := &drawing{Height: marginTop + (len(scene.Lanes)-1)*laneHeight + 2*halfBox}
 	rows := make([][]box, len(scene.Lanes))
 	left, focusColumn := 0, 0
 	for i, lane := range scene.Lanes {
-		rows[i] = boxes(lane)
+		rows[i] = boxes(lane, masked)
 		left = max(left, letterWidth*len([]rune(shorten(lane.Replica, 16)))+columnWidth)
 		focusColumn = max(focusColumn, focus(rows[i]))
 	}
@@ -79,7 +79,7 @@ func draw(scene *inspect.Scene, c *verdict.Culprit) *drawing {
 	return d
 }
 
-func boxes(lane inspect.Lane) []box {
+func boxes(lane inspect.Lane, masked bool) []box {
 	var row []box
 	var next history.Pos
 	for i := range lane.Stops {
@@ -88,7 +88,7 @@ func boxes(lane inspect.Lane) []box {
 			row = append(row, box{shape: shape{Class: "elided", Text: "⋯", Under: fmt.Sprintf("%d more", stop.Pos-next)}})
 		}
 		next = stop.Pos + 1
-		b := box{shape{Class: string(stop.Role), Text: stopName(stop.Record), Under: fmt.Sprint(stop.Pos), Title: stopTitle(stop.Record)}, stop}
+		b := box{shape{Class: string(stop.Role), Text: stopName(stop.Record), Under: fmt.Sprint(stop.Pos), Title: stopTitle(stop.Record, masked)}, stop}
 		if stop.Role == inspect.Absent {
 			b.Under, b.Title, next = "skipped", eventName(&stop.ID)+" had not been applied here", stop.Pos
 		} else if stop.Matched && stop.Role == inspect.Bystander {
@@ -190,14 +190,19 @@ func stopName(r *history.Record) string {
 	}
 }
 
-func stopTitle(r *history.Record) string {
+func stopTitle(r *history.Record, masked bool) string {
 	if r.Kind != history.Event {
 		return fmt.Sprintf("%s at position %d\nstate hash %s", stopName(r), r.Pos, r.Extra.State)
 	}
-	return fmt.Sprintf("%s at position %d\nparents: %s\n%s", eventName(&r.ID), r.Pos, eventNames(r.Parents), Value(r.Payload, 300))
+	title := fmt.Sprintf("%s at position %d\nparents: %s", eventName(&r.ID), r.Pos, EventNames(r.Parents))
+	if masked {
+		return title
+	}
+	return title + "\n" + Value(r.Payload, 300)
 }
 
-func eventNames(ids []history.ID) string {
+// EventNames is Names for events.
+func EventNames(ids []history.ID) string {
 	if len(ids) == 0 {
 		return "none"
 	}

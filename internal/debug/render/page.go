@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -26,10 +27,15 @@ var (
 	pageStyle string
 )
 
+var parsedPage = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("page").Funcs(template.FuncMap{"capital": Capital}).Parse(pageTemplate))
+})
+
 type page struct {
 	story
 	Style       template.CSS
 	Replicas    string
+	Links       []Step
 	Folded      int // logs that are left out of Extents
 	Extents     []extent
 	Probes      []probe // between the replicas of the split
@@ -38,13 +44,25 @@ type page struct {
 
 // HTML writes the verdict as one page that runs no script and fetches nothing.
 func (v *Verdict) HTML(w io.Writer) error {
-	t, err := template.New("page").Funcs(template.FuncMap{"capital": capital}).Parse(pageTemplate)
-	if err != nil {
-		return err
-	}
-	p := page{story: v.story(pageWidth), Style: template.CSS(pageStyle), Replicas: Names(v.Replicas)}
+	return parsedPage().Execute(w, v.page())
+}
+
+// Fragment is the same report, with links under its headline, for a page that has Style.
+func (v *Verdict) Fragment(links []Step) (title string, body template.HTML, _ error) {
+	p := v.page()
+	p.Links = links
+	var text strings.Builder
+	err := parsedPage().ExecuteTemplate(&text, "fragment", p)
+	return p.Badge + ": room " + p.Room, template.HTML(text.String()), err
+}
+
+// Style is the report's style sheet.
+func Style() template.CSS { return template.CSS(pageStyle) }
+
+func (v *Verdict) page() page {
+	p := page{story: v.story(pageWidth), Style: Style(), Replicas: Names(v.Replicas)}
 	if v.Scene != nil {
-		p.Splits[0].Lanes = draw(v.Scene, v.Leading())
+		p.Splits[0].Lanes = draw(v.Scene, v.Leading(), v.Masked)
 	}
 	if v.Outcome != verdict.Split {
 		p.Extents, p.Folded = extents(v.Report)
@@ -56,7 +74,7 @@ func (v *Verdict) HTML(w io.Writer) error {
 			p.OtherProbes = append(p.OtherProbes, row)
 		}
 	}
-	return t.Execute(w, p)
+	return p
 }
 
 // extent is one log as a bar. Its lengths are percentages.

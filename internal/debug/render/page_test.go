@@ -2,15 +2,12 @@ package render_test
 
 import (
 	"bytes"
-	"context"
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -22,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/browser"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
@@ -73,28 +71,6 @@ func TestAQuickVerdictSaysNothingOfHealing(t *testing.T) {
 	}
 }
 
-func startBrowser(t *testing.T) context.Context {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip(err)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
-		chromedp.WSURLReadTimeout(time.Minute), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND"))...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func run[T any](t *testing.T, browser context.Context, action chromedp.Action[T]) T {
-	t.Helper()
-	result, err := chromedp.Run(browser, action)
-	Check(err)
-	return result
-}
-
 // faults lists what is wrong with a loaded page, whatever it reports.
 const faults = `[
 	document.querySelector("script, img, iframe, link, a") && "captured text became an element",
@@ -108,7 +84,7 @@ const faults = `[
 ].filter(Boolean).join("; ")`
 
 func TestPagesInABrowser(t *testing.T) {
-	browser := startBrowser(t)
+	tab := browser.Start(t)
 	abc, b, told := []string{"a", "b", "c"}, []int{1}, stories()
 	for name, c := range map[string]struct {
 		verdict  *render.Verdict
@@ -144,21 +120,21 @@ func TestPagesInABrowser(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "report.html")
 			Check(os.WriteFile(path, page.Bytes(), 0o600))
 			for _, width := range []int64{420, 1168} {
-				run(t, browser, chromedp.EmulateViewport(width, 500))
-				run(t, browser, chromedp.Navigate("file://"+path))
-				wrong, headline := run(t, browser, chromedp.Evaluate[string](faults)), run(t, browser, chromedp.Evaluate[string](`document.querySelector("h1").innerText`))
+				browser.Run(t, tab, chromedp.EmulateViewport(width, 500))
+				browser.Run(t, tab, chromedp.Navigate("file://"+path))
+				wrong, headline := browser.Run(t, tab, chromedp.Evaluate[string](faults)), browser.Run(t, tab, chromedp.Evaluate[string](`document.querySelector("h1").innerText`))
 				if wrong != "" || !strings.Contains(headline, c.headline) {
 					t.Errorf("at %d pixels: %s; the headline is %q", width, wrong, headline)
 				}
 			}
 			for selector, want := range c.counts {
-				got := run(t, browser, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector)))
+				got := browser.Run(t, tab, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector)))
 				if got != want {
 					t.Errorf("%d elements match %s, want %d", got, selector, want)
 				}
 			}
 			if *screenshots != "" {
-				picture := run(t, browser, chromedp.FullScreenshot(100))
+				picture := browser.Run(t, tab, chromedp.FullScreenshot(100))
 				Check(os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o600))
 			}
 		})

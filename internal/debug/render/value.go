@@ -1,6 +1,7 @@
 package render
 
 import (
+	"html/template"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -13,6 +14,15 @@ import (
 type Excerpt struct{ Lead, Differs, Trail string }
 
 func (e Excerpt) String() string { return e.Lead + e.Differs + e.Trail }
+
+// HTML marks the part that differs.
+func (e Excerpt) HTML() template.HTML {
+	differs := template.HTMLEscapeString(e.Differs)
+	if differs != "" {
+		differs = "<mark>" + differs + "</mark>"
+	}
+	return template.HTML("<code>" + template.HTMLEscapeString(e.Lead) + differs + template.HTMLEscapeString(e.Trail) + "</code>")
+}
 
 // Value shows JSON in about width bytes.
 func Value(value []byte, width int) string {
@@ -117,7 +127,8 @@ func fold(lines []string, noun string) []string {
 	return append(lines[:mostItems:mostItems], "... and "+Count(len(lines)-mostItems, noun)+", which --json lists")
 }
 
-func capital(sentence string) string {
+// Capital begins a sentence with one.
+func Capital(sentence string) string {
 	first, size := utf8.DecodeRuneInString(sentence)
 	return string(unicode.ToUpper(first)) + sentence[size:]
 }

@@ -1,0 +1,58 @@
+package serve
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/sweep"
+)
+
+var noon = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+
+func spread(random *rand.Rand, count int, over time.Duration) []sweep.Finding {
+	splits := make([]sweep.Finding, count)
+	for i := range splits {
+		splits[i] = sweep.Finding{Room: fmt.Sprint(i), Time: noon.Add(time.Duration(random.Int64N(int64(over))))}
+	}
+	return splits
+}
+
+func TestTheChartCountsEachIncidentOnceAndBeginsAtTheFirst(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		splits := spread(random, 1+random.IntN(300), 1<<random.IntN(62))
+		drawn := chartOf([]sweep.Group{{}}, splits).courses[""]
+		counted := 0
+		for _, b := range drawn.Bars {
+			counted += b.Count
+		}
+		Equal(t, "incidents in the bars", counted, len(splits))
+		Equal(t, "its beginning", drawn.Began, slices.MinFunc(splits, func(x, y sweep.Finding) int { return x.Time.Compare(y.Time) }).Time)
+	}
+}
+
+func TestAWrongClockDoesNotSqueezeTheChart(t *testing.T) {
+	splits := spread(rand.New(rand.NewPCG(1, 2)), 1000, 24*time.Hour)
+	splits[0].Time, splits[1].Time = noon.AddDate(-20, 0, 0), noon.AddDate(20, 0, 0)
+	Equal(t, "bars", len(chartOf([]sweep.Group{{}}, splits).courses[""].Bars), chartBins)
+}
+
+func TestThePagesOfAListShowEachIncidentOnceAndKeepItsFilters(t *testing.T) {
+	list := incidentList{Summary: sweep.Summary{Splits: spread(rand.New(rand.NewPCG(1, 2)), 2*incidentsOnAPage+1, time.Hour)}, params: url.Values{"prefix": {"a&b"}}}
+	shown, newer := map[string]bool{}, noon.Add(time.Hour)
+	for i, next := range []string{"./?page=2&prefix=a%26b", "./?page=3&prefix=a%26b", ""} {
+		list.number = i + 1
+		page := Must(list.page(nil)).Data.(incidentsPage)
+		Equal(t, "the next page", page.Next, next)
+		for _, split := range page.Incidents {
+			Equal(t, "shown twice, or out of order", shown[split.Room] || split.Time.After(newer), false)
+			shown[split.Room], newer = true, split.Time
+		}
+	}
+	Equal(t, "shown", len(shown), len(list.Splits))
+}

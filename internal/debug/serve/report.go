@@ -1,0 +1,106 @@
+package serve
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/internal/debug/ask"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+// report is bisect's answer.
+type report struct {
+	*render.Verdict
+	question ask.Question
+}
+
+func (s *Server) bisect(r *http.Request) (answer, error) {
+	q, err := ask.ParseQuestion(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	found := report{question: q}
+	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
+		asker.ForPage = !wantsJSON(r)
+		found.Verdict, err = asker.Bisect(ctx, q)
+		if err != nil || !asker.ForPage {
+			return err
+		}
+		if err := asker.AddScene(ctx, found.Verdict); err != nil { // the verdict stands without it
+			found.Notes = append(found.Notes, err.Error())
+		}
+		return nil
+	})
+	if err == nil && s.MaskValues {
+		maskVerdict(found.Verdict)
+	}
+	return found, err
+}
+
+// stepPages are the suggested commands that have a page.
+var stepPages = []string{"bisect", "show", "diff", "replicas"}
+
+func (found report) page(*http.Request) (view, error) {
+	v := *found.Verdict
+	v.Next = nil
+	var links []render.Step
+	for _, step := range found.Next {
+		if verb, _, _ := strings.Cut(step.Address, "?"); slices.Contains(stepPages, verb) {
+			links = append(links, step)
+		} else {
+			v.Next = append(v.Next, step)
+		}
+	}
+	call := found.question.Call()
+	asJSON := render.Step{Why: "JSON", Address: "." + apiRoot + call.Address()}
+	if v.Culprit != nil && v.Case == nil && !v.Masked {
+		call.Verb = "case"
+		links = append(links, render.Step{Why: "download the case", Address: call.Address()})
+	}
+	title, body, err := v.Fragment(append(links, asJSON))
+	return view{Template: "report", Title: title, Data: body}, err
+}
+
+// download is an answer that is a file.
+type download struct {
+	name    string
+	content []byte
+}
+
+var unfitForFileName = regexp.MustCompile(`[^A-Za-z0-9]+`)
+
+func (s *Server) caseFile(r *http.Request) (answer, error) {
+	if s.MaskValues {
+		return nil, errMaskedCase
+	}
+	q, err := ask.ParseQuestion(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp("", "splitpoint-case-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "case")
+	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) error {
+		v, err := asker.Bisect(ctx, q)
+		if err == nil {
+			_, err = asker.WriteCase(ctx, v, path)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(path)
+	stem := strings.Trim(unfitForFileName.ReplaceAllString(q.Room, "-"), "-")
+	return download{fmt.Sprintf("%.100s.case", cmp.Or(stem, "room")), content}, err
+}

@@ -1,0 +1,51 @@
+package serve_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+func written(t *testing.T, content []byte) (path string) {
+	path = filepath.Join(t.TempDir(), "file")
+	Check(os.WriteFile(path, content, 0o600))
+	return path
+}
+
+func TestItServesTLSWithALastingToken(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // of a certificate, and a client that trusts it
+	defer lender.Close()
+	certificate := lender.TLS.Certificates[0]
+	s := startServe(t, "--local", examples(t), "--token-file", written(t, []byte("sixteen letters!\n")),
+		"--tls-cert", written(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})),
+		"--tls-key", written(t, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: Must(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))})))
+	Equal(t, "the token that it printed", s.token, "")
+	s.client = lender.Client()
+	s.get("api/v1/incidents", http.StatusUnauthorized, "needs its token")
+	s.token = "sixteen letters!"
+	Equal(t, "links are secure", strings.HasPrefix(s.incidents("")[0].URL, "https://"), true)
+}
+
+func TestItWillNotStartUnsafely(t *testing.T) {
+	folder := examples(t)
+	for flags, want := range map[string]string{
+		"--listen :0":                              "not a loopback address",
+		"--listen 0.0.0.0:0":                       "not a loopback address",
+		"--identity-header X-User":                 "needs --proxy",
+		"--proxy 0.0.0.0/0":                        "holds only proxies",
+		"--token-file " + written(t, []byte("\n")): "at least 16 characters",
+		"--tls-cert cert.pem":                      "tls-key",
+		"--at-once 0":                              "more than zero",
+	} {
+		if got := command(t, 2, "", append([]string{"serve", "--local", folder}, strings.Fields(flags)...)...); !strings.Contains(got, want) {
+			t.Errorf("%s: want %q, got %s", flags, want, got)
+		}
+	}
+}
