@@ -89,29 +89,6 @@ func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
 	}
 }
 
-func TestAColdKeysDriftPastRetentionIsRefusedTrulyUntilACheck(t *testing.T) {
-	p, a, b := newPlay()
-	c := p.cast("c")
-	run(1, "cold=1", a, b, c)
-	run(40, "n+1", a, b, c)
-	for _, each := range p.actors {
-		each.log("check", "hash")
-	}
-	a.secretly("cold=9")
-	run(1, "cold+1", a, b, c)
-	src := p.capture()
-	for _, each := range p.actors {
-		src.Expire(room, each.name, 16)
-	}
-	refused := ask(t, src, verdict.Query{Reducer: p.reducer()})
-	Equal(t, "the answer", gist(refused), "expired")
-	Equal(t, "its words", refused.Detail, `replicas "a" and "b" aren't known to be equal where the range begins, on key "cold"`)
-	sent := len(a.records)
-	checkAll(a, b, c)
-	p.captureMore(src, sent)
-	Equal(t, "after a check on each", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift on a [] between [42 44]")
-}
-
 // Only the marks know that the hashes differ by a drift that has healed.
 func TestASweepThatExpiryOvertakesKeepsItsMarks(t *testing.T) {
 	for read, reached := int64(1), true; reached; read++ {

@@ -19,7 +19,7 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 	shown := split.Shown()
 	life := f.extent.At(shown)
 	switch {
-	case split.Kind == judge.Earlier:
+	case split.Kind == judge.Earlier, split.Kind == judge.Drift && f.extent.expired(split.Left) && !f.extent.expired(shown):
 		return f.coldDrift(split, incident)
 	case split.Kind == judge.Skip:
 		return f.whoSkipped(split, incident)
