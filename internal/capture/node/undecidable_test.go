@@ -51,7 +51,7 @@ func TestNoReaderCanTellWhatASilentNodeHasExpired(t *testing.T) {
 }
 
 // Without data/owner, as earlier releases wrote it, a folder has nothing of its cluster's keys. So the same bytes may be
-// a node's own, from which it must answer while its peer is down, or another cluster's.
+// a node's own or another cluster's, and it answers from neither until its peer has told which.
 func TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown(t *testing.T) {
 	var backup *vfs.MemFS
 	var answers [2]string
@@ -70,8 +70,14 @@ func TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown(t *testing.T
 			r.start("n0")
 			time.Sleep(10 * time.Second)
 			answers[i] = r.describe(r.reader, "r")
+			if own := i == 0; own {
+				r.start("n1")
+				r.awaitReady("n0", "n1")
+				r.kill("n1")
+				Equal(t, "once its peer has known the data", r.describe(r.reader, "r"), "y1-10 closed")
+			}
 		})
 	}
-	Equal(t, "its own", answers[0], "y1-10 closed")
+	Equal(t, "its own", answers[0], "unavailable")
 	Equal(t, "another's", answers[1], answers[0])
 }
