@@ -108,7 +108,7 @@ func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
 		r.record("r", 1, 10, "x")
 		time.Sleep(2 * time.Second)
 		Equal(t, "what is within reach", unpack(), first)
-		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+		Equal(t, "the second past, in words that are true of it", answer(), "no such room was found")
 
 		r.start("n1")
 		time.Sleep(5 * time.Second)

@@ -198,7 +198,9 @@ func (p *play) reducer() reducer.Reducer {
 		for key, value := range values {
 			a.state[key] = value
 		}
-		Check(p.rule(event, a.state))
+		if err := p.rule(event, a.state); err != nil {
+			return err
+		}
 		keys.Set(history.WholeKey, Must(json.Marshal(a.values())))
 		keys.Set("hash", Must(json.Marshal(a.hash())))
 		return nil
