@@ -1,9 +1,13 @@
 package verdict_test
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 )
@@ -76,4 +80,106 @@ func TestAColdDriftThatHealedUncheckedIsALead(t *testing.T) {
 	src.Expire(room, "a", 16)
 	src.Expire(room, "b", 16)
 	Equal(t, "the answer", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired; lead drift [cold] between [42 43] healed")
+}
+
+// Replicas check, restart and lag at random, and one drifts on a key whose last write expires.
+func TestAColdDriftPastRetentionNamesNoSoundReplica(t *testing.T) {
+	const rooms = 150
+	named := 0
+	for seed := range uint64(rooms) {
+		p, drifter := newColdRoom(rand.New(rand.NewPCG(seed, 0)))
+		splits := map[string]bool{}
+		for _, sweptFirst := range []bool{false, true} {
+			src := p.capture()
+			src.SetMembers(room, namesOf(p.actors)...)
+			if sweptFirst {
+				p.sweep(t, src)
+			}
+			for _, each := range p.actors {
+				src.Expire(room, each.name, 16)
+			}
+			report := ask(t, src, verdict.Query{Reducer: p.reducer()})
+			what := fmt.Sprint("seed ", seed, " gives ", doubts(report))
+			for _, c := range splitsIn(report) {
+				Equal(t, what+", which is real", c.Kind == verdict.Drift && cmp.Or(c.Replica, drifter.name) == drifter.name, true)
+			}
+			if report.Outcome == verdict.Refused {
+				continue
+			}
+			differ := slices.ContainsFunc(p.actors, func(a *actor) bool { return a.hash() != drifter.hash() })
+			mayLast := slices.ContainsFunc(splitsIn(report), func(c *verdict.Culprit) bool { return c.Healed != verdict.Healed })
+			lasts := slices.ContainsFunc(splitsIn(report), func(c *verdict.Culprit) bool { return c.Healed == verdict.Unhealed })
+			Equal(t, what+", which fits the ends", differ && mayLast || !differ && !lasts, true)
+			splits[gist(report)] = true
+		}
+		Equal(t, fmt.Sprint("seed ", seed, " has one answer in ", splits), len(splits) <= 1, true)
+		named += len(splits)
+	}
+	Equal(t, fmt.Sprint(named, " answers are most"), named > rooms/2, true)
+}
+
+func newColdRoom(r *rand.Rand) (p *play, drifter *actor) {
+	p, _, _ = newPlay()
+	for i := range r.IntN(3) {
+		p.cast(string(rune('c' + i)))
+	}
+	run(1, "cold=1", p.actors[0], p.actors[1:]...)
+	run(20, "n+1", p.actors[0], p.actors[1:]...)
+	waiting, events := map[*actor][]deed{}, 0
+	deliver := func(a *actor) {
+		a.apply(waiting[a]...)
+		waiting[a] = nil
+	}
+	send := func(payload string) {
+		events++
+		for _, a := range p.actors {
+			waiting[a] = append(waiting[a], deed{id: history.ID{Origin: "u", Seq: uint64(events)}, payload: payload})
+		}
+	}
+	work := func() {
+		for range r.IntN(30) {
+			switch a := p.actors[r.IntN(len(p.actors))]; r.IntN(8) {
+			case 0:
+				a.restores(a, "", "hash", true)
+			case 1:
+				send("n+1")
+			case 2, 3, 4:
+				deliver(a)
+			default:
+				checkAll(a)
+			}
+		}
+	}
+	work()
+	drifter = p.actors[r.IntN(len(p.actors))]
+	drifter.secretly("cold=9")
+	send([]string{"cold+1", "cold=2"}[r.IntN(2)])
+	if r.IntN(3) > 0 {
+		deliver(drifter)
+	}
+	work()
+	for _, a := range p.actors {
+		deliver(a)
+	}
+	return p, drifter
+}
+
+func TestAColdDriftThatNoHashPrecedesHasTheRecordsOfAnExpiredOne(t *testing.T) {
+	var twins []string
+	for _, eventsBefore := range []int{1, 39} {
+		p, a, b := newPlay()
+		run(1, "cold=1", a, b)
+		run(eventsBefore, "n+1", a, b)
+		a.secretly("cold=9")
+		run(40-eventsBefore, "n+1", a, b)
+		run(1, "cold+1", a, b)
+		src := p.capture()
+		src.Expire(room, "a", 16)
+		src.Expire(room, "b", 16)
+		twins = append(twins, retainedIn(t, src))
+		refused := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		Equal(t, "the answer", gist(refused), "expired")
+		Equal(t, "its words", refused.Detail, `replicas "a" and "b" aren't known to be equal where the range begins, on key "cold"`)
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
 }
