@@ -50,8 +50,23 @@ The replay of a guessed source ran only if that was the room's only log by then,
 - **A source with no check.** The simple rule names no replica whenever there is no check at the snapshot. But the source's next use of the key, or its next clean check, decides it just as well, so those count. The price is a scan of the source up to that record, only for such a drift.
 - **Loaders that all migrate alike** are still a named, healed drift: the restore isn't the state that it claims, and no other load contradicts it.
 - **While a replica with the old build is in use,** the first migration is the earliest split that lasts, so the room's report gives that, with no replica. Naming the odd loader in its place would pass over any fault between the two. The listing names it, and so does a query of the loaders alone.
-- **With no `from`,** a loader that migrates rightly at a later cut has the records of a copy, so it has no vote, and the odd one isn't named. At the same cut it has one, as after an unequal start. Two replicas that hold one wrong migration then outvote a sound third: `TestACopyAtTheSameCutWithNoFromHasTheRecordsOfASecondVoice` plays both pasts.
-- **Left as they are.** A replica that two others contradict is named, also if they share a drift from before capture, or another build. So is the loader of a wrong snapshot from before capture, since no record shows where that arose.
+
+## Votes
+
+Two replicas that shared a wrong snapshot or migration outvoted a sound one. Each of the four votes (on a start, an own hash, a load and a guessed source) took two names for two witnesses, unless a record showed otherwise. That burden is turned round. The tests are in `votes_test.go`, and each failed before.
+
+| Vote | A voice takes |
+| --- | --- |
+| On a start | An opening restore at the empty cut, as does being outvoted. Equal snapshots from later on may be copies of one, and the start of a log with no restore is a guess. |
+| On a load | A `from`. The odd loader's own source must be no guess either. |
+| Against a guessed source | Records that go back to the room's start, also for that source. This replaced three special cases. |
+| On an own hash | No changed load since the hashes were equal. Two replicas that had migrated outvoted one that had yet to. |
+
+A restore is also held against its source's check, where there is one. A loader that had drifted before was taken for no loader, so its rival was named.
+
+No count of voices rules out that all the others went wrong alike, each by itself. Naming nobody would end that, but the contract demands a name for three opening restores, and for three own hashes. So each drift that a vote names has the second reading `shared_fault`, and `TestAnOutvotedReplicaHasTheRecordsOfTheOnlySoundOne` plays both pasts.
+
+The price is a name: an odd loader with no `from`, and a wrong opening restore in a late capture or beside logs with no restore, are drifts with no replica. One at another cut than the others' is refused as `earlier`. Own hashes that last differed after a changed load are refused as `undecided`. Two specimens are so missed, in `testdata/missed`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A node started on another node's data
 
-Status: fixed, with a limit
+Status: fixed
 
 **Found by:** a model tester of the operator's tools
 
@@ -30,7 +30,7 @@ It has no such file, so any node started on it.
 
 With no peer ready the node took the folder for its own, and its peers copied the foreign runs when they came.
 
-**Fix:** Until it can tell, such a node only answers its peers' questions: it takes no part in repair, saves nothing, and doesn't vote if it has two peers or more. It asks five times a second. The data is its own once a peer knows one of its runs, or all but one have answered and none of those has a room. If a ready home or all peers know none, it stops with the refusal.
+**Fix:** Until it can tell, such a node only answers its peers' questions: it takes no part in repair, saves nothing, and doesn't vote. It asks five times a second. The data is its own once a peer knows one of its runs, or all but one have answered and none of those has a room. If a ready home or all peers know none, it stops with the refusal.
 
 **Test:** `TestAnotherClustersOldBackupThatStartsFirstReachesNoPeer`, and for the opposite cases `TestAnEarlierReleasesDataStartsOneNodeAtATime`, in `internal/capture/node`.
 
@@ -38,4 +38,6 @@ With no peer ready the node took the folder for its own, and its peers copied th
 
 **What failed on the way:** On paper, withholding its witness too: two emptied peers would then start as a new cluster beside the only copy.
 
-**Limit:** In a cluster of two, a node that starts on another cluster's backup from release 34e9928 or before answers from it until its peer is up. In any cluster it keeps that backup if all its peers are empty, or one of them is down and the others are. Those releases stored nothing that depends on the cluster's keys, so its own cluster could have written the same bytes, and then the node must answer, since one node may be lost. `TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown` starts two clusters' nodes on the same bytes. Peers that are empty know no more than one that is down.
+## In a cluster of two
+
+Such a node answered while its peer was down, since one node may be lost. No wording makes another cluster's records true, so it waits there too. `TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown` starts two clusters' nodes on the same bytes, and both are unavailable. If the peer is gone for good, the empty `data/owner` ends the wait. A backup that is put into a cluster whose other nodes are empty is still taken for that cluster's: that is how one is restored.

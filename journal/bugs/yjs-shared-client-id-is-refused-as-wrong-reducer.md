@@ -10,7 +10,7 @@ Status: fixed; the residue is a limit
 
 **Fix.** A reducer that holds states may give `own_hashes`, and a state stands in only for one with both hashes equal. A snapshot then stands in only for the same bytes. In 60 new rooms the answers with and without loaded documents were the same.
 
-**What is left.** The second room is refused as `undecided`: only a failed trial gives `reducer`. No replay there is known, and an unknown one convicts nobody.
+**What is left.** The second room is refused as `undecided`: only a failed trial gives `reducer`. Each of its lineages replays soundly in its own order. Yjs throws only on orders in between, which the search for the two events needs. `TestAnOrderThatTheReducerFailsOnHidesWhichEventsClash` in `internal/debug/verdict` plays two rooms with equal records and different pairs, which only such an order tells apart. Its reducer is a stand-in: no twin was made with Yjs itself.
 
 **Test.** `TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther` in `internal/debug/replay`, and "a document stands in for no other whose tombstones lie elsewhere" in `integrations/yjs/test/verdicts.test.ts`. The next test there asserts that refusal.
 
