@@ -399,9 +399,13 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == verdict.Agree && padsASkip(spread.room) {
 		return failed
 	}
-	if got.Outcome != want.Outcome || naming(got.Culprit) != naming(want.Culprit) || naming(got.Lasting) != naming(want.Lasting) {
+	same := got.Outcome == want.Outcome && naming(got.Culprit) == naming(want.Culprit) && naming(got.Lasting) == naming(want.Lasting)
+	if want.Suspect != nil && got.Culprit != nil { // the padding's own hashes may prove how a log began
+		same = naming(got.Culprit) == naming(cmp.Or(want.Lead, want.Suspect))
+	}
+	if !same {
 		failed = fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
-		failed.Miss = got.Outcome == verdict.Refused // of other records, so it contradicts nothing
+		failed.Miss = got.Outcome == verdict.Refused || want.Suspect != nil // of other records, so it contradicts nothing
 	}
 	return failed
 }

@@ -84,7 +84,7 @@ func (h *hearing) openingClaimsTheSuspect() bool {
 // startIsUnknown reports whether the answer depends on what a log with no opening restore had before it began.
 func (h *hearing) startIsUnknown() bool {
 	switch {
-	case len(h.faults(h.isSuspectOnAnEmptyStart)) > 0, h.ownHashesBeginApart():
+	case len(h.faults(h.isSuspectOnAnEmptyStart)) > 0, h.beginsApart(), h.suspectCameLate():
 		return true
 	case !h.Unplaced && !h.showsALateStart():
 		return false

@@ -36,27 +36,28 @@ func (h *hearing) looksLate(l *lineage) bool {
 	case h.opens(l):
 		return false
 	case len(h.linked(l)) == len(l.steps):
-		return h.passesForLate(l) || !isRestore(h.records(l)[0].Moment) && h.findsASkippedKeyWritten(l)
+		return h.passesForLate(l) || h.findsAValueBeforeAnyHash(l)
 	}
-	return h.findsAValue(l) || h.followsAnUnheldEvent(l)
+	return h.findsAValue(h.records(l)) || h.followsAnUnheldEvent(l)
 }
 
-// findsASkippedKeyWritten reports whether a drift gave a value to a key of an event that a lineage lacks, before any record gave that key.
-func (h *hearing) findsASkippedKeyWritten(l *lineage) bool {
-	return slices.ContainsFunc(l.faults, func(drift *fault) bool {
-		return drift.atStart && slices.ContainsFunc(h.events, func(e *event) bool {
-			return !l.held.has(h.numbers[e.id]) && e.moments[0].Record.Change(drift.keys[0]) != nil
-		})
-	})
+// findsAValueBeforeAnyHash reports whether a drift gave a value to a key that no record had given, nor any hash covered.
+// An event from before the log leaves the same records.
+func (h *hearing) findsAValueBeforeAnyHash(l *lineage) bool {
+	records := h.records(l)
+	if hash := slices.IndexFunc(records, func(s step) bool { return !isEvent(s.Moment) }); hash >= 0 {
+		records = records[:hash]
+	}
+	return h.findsAValue(records)
 }
 
-// findsAValue reports whether a lineage's first record of some key finds it written.
-func (h *hearing) findsAValue(l *lineage) bool {
+// findsAValue reports whether the first of some records to give a key finds it written.
+func (h *hearing) findsAValue(records []step) bool {
 	given, empty := map[string]bool{}, sim.State{}
 	if h.room.Whole > 0 {
 		empty[history.WholeKey] = empty.WholeHash()
 	}
-	for _, s := range h.records(l) {
+	for _, s := range records {
 		if !isEvent(s.Moment) {
 			continue
 		}
@@ -137,12 +138,10 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 		hash := h.firstHash(l)
 		explained := hash != nil && !slices.ContainsFunc(l.faults, func(drift *fault) bool { return drift.shown == hash })
 		shown := explained || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
-		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
-	case verdict.Drift: // if that event would explain the first that is seen of the key
-		return slices.ContainsFunc(h.events, func(e *event) bool {
-			explains := f.atStart && e.moments[0].Record.Change(f.keys[0]) != nil || f.hashed() && f.shown == h.firstHash(l)
-			return explains && h.mayHaveHad(l, h.numbers[e.id])
-		})
+		return *suspect.ID == h.events[f.event].id && !l.opensWithARestore() && !shown
+	case verdict.Drift: // unless an earlier record gives the key, or a hash
+		byTheFirstHash := f.shown == h.firstHash(l) && (f.hashed() || !h.gives(l.steps[:f.step], f.keys[0]))
+		return !l.opensWithARestore() && (f.atStart || byTheFirstHash)
 	default:
 		return false
 	}
@@ -156,22 +155,39 @@ func (h *hearing) opensUnequal(f *fault) bool {
 	return opening && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
 }
 
-// mayHaveHad reports whether a lineage has no opening restore, and no record of an event or of any of its ancestors.
-func (h *hearing) mayHaveHad(l *lineage, e int) bool {
-	opened := l.steps[0].Moment != nil && isRestore(l.steps[0].Moment)
-	return !opened && !l.held.has(e) && !h.ancestors(e).meets(l.held)
+func (l *lineage) opensWithARestore() bool {
+	return l.steps[0].Moment != nil && isRestore(l.steps[0].Moment)
 }
 
-// ownHashesBeginApart reports whether a suspect is a drift that own hashes show from the
-// start, while a lineage lacks an event that it may have had then. No record says what those cover.
-func (h *hearing) ownHashesBeginApart() bool {
+// beginsApart reports whether a suspect is a drift against the start of a log with no opening restore:
+// one that came before any event, or that the first own hashes since a log's start or a restore show.
+func (h *hearing) beginsApart() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || !h.room.OwnHash || c.Between[0] > 0 {
+	if c == nil || c.Kind != verdict.Drift || all(h.compared, (*lineage).opensWithARestore) {
 		return false
 	}
-	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		return slices.ContainsFunc(h.events, func(e *event) bool { return h.mayHaveHad(l, h.numbers[e.id]) })
-	})
+	beforeAnyEvent := func(f *fault) bool { return f.kind == verdict.Drift && h.cut(f.planted).empty() }
+	return len(h.faults(beforeAnyEvent)) > 0 || h.room.OwnHash && h.goesBackToAStart(c)
+}
+
+// goesBackToAStart reports whether a drift's window begins where a log does, or at a restore.
+func (h *hearing) goesBackToAStart(c *verdict.Culprit) bool {
+	for replica, pos := range c.Positions {
+		if from := c.Between[0]; from > 0 && pos == c.Between[1] && isRestore(h.room.At(history.Place{Replica: replica, Pos: from})) {
+			return true
+		}
+	}
+	return c.Between[0] == 0
+}
+
+// suspectCameLate reports whether a suspect is a parent that a log with no opening restore got only out of view.
+func (h *hearing) suspectCameLate() bool {
+	c := h.report.Suspect
+	if c == nil || c.Kind != verdict.Skipped || all(h.compared, (*lineage).opensWithARestore) {
+		return false
+	}
+	e, known := h.number(c.ID)
+	return known && h.cameLate(c, e)
 }
 
 // outvotedAtItsOpening reports whether a drift names an opening restore that all the other logs, at least two, open against: with one
