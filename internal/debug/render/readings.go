@@ -51,7 +51,7 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Doubts = append(s.Doubts, "Records after that hash are missing. If they hold the parent, it only came late. Either way its lack is why the two hashes differ.")
 		case verdict.OrLateStart:
 			s.Headline += ", or a log began late"
-			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. Events that its replica applied before it began leave the same records, "+
+			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. A state from before it began leaves the same records, "+
 				"and then nothing went wrong here. An opening restore decides it.")
 		case verdict.OrSharedFault:
 			s.Headline += ", or the others share a fault"

@@ -137,6 +137,7 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 // Only a key that the wrong record itself leaves out was assumed.
 func TestAStrayWriteIsNotExcusedByTheOtherSidesDrift(t *testing.T) {
 	p, a, b := newPlay()
+	openEmpty(a, b)
 	b.botch(a.make("n+1"), "n+1 k=7")
 	run(3, "n+1", a, b)
 	a.secretly("k=5")

@@ -21,8 +21,15 @@ func (p *play) readings(t *testing.T) string {
 	return fmt.Sprint(gist(report), " ", report.Culprit.Readings)
 }
 
+// openEmpty has each replica's log begin with a restore of the empty state.
+func openEmpty(actors ...*actor) {
+	for _, a := range actors {
+		a.log("restore", "state")
+	}
+}
+
 // In each, b is either at fault, or healthy with one event before its log, of which no record hints.
-func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
+func TestASplitWithTheRecordsOfALateStartIsOnlyASuspect(t *testing.T) {
 	unmentioned := func(b *actor, late bool) {
 		if !late {
 			b.secretly("k+5")
@@ -32,20 +39,12 @@ func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 		beginCapture(b)
 	}
 	for want, past := range map[string]func(a, b *actor, late bool){
-		"skipped v:1 on b [cold] [skipped late_start]": func(a, b *actor, late bool) {
-			parent, child := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
-			if late {
-				b.apply(child)
-				beginCapture(b)
-			}
-			b.apply(parent)
-			run(2, "n+1", a, b)
-		},
-		"drift on b [k] between [0 3] [drift late_start]": func(a, b *actor, late bool) {
+		"skipped v:1 on b [cold]": aheadOfItsParent,
+		"drift on b [k] between [0 3]": func(a, b *actor, late bool) {
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"), a.make("k+1"))
 		},
-		"drift [*] between [0 1] [drift late_start]": func(a, b *actor, late bool) {
+		"drift [*] between [0 1]": func(a, b *actor, late bool) {
 			a.whole, b.whole = true, true
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"))
@@ -56,22 +55,21 @@ func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 		late, a, b := newPlay()
 		past(a, b, true)
 		sameRecords(t, faulty, late)
-		Equal(t, "the answer", late.readings(t), want)
+		late.wantDoubts(t, "earlier; suspect "+want)
 	}
 }
 
 func TestWhatRulesOutALateStart(t *testing.T) {
-	for name, proof := range map[string]func(p *play, a, b *actor){
-		"a use of the key":          func(_ *play, a, b *actor) { run(1, "cold+1", a, b) },
-		"a check":                   func(_ *play, _, b *actor) { b.log("check", "hash") },
-		"a parent past the opening": func(p *play, _, _ *actor) { p.spaceOut(time.Minute) },
+	for name, proof := range map[string]func(a, b *actor){
+		"a use of the key": func(a, b *actor) { run(1, "cold+1", a, b) },
+		"a check":          func(_, b *actor) { b.log("check", "hash") },
 	} {
 		p, a, b := newPlay()
 		run(2, "n+1", a, b)
 		a.makeAs("v", "cold+1")
 		run(2, "n+1", a, b)
-		proof(p, a, b)
-		Equal(t, name, p.readings(t), "skipped v:1 on b [cold] []")
+		proof(a, b)
+		t.Run(name, func(t *testing.T) { p.wantDoubts(t, "skipped v:1 on b [cold]") })
 	}
 	for _, kind := range []string{"restore", "check"} {
 		p, a, b := newPlay()
@@ -79,24 +77,81 @@ func TestWhatRulesOutALateStart(t *testing.T) {
 		run(1, "n+1", a, b)
 		b.secretly("k+5")
 		run(1, "k+1", a, b)
-		Equal(t, "a drift after a "+kind, len(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit.Readings), 0)
+		Equal(t, "a drift after a "+kind, ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
 	}
 }
 
 // The peer's log ends before the record that shows the drift, so no pass finds that.
 func TestALoneDriftPassesTheGate(t *testing.T) {
-	for change, want := range map[string]string{
-		"k+0": "earlier; suspect drift on b [k] between [0 3]",
-		"k+1": "drift on b [k] between [0 3]", // no event leaves that value
-	} {
+	for opens, want := range map[bool]string{false: "earlier; suspect drift on b [k] between [0 3]", true: "drift on b [k] between [1 4]"} {
 		p, a, b := newPlay()
-		first := b.make("k+5")
-		beginCapture(b)
-		b.secretly(change)
+		if opens {
+			openEmpty(b)
+		}
+		b.secretly("k+5")
 		b.apply(a.make("n+1"), a.make("n+1"))
-		a.apply(first)
 		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"})
 		report := Must(verdict.LoneDrift(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}, b.end(), a.end(), false))
-		Equal(t, "after "+change, doubts(report), want)
+		Equal(t, "the answer", doubts(report), want)
 	}
+}
+
+// Either a drifts, or both began from a stored state, which b never shows. The check's cut rules out any event before a's log.
+func TestADriftAtAFirstCheckHasTheRecordsOfAStoredState(t *testing.T) {
+	past := func(stored bool) (*play, *actor, *actor) {
+		p, a, b := newPlay()
+		a.secretly("k=9 j=1")
+		if stored {
+			b.secretly("k=9 j=1")
+		}
+		run(1, "n+1", a, b)
+		a.log("check", "state")
+		return p, a, b
+	}
+	drifted, _, _ := past(false)
+	stored, a, b := past(true)
+	sameRecords(t, drifted, stored)
+	Equal(t, "the answer", stored.readings(t), "drift on a [j k] between [0 2] [drift late_start]")
+
+	run(1, "j+1", a, b)
+	Equal(t, "once b finds a value", gist(ask(t, stored.capture(), verdict.Query{Reducer: stored.reducer()})), "earlier")
+}
+
+// Both logs find a value that neither wrote. So the replicas may differ in any key that no record gives.
+func TestLogsThatFindAValueAgreeOnlyAfterChecks(t *testing.T) {
+	past := func(cold string) (*play, *actor, *actor) {
+		p, a, b := newPlay()
+		a.secretly("k=5 cold=1")
+		b.secretly("k=5 " + cold)
+		run(2, "k+1", a, b)
+		return p, a, b
+	}
+	unequal, _, _ := past("cold=2")
+	equal, a, b := past("cold=1")
+	sameRecords(t, unequal, equal)
+	equal.want(t, "earlier")
+	checkAll(a, b)
+	equal.want(t, "agree")
+}
+
+// aheadOfItsParent has b either skip an event, or apply it before its log begins, and its parent after that.
+func aheadOfItsParent(a, b *actor, late bool) {
+	first, parent, child := a.make("n+1"), a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
+	if late {
+		b.apply(child)
+		beginCapture(b)
+	}
+	b.apply(first, parent)
+	run(2, "n+1", a, b)
+}
+
+func TestASkipLongAfterTheStartHasTheRecordsOfAVeryLateParent(t *testing.T) {
+	past := func(late bool) *play {
+		p, a, b := newPlay()
+		aheadOfItsParent(a, b, late)
+		p.spaceOut(time.Minute)
+		return p
+	}
+	sameRecords(t, past(false), past(true))
+	Equal(t, "the answer", past(true).readings(t), "skipped v:1 on b [cold] [skipped late_start]")
 }

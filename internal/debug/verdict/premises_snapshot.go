@@ -46,9 +46,6 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 		return root.Attached || root.Restored() && f.mayPrecedeCapture(root), nil
 	}
 	s := f.searchStart(root.Begins)
-	if events, unread, err := s.mayPrecede(); err != nil || len(events) == 0 && unread.Seq == 0 {
-		return false, err
-	}
 	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
 		return true, err
 	}

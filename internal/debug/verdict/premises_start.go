@@ -36,104 +36,46 @@ func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
-	if proved, err := provesAny(found, s.restoreLackedIt, s.cameLater, s.valuesShowTheLack, s.hashShowsEmptyStart, s.equalWithoutIt); proved || err != nil {
+	if proved, err := provesAny(found, s.showsTheLack, s.cameAfterOpening); proved || err != nil {
 		return nil, err
 	}
 	return s.refuseFor(found.ID), nil
 }
 
-// beganWithoutItsMark is the premise of a skip in a late log that first gives the event's keys once it has gone on without it.
-// It must find one of them as it was before the event. Otherwise it may have had that before its log began, far ahead of a parent.
-func (f *findings) beganWithoutItsMark(found *finding) (*refusal, error) {
-	s := f.searchStart(found.Shown())
-	if found.Kind != judge.Skip || s == nil || f.extent.At(found.Shown()) != s.root {
-		return nil, nil
-	}
-	if marked, err := s.findsMarkOf(found); !marked || err != nil {
-		return nil, err
-	}
-	if hinted, err := s.hintsAtLateStart(found); !hinted || err != nil {
-		return nil, err
-	}
-	return s.refuseFor(found.ID), nil
-}
-
-// findsMarkOf reports whether the root first gives a skipped event's keys past the skip, and finds none as it was before that event.
-func (s *startSearch) findsMarkOf(skip *finding) (bool, error) {
-	event, err := s.retained(skip.At[1-skip.Side])
-	if event == nil {
-		return false, err
-	}
-	uses, err := firstUses(s.root, skip.Keys)
-	if len(uses) == 0 || err != nil {
-		return false, err
-	}
-	for key, use := range uses {
-		if value := hashFound(use, key); use.Pos < skip.Shown().Pos || value == 0 || value == hashFound(event, key) {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-// beganWithoutTheirMarks is beganWithoutItsMark for all the events that one record is the first to go on without.
-// If the replica may have had one of them before its log began, it may have had the others too.
-func (f *findings) beganWithoutTheirMarks(found *finding) (*refusal, error) {
-	s := f.searchStart(found.Shown())
-	if found.Kind != judge.Skip || s == nil {
-		return nil, nil
-	}
-	opening, err := s.readOpening()
-	if err != nil {
-		return nil, err
-	}
-	foundWrittenLater := func(key string) bool { return opening.foundWritten[key] >= found.Shown().Pos }
-	for _, other := range f.all {
-		sibling := other != found && other.Kind == judge.Skip && other.Shown() == found.Shown()
-		if !sibling || !slices.ContainsFunc(other.Keys, foundWrittenLater) {
-			continue
-		}
-		if r, err := f.beganWithoutItsMark(other); r != nil || err != nil {
-			return s.refuseFor(found.ID), err
-		}
-	}
-	return nil, nil
+// showsTheLack reports whether a cut, a value or a hash proves that the lineage's state lacked a skipped event.
+func (s *startSearch) showsTheLack(skip *finding) (bool, error) {
+	return provesAny(skip, s.restoreLackedIt, s.valuesShowTheLack, s.hashShowsEmptyStart, s.equalWithoutIt)
 }
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
 func (f *findings) beganEmpty(found *finding) (*refusal, error) {
-	for side, at := range found.At {
-		s := f.searchStart(at)
-		if s == nil || !driftsFromTheStart(found.Split, side, s.root) {
-			continue
-		}
-		if f.capturedLate() {
-			return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
-		}
-		// Two whole states' first hashes say for themselves that they began unequal.
-		if whole, err := s.root.Whole(); err != nil || whole && found.Kind == judge.UnequalStart {
-			return nil, err
-		}
+	for _, s := range f.startsUnder(found) {
 		if r, err := s.doubtEmpty(found); r != nil || err != nil {
 			return r, err
-		}
-		// If the other side began with a value too, it may be the one that had an event more.
-		seen := found.sightings[0]
-		other := f.searchStart(seen.incident.Sides[count(seen.At[0] == at)])
-		if other == nil {
-			continue
-		}
-		if held, err := other.beganWith(found.Keys, history.Place{}); err != nil {
-			return nil, err
-		} else if held {
-			return other.doubtEmpty(found)
 		}
 	}
 	return nil, nil
 }
 
+// startsUnder returns a search for each lineage whose having begun empty is all that a drift is held against.
+func (f *findings) startsUnder(found *finding) (searches []*startSearch) {
+	for side, at := range found.At {
+		if s := f.searchStart(at); s != nil && driftsFromTheStart(found.Split, side, s.root) {
+			searches = append(searches, s)
+		}
+	}
+	return searches
+}
+
+// doubtEmpty refuses a drift unless a hash or a cut vouches for the log's start. An event that no log mentions may have left any value.
+func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
+	if proved, err := provesAny(drift, s.hashShowsEmptyStart, s.cutShowsEmptyStart); proved || err != nil {
+		return nil, err
+	}
+	return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
+}
+
 // sourceBeganEmpty is the premise of a drift that only a snapshot's hash shows, if that is the first hash of its source's state.
-// A source that finds a value which it hasn't written may have begun with more, in keys that no record gives.
 func (f *findings) sourceBeganEmpty(found *finding) (*refusal, error) {
 	s := f.searchStart(found.Shown())
 	if s == nil {
@@ -142,13 +84,7 @@ func (f *findings) sourceBeganEmpty(found *finding) (*refusal, error) {
 	if first, err := s.atFirstSnapshot(found); !first || err != nil {
 		return nil, err
 	}
-	if proved, err := s.hashShowsEmptyStart(found); proved || err != nil {
-		return nil, err
-	}
-	if opening, err := s.readOpening(); !opening.occupied || err != nil {
-		return nil, err
-	}
-	return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
+	return s.doubtEmpty(found)
 }
 
 // atFirstSnapshot reports whether a drift has no key, and shows at a restore of the root's state from before any check of that.
@@ -162,15 +98,6 @@ func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
 		return err == nil && life.From.Pos <= firstRecords, err
 	}
 	return check.Pos > life.From.Pos, err
-}
-
-// doubtEmpty returns the refusal of a drift that some event from before the log would explain, or nil.
-func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
-	id, err := s.mayHaveHad(drift)
-	if id.Seq == 0 || err != nil {
-		return nil, err
-	}
-	return s.refuseFor(id), nil
 }
 
 // noRedelivery is the premise of a split with a record that changed nothing. That was right, if the replica had applied the event before its log began.
@@ -214,7 +141,7 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
 		return false, err
 	}
-	if _, err := s.captureAfterOpening(); err != nil {
+	if err := s.captureAfterOpening(); err != nil {
 		return false, err
 	}
 	follows, err := s.descends(e)
@@ -285,21 +212,50 @@ func driftsFromTheStart(s *judge.Split, side int, root *lineage.Life) bool {
 func (f *findings) doubtEquality() (*refusal, error) {
 	for _, e := range f.inUse {
 		root := e.life.Root()
-		if !root.Attached || root.Start == timeline.Restored || unwritten(e.place()) {
+		if root.Start != timeline.Born || unwritten(e.place()) {
 			continue
 		}
-		hashed, err := f.hashedInRange(e)
-		if err != nil {
-			return nil, err
-		} else if !hashed {
-			return earlier("replica %q has gone on from events that its log doesn't hold, so it may have begun with any state: "+
-				"a check on each replica settles it, once all have the events before those", root.Begins.Replica), nil
+		doubt := f.doubtOccupied
+		if root.Attached {
+			doubt = f.doubtAttached
 		}
-		if r, err := f.doubtBehind(e); r != nil || err != nil {
+		if r, err := doubt(e); r != nil || err != nil {
 			return r, err
 		}
 	}
 	return nil, nil
+}
+
+// doubtAttached is doubtEquality for a lineage whose events show that its log began late.
+func (f *findings) doubtAttached(e *end) (*refusal, error) {
+	hashed, err := f.hashedInRange(e)
+	if err != nil {
+		return nil, err
+	} else if hashed {
+		return f.doubtBehind(e)
+	}
+	return earlier("replica %q has gone on from events that its log doesn't hold, so it may have begun with any state: "+
+		"a check on each replica settles it, once all have the events before those", e.life.Root().Begins.Replica), nil
+}
+
+// doubtOccupied is doubtEquality for a lineage in which only a value can show that: one that it finds, and hasn't written.
+func (f *findings) doubtOccupied(e *end) (*refusal, error) {
+	if e.life.Source != nil || f.lastChecks[e.place()] > 0 {
+		return nil, nil
+	}
+	for _, copied := range e.life.Copies { // a snapshot has a hash too
+		if sure, err := surelyFromRoot(copied); sure || err != nil {
+			return nil, err
+		}
+	}
+	s := f.searchStart(e.place())
+	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
+		return nil, err
+	}
+	if occupied, err := s.findsAValue(); !occupied || err != nil {
+		return nil, err
+	}
+	return earlier("replica %q finds a value that its log didn't write, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica), nil
 }
 
 // doubtBehind returns the refusal to call a late lineage behind by an event that follows none of its own.

@@ -65,13 +65,13 @@ func TestAnEmptyOpeningRestoreProvesASkipOfAFirstEvent(t *testing.T) {
 	p.wantDoubts(t, "skipped a:1 on b [x]")
 }
 
-func TestASkipThatDescendsFromTheLogsOwnRecordsNeedsNoOtherProof(t *testing.T) {
+func TestASkipThatValuesProveIsTheLeadOfOneThatTheyDoNot(t *testing.T) {
 	p, a, b := newPlay()
 	run(3, "n+1", a, b)
 	a.makeAs("u", "k=1")
 	a.makeAs("v", "cold=1")
 	run(1, "k=2", a, b)
-	p.wantDoubts(t, "skipped u:1 on b [k] healed; lasting skipped v:1 on b [cold]")
+	p.wantDoubts(t, "earlier; suspect skipped v:1 on b [cold]; lead skipped u:1 on b [k] healed")
 }
 
 func TestAChildFromBeforeTheLogIsNoSkipThoughItsParentComesLate(t *testing.T) {
@@ -185,13 +185,13 @@ func TestALateLogIsNotCalledBehindByAnEventThatMayPrecedeIt(t *testing.T) {
 	p.wantDoubts(t, "earlier")
 }
 
-func TestASkipInALateLogIsNamedOnceItsParentIsPastTheFirstSeconds(t *testing.T) {
-	for step, want := range map[time.Duration]string{time.Millisecond: "earlier; suspect skipped a:1 on b [cold]", time.Second: "skipped a:1 on b [cold]"} {
+func TestASkipInALateLogIsNamedOnceAValueShowsTheLack(t *testing.T) {
+	for next, want := range map[string]string{"n+1": "earlier; suspect skipped a:1 on b [cold]", "cold+1": "skipped a:1 on b [cold]"} {
 		p, a, b := runningRoom()
 		run(20, "n+1", a, b)
-		a.make("cold+1") // no value of b's shows the lack
-		run(3, "n+1", a, b)
-		p.spaceOut(step)
+		a.make("cold+1")
+		run(3, next, a, b)
+		p.spaceOut(time.Second)
 		p.wantDoubts(t, want)
 	}
 }

@@ -9,11 +9,21 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// This file proves a skip among a late log's first records by values, where the log's clock is no help.
+// This file proves a skip in a late log by the values at a match just before it.
 
-// equalWithoutIt reports whether a skipped event descends from one in the log, and the two sides were equal at the events
-// before it: on one of its keys, or by their hashes. Had the replica begun with the event, that would have shown there.
+// equalWithoutIt is equalBeforeIt for a skip that may have healed.
 func (s *startSearch) equalWithoutIt(skip *finding) (bool, error) {
+	for _, key := range skip.Keys {
+		if erased, err := s.mayBeErased(skip, key); erased || err != nil {
+			return false, err
+		}
+	}
+	return s.equalBeforeIt(skip)
+}
+
+// equalBeforeIt reports whether a skipped event descends from one in the log, and the two sides were equal at the events
+// before it: on one of its keys, or by their hashes. Had the replica begun with the event, that would have shown there.
+func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 	at := skip.At[1-skip.Side]
 	event, err := s.retained(at)
 	if event == nil || event.Kind != history.Event || !event.Changed() {
@@ -26,11 +36,6 @@ func (s *startSearch) equalWithoutIt(skip *finding) (bool, error) {
 	s.captured, s.follows = last.Cut, nil
 	if follows, err := s.descends(event); !follows || err != nil {
 		return false, err
-	}
-	for _, key := range skip.Keys {
-		if erased, err := s.mayBeErased(skip, key); erased || err != nil {
-			return false, err
-		}
 	}
 	before, err := cutBefore(event, at.Pos-1)
 	if err != nil {

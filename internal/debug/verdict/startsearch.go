@@ -22,7 +22,7 @@ type startSearch struct {
 	root, life *lineage.Life // where the lineage begins, and where it shows a split, or the last restart of that
 
 	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began
-	early    *history.Cut         // as in opening, once that has been read
+	early    *history.Cut         // the events within a hole's grace of the first record, by the log's own clock
 	follows  map[history.Dot]bool // the answers of followsStart so far
 	limit    string               // that the search has run into
 }
@@ -62,104 +62,33 @@ func provesAny(found *finding, proofs ...startProof) (bool, error) {
 	return false, nil
 }
 
-// restoreLackedIt reports whether a skip shows after a restore whose cut hadn't heard of the event.
+// restoreLackedIt reports whether a skip shows after a restore whose cut lacks the event.
 func (s *startSearch) restoreLackedIt(skip *finding) (bool, error) {
 	life := s.extent.At(skip.Shown())
 	if !life.Restored() {
 		return false, nil
 	}
 	first, err := life.First()
-	return err == nil && !first.Cut.Reaches(s.origins.Dot(skip.ID)), err
+	return err == nil && !first.Cut.Has(s.origins.Dot(skip.ID)), err
 }
 
-// cameLater reports whether a skipped event descends from one that the lineage has a record of.
-// After a hint at a late start, the first records don't count: they may be of parents that came late, or again.
-func (s *startSearch) cameLater(skip *finding) (bool, error) {
-	event, err := s.retained(skip.At[1-skip.Side])
-	if event == nil || event.Kind != history.Event {
-		return false, err
-	}
-	opening, err := s.readOpening()
-	if err != nil {
-		return false, err
-	}
-	hinted, err := s.hintsAtLateStart(skip)
-	if err != nil {
-		return false, err
-	}
-	through, doubted := skip.Shown(), opening.early
-	if !hinted {
-		through.Pos, doubted = s.extent.At(through).End, history.NewCut(s.origins)
-		for _, e := range opening.idle {
-			doubted.Add(e.Dot)
-		}
-	} else if opening.disordered { // nothing then bounds how long a parent takes
-		doubted = opening.all
-		s.limit = fmt.Sprintf(", since it applies events ahead of their parents, and no ancestor lies past its %d first records", firstRecords)
-	}
-	applied, err := s.extent.At(through).Log.ProgressAt(through.Pos)
-	if err != nil {
-		return false, err
-	}
-	s.captured = applied.Cut.Without(doubted)
-	return s.descends(event)
-}
-
-// cameAfterOpening is cameLater without the log's first records, hint or none.
+// cameAfterOpening reports whether no record hints at a late start, and a skipped event descends from one that the lineage applied
+// past its first seconds. That leaves only an event which came before the log, and ahead of its ancestor by more than a hole's grace.
 func (s *startSearch) cameAfterOpening(skip *finding) (bool, error) {
 	event, err := s.retained(skip.At[1-skip.Side])
 	if event == nil || event.Kind != history.Event {
 		return false, err
 	}
-	if _, err := s.captureAfterOpening(); err != nil {
+	if held, err := s.showsAState(s.root); held || err != nil {
+		return false, err
+	}
+	if empty, err := s.othersBeginEmpty(); !empty || err != nil {
+		return false, err
+	}
+	if err := s.captureAfterOpening(); err != nil {
 		return false, err
 	}
 	return s.descends(event)
-}
-
-// hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
-func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
-	if s.capturedLate() {
-		return true, nil
-	}
-	for _, found := range s.all { // a value that no earlier event could have left is a drift, and no hint
-		if !s.goesBackToTheStart(found, nil) {
-			continue
-		}
-		if doubt, err := s.beganEmpty(found); doubt != nil || err != nil {
-			return true, err
-		}
-	}
-	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
-		return true, err
-	}
-	if marked, err := s.beganWith(skip.Keys, skip.At[1-skip.Side]); marked || err != nil {
-		return marked, err
-	}
-	return s.opensAfterAnUnprovedSkip()
-}
-
-// opensAfterAnUnprovedSkip reports whether some log's first record follows an event that it lacks, and no value shows
-// that the replica lacked it. Capture may then have begun in a running room, on the other replicas too.
-func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
-	for _, found := range s.all {
-		if found.Kind != judge.Skip {
-			continue
-		}
-		root := s.unstarted(found.Shown())
-		if root == nil || found.Shown() != root.Place(root.FirstRecord()) {
-			continue
-		}
-		proofs := []startProof{s.valuesShowTheLack}
-		if root != s.root {
-			other := s.searchStart(found.Shown())
-			proofs = []startProof{other.valuesShowTheLack, other.hashShowsEmptyStart}
-		}
-		if proved, err := provesAny(found, proofs...); !proved || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
 }
 
 // beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
@@ -339,6 +268,55 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	return false, nil
 }
 
+// cutShowsEmptyStart reports whether the cut of the root's first check has only events that its log holds,
+// and no other log shows that the room had a state before its first event.
+func (s *startSearch) cutShowsEmptyStart(*finding) (bool, error) {
+	check, _, err := s.firstHash()
+	if check == nil || s.root.Attached {
+		return false, err
+	}
+	stated, err := history.ReadCut(s.origins, check.Extra.Cut)
+	if err != nil {
+		return false, err
+	}
+	recorded, err := s.root.Log.ProgressAt(check.Pos - 1)
+	if err != nil || stated.Size() == 0 || !recorded.Cut.Contains(stated) {
+		return false, err
+	}
+	if occupied, err := s.findsAValue(); occupied || err != nil { // a record may then be of an event that came again
+		return false, err
+	}
+	return s.othersBeginEmpty()
+}
+
+// othersBeginEmpty reports whether no other log's first records show a state from before them.
+func (s *startSearch) othersBeginEmpty() (bool, error) {
+	for _, life := range s.extent.Lives {
+		if life.Source != nil || life.Log == s.root.Log {
+			continue
+		}
+		if held, err := s.showsAState(life); held || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// showsAState reports whether a root's first records show that it didn't begin empty.
+func (f *findings) showsAState(root *lineage.Life) (bool, error) {
+	if root.Blind() {
+		return true, nil
+	} else if root.Start != timeline.Born {
+		restore, err := f.extent.Entry(root.Begins)
+		return err == nil && restore.Extra.State != history.StateHash{}, err
+	}
+	s := &startSearch{findings: f, root: root, life: root}
+	if check, fits, err := s.firstHash(); check != nil || err != nil {
+		return !fits, err
+	}
+	return s.findsAValue()
+}
+
 // firstHash returns the first check of keys among the root's first records, or nil, and whether it fits an empty start.
 func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
 	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
@@ -357,62 +335,40 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 	return err == nil && !stated.Whole() && running.State == stated.Extra.State, err
 }
 
-// opening is what a root's first records show.
-type opening struct {
-	all        *history.Cut
-	disordered bool              // some event comes after a child of it
-	early      *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
-	idle       []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
-	occupied   bool              // some key's first use finds a value
-
-	foundWritten map[string]history.Pos // where each key's first use does
-}
-
-func (s *startSearch) readOpening() (opening, error) {
-	s.early = history.NewCut(s.origins)
-	o := opening{all: history.NewCut(s.origins), early: s.early, foundWritten: map[string]history.Pos{}}
-	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
-	ancestors, beganWith := history.NewCut(s.origins), map[string]bool{}
-	for _, e := range records {
-		inherited := false
+// findsAValue reports whether one of the root's first records finds a key written that none of them wrote, before any hash of its state.
+func (s *startSearch) findsAValue() (bool, error) {
+	given := map[string]bool{}
+	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
+		if err != nil || givesWholeState(e) {
+			return false, err
+		}
 		for _, c := range e.Changes {
-			if _, used := beganWith[c.Key]; !used {
-				beganWith[c.Key] = hashFound(e, c.Key) != 0
-				if beganWith[c.Key] {
-					o.foundWritten[c.Key] = e.Pos
-				}
+			if !given[c.Key] && hashFound(e, c.Key) != 0 {
+				return true, nil
 			}
-			inherited = inherited || beganWith[c.Key]
-		}
-		if e.Kind != history.Event || !o.all.Add(e.Dot) {
-			continue
-		}
-		o.disordered = o.disordered || ancestors.Has(e.Dot) && e.Changed() // one that changes nothing may be a redelivery
-		for _, parent := range parentsOf(e) {
-			ancestors.AddThrough(parent)
-		}
-		o.occupied = o.occupied || inherited && !e.Whole() // even an empty whole state has a hash
-		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {
-			o.early.Add(e.Dot)
-		}
-		if inherited && !e.Changed() {
-			o.idle = append(o.idle, e)
+			given[c.Key] = true
 		}
 	}
-	return o, err
+	return false, nil
 }
 
 // captureAfterOpening takes for captured all that the life applies but its early events.
-func (s *startSearch) captureAfterOpening() (opening, error) {
-	o, err := s.readOpening()
+func (s *startSearch) captureAfterOpening() error {
+	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
 	if err != nil {
-		return o, err
+		return err
+	}
+	s.early = history.NewCut(s.origins)
+	for _, e := range records {
+		if e.Kind == history.Event && timeOf(e).Sub(timeOf(records[0])) < holeGrace {
+			s.early.Add(e.Dot)
+		}
 	}
 	last, err := s.life.Last()
 	if err == nil {
-		s.captured = last.Cut.Without(o.early)
+		s.captured, s.follows = last.Cut.Without(s.early), nil
 	}
-	return o, err
+	return err
 }
 
 // parentsOf lists an event's parents, with its origin's previous event.

@@ -66,7 +66,7 @@ func TestALogWithNoOpeningRestoreHasNoPartInAVoteOnTheStart(t *testing.T) {
 			each.log("restore", "state")
 		}
 		run(2, "k+1", a, b, c)
-		p.want(t, "drift [k] between [0 1]")
+		p.wantDoubts(t, "earlier; suspect drift [k] between [0 1]")
 	}
 }
 
