@@ -101,7 +101,7 @@ func (g listingGate) assumesAValue(found *finding) bool {
 }
 
 // driftIsTraced reports whether records say how the state that a drift is held against led to the one that shows it.
-// Each restore between the two must be a restart, or name its source.
+// Each restore between the two must name its source: even one that passes for a restart may be a resync, which undid an earlier drift.
 func (g listingGate) driftIsTraced(drift *finding) (bool, error) {
 	life := g.extent.At(drift.Shown())
 	if life == nil || drift.Shared {
@@ -112,8 +112,7 @@ func (g listingGate) driftIsTraced(drift *finding) (bool, error) {
 		from = life
 	}
 	for ; life != from && life.Source != nil; life = life.Source {
-		named, err := g.namesSource(life)
-		if err != nil || !named && !life.Restarts() {
+		if named, err := g.namesSource(life); !named || err != nil {
 			return false, err
 		}
 	}
