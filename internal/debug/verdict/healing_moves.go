@@ -2,35 +2,13 @@ package verdict
 
 import (
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
 // A move with no `from` may be linked to another replica that held the same state. With no members to say
 // otherwise, the old log then passes for in use, though nobody may be left in its last state.
-
-// onlyAMoverDiffers reports whether a side of an incident is in use only by logs that may have moved, and no two that stay differ on its keys.
-func (f *findings) onlyAMoverDiffers(incident *judge.Incident) bool {
-	mayHaveGone := func(side int) bool { return f.holderInUse(incident, side) != nil && !f.heldByAStayer(incident, side) }
-	if !mayHaveGone(0) && !mayHaveGone(1) {
-		return false
-	}
-	keyless := func(i *judge.Incident) bool { return strings.HasPrefix(i.Damage[0], anyKey) }
-	return !slices.ContainsFunc(f.incidents, func(other *judge.Incident) bool {
-		if other.Healed() {
-			return false
-		}
-		sameKeys := keyless(incident) || keyless(other) || overlap(incident.Damage, other.Damage)
-		return sameKeys && f.heldByAStayer(other, 0) && f.heldByAStayer(other, 1)
-	})
-}
-
-func (f *findings) heldByAStayer(incident *judge.Incident, side int) bool {
-	return slices.ContainsFunc(f.inUse, func(e *end) bool { return f.holds(e, incident, side) && !f.mayHaveMoved(e) })
-}
 
 // mayHaveMoved reports whether a log has ended, no members line keeps it, and a compared one may have opened with its last state.
 func (f *findings) mayHaveMoved(e *end) bool {

@@ -1,80 +1,80 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// To say that a split lasts takes a witness: two lineages that still differ by it at their last match.
-// A guessed source, a lost side, a log that may have moved, a hash that another fault has moved and a doubtful match are none.
+// A split lasts if two lineages still differed by it at their last match, a true one, and one of three proofs says that this still counts:
+//
+//   - Both sides stay in use.
+//   - The wrong side stays, every lineage in use is placed, and none has come to be like it.
+//   - A snapshot of unknown source has just the value that the wrong side left, and has differed from the right side ever since.
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
 func (f *findings) seenToLast(found *finding) bool {
 	return slices.ContainsFunc(found.effects, f.seenToLast) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
-		switch {
-		case !f.unmended(found, s), f.masked(found, s), f.mayBeNoMatch(s.incident), f.equalsItsPeers(s), f.mayEqualItsSource(found, s):
+		if !f.unmended(found, s) || f.masked(found, s) || f.mayBeNoMatch(s.incident) || f.sourceMayShare(found) {
 			return false
-		case f.onlyAMoverDiffers(s.incident):
-			return false
-		case !found.lasts && !f.stillHeld(found, s), f.lostSightOf(found, s), f.heldByAGuess(s):
-			return f.seenToLiveOn(s)
 		}
-		return true
+		held := found.lasts || f.stillHeld(found, s)
+		return held && (f.bothSidesStay(found, s) || f.wrongSideStays(found, s)) || f.snapshotKeepsIt(found, s)
 	})
 }
 
-// masked reports whether only hashes show what is left of a drift, and another fault may have moved them. They then differ whether it healed or not.
+// masked reports whether what still differs between a sighting's sides may be another fault's doing.
 func (f *findings) masked(found *finding, s sighting) bool {
-	if kinds[s.Kind] != Drift || !strings.HasPrefix(s.incident.Damage[0], anyKey) {
+	startIsUnknown := func(side history.Place) bool { return unknownStart(f.extent.At(side)) != nil }
+	switch {
+	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
+		return true // its own keys are equal again, and the others may have differed all along
+	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
+	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
+		return true
+	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident):
+		return true
 	}
-	x, y := f.holderInUse(s.incident, 0), f.holderInUse(s.incident, 1)
-	if s.Kind == judge.UnequalStart && x != nil && y != nil && f.hashGap(x.place(), y) == (history.StateHash{}) {
-		return true // a change that makes up for it is no split, so it isn't among the others
-	}
-	guessed, aSideEnded := f.guessBehind(found) != nil, x == nil || y == nil
-	return slices.ContainsFunc(f.all, func(other *finding) bool {
-		follows := func(at history.Place) bool { return at.Pos > 0 && f.leadsTo(at, other.Shown()) }
-		ofAnEvent := kinds[other.Kind] != Drift && other.Kind != judge.Earlier
-		plainDrift := other.Kind == judge.Drift && other.load == nil
-		switch {
-		case guessed && ofAnEvent: // the snapshot may be from its other side
-			return true
-		case aSideEnded && plainDrift && other != found: // its lineage may have drifted alike too
-			return true
-		}
-		return (other.Kind == judge.Drift || other.Kind == judge.Duplicate) && slices.ContainsFunc(found.At[:], follows)
-	})
+	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
 }
 
-// equalsItsPeers reports whether a sighting's right side has ended, and the wrong one differs from none in use, though one has come as far.
-func (f *findings) equalsItsPeers(s sighting) bool {
-	if s.side == judge.Neither || f.inSight(s.incident, 1-s.side) {
+// movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
+func (f *findings) movesHashes(other *finding, s sighting) bool {
+	if other.Kind != judge.Drift && other.Kind != judge.Duplicate {
 		return false
+	} else if s.Kind == judge.OwnDrift { // the own hashes keep no trace of an earlier one
+		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return f.leadsTo(at, other.Shown()) })
 	}
-	wrong := f.holderInUse(s.incident, s.side)
-	if wrong == nil || f.differsStill(wrong) {
-		return false
-	}
-	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
-	return err == nil && slices.ContainsFunc(f.inUse, func(peer *end) bool {
-		cut, err := f.cutOf(peer)
-		return peer != wrong && !unwritten(peer.place()) && err == nil && cut.Contains(shown)
-	})
+	onASide := func(side history.Place) bool { return f.extent.At(side).Through(side.Pos, other.Shown()) }
+	return other.load == nil || slices.ContainsFunc(s.incident.Sides[:], onASide) // loads are compared with each other
 }
 
-// mayEqualItsSource reports whether a snapshot's guessed source may have had the same drift unseen, and so may still be equal to it.
-// One that opens a log is taken at its word while it differs from a lineage in use.
-func (f *findings) mayEqualItsSource(found *finding, s sighting) bool {
-	if found.load == nil || !found.load.life.Guessed {
+// hashesEndApart reports whether the two sides in use have unequal hashes at the events that both have.
+// A change that makes up for an unequal start is no split, so nothing else would show it.
+func (f *findings) hashesEndApart(incident *judge.Incident) bool {
+	x, y := f.holderInUse(incident, 0), f.holderInUse(incident, 1)
+	if x == nil || y == nil {
 		return false
 	}
-	opensALog := found.load.life.Base == 1
-	if opensALog && f.inSight(s.incident, 0) && f.inSight(s.incident, 1) {
+	p, err := f.construct([2]*end{x, y}, allEvents, (*history.Cut).Filled)
+	return err == nil && p.sure() && !p.equal()
+}
+
+// sourceMayShare reports whether a snapshot drifts only from a guessed source, which may have had that change too with no record to show it yet.
+// One that opens a log is taken at its word, unless a drift outside any restore shows that the room's states change unseen.
+func (f *findings) sourceMayShare(found *finding) bool {
+	guessed := f.guessBehind(found)
+	if guessed == nil {
+		return false
+	}
+	if slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.Kind == judge.Drift && other.load == nil }) {
+		return true
+	} else if found.load == nil || guessed.Base == 1 {
 		return false
 	}
 	if convicted, err := f.convicts(found); convicted && err == nil {
@@ -84,67 +84,120 @@ func (f *findings) mayEqualItsSource(found *finding, s sighting) bool {
 	return shared || err != nil // nothing unread is a witness
 }
 
-// mayBeNoMatch reports whether a side of an incident seems to be behind by an event that it may have had before its log began.
-func (f *findings) mayBeNoMatch(incident *judge.Incident) bool {
-	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached && !unwritten(e.place()) }) {
+// stayer returns a lineage that is surely in use, and surely on one side of a sighting, or nil.
+func (f *findings) stayer(found *finding, s sighting, side int) *end {
+	for _, e := range f.inUse {
+		if f.holds(e, s.incident, side) && (side == 1-s.side || f.placed(e, found)) && !f.mayHaveMoved(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (f *findings) bothSidesStay(found *finding, s sighting) bool {
+	stays := func(side int) bool { return f.stayer(found, s, side) != nil || f.outOfSight(s.incident.Sides[side]) }
+	return stays(0) && stays(1) || f.carriedOn(s) && f.allPlaced(found)
+}
+
+func (f *findings) allPlaced(found *finding) bool {
+	return !slices.ContainsFunc(f.statesInUse(), func(e *end) bool { return !f.placed(e, found) })
+}
+
+func (f *findings) wrongSideStays(found *finding, s sighting) bool {
+	blank := func(l *timeline.Log) bool { return l.End == 0 }
+	if s.side == judge.Neither || f.hasUnrecordedReplica() || slices.ContainsFunc(f.extent.Room.Logs, blank) {
 		return false
 	}
+	wrong := f.stayer(found, s, s.side)
+	if wrong == nil || f.guessBehind(found) != nil || !f.allPlaced(found) {
+		return false
+	}
+	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
+	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
+		if peer == wrong {
+			return false
+		}
+		cut, err := f.cutOf(peer)
+		return err != nil || cut.Contains(shown) && len(f.differences(wrong, peer)) == 0
+	})
+}
+
+func (f *findings) snapshotKeepsIt(found *finding, s sighting) bool {
 	for side := range 2 {
-		e := f.holderInUse(incident, side)
-		if e == nil || e.life.Root().Start != timeline.Born {
-			continue
-		}
-		if doubt, err := f.doubtBehind(e); doubt != nil || err != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// lostSightOf reports whether a side of a sighting ended, and may have gone on in a lineage of unknown start that isn't seen to differ by it.
-func (f *findings) lostSightOf(found *finding, s sighting) bool {
-	if f.inSight(s.incident, 0) && f.inSight(s.incident, 1) {
-		return false
-	}
-	unplaced := slices.ContainsFunc(f.inUse, func(e *end) bool {
-		return !unwritten(e.place()) && !f.placed(e, s.incident)
-	})
-	if !unplaced && !f.hasUnrecordedReplica() {
-		return false
-	}
-	return !slices.ContainsFunc(s.incident.Damage, func(key string) bool { return f.differsFromAStart(found, key) })
-}
-
-// differsFromAStart reports whether two lineages in use have differed on a split's key ever since an unknown start.
-// A difference that began later is another split's, and so may one be that only hashes show.
-func (f *findings) differsFromAStart(found *finding, key string) bool {
-	another := func(other *finding) bool { return other != found && other.Kind != judge.Earlier }
-	if strings.HasPrefix(key, anyKey) && slices.ContainsFunc(f.all, another) {
-		return false
-	}
-	return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool {
-		causes := func(s *judge.Split) bool {
-			return s.Kind != judge.Earlier && (len(s.Keys) == 0 || slices.Contains(s.Keys, key))
-		}
-		fromStart := !slices.ContainsFunc(i.Splits, causes) || f.beginsWith(i, i.Splits[0].Shown())
-		return fromStart && f.inSight(i, 0) && f.inSight(i, 1)
-	})
-}
-
-// heldByAGuess reports whether each lineage in use on a sighting's wrong side is there only by a snapshot whose source is a guess.
-func (f *findings) heldByAGuess(s sighting) bool {
-	if s.side == judge.Neither || !f.owners(s.incident, s.side).inUse {
-		return false
-	}
-	return !slices.ContainsFunc(f.inUse, func(e *end) bool { return f.holds(e, s.incident, s.side) && !e.guessedSince(s.At[s.side]) })
-}
-
-// guessedSince reports whether a lineage descends from a record by way of a guessed source.
-func (e *end) guessedSince(at history.Place) bool {
-	for life := e.life; life.Source != nil && life.Source.Through(life.From.Pos, at); life = life.Source {
-		if life.Guessed {
-			return true
+		other := f.stayer(found, s, 1-side)
+		for _, heir := range f.statesInUse() {
+			keeps := func(key string) bool {
+				return slices.Contains(s.incident.Damage, key) && f.keepsValue(heir, other, key, f.abandonedAt(s.incident, side))
+			}
+			if other != nil && !f.placed(heir, found) && slices.ContainsFunc(s.Keys, keeps) {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// keepsValue reports whether a lineage of unknown start first gave a key just as some record left it, and has differed there from another ever since.
+func (f *findings) keepsValue(heir, other *end, key string, from history.Place) bool {
+	last := f.ownValue(heir, key)
+	left, err := f.extent.Left(key, from)
+	if err != nil || !left.Known || !last.Known { // nothing unread is a witness
+		return false
+	}
+	first := f.firstValue(heir, key)
+	if !first.Known || first.Hash != left.Hash {
+		return false
+	} else if last.Hash == first.Hash && f.parted(heir, other) && f.leavesOtherwise(other, key, left, from) {
+		return true
+	}
+	start := unknownStart(heir.life).Begins
+	fromTheStart := func(s *judge.Split) bool {
+		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || s.Kind == judge.Drift && s.Shown() == first.At
+	}
+	return slices.ContainsFunc(f.differences(heir, other), func(i *judge.Incident) bool {
+		return slices.Contains(i.Damage, key) && slices.ContainsFunc(i.Splits, fromTheStart)
+	})
+}
+
+// leavesOtherwise reports whether a lineage has come as far as some record of another, and those events have left another value in a key.
+func (f *findings) leavesOtherwise(e *end, key string, theirs lineage.Value, at history.Place) bool {
+	ours := f.ownValue(e, key)
+	events, noEvents := f.extent.cutAt(at.Replica, at.Pos)
+	cut, noCut := f.cutOf(e)
+	writer, err := f.retained(ours.At)
+	if cmp.Or(noEvents, noCut, err) != nil || !ours.Known || !cut.Filled().Contains(events) {
+		return false
+	}
+	writtenSince := writer != nil && writer.Kind == history.Event && !events.Filled().Has(writer.Dot)
+	return !writtenSince && ours.Hash != theirs.Hash
+}
+
+// firstValue returns what the first record from a lineage's unknown start on finds in a key.
+func (f *findings) firstValue(e *end, key string) lineage.Value {
+	start := unknownStart(e.life).Begins
+	if value, err := f.extent.Left(key, start); err == nil && value.At == start {
+		return value
+	}
+	for r, err := range f.extent.Between(start, e.place()) {
+		if err != nil {
+			break
+		}
+		if r.Change(key) != nil || r.Kind != history.Event && r.Extra.Listed {
+			found := valueIn(r, key, r.Kind == history.Event)
+			return lineage.Value{Hash: lineage.Hash(key, found), At: history.Place{Replica: r.Log.Replica, Pos: r.Pos}, Known: true}
+		}
+	}
+	return lineage.Value{}
+}
+
+// abandonedAt returns the last record of an incident's side, if its life is out of use. If the other side ended
+// first, the incident has only how far the pass had read this one.
+func (f *findings) abandonedAt(incident *judge.Incident, side int) history.Place {
+	life := f.extent.At(incident.Sides[side])
+	for _, e := range f.extent.ends {
+		if e.life == life && !e.inUse && f.holds(e, incident, side) {
+			return e.place()
+		}
+	}
+	return incident.Sides[side]
 }

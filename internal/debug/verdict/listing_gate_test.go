@@ -92,5 +92,5 @@ func TestAParentThatComesAfterAMergeClaimedItIsNoSkip(t *testing.T) {
 	b.records = b.records[:2]
 	b.log("restore", "hash")
 	b.apply(parent)
-	p.wantDoubts(t, "undecided; suspect skipped a:1 on b [k]")
+	p.wantDoubts(t, "undecided; suspect skipped a:1 on b [k] healing unknown")
 }

@@ -101,7 +101,7 @@ func TestAMergedSnapshotHealsNothing(t *testing.T) {
 	}
 }
 
-func TestASplitLastsPastAGapAndARestore(t *testing.T) {
+func TestARestorePastAGapProvesNoHealing(t *testing.T) {
 	p, a, b := newPlay()
 	a.botch(b.make("k+1"), "k+100")
 	run(2, "k+1", b, a)
@@ -109,7 +109,7 @@ func TestASplitLastsPastAGapAndARestore(t *testing.T) {
 	a.log("restore", "state")
 	run(1, "k+1", b, a)
 	listed := p.sweep(t, p.capture()).Splits
-	Equal(t, "listed", gist(&verdict.Report{Culprit: listed[0]}), "misapplied b:1 on a [k]")
+	Equal(t, "listed", gist(&verdict.Report{Culprit: listed[0]}), "misapplied b:1 on a [k] healing unknown")
 }
 
 func TestLogsThatBeganInARunningRoom(t *testing.T) {

@@ -154,7 +154,6 @@ func TestPinnedMerges(t *testing.T) {
 		"two_faults_ancestral":                  {1, 2, 40036},
 		"two_faults_concurrent":                 {40000, 40003},
 		"first_event":                           {40016},
-		"many_faults":                           {41001, 41037},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {

@@ -20,11 +20,26 @@ func TestAnUnprovedHealingIsNeverWrong(t *testing.T) {
 			for throw := range uint64(throws) { // put stops at a miss
 				s := first
 				s.Dice += throw
-				failed := onAFakeClock(t, s.put)
-				if failed != nil && !strings.HasSuffix(failed.Class, "a needless doubt of healing") {
-					t.Fatal(failed.String())
-				}
+				allowOnlyADoubt(t, onAFakeClock(t, s.put))
 			}
 		})
+	}
+}
+
+// After the merge another fault has the key apart too, so its difference says nothing of the first.
+func TestAKeyThatTwoFaultsSpoilAcrossAMergeIsNeverCalledHealed(t *testing.T) {
+	for _, seed := range []uint64{41001, 41037} {
+		room := newTrial(scenarioNamed("many_faults"), seed).anyStyle().anyFeatures()
+		if !room.enact() {
+			t.Fatal("the seed gives no room")
+		}
+		allowOnlyADoubt(t, room.examineMerged(t.Context()))
+	}
+}
+
+func allowOnlyADoubt(t *testing.T, failed *failure) {
+	t.Helper()
+	if failed != nil && !strings.HasSuffix(failed.Class, "a needless doubt of healing") {
+		t.Fatal(failed.String())
 	}
 }

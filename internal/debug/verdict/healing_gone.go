@@ -1,0 +1,219 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A split has healed if its wrong side can't have gone on out of sight, and each lineage in use has one of three proofs:
+//
+//   - By descent. It is placed, and either never had the damage, or was rid of it at a true match on all the split's keys.
+//   - By its state. Wherever it came from, it ends equal to all the others in use, as far as this split goes.
+//   - By a peer. It isn't placed, but its whole state ends equal to that of one which has a proof.
+
+// mayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
+func (f *findings) mayLiveOn(found *finding) bool {
+	if slices.ContainsFunc(found.effects, f.mayLiveOn) || f.mayGoOnUnseen(found) {
+		return true
+	}
+	if found.upheld() { // the loaders' poll has put what still differs down to the odd one
+		return false
+	}
+	var cleared, doubted []*end
+	for _, e := range f.statesInUse() {
+		if f.clearByState(e, found) || f.clearByDescent(e, found) {
+			cleared = append(cleared, e)
+		} else {
+			doubted = append(doubted, e)
+		}
+	}
+	return slices.ContainsFunc(doubted, func(e *end) bool {
+		return f.placed(e, found) || !slices.ContainsFunc(cleared, func(other *end) bool { return f.endEqual(e, other) })
+	})
+}
+
+// mayGoOnUnseen reports whether a lineage that ended with a split's damage may only seem to be out of use.
+func (f *findings) mayGoOnUnseen(found *finding) bool {
+	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+		return !e.inUse && slices.ContainsFunc(found.sightings, func(s sighting) bool {
+			if !f.endsDamaged(e, found, s) {
+				return false
+			}
+			if !e.continued && !e.life.Replaced && f.hasUnrecordedReplica() {
+				return true
+			}
+			guessedMove := func(next *lineage.Life) bool { return next.Guessed && next.From == e.life.Place(e.life.Log.End) }
+			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || f.badlyReplaced(e.life, s.incident)
+		})
+	})
+}
+
+// endsDamaged reports whether a lineage is on a side of a sighting that may be wrong, and was never seen to be rid of it.
+func (f *findings) endsDamaged(e *end, found *finding, s sighting) bool {
+	held := slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
+		return f.holds(e, s.incident, side) || e.inUse && e.life.Through(e.pos, s.At[side])
+	})
+	return held && f.unmended(found, s) && !f.mended(e, found, s.Split, 0)
+}
+
+// badlyReplaced reports whether a life ended in a restore that was wrong on a damaged key too, and so on up to one whose drift lasts.
+func (f *findings) badlyReplaced(life *lineage.Life, incident *judge.Incident) bool {
+	damaged := func(s sighting) bool {
+		return !s.incident.Healed() && (len(s.Keys) == 0 || onlyHashesShow(incident) || slices.Contains(incident.Damage, s.Keys[0]))
+	}
+	for life = life.Next(); life != nil; life = life.Next() {
+		i := slices.IndexFunc(f.all, func(drift *finding) bool {
+			return drift.Kind == judge.Drift && drift.blamed == life.Begins && slices.ContainsFunc(drift.sightings, damaged)
+		})
+		if i < 0 {
+			return false
+		} else if !f.healed(f.all[i]) || f.all[i].upheld() { // what is left of that one was put down to an odd loader
+			return true
+		}
+	}
+	return false
+}
+
+func (f *findings) clearByDescent(e *end, found *finding) bool {
+	if found.Kind == judge.Drift && len(found.Keys) == 0 { // it has no keys to follow, so it may go on under another name
+		return false
+	}
+	return f.placed(e, found) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		if !s.incident.Healed() {
+			return f.endsDamaged(e, found, s)
+		}
+		wasWrong := func(side int) bool { return s.side != 1-side && f.holds(e, s.incident, side) }
+		return (wasWrong(0) || wasWrong(1)) && f.matchMayDeceive(s)
+	})
+}
+
+// matchMayDeceive reports whether the match that healed a sighting may be none, or may have left out some of its damage.
+func (f *findings) matchMayDeceive(s sighting) bool {
+	return f.mayHaveBegunLate(s) || len(f.unlistedKeys(s)) > 0 || f.healedInsideTheEdge(s)
+}
+
+// mayHaveBegunLate reports whether a side's log has no opening restore, and shows a sign of events before it. No match takes those into account.
+func (f *findings) mayHaveBegunLate(s sighting) bool {
+	return f.mayBeNoMatch(s.incident) || slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {
+		life := f.extent.At(side)
+		return life != nil && life.Root().Start == timeline.Born && (life.Root().Attached || f.mayHaveBegunWithAValue(life.Root()))
+	})
+}
+
+// mayHaveBegunWithAValue reports whether a log first finds a key written, and that isn't proved to be a drift.
+func (f *findings) mayHaveBegunWithAValue(root *lineage.Life) bool {
+	return slices.ContainsFunc(f.all, func(drift *finding) bool {
+		if drift.Kind != judge.Drift || drift.Left.Replica != "" || f.extent.At(drift.Shown()) != root {
+			return false
+		}
+		doubt, err := f.doubt(drift)
+		return doubt != nil || err != nil
+	})
+}
+
+// unlistedKeys returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
+func (f *findings) unlistedKeys(s sighting) (keys []string) {
+	if s.Kind != judge.Skip {
+		return nil
+	}
+	event, err := f.retained(s.At[1-s.Side])
+	if err != nil {
+		return []string{anyKey} // nothing unread heals
+	} else if event == nil {
+		return nil
+	}
+	for _, c := range event.Changes {
+		if slices.Contains(s.Keys, c.Key) {
+			continue
+		}
+		if held, err := f.extent.Recall(c.Key, s.At[s.Side]); err != nil || !held.Known {
+			keys = append(keys, c.Key)
+		}
+	}
+	return keys
+}
+
+func (f *findings) clearByState(e *end, found *finding) bool {
+	var keys []string
+	for _, s := range found.sightings {
+		keys = slices.Concat(keys, s.Keys, s.incident.Damage, f.unlistedKeys(s))
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	others := slices.DeleteFunc(f.statesInUse(), func(other *end) bool { return other == e })
+	if slices.ContainsFunc(others, func(other *end) bool { return f.mayDifferBy(keys, e, other) }) {
+		return false
+	}
+	unseen := func(key string) bool { return !f.ownValue(e, key).Known }
+	uncompared := func(s sighting) bool {
+		return f.mayBeNoMatch(s.incident) || slices.ContainsFunc(f.unlistedKeys(s), unseen) && f.holds(e, s.incident, s.Side)
+	}
+	if f.placed(e, found) && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference
+		return true
+	}
+	return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !f.seenEqualOn(keys, e, other) })
+}
+
+// mayDifferBy reports whether two lineages still differ on one of some keys, or in a way of unknown cause, which may have spread from those.
+func (f *findings) mayDifferBy(keys []string, x, y *end) bool {
+	return slices.ContainsFunc(f.differences(x, y), func(i *judge.Incident) bool {
+		if first := f.bySplit[i.Splits[0]]; first != nil && f.overwritten(first, i.Splits[0], i) {
+			return false
+		}
+		return olderThanRecords(i) || overlap(i.Damage, keys)
+	})
+}
+
+// seenEqualOn reports whether two lineages end with equal hashes, or with the same recorded values in some keys.
+func (f *findings) seenEqualOn(keys []string, x, y *end) bool {
+	if f.endEqual(x, y) {
+		return true
+	}
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
+		ours, theirs := f.ownValue(x, key), f.ownValue(y, key)
+		return !ours.Known || !theirs.Known || ours.Hash != theirs.Hash
+	})
+}
+
+// endEqual reports whether two lineages' whole states were equal at their last match.
+func (f *findings) endEqual(x, y *end) bool { return !f.parted(x, y) && f.hashesCompared(x, y) }
+
+// hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.
+func (f *findings) hashesCompared(x, y *end) bool {
+	for _, e := range []*end{x, y} {
+		if _, err := f.cutOf(e); err != nil || f.unhashed(e) || e.life.Root().FollowsGap() { // nothing unread heals
+			return false
+		}
+	}
+	return x.matches(y) && !f.unstated(x, y) && !f.unstated(y, x)
+}
+
+// unhashed reports whether nothing says what a lineage's state hash is. It began in a running room, and has had no check or restore.
+func (f *findings) unhashed(e *end) bool {
+	root := e.life.Root()
+	checked := slices.ContainsFunc(f.gauges, func(check history.Place) bool { return e.life.Through(e.pos, check) })
+	return root.Attached && root.Start == timeline.Born && !checked
+}
+
+// unstated reports whether a lineage goes back to the restore of a whole state whose hash and source
+// are both unknown, and has no record since of an event that another lineage has too.
+func (f *findings) unstated(e, other *end) bool {
+	life := unknownStart(e.life)
+	holdsWholeStates := func(life *lineage.Life) bool { whole, err := life.Whole(); return whole || err != nil }
+	if life == nil || !life.Restored() || !slices.ContainsFunc(f.extent.Lives, holdsWholeStates) {
+		return false
+	}
+	if restore, err := f.extent.Entry(life.Begins); err == nil && restore.Whole() && len(restore.Changes) > 0 {
+		return false
+	}
+	for record, err := range f.extent.Between(life.Begins, e.place()) {
+		if err != nil || record.Kind == history.Event {
+			return err != nil || !other.cut.Has(record.Dot) // nothing unread heals
+		}
+	}
+	return true
+}
