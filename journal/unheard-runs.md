@@ -99,4 +99,34 @@ A replica may begin on a server that is cut off, and go on elsewhere with no res
 
 A healthy replica closed while a parent was late, and got it on a server that was cut off. That was refused, until `seal --silent-for` took the server off the roll. Then the parent was named and posted as skipped (1 of 150 rooms on real processes).
 
-A running peer still listed the replica as a member, which already refuses an `agree`. It refuses such a skip too, and the sweeper holds it back. `bench week --seed 81 --names stable` gets 721 of 721 pages right with that. Without the hint the records are those of a real skip, and it is named: a later run of 150 rooms had one such, and one `agree` over a split in a lost run, both in rooms with no lists.
+A running peer still listed the replica as a member, which already refuses an `agree`. It refuses such a skip too, and the sweeper holds it back. `bench week --seed 81 --names stable` gets 721 of 721 pages right with that. Without the hint the records are those of a real skip, and it was still named: a later run of 150 rooms had one such, and one `agree` over a split in a lost run, both in rooms with no lists.
+
+So a seal has to leave a trace. A recorder that is excused with no spool sent is *written off*, and its entry on the roll keeps its *lapse*: the time from its last vouch to the seal.
+
+| Option | Result |
+| --- | --- |
+| Keep it on the roll as lapsed | Not built. No closed room would agree again, and ending that is what a seal is for. |
+| A rank of silence below "killed", for the whole cluster | Not built. A fleet always has a seal from this week, so every young hole at a close would be refused, also in rooms that began later. |
+| A lapse with no end, since the server may run on | Not built, for the same reason: a complete file's holes are all young. |
+| A claim in each room | Not built. Nobody knows which rooms, so each seal would write to all. |
+| **The lapse, held against each log's pauses** | Chosen. Only a log that had no writer at some moment of it is marked. |
+
+The lapse rides in the entry, so the roll's turns, file and gossip carry it, and any higher turn ends it. Each head has the lapses: the newest 16 of the killed and of the others, and for each kind one that covers the rest. Folding can only widen the doubt.
+
+An heir that found no spool used to excuse with no trace too, and is now a write-off. A recorder that was seen to be killed refuses no skip while it is on the roll, so its seal doesn't either: the place is only listed.
+
+I first had a rule for a lost run at a seam. Its test was already refused as `gap`, since only values join two runs, so the rule went.
+
+## Sealing with nobody awake
+
+`admin set --seal-after` replaced a systemd timer, which needed a host with an operator's credential, and would seal a whole fleet during an outage.
+
+| Question | Choice | Rejected, on paper |
+| --- | --- | --- |
+| Who seals? | Every node, at random moments, since a seal is safe to repeat | The first node, which may be the stuck one. A sweeper, which is optional and may not seal. |
+| What is "many"? | Over a fifth cut off, or over half silent in any way. One never is. | One share for both: a pod that keeps crashing leaves many killed recorders, and would stop all sealing. Ignoring the killed: a proxy's end looks like a kill of all. |
+| Right after an outage? | Two looks, 10 s apart, must both allow it. | One look: recorders come back one by one, and the last fifth would be sealed. |
+
+A recorder that is sealed no longer counts, so an outage that spreads more slowly than the setting is sealed a few at a time.
+
+On three real nodes that were upgraded from cfadaba, with `15s`, 10,000 records a second from 20 senders and one node killed, a frozen recorder and a killed one of cfadaba were sealed after 31 s of silence. No sender was, and all their records read back. That was one run.

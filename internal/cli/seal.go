@@ -1,24 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/render"
 )
-
-// sealWorkers is large, since each mostly waits to see that a recorder doesn't answer.
-const sealWorkers = 512
 
 func newSeal(app *App) *cobra.Command {
 	var server, dryRun bool
@@ -35,7 +33,8 @@ spool when it starts again. Records that come after a seal are still saved, and 
 it. A sealed log can be continued.
 
 A silent recorder may also hold a log that no node has heard of, so some answers about
-other rooms wait for it. Sealing one of its logs ends that, and so does --silent-for if it has none.`,
+other rooms wait for it. Sealing one of its logs ends that, and so does --silent-for if it has none.
+Reports then list where such a log may be lost. "admin set --seal-after" has the nodes seal by themselves.`,
 		Example: `  splitpoint seal --silent-for 1h --dry-run --cluster operator.json
   splitpoint seal --silent-for 1h --cluster operator.json
   splitpoint seal doc-42 eu-1 --server --cluster operator.json`,
@@ -80,6 +79,10 @@ type sealer struct {
 
 func (s *sealer) seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) error {
 	end, err := s.client.Seal(ctx, id, only...)
+	return s.tellSealed(id, end, err)
+}
+
+func (s *sealer) tellSealed(id protocol.LogID, end history.Pos, err error) error {
 	outcome := "sealed"
 	if errors.Is(err, client.ErrClosed) {
 		outcome, err = "already closed", nil
@@ -99,53 +102,35 @@ func (s *sealer) tell(id protocol.LogID, outcome string) error {
 
 // sealSilent passes over a recorder that comes back meanwhile.
 func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRun bool) error {
-	logs, err := s.client.SilentLogs(ctx)
+	gone, err := s.client.FindGone(ctx, longerThan)
 	if err != nil {
 		return err
 	}
-	absent, err := s.client.Absent(ctx, longerThan)
-	if err != nil {
-		return err
-	}
-	recent := map[protocol.LogID]bool{} // one log may have several silent recorders
-	silent := map[protocol.LogID][]protocol.Session{}
-	for _, log := range logs {
-		silent[log.Log] = append(silent[log.Log], log.Session)
-		recent[log.Log] = recent[log.Log] || log.For <= longerThan
-	}
-	if logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] }); len(logs) == 0 && len(absent) == 0 {
+	if gone.Empty() {
 		_, err := fmt.Fprintf(s.app.Stdout, "no log has been silent for over %v\n", longerThan)
 		return err
 	}
-	if err := printSilent(s.app.Stdout, silentRecorders(logs, absent...)); err != nil {
+	if err := printSilent(s.app.Stdout, silentRecorders(gone.Logs, gone.Recorders...)); err != nil {
 		return err
 	}
-	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(sealWorkers)
-	for _, log := range slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Log == b.Log }) {
-		if dryRun {
-			if err := s.tell(log.Log, "would be sealed"); err != nil {
-				return err
-			}
-			continue
+	outcome := "are no longer"
+	if dryRun {
+		outcome = "would no longer be"
+		for _, id := range gone.LogIDs() {
+			err = cmp.Or(err, s.tell(id, "would be sealed"))
 		}
-		workers.Go(func() error {
-			if err := s.seal(working, log.Log, silent[log.Log]...); !errors.Is(err, client.ErrAlive) {
-				return err
+	} else {
+		err = s.client.SealGone(ctx, gone, func(id protocol.LogID, end history.Pos, err error) error {
+			if errors.Is(err, client.ErrAlive) {
+				return s.tell(id, "left open, since its recorder is back")
 			}
-			return s.tell(log.Log, "left open, since its recorder is back")
+			return s.tellSealed(id, end, err)
 		})
 	}
-	if err := workers.Wait(); err != nil || len(absent) == 0 {
+	if err != nil || len(gone.Recorders) == 0 {
 		return err
 	}
-	outcome := "would no longer be"
-	if !dryRun {
-		if outcome, err = "are no longer", s.client.Excuse(ctx, absent); err != nil {
-			return err
-		}
-	}
-	_, err = fmt.Fprintf(s.app.Stdout, "recorders that %s waited for: %d\n", outcome, len(absent))
+	_, err = fmt.Fprintf(s.app.Stdout, "recorders that %s waited for: %d\n", outcome, len(gone.Recorders))
 	return err
 }
 
@@ -161,7 +146,7 @@ func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
 		return s.seal(ctx, named)
 	}
 	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(sealWorkers)
+	workers.SetLimit(client.SealWorkers)
 	for room, err := range s.client.Rooms(working) {
 		if err != nil {
 			return errors.Join(workers.Wait(), err)

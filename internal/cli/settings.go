@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 // clusterSettings are zero unless given.
@@ -27,6 +28,23 @@ func addSettingsFlags(cmd *cobra.Command) *clusterSettings {
 		return err
 	})
 	return s
+}
+
+// addSealAfterFlag's value is zero for "off".
+func addSealAfterFlag(cmd *cobra.Command) *time.Duration {
+	after := new(time.Duration)
+	cmd.Flags().Func("seal-after", "have the nodes seal each recorder that has been silent for `TIME`, such as 15m, or off (off in a new cluster)", func(text string) (err error) {
+		if text == "off" {
+			*after = 0
+			return nil
+		}
+		*after, err = parseDays(text)
+		if err != nil || *after < protocol.MaxLag {
+			return fmt.Errorf("want off, or a time of at least %v, such as 15m", protocol.MaxLag)
+		}
+		return nil
+	})
+	return after
 }
 
 // addCountFlag adds a flag that refuses zero, so that zero can mean "not given".

@@ -15,6 +15,7 @@ import (
 // silentRecorder sums up the logs that one recorder has left open.
 type silentRecorder struct {
 	Recorder string        `json:"recorder"` // as dump names it
+	Name     string        `json:"name,omitempty"`
 	For      time.Duration `json:"silent_ns"`
 	Logs     int           `json:"logs"`
 	Killed   bool          `json:"killed"` // the nodes saw it end, so it holds up only answers with a hint of its runs
@@ -40,7 +41,7 @@ func silentRecorders(logs []protocol.SilentLog, others ...protocol.Enrolled) []*
 			r = &silentRecorder{Recorder: hex.EncodeToString(e.Session[:4]), For: e.For}
 			recorders = append(recorders, r)
 		}
-		r.Killed = e.HungUp
+		r.Killed, r.Name = e.HungUp, e.About.Name
 	}
 	slices.SortStableFunc(recorders, func(a, b *silentRecorder) int { return cmp.Compare(b.For, a.For) })
 	return recorders
@@ -48,13 +49,13 @@ func silentRecorders(logs []protocol.SilentLog, others ...protocol.Enrolled) []*
 
 func printSilent(w io.Writer, recorders []*silentRecorder) error {
 	table := render.Table(w)
-	fmt.Fprintln(table, "RECORDER\tSILENT FOR\tOPEN LOGS\tFIRST ROOM\tREPLICA")
+	fmt.Fprintln(table, "RECORDER\tSILENT FOR\tOPEN LOGS\tFIRST ROOM\tREPLICA\tNAME")
 	for _, r := range recorders {
 		first := "-\t-"
 		if r.Logs > 0 {
 			first = render.Name(r.Room) + "\t" + render.Name(r.Replica)
 		}
-		fmt.Fprintf(table, "%s\t%v\t%d\t%s\n", r.Recorder, r.For.Truncate(time.Second), r.Logs, first)
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\n", r.Recorder, r.For.Truncate(time.Second), r.Logs, first, render.Name(cmp.Or(r.Name, "-")))
 	}
 	return table.Flush()
 }

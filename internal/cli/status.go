@@ -77,6 +77,8 @@ type clusterStatus struct {
 	client.Health
 	SilentLogs int               `json:"silent_logs"`
 	Silent     []*silentRecorder `json:"silent_recorders"`
+	SealAfter  time.Duration     `json:"seal_after_ns,omitempty"`
+	NotSealing string            `json:"not_sealing,omitempty"` // why, though SealAfter is set
 }
 
 // addSilent takes the word of whichever nodes answer.
@@ -94,6 +96,14 @@ func (s *clusterStatus) addSilent(ctx context.Context, c *client.Client) error {
 	}
 	absent := c.AbsentFrom(ctx, up)
 	asking.Wait()
+	s.SealAfter = c.Map().SealAfter
+	if s.SealAfter > 0 && len(absent) > 0 {
+		if gone, err := c.FindGone(ctx, s.SealAfter); err != nil {
+			s.NotSealing = "too many nodes are out of reach"
+		} else if gone.Outage != nil {
+			s.NotSealing = gone.Outage.Error()
+		}
+	}
 	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs, absent...)
 	return ctx.Err()
 }
@@ -155,6 +165,11 @@ func printHealth(w io.Writer, health clusterStatus) error {
 	fmt.Fprintf(w, "\nsilent recorders that are waited for: %d. Answers that may lie with one are refused until it returns, or `seal --silent-for` excuses it.\n", len(health.Silent))
 	if health.SilentLogs > 0 {
 		fmt.Fprintf(w, "open logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs.\n", health.SilentLogs)
+	}
+	if health.NotSealing != "" {
+		fmt.Fprintf(w, "the nodes seal none by themselves while %s.\n", health.NotSealing)
+	} else if health.SealAfter > 0 {
+		fmt.Fprintf(w, "the nodes seal each once it has been silent for %v.\n", health.SealAfter)
 	}
 	err := printSilent(w, health.Silent[:min(len(health.Silent), mostShown)])
 	if more := len(health.Silent) - mostShown; more > 0 {

@@ -52,7 +52,8 @@ func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 						Equal(r.T, "after the nodes' restart", r.scoped(r.reader), want)
 						Equal(r.T, "recorders that status lists", len(r.reader.AbsentFrom(r.soon(), r.names())), 1)
 						r.excuseAbsent(1)
-						Equal(r.T, "once it is excused", r.scoped(r.reader), "agree  0")
+						closedLogs := map[bool]int{false: 2, true: 1}[hinted]
+						Equal(r.T, "once it is excused", r.scoped(r.reader), fmt.Sprint("agree  ", closedLogs))
 					}
 				})
 			})

@@ -40,6 +40,7 @@ func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.workers.Go(func() {
 		select {
 		case <-n.Ready():
+			n.workers.Go(func() { n.silence.KeepSealing(ctx) })
 			n.silence.Watch(ctx)
 		case <-ctx.Done():
 		}

@@ -86,7 +86,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 	}
 	switch {
 	case len(call.awaited()) > 0:
-		return cmp.Or(ctx.Err(), c.silenceIn(&call, room))
+		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: c.silenceIn(&call, room), Recorders: labels(call.awaited())})
 	case answered == 0:
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
@@ -110,7 +110,7 @@ func (c *Client) silenceIn(call *rollCall, room string) error {
 	absent := call.awaited()
 	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return call.waiting[e.Session] })
 	if len(silent) == 0 {
-		return fmt.Errorf("%w (recorder %x, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Session[:4])
+		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Recorder())
 	}
 	var count silentCount
 	for _, e := range silent {
@@ -127,13 +127,20 @@ func (c *Client) silenceIn(call *rollCall, room string) error {
 	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), nameSilent(silent), silence)
 }
 
+func labels(entries []protocol.Enrolled) (all []string) {
+	for _, e := range entries {
+		all = append(all, e.Recorder().Label())
+	}
+	return source.SomeRecorders(all)
+}
+
 // nameSilent counts the killed apart from those that are cut off, which refuse far more.
 func nameSilent(silent []protocol.Enrolled) string {
 	named := slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp })
 	if len(named) == 0 {
 		named = silent
 	}
-	who := fmt.Sprintf("recorder %x", named[0].Session[:4])
+	who := named[0].Recorder().String()
 	if len(named) > 1 {
 		who += fmt.Sprintf(" and %d more", len(named)-1)
 	}

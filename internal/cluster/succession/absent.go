@@ -49,11 +49,16 @@ func (r *Run) lastUse() int64 {
 	if r.written() {
 		return math.MaxInt64
 	}
+	return r.lastRecord() + clockSlack.Microseconds()
+}
+
+// lastRecord is when a run was given its last record, or else opened, in Unix microseconds.
+func (r *Run) lastRecord() int64 {
 	last := protocol.TimeOf(r.Epoch).Add(r.Lasted)
 	if recorded := time.Unix(0, r.Last.Time); r.Lasted == 0 && recorded.After(last) {
 		last = recorded
 	}
-	return last.Add(clockSlack).UnixMicro()
+	return last.UnixMicro()
 }
 
 // LastOpening returns a time by which all of a room's runs had begun.

@@ -28,7 +28,11 @@ func sealed(logs []verdict.Log) (lines []string) {
 
 func unheard(places []verdict.Missing) (lines []string) {
 	for _, m := range places {
-		lines = append(lines, fmt.Sprintf("Replica %s may have a run there that belongs at position %d.", Name(m.Replica), m.From))
+		line := fmt.Sprintf("Replica %s may have a run there that belongs at position %d.", Name(m.Replica), m.From)
+		if len(m.Recorders) > 0 {
+			line += fmt.Sprintf(" Silent: %s.", Names(m.Recorders))
+		}
+		lines = append(lines, line)
 	}
 	return fold(lines, "more replica")
 }

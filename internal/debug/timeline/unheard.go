@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,13 @@ func (l *Log) Unwritten() bool { return l.Tail == source.Closed || l.Inherited }
 // StartsInDoubt returns the positions, in order, at which a run begins that some recorder has not vouched since.
 // It leaves out the one that BeganInDoubt reports.
 func (l *Log) StartsInDoubt() []history.Pos {
-	starts := slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Unproved, l.Unvouched))))
+	starts := slices.Concat(l.Unproved, l.Unvouched)
+	for _, w := range l.WrittenOff {
+		if w.Pos <= l.End || !l.Unwritten() {
+			starts = append(starts, w.Pos)
+		}
+	}
+	starts = slices.Compact(slices.Sorted(slices.Values(starts)))
 	if l.BeganInDoubt() {
 		return starts[1:]
 	}
@@ -24,7 +31,17 @@ func (l *Log) StartsInDoubt() []history.Pos {
 
 // BeganInDoubt reports whether the log's first run has no opening restore, and some recorder has not vouched since it began.
 func (l *Log) BeganInDoubt() bool {
-	return slices.Contains(l.Unvouched, 1) && !slices.Contains(l.Restores, 1) && !slices.Contains(l.Unproved, 1)
+	unvouched := slices.Contains(l.Unvouched, 1) || l.WriteOffAt(1) != nil
+	return unvouched && !slices.Contains(l.Restores, 1) && !slices.Contains(l.Unproved, 1)
+}
+
+// WriteOffAt returns the entry of WrittenOff for a position, or nil.
+func (l *Log) WriteOffAt(pos history.Pos) *source.WriteOff {
+	at, found := slices.BinarySearchFunc(l.WrittenOff, pos, func(w source.WriteOff, pos history.Pos) int { return cmp.Compare(w.Pos, pos) })
+	if !found {
+		return nil
+	}
+	return &l.WrittenOff[at]
 }
 
 // Heard is Fresh, for replicas whose logs may be Unwritten, or have Unproved positions. It then calls the roll,
@@ -60,25 +77,30 @@ func (r *Room) Heard(replicas []string, refusing source.Silence) (*Room, error) 
 
 // Unheard returns the first position within some bounds before which a silent recorder may hold
 // a run of the log, and what is known of that recorder. With all heard, or no such place, it returns zero.
-func (l *Log) Unheard(from, to history.Pos) (_ history.Pos, why string) {
+func (l *Log) Unheard(from, to history.Pos) (_ history.Pos, why error) {
 	places := l.StartsInDoubt()
 	if l.Unwritten() {
 		places = append(places, l.End+1)
 	}
-	i := slices.IndexFunc(places, func(pos history.Pos) bool { return from <= pos && pos <= to })
+	places = slices.DeleteFunc(places, func(pos history.Pos) bool { return pos < from || to < pos })
 	caller, can := l.Room.src.(source.RollCaller)
-	if i < 0 || !can {
-		return 0, ""
+	if len(places) == 0 || !can {
+		return 0, nil
 	}
 	silent, reach := l.Room.silent, source.Lately
-	if places[i] <= l.End { // the records after it would move, which is worse than lagging
+	if places[0] <= l.End { // the records after it would move, which is worse than lagging
 		reach = source.LastRun
 	}
 	if silent == nil {
 		silent = source.Glance(l.Room.ctx, caller, l.Room.Name, reach)
 	}
-	if silent == nil {
-		return 0, ""
+	if silent != nil {
+		return places[0], silent
 	}
-	return places[i], silent.Error()
+	for _, pos := range places {
+		if w := l.WriteOffAt(pos); w != nil {
+			return pos, w.Err()
+		}
+	}
+	return 0, nil
 }

@@ -27,11 +27,12 @@ type attendance struct {
 	turned   moment    // when that last changed
 	learnt   time.Time // the same by the steady clock, so that no leap makes an excuse older than a call
 	seat     protocol.Seat
-	first    moment // its first call in this life, or zero
-	last     moment // its last that is known of, which may be before the start
-	hungUp   bool   // as in protocol.Enrolled
-	met      moment // the last in this life at which it is known to have heard the node, or zero
-	closed   moment // when its end closed the connection soon after that, or zero
+	lapse    protocol.Lapse // if it was written off at this turn
+	first    moment         // its first call in this life, or zero
+	last     moment         // its last that is known of, which may be before the start
+	hungUp   bool           // as in protocol.Enrolled
+	met      moment         // the last in this life at which it is known to have heard the node, or zero
+	closed   moment         // when its end closed the connection soon after that, or zero
 
 	// As in its last protocol.VouchRequest.
 	inherited                bool
@@ -40,7 +41,7 @@ type attendance struct {
 }
 
 func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
-	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, HungUp: s.hungUp, Seat: s.seat}
+	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, HungUp: s.hungUp, About: protocol.About{Seat: s.seat, Lapse: s.lapse}}
 	if s.turn.Excused() {
 		e.For = time.Since(s.learnt)
 	} else if s.hungUp && s.closed > 0 {
@@ -70,6 +71,7 @@ func (s *session) lapsed(partition cluster.Partition, now moment) bool {
 func (r *Roll) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
 		s.enrolled, s.turn, s.turned, s.learnt = true, turn, at, time.Now()
+		s.lapse = protocol.Lapse{}
 		r.noteChange()
 	}
 }
@@ -113,24 +115,29 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 
 // excuseSucceeded excuses the sessions that one of some heirs answers for.
 func (r *Roll) excuseSucceeded(heirs ...*session) {
-	now := r.now()
+	now, sent := r.now(), map[uint64]bool{} // by protocol.Seat.File
+	for _, heir := range heirs {
+		for _, file := range heir.sent {
+			sent[file] = true
+		}
+	}
 	for _, s := range r.sessions {
 		switch {
-		case !s.enrolled || s.turn.Excused() || !s.gone(now):
+		case !s.awaited() && !s.writtenOff() || !s.gone(now):
+		case s.seat.File != 0 && sent[s.seat.File]:
+			r.advance(s, (s.turn + 1).Excuse(), now) // which outranks a write-off
+		case s.writtenOff():
 		case slices.ContainsFunc(heirs, s.succeededBy):
-			r.advance(s, s.turn.Excuse(), now)
+			r.writeOff(s)
 		case s.seat.File != 0 && slices.ContainsFunc(heirs, func(heir *session) bool { return slices.Contains(heir.unreadable, s.seat.File) }):
 			r.setHungUp(s, true) // it is dead, though nobody knows what it had
 		}
 	}
 }
 
-// succeededBy reports whether a recorder has sent the session's spool, or began later in its folder and found none.
+// succeededBy reports whether a recorder began later in the session's folder, and found no spool of its.
 // A folder that only has the same name will do once the session is known to be dead.
 func (s *session) succeededBy(heir *session) bool {
-	if s.seat.File != 0 && slices.Contains(heir.sent, s.seat.File) {
-		return true
-	}
 	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
 	there := s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && (s.hungUp || !s.seat.Apart(heir.seat))
 	return heir.inherited && later && there && !slices.Contains(heir.unsent, s.seat.File)
@@ -140,25 +147,29 @@ func (s *session) succeededBy(heir *session) bool {
 func (r *Roll) ExcuseSealed(run *protocol.Run) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.enrolled && run.Claim.Sealed && s.gone(now) {
-		r.advance(s, s.turn.Excuse(), now)
+	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.awaited() && run.Claim.Sealed && s.gone(now) {
+		r.writeOff(s)
 	}
 }
 
 // prune strikes off those that have been excused for long, given for how long all nodes have been in touch, and how
-// long ago all last answered. It returns the absent, and the excused that may yet come back.
-func (r *Roll) prune(inTouch, away time.Duration) (absent, mayReturn []protocol.Session) {
+// long ago all last answered. It returns the absent with the written off, and the excused that may yet come back.
+func (r *Roll) prune(inTouch, away, retention time.Duration) (absent, mayReturn []protocol.Session) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.excuseSucceeded(r.heirs()...)
 	now := r.now()
 	var excused []*session
 	for id, s := range r.sessions {
-		if s.enrolled && s.turn.Excused() {
-			if excused = append(excused, s); s.turn != protocol.Left {
-				mayReturn = append(mayReturn, id)
-			}
-		} else if s.enrolled && s.gone(now) {
+		switch {
+		case !s.enrolled:
+		case s.mayBearOnRecords(r.lastWall, retention):
+			absent, mayReturn = append(absent, id), append(mayReturn, id)
+		case s.turn == protocol.Left:
+			excused = append(excused, s)
+		case s.turn.Excused():
+			excused, mayReturn = append(excused, s), append(mayReturn, id)
+		case s.gone(now):
 			absent = append(absent, id)
 		}
 	}

@@ -32,11 +32,13 @@ const (
 type ledger struct {
 	unstored chan struct{} // has a value while there is a change that no write has begun on
 	next     chan struct{} // closed when the next write to begin is over
+	changes  uint64        // so far
 }
 
-func newLedger() ledger { return ledger{make(chan struct{}, 1), make(chan struct{})} }
+func newLedger() ledger { return ledger{unstored: make(chan struct{}, 1), next: make(chan struct{})} }
 
 func (l *ledger) noteChange() {
+	l.changes++
 	select {
 	case l.unstored <- struct{}{}:
 	default:
@@ -237,7 +239,7 @@ func (f *File) Keep(ctx context.Context) {
 // withTurns takes each for one that has hung up, until it calls. Its node couldn't tell, and waited for none as cut off.
 func withTurns(first []protocol.FirstEnrolled) (roll []protocol.Enrolled) {
 	for _, f := range first {
-		e := protocol.Enrolled{Session: f.Session, For: f.Idle, HungUp: true, Seat: protocol.Seat{Spool: f.Spool}}
+		e := protocol.Enrolled{Session: f.Session, For: f.Idle, HungUp: true, About: protocol.About{Seat: protocol.Seat{Spool: f.Spool}}}
 		if f.Excused {
 			e.Turn = e.Turn.Excuse()
 		}

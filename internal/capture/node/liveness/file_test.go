@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzRollFile(f *testing.F) {
-	roll := []protocol.Enrolled{{Session: protocol.Session{1}, Turn: 2, For: time.Second, Seat: protocol.Seat{Spool: 3, File: 4, Since: 5}}}
+	roll := []protocol.Enrolled{{Session: protocol.Session{1}, Turn: 2, For: time.Second, About: protocol.About{Seat: protocol.Seat{Spool: 3, File: 4, Since: 5}}}}
 	f.Add(protocol.Encode(roll), uint(7))
 	f.Add([]byte{}, uint(0))
 	f.Fuzz(func(t *testing.T, body []byte, bit uint) {

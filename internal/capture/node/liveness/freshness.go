@@ -27,13 +27,7 @@ func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
 			oldestRunning = min(oldestRunning, vouched)
 		}
 	}
-	unixMicro := func(at moment) int64 {
-		if at == 0 {
-			return 0
-		}
-		return r.lastWall.Add(at - now).UnixMicro()
-	}
-	return unixMicro(oldestRunning), unixMicro(oldest)
+	return r.unixMicro(oldestRunning), r.unixMicro(oldest)
 }
 
 // Live lists the live sessions among those that hold the logs open.

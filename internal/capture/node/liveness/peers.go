@@ -48,7 +48,7 @@ func (r *Roll) enrol(roll []protocol.Enrolled, hearsay bool) {
 		s := r.session(theirs.Session)
 		at := s.touched - max(theirs.For, 0)
 		if !s.enrolled {
-			s.seat = theirs.Seat
+			s.seat = theirs.About.Seat
 		}
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
@@ -59,6 +59,9 @@ func (r *Roll) enrol(roll []protocol.Enrolled, hearsay bool) {
 		s.hearsay = hearsay
 		isNews := !s.enrolled || theirs.Turn > s.turn
 		r.advance(s, theirs.Turn, at)
+		if s.turn == theirs.Turn && s.turn != protocol.Left {
+			r.setLapse(s, s.lapse.Merge(theirs.About.Lapse))
+		}
 		if isNews { // an excuse keeps its age, so that the calls since undo it
 			s.learnt = s.learnt.Add(-max(theirs.For, 0))
 		}
@@ -84,6 +87,13 @@ func (r *Roll) listRoll(_ context.Context, _ *wire.Session, only []protocol.Sess
 }
 
 func (r *Roll) excuse(ctx context.Context, _ *wire.Session, roll []protocol.Enrolled) (protocol.None, error) {
+	r.mu.Lock()
+	for i, e := range roll {
+		if s := r.session(e.Session); e.Turn.Excused() && e.Turn > s.turn {
+			roll[i].About.Lapse = r.lapseOf(s)
+		}
+	}
+	r.mu.Unlock()
 	r.enrol(roll, false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,7 +117,7 @@ func (r *Roll) Tend(ctx context.Context, nodes *client.Client, self string, sinc
 		if away > protocol.MaxLag {
 			apart = time.Now()
 		}
-		absent, excused := r.prune(time.Since(apart), away)
+		absent, excused := r.prune(time.Since(apart), away, m.Retention)
 		for excused := range slices.Chunk(excused, protocol.MaxBatch) {
 			asked := time.Now()
 			for _, answer := range client.AskEach(ctx, nodes, m, calls.Patience/2, protocol.Sightings, excused) {

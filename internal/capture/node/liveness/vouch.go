@@ -3,6 +3,7 @@ package liveness
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -114,6 +115,9 @@ func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
 
 // Vouch is the roll's part of protocol.Vouch. It leaves out what the reply says of the map and the disk.
 func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
+	if len(request.Name) > protocol.MaxNameBytes {
+		return protocol.VouchReply{}, fmt.Errorf("%w: a recorder's name is longer than %d bytes", protocol.ErrMalformed, protocol.MaxNameBytes)
+	}
 	slices.Sort(request.Behind)
 	received := r.wall().UnixNano()
 	r.mu.Lock()

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// SealWorkers is how many logs are sealed at a time. It is large, since each mostly waits to see that a recorder doesn't answer.
+const SealWorkers = 512
+
+// Gone is what has been silent for longer than some time.
+type Gone struct {
+	Logs      []protocol.SilentLog // in order; one with several silent recorders is there once for each
+	Recorders []protocol.Enrolled
+	// Outage is set if so many recorders or nodes are out of reach that the network is the likelier cause.
+	Outage error
+}
+
+// Empty reports whether there is nothing to seal.
+func (g *Gone) Empty() bool { return len(g.Logs) == 0 && len(g.Recorders) == 0 }
+
+// LogIDs lists the logs in order, each once.
+func (g *Gone) LogIDs() (ids []protocol.LogID) {
+	for _, log := range g.Logs {
+		ids = append(ids, log.Log)
+	}
+	return slices.Compact(ids)
+}
+
+// FindGone lists the recorders that no node has heard for longer than some time, and the logs that only such ones hold open.
+func (c *Client) FindGone(ctx context.Context, longerThan time.Duration) (*Gone, error) {
+	logs, err := c.SilentLogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := roll{}
+	unreached, err := c.askRolls(ctx, listRoll, all)
+	if err != nil {
+		return nil, err
+	}
+	recent := map[protocol.LogID]bool{}
+	for _, log := range logs {
+		recent[log.Log] = recent[log.Log] || log.For <= longerThan
+	}
+	logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] })
+	return &Gone{Logs: logs, Recorders: all.absent(longerThan), Outage: all.outage(unreached, len(c.Map().Nodes))}, nil
+}
+
+// outage says why a silence looks like the network's. Killed recorders count for
+// less than those that are cut off, since a server that keeps crashing leaves many.
+func (r roll) outage(unreached, nodes int) error {
+	silent := r.absent(0)
+	heard := len(r.awaited()) - len(silent)
+	cutOff := len(slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp }))
+	switch {
+	case 2*unreached >= nodes:
+		return fmt.Errorf("%d of %d nodes are out of reach", unreached, nodes)
+	case cutOff > 1 && 5*cutOff > cutOff+heard:
+		return fmt.Errorf("%d of %d recorders are cut off, which is over a fifth", cutOff, cutOff+heard)
+	case len(silent) > 1 && len(silent) > heard:
+		return fmt.Errorf("%d of %d recorders are silent, which is over half", len(silent), len(silent)+heard)
+	}
+	return nil
+}
+
+// SealGone seals the logs, and then excuses the recorders. It tells of each log as Seal would, from several
+// goroutines, and stops if that returns an error. A recorder that has come back meanwhile gives ErrAlive.
+func (c *Client) SealGone(ctx context.Context, gone *Gone, tell func(log protocol.LogID, end history.Pos, outcome error) error) error {
+	holders := map[protocol.LogID][]protocol.Session{}
+	for _, log := range gone.Logs {
+		holders[log.Log] = append(holders[log.Log], log.Session)
+	}
+	workers, working := errgroup.WithContext(ctx)
+	workers.SetLimit(SealWorkers)
+	for _, id := range gone.LogIDs() {
+		workers.Go(func() error {
+			end, err := c.Seal(working, id, holders[id]...)
+			return tell(id, end, err)
+		})
+	}
+	if err := workers.Wait(); err != nil || len(gone.Recorders) == 0 {
+		return err
+	}
+	return c.Excuse(ctx, gone.Recorders)
+}

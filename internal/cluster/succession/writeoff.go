@@ -1,0 +1,77 @@
+package succession
+
+import (
+	"cmp"
+	"math"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// pause is a time in which a log had no known writer, in Unix microseconds, and the position that a run from then would take.
+type pause struct {
+	pos         history.Pos
+	from, until int64
+}
+
+// WrittenOff is source.Log.WrittenOff, for one of a room's logs: the places of those of its pauses that meet a lapse.
+func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []source.WriteOff) {
+	if len(writeOffs) == 0 {
+		return nil
+	}
+	for _, p := range l.pauses(room) {
+		place, met := source.WriteOff{Pos: p.pos}, false
+		for _, w := range writeOffs {
+			if p.from > w.Through || p.until < w.From-clockSlack.Microseconds() {
+				continue
+			}
+			met, place.CutOff = true, place.CutOff || !w.Killed
+			if w.Recorder != (protocol.Recorder{}) {
+				place.Recorders = append(place.Recorders, w.Recorder.Label())
+			}
+		}
+		if met {
+			place.Recorders = source.SomeRecorders(place.Recorders)
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+// pauses lists those before each run with automatic positions, and the one after a log that has no writer.
+// Before a run whose host numbers its positions, a gap would show what is lost.
+func (l *Log) pauses(room []*Log) (pauses []pause) {
+	var lastUse int64 // zero if the run before has expired
+	for _, p := range l.Pieces {
+		if r := p.Run; r.counts() && p.From == r.start()+1+p.Move.By && p.From > l.Expired {
+			pauses = append(pauses, r.pauseBefore(p.From, lastUse, room))
+		}
+		lastUse = p.Run.lastRecord()
+	}
+	switch newest := l.Newest(); {
+	case newest.Sealed && !newest.Closed && newest.Ended(): // its own seal says that its end is unknown
+	case !newest.written():
+		pauses = append(pauses, pause{l.End + 1, newest.lastRecord(), math.MaxInt64})
+	case newest.reach() == 0:
+		pauses = append(pauses, newest.pauseBefore(l.End+1, lastUse, room))
+	}
+	return pauses
+}
+
+// pauseBefore returns the pause that a run ended. Before a log's first, the replica may have had another
+// name, so that counts from the last use of the room's earlier runs. A new room has had no pause.
+func (r *Run) pauseBefore(pos history.Pos, lastUse int64, room []*Log) pause {
+	opened := protocol.TimeOf(r.Epoch)
+	if pos > 1 {
+		return pause{pos, lastUse, opened.UnixMicro()}
+	}
+	for _, l := range room {
+		for _, earlier := range l.Runs {
+			if opened.Sub(protocol.TimeOf(earlier.Epoch)) > protocol.MaxLag { // or else the two loaded the room together
+				lastUse = max(lastUse, earlier.lastRecord())
+			}
+		}
+	}
+	return pause{pos, min(cmp.Or(lastUse, opened.UnixMicro()), opened.UnixMicro()), opened.UnixMicro()}
+}

@@ -1,0 +1,116 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A recorder that is written off answers no roll call, and holds up nothing. Its runs may be lost all the same, and
+// each log says where they would lie. An answer lists those places, and blames no replica that such a run would clear.
+
+// lostRun is a place in a log at which a recorder that is written off may have held a run.
+type lostRun struct {
+	log *timeline.Log
+	source.WriteOff
+}
+
+// lostRunAt returns nil if there is none.
+func (in *inquiry) lostRunAt(place source.Missing) *lostRun {
+	log, err := in.extent.Room.Log(place.Replica)
+	if err != nil || log.WriteOffAt(place.From) == nil {
+		return nil
+	}
+	return &lostRun{log, *log.WriteOffAt(place.From)}
+}
+
+// weighWriteOffs refuses a culprit that a lost run may explain, and otherwise lists those of some places at which one may lie.
+func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
+	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+		if lost := in.lostRunBehind(c); lost != nil {
+			refused := undecided("replica %q may have had a run at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
+				lost.log.Replica, lost.Pos, lost.Err())
+			refused.suspect = c
+			return refused
+		}
+	}
+	for _, run := range runs {
+		if lost := in.lostRunAt(run.Missing); lost != nil {
+			in.report.AddUnheard([]Missing{{Replica: run.Replica, From: run.From}}, lost.Err())
+		}
+	}
+	return nil
+}
+
+// lostRunBehind returns one that may have made the snapshot that a culprit blames, or applied its skipped event, or else nil.
+func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
+	for _, run := range append(in.runsBeforeBadLoads(c), in.runsBehindSkip(c)...) {
+		if lost := in.lostRunAt(run.Missing); lost != nil && lost.Silence() >= run.refusing {
+			return lost
+		}
+	}
+	if c == nil || c.Kind != Skipped {
+		return nil
+	}
+	claim, err := readProof(c)
+	if err != nil {
+		return nil
+	}
+	return in.lostRunInHole(claim.At[1], in.origins.Dot(*c.ID))
+}
+
+// lostRunInHole returns one that may have applied an event which a record shows to be lacking, or else nil.
+// A killed recorder casts no doubt on a skip while it is on the roll, so it casts none afterwards.
+func (in *inquiry) lostRunInHole(shown history.Place, event history.Dot) *lostRun {
+	life := in.extent.At(shown)
+	if life == nil {
+		return nil
+	}
+	for _, w := range life.Log.WrittenOff {
+		if w.CutOff && mayHaveApplied(life, w.Pos, shown.Pos, event) {
+			return &lostRun{life.Log, w}
+		}
+	}
+	return nil
+}
+
+// mayHaveApplied reports whether a run just before a position may have applied an event that a life's record at shown lacks.
+func mayHaveApplied(life *lineage.Life, pos, shown history.Pos, event history.Dot) bool {
+	if pos <= life.End { // the life's restore says what it had, and at a seam its values do
+		return false
+	}
+	if before, err := life.Log.ProgressAt(pos - 1); err == nil && before.Cut.Has(event) {
+		return false
+	}
+	hasBlankWriter := pos > life.Log.End && life.Log.Running // whose idling shows nothing
+	return hasBlankWriter || !holeLasted(life, shown, event)
+}
+
+// mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
+func (r *sweptRoom) mayRestOnLostRun(f *findings, found *finding) (bool, error) {
+	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
+		return false, nil
+	}
+	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed) {
+		return r.lostRunAt(unflushedFrom(cause.blamed.Replica, cause.blamed.Pos)) != nil, nil
+	}
+	for _, s := range found.sightings {
+		lacks, err := f.lacks(s.Split)
+		if err != nil {
+			return false, err
+		}
+		for _, lack := range lacks {
+			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
+			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
+			mayHaveGoneOn := after != nil && after.Silence() >= r.refusingHole(lack.shown, lack.dot)
+			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
