@@ -49,7 +49,7 @@ func TestAnAgreementEndsWhereAWritersBufferBegins(t *testing.T) {
 		}
 		Must(buffer.WriteString(buffered))
 
-		text := c.run("", 0, "The logs hold positions a 1-5 and b 1-4.", "bisect", "r")
+		text := c.run("", 0, "As read, the logs hold positions a 1-5 and b 1-4.", "bisect", "r")
 		Equal(t, "the lack may be the log's", strings.Contains(text, "Behind: late, not logged yet, or a message was lost\n  Replica b lacks event a:5."), true)
 		twins = append(twins, c.saved())
 	}
@@ -66,7 +66,7 @@ func TestABrokenLineThatNamesNoLogFailsRecordAndLeavesClosedLogsAsTheyEnded(t *t
 		app := App{Stdin: strings.NewReader(line[:len(`{"room":"`)] + "\n" + `{"end":true}`), Stdout: io.Discard, Stderr: &told}
 		Equal(t, "record's exit code", app.Run(t.Context(), []string{"record", "--local", c.dir}), 2)
 		Equal(t, "it names the line", strings.Contains(told.String(), "line 1"), true)
-		c.run("", 0, "The logs hold positions a 1-5 and b 1-5.", "bisect", "r")
+		c.run("", 0, "As read, the logs hold positions a 1-5 and b 1-5.", "bisect", "r")
 		twins = append(twins, c.saved())
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])

@@ -58,9 +58,7 @@ func TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone(t *testing.T) {
 			}
 			putBack()
 			known[i] = r.allKnown()
-			report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
-			Equal(r.T, "the answer", report.Outcome, verdict.Agree)
-			Equal(r.T, "the end that it names", int(report.Logs[0].To), 1)
+			r.agreesUpToTheClose()
 		})
 	}
 	Equal(t, "what the nodes know", known[1], known[0])

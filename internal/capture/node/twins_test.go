@@ -41,7 +41,8 @@ func (r *rig) remains(names ...string) map[string]string {
 
 func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
+		r.record("s", 1, 10, "x")
+		r.unload("a", "b")
 		r.awaitWhole()
 		r.kill(r.names()...)
 		images := map[string]*vfs.MemFS{}
@@ -56,7 +57,8 @@ func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 		answer := func() string {
 			r.start("n0", "n2")
 			r.awaitReady("n0", "n2")
-			return r.describe(r.reader, "r")
+			r.agreesUpToTheClose()
+			return r.describe(r.reader, "s")
 		}
 
 		// The power fails, and n1 is lost: the one loss that saved records must survive.
@@ -68,7 +70,10 @@ func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 		// n0 and n1 come back and save more. Then n1 stops, and n0's volume is rolled back.
 		putBack(r.names()...)
 		r.start("n0", "n1")
-		r.record("r", 11, 20, "y")
+		r.record("s", 11, 20, "y")
+		next := r.recorder("next")
+		loadAndSplit(next)
+		Check(next.Close(r.soon()))
 		time.Sleep(2 * time.Second)
 		r.kill("n0", "n1")
 		putBack("n0")
@@ -80,7 +85,8 @@ func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 		r.reopenIfAsked("n0")
 		r.awaitWhole()
 		r.kill("n1")
-		r.expect("r", "x1-10 y11-20 closed")
+		r.expect("s", "x1-10 y11-20 closed")
+		Equal(t, "once the holder has been back", r.answer(r.reader), "misapplied on a")
 	})
 }
 

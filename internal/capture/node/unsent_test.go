@@ -3,11 +3,13 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/reducer/kv"
@@ -21,7 +23,18 @@ func (r *rig) agreesUpToTheClose() *verdict.Report {
 	report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
 	Equal(r.T, "the outcome", report.Outcome, verdict.Agree)
 	Equal(r.T, "what it covers", report.Logs, []verdict.Log{{Replica: "a", From: 1, To: 1}, {Replica: "b", From: 1, To: 1}})
+	r.says(report, "no split in the records read of replicas a and b", "As read, the logs hold positions a 1-1 and b 1-1.")
 	return report
+}
+
+// says demands some words of a report's text.
+func (r *rig) says(report *verdict.Report, phrases ...string) {
+	r.Helper()
+	var text strings.Builder
+	Check((&render.Verdict{Report: report}).Text(&text))
+	for _, phrase := range phrases {
+		Equal(r.T, text.String()+" says "+phrase, strings.Contains(text.String(), phrase), true)
+	}
 }
 
 func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
