@@ -34,10 +34,8 @@ func (f *findings) findLoads() error {
 	x := &loads{findings: f, byLife: map[*lineage.Life]*load{}}
 	f.loads = x
 	for _, found := range f.all {
-		if root := f.extent.At(found.blamed); found.Kind == judge.UnequalStart && root != nil && root.Start == timeline.Restored {
-			// Two others say what it should have begun with.
-			found.load = x.add(root)
-			found.load.drifts = append(found.load.drifts, found)
+		if found.Kind == judge.UnequalStart {
+			x.addOpenings(found)
 		}
 		life := f.restoreThatShows(found)
 		if life == nil {
@@ -65,6 +63,23 @@ func (f *findings) findLoads() error {
 		}
 	}
 	return nil
+}
+
+// addOpenings takes for loads the restores of an unequal start that may have changed the room's snapshot: the outvoted one, or else both.
+func (x *loads) addOpenings(start *finding) {
+	for _, at := range start.At {
+		root, cleared := x.extent.At(at), start.blamed.Replica != "" && at != start.blamed
+		if cleared || root == nil || root.Start != timeline.Restored {
+			continue
+		}
+		l := x.byLife[root]
+		if l == nil {
+			l = x.add(root)
+		}
+		if at == start.blamed {
+			start.load, l.drifts = l, append(l.drifts, start)
+		}
+	}
 }
 
 // restoreThatShows returns the life whose restore shows a drift, or nil. The next event stands for a whole restore that has no hash.

@@ -101,7 +101,7 @@ func (f *findings) mayBeTheCopy(l *load) (bool, error) {
 // namesSource reports whether a life's restore has a `from`, and is linked by it.
 func (f *findings) namesSource(life *lineage.Life) (bool, error) {
 	restore, err := f.extent.Entry(life.Begins)
-	return err == nil && restore.Extra.From == life.From, err
+	return err == nil && life.Source != nil && restore.Extra.From == life.From, err
 }
 
 // mayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.

@@ -154,3 +154,16 @@ func TestAnOutvotedReplicaHasTheRecordsOfTheOnlySoundOne(t *testing.T) {
 		Equal(t, name, shared.readings(t), vote.want+" [drift shared_fault]")
 	}
 }
+
+func TestALoaderThatOpenedUnequalIsARivalToo(t *testing.T) {
+	p, a, b := newPlay()
+	a.log("restore", "hash")
+	b.restores(b, "unit=2", "hash", false)
+	run(1, "n+1", a, b)
+	a.restores(a, "unit=1", "hash", true)
+	_, swept := p.askEveryWay(t, p.capture())
+	for _, c := range swept.Splits {
+		Equal(t, "the replica of "+spell(c), c.Replica, "")
+	}
+	Equal(t, "listed splits", len(swept.Splits), 2)
+}
