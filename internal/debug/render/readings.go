@@ -55,7 +55,7 @@ func (s *split) addReadings(c *verdict.Culprit) {
 				"and then nothing went wrong here. An opening restore decides it.")
 		case verdict.OrSharedFault:
 			s.Headline += ", or the others share a fault"
-			s.Meaning = "No event is to blame. If the others are right, " + driftCause(c)
+			s.Meaning = "No recorded event is to blame. If the others are right, " + driftCause(c)
 			s.Doubts = append(s.Doubts, fmt.Sprintf("Replica %s is named because all the others agree against it. "+
 				"If they share a wrong snapshot, migration or build, the records are the same, and it is the sound one.", Name(c.Replica)))
 		}

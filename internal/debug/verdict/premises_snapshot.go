@@ -52,17 +52,6 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 	return s.beganWith(keys, history.Place{})
 }
 
-// sourceCanBeRead is the premise of a drift from a guessed source that has misapplied an event, where the restore names
-// another source. If that one got the event right, the snapshot is sound and the event is the split.
-func (f *findings) sourceCanBeRead(found *finding) (*refusal, error) {
-	guessed := f.guessBehind(found)
-	if !awaitsSource(guessed) || !f.spoiledSource(guessed, found) {
-		return nil, nil
-	}
-	return undecided("replica %q may differ from the snapshot of %q only by an event that it got wrong: the log of %q, where that snapshot was taken, settles it",
-		guessed.From.Replica, guessed.Begins.Replica, guessed.Awaits.Replica), nil
-}
-
 // noLateLogGaveIt is the premise of a drift that puts a restore with no `from` down to its own replica. A log
 // that began late with no restore doesn't say which events it had, so it may have held just that snapshot.
 func (f *findings) noLateLogGaveIt(found *finding) (*refusal, error) {
