@@ -191,17 +191,22 @@ func (h *hearing) suspectCameLate() bool {
 }
 
 // outvotedAtItsOpening reports whether a drift names an opening restore that all the other logs, at least two, open against: with one
-// other state at that cut, and no "from". Those are the records of one wrong start, though all the others may have changed its snapshot.
+// other state at the empty cut, and no "from". Those are the records of one wrong start, though all the others may have changed its snapshot.
+// It must give that reading too. A log that has sent nothing yet has no part in those records.
 func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
 	atOpening := slices.Contains(h.room.Replicas, c.Replica) && c.Between != nil && c.Between[1] == 1
-	if h.room.From || !h.seesAll() || !atOpening {
+	givesBoth := slices.Contains(c.Readings, verdict.OrSharedFault)
+	if h.room.From || !h.seesAll() || !atOpening || !givesBoth {
 		return false
 	}
 	own := h.room.At(history.Place{Replica: c.Replica, Pos: 1})
 	var against []history.StateHash
 	for _, replica := range h.room.Replicas {
 		opening := h.room.At(history.Place{Replica: replica, Pos: 1})
-		if !isRestore(opening) || !h.cut(opening).equal(h.cut(own)) {
+		if h.growing() && h.sent[replica] == 0 {
+			continue
+		}
+		if !isRestore(opening) || !h.cut(opening).empty() {
 			return false
 		} else if opening != own {
 			against = append(against, opening.Record.Extra.State)
