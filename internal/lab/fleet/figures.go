@@ -193,7 +193,7 @@ func (f *Figures) addMisses(some answers) {
 
 func (f *Figures) addTargets(all answers) {
 	atMost := func(name string, of answers, value, goal float64, unit string) {
-		f.Targets = append(f.Targets, Target{Name: name, Value: value, Goal: goal, Unit: unit, Of: len(of), Met: value <= goal})
+		f.Targets = append(f.Targets, Target{Name: name, Value: value, Goal: goal, Unit: unit, Of: len(of), Met: len(of) > 0 && value <= goal})
 	}
 	shareRight := func(name string, of answers, goal float64) {
 		share := 100 * float64(len(of.graded(Right))) / float64(max(len(of), 1))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -55,7 +56,7 @@ func (j judge) refusal(report *verdict.Report) (Grade, error) {
 		return Refused, nil
 	}
 	// A lead's range may end before the split heals.
-	if err := cmp.Or(j.names(report.Lead), j.mayCallHealed(report.Lead)); err != nil {
+	if err := cmp.Or(j.names(report.Lead), locates(report.Lead), j.mayCallHealed(report.Lead)); err != nil {
 		return Wrong, fmt.Errorf("its lead: %w", err)
 	}
 	return Refused, nil
@@ -68,7 +69,7 @@ func (j judge) agreement(q question, report *verdict.Report) (Grade, error) {
 			return Wrong, err
 		}
 		return Right, nil
-	case f.cameLate() && len(f.Heirs) == 0:
+	case f.wasOnlyLate(j.To):
 		return Right, nil
 	case len(q.Hashes) == 0 && len(report.Unheard) > 0 && f.mayBeUnheard(j.period):
 		return Unheard, errors.New("the fault lies in a run that no node knows")
@@ -103,11 +104,10 @@ func (j judge) died(replica string) bool {
 
 func (j judge) split(q question, report *verdict.Report) (Grade, error) {
 	c := report.Culprit
-	if err := cmp.Or(j.names(c), j.mayCallHealed(c)); err != nil {
+	if err := cmp.Or(j.names(c), locates(c), j.mayCallHealed(c)); err != nil {
 		return Wrong, err
 	}
 	f, aboutHashes := j.Fault, len(q.Hashes) > 0
-	longAlike := happenedBefore(f.AlikeSince, j.From.Add(-protocol.MaxLag)) && !j.touched(j.period)
 	// With no check at the snapshot, the records can't say whether its source or its loader drifted.
 	mayNameNobody := f.AtLoad && !j.FollowsGuide
 	switch {
@@ -115,7 +115,7 @@ func (j judge) split(q question, report *verdict.Report) (Grade, error) {
 		return Wrong, fmt.Errorf("it names a second split, %s", describe(report.Lasting))
 	case aboutHashes && c.Healed == verdict.Healed:
 		return Wrong, errors.New("it calls the split healed, and the two states differ by it")
-	case !aboutHashes && c.Healed == verdict.Unhealed && longAlike:
+	case !aboutHashes && c.Healed == verdict.Unhealed && j.mustKnow(f.AlikeSince):
 		return Wrong, errors.New("it says that the split lasts, and the replicas are alike")
 	case blamesReplica(c.Kind) && c.Replica == "" && !mayNameNobody:
 		return Vague, errors.New("it names no replica")
@@ -123,6 +123,22 @@ func (j judge) split(q question, report *verdict.Report) (Grade, error) {
 		return Vague, errors.New("it names no key")
 	}
 	return Right, nil
+}
+
+// mustKnow reports whether the answer has to cover what happened at some time.
+func (j judge) mustKnow(t time.Time) bool {
+	return happenedBefore(t, j.From.Add(-protocol.MaxLag)) && !j.touched(j.period)
+}
+
+// locates checks that a report's culprit says where it lies, which a post doesn't.
+func locates(c *verdict.Culprit) error {
+	switch {
+	case c.Kind == verdict.Order && c.With == nil:
+		return errors.New("it gives one event of an order")
+	case c.Kind == verdict.Drift && c.Between == nil, len(c.Positions) == 0:
+		return fmt.Errorf("it doesn't say where %s lies", describe(c))
+	}
+	return nil
 }
 
 func blamesReplica(kind verdict.Kind) bool {
@@ -142,6 +158,8 @@ func (j judge) names(c *verdict.Culprit) error {
 		flaw = "the fault is in another event"
 	case !f.mayBlame(c.Replica):
 		flaw = "that replica isn't to blame"
+	case c.Replica == f.Replica && j.mustKnow(f.CameLate):
+		flaw = "the event only came late"
 	case slices.ContainsFunc(c.Keys, func(key string) bool { return key != f.Key }):
 		flaw = "the fault is on another key"
 	case !j.touched(j.period) && !f.hasPositions(c): // a run that the nodes lack moves the positions after it
@@ -169,7 +187,7 @@ func (f *fault) mayBlame(replica string) bool {
 		return true
 	case !blamesReplica(f.Kind):
 		return false
-	case f.cameLate() && slices.Contains(f.Heirs, replica): // it has gone on without the event, which the victim has since applied
+	case !f.CameLate.IsZero() && slices.Contains(f.Heirs, replica): // it has gone on without the event, which the victim has since applied
 		return true
 	default:
 		return replica == f.Replica

@@ -46,7 +46,11 @@ func (n *network) dial(ctx context.Context, protocol, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: conn, network: n, closed: make(chan struct{})}, nil
+	return n.carry(conn), nil
+}
+
+func (n *network) carry(conn net.Conn) net.Conn {
+	return &connection{Conn: conn, network: n, closed: make(chan struct{})}
 }
 
 type connection struct {

@@ -15,12 +15,13 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/sweep"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
 const (
-	suspectKind verdict.Kind = "suspect" // of a post whose split isn't proved
-	absent                   = "absent"  // the reason given for a fault that no sweeper has told of
+	suspectKind = "suspect" // of a post whose split isn't proved
+	absent      = "absent"  // the reason given for a fault that no sweeper has told of
 
 	sweepersFindWithin = 30 * time.Second // as docs/alerts.md promises
 	largestPost        = 1 << 20
@@ -79,21 +80,51 @@ type finding struct {
 	Pos  history.Pos `json:"pos"` // where a drift showed
 }
 
-// judgeSweepers grades all that the sweepers have posted and list, once they have had their time for the last fault.
-func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
+// listing is what `splits --json` prints.
+type listing struct {
+	Splits   []json.RawMessage
+	Sweepers []sweep.Status
+}
+
+// sweptUpTo returns the time of the oldest change that a sweeper has yet to look at.
+func (l *listing) sweptUpTo(asked time.Time) time.Time {
+	var lag time.Duration
+	for _, s := range l.Sweepers {
+		lag = max(lag, s.Lag)
+	}
+	return asked.Add(-lag)
+}
+
+// awaitSweepers returns their listing once they have had their time for the last fault. Those that
+// lag get longer, or a false post that they are yet to make would go unseen.
+func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 	var last time.Time
 	d.eachFault(func(t *truth) {
 		if t.Fault.Planted.After(last) {
 			last = t.Fault.Planted
 		}
 	})
-	if err := wait.For(ctx, time.Until(last.Add(sweepersFindWithin))); err != nil {
-		return err
+	due, givenUp := last.Add(sweepersFindWithin), time.Now().Add(patience)
+	for next := due; ; next = time.Now().Add(2 * time.Second) {
+		if err := wait.For(ctx, time.Until(next)); err != nil {
+			return nil, err
+		}
+		l, asked := new(listing), time.Now()
+		stdout, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
+		if err := json.Unmarshal(stdout, l); err != nil {
+			return nil, errors.Join(failure, err)
+		}
+		if !l.sweptUpTo(asked).Before(due) || asked.After(givenUp) {
+			return l, nil
+		}
 	}
-	stdout, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
-	var listing struct{ Splits []json.RawMessage }
-	if err := json.Unmarshal(stdout, &listing); err != nil {
-		return errors.Join(failure, err)
+}
+
+// judgeSweepers grades all that the sweepers have posted and list.
+func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
+	listing, err := d.awaitSweepers(ctx)
+	if err != nil {
+		return err
 	}
 	var splits []post
 	for _, split := range listing.Splits {
@@ -122,7 +153,7 @@ func (d *day) judgeFindings(topic Topic, findings []post) error {
 		d.onCall.asking.Go(func() { d.onCall.note(a) })
 	}
 	d.eachFault(func(t *truth) {
-		if found[t.Room] || t.Fault.cameLate() {
+		if found[t.Room] || t.Fault.wasOnlyLate(time.Now()) {
 			return
 		}
 		a := &answer{question: question{Topic: topic, Room: t.Room}, period: period{t.Fault.Planted, time.Now()}, Reason: absent}

@@ -14,10 +14,11 @@ import (
 const (
 	fewestReplicas, mostReplicas = 3, 5
 
-	loadedShare  = 0.8                    // of a room's time
-	deliveryTime = 25 * time.Millisecond  // from an event's own replica to the others
-	longestSleep = 500 * time.Millisecond // so a room sees this soon what has become of its servers
-	storeEvery   = 20 * time.Second       // on average, one replica stores a snapshot and another logs a check
+	loadedShare    = 0.8                    // of a room's time
+	deliveryTime   = 25 * time.Millisecond  // from an event's own replica to the others
+	longestSleep   = 500 * time.Millisecond // so a room sees this soon what has become of its servers
+	longestBacklog = time.Second            // older events are never made, so a machine that is too small shows in the rate
+	storeEvery     = 20 * time.Second       // on average, one replica stores a snapshot and another logs a check
 )
 
 // slot is a rank in the Zipf law. It runs one room at a time, and a new one when that is retired.
@@ -163,6 +164,9 @@ func (r *room) step() {
 	if len(running) > 0 && r.now.After(r.storeAt) {
 		r.store(pick(r.random, running))
 		pick(r.random, running).check()
+	}
+	if r.now.Sub(r.eventAt) > longestBacklog {
+		r.eventAt = r.now.Add(-longestBacklog)
 	}
 	for ; !r.eventAt.After(r.now); r.eventAt = r.eventAt.Add(r.eventGap()) {
 		if len(running) > 0 {

@@ -52,6 +52,8 @@ type fault struct {
 	// A drift came right after the position DriftedAfter, and with a restore if AtLoad.
 	DriftedAfter history.Pos `json:"drifted_after,omitempty"`
 	AtLoad       bool        `json:"at_load,omitempty"`
+	// CameLate is when Replica applied the event that it had skipped, after loading an older snapshot.
+	CameLate time.Time `json:"came_late,omitzero"`
 	// Heirs are the replicas that have loaded a snapshot with the damage.
 	Heirs []string `json:"heirs,omitempty"`
 	// FirstAlike is when all the room's replicas first had the damage, or none did. AlikeSince is zero while they differ.
@@ -62,8 +64,11 @@ type fault struct {
 	witnesses []*run // the others that were running
 }
 
-// cameLate reports whether a skipped event was applied after all, as after a reload of an older snapshot.
-func (f *fault) cameLate() bool { return f.Kind == verdict.Skipped && len(f.Applied[f.Replica]) > 0 }
+// wasOnlyLate reports whether a skip had turned out to be no split by some time: its
+// replica has applied the event after all, and no other has gone on without it.
+func (f *fault) wasOnlyLate(by time.Time) bool {
+	return happenedBefore(f.CameLate, by) && !slices.ContainsFunc(f.Heirs, func(heir string) bool { return heir != f.Replica })
+}
 
 // period is a stretch of time, such as from a question to its answer.
 type period struct {

@@ -1,0 +1,77 @@
+package fleet_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// The benchmark starts nodes and debuggers from its own program, so the test binary stands in for it.
+const (
+	asProgram         = "SPLITPOINT_FLEET_TEST_PROGRAM"
+	honest, agreeable = "honest", "agreeable"
+)
+
+func TestMain(m *testing.M) {
+	switch mode := os.Getenv(asProgram); {
+	case mode == "":
+		os.Exit(m.Run())
+	case mode == agreeable && os.Args[1] == "bisect":
+		fmt.Printf(`{"room":%q,"outcome":"agree"}`, os.Args[2])
+	default:
+		splitpoint.Main(kv.Reducer{})
+	}
+}
+
+const pages, healthy = 28, 20
+
+// liveASmallDay returns how often each grade was given, the exit code and the text.
+func liveASmallDay(t *testing.T, mode string, flags ...string) (grades map[fleet.Grade]int, exit int, text string) {
+	t.Helper()
+	dir := t.TempDir()
+	args := strings.Fields("bench fleet --json --rooms 100 --servers 16 --rate 300 --sick 2 --sick-for 6s --deploy 1m --session 8s --warm-up 2s --duration 10s")
+	args = append(args, "--pages", fmt.Sprint(pages), "--healthy", fmt.Sprint(healthy), "--dir", dir, "--spools", dir)
+	cmd := exec.CommandContext(t.Context(), os.Args[0], append(args, flags...)...)
+	var stderr bytes.Buffer
+	cmd.Env, cmd.Stderr = append(os.Environ(), asProgram+"="+mode), &stderr
+	stdout, err := cmd.Output()
+	var figures fleet.Figures
+	if json.Unmarshal(stdout, &figures) != nil {
+		t.Fatalf("no figures: %v\n%s", err, &stderr)
+	}
+	Equal(t, "left behind", len(Must(filepath.Glob(filepath.Join(dir, "*")))), 0)
+	grades = map[fleet.Grade]int{}
+	for _, row := range figures.Rows {
+		for grade, count := range row.Grades {
+			grades[grade] += count
+		}
+	}
+	return grades, cmd.ProcessState.ExitCode(), stderr.String()
+}
+
+// How many are refused depends on the machine's speed, so this asks only that not all are.
+func TestADayHasNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	if grades, exit, text := liveASmallDay(t, honest); exit != 0 || grades[fleet.Right] == 0 {
+		t.Errorf("exit code %d\n%s", exit, text)
+	}
+}
+
+func TestAProgramThatAlwaysAgreesFailsTheDay(t *testing.T) {
+	t.Parallel()
+	grades, exit, text := liveASmallDay(t, agreeable, "--program", os.Args[0], "--sick", "0")
+	const questionsOfAPage = 3
+	if exit != 2 || grades[fleet.Wrong] != questionsOfAPage*pages+healthy { // it compares no log either
+		t.Errorf("exit code %d\n%s", exit, text)
+	}
+}
