@@ -27,6 +27,32 @@ type trueHash struct {
 	sound            int // the same, up to the last that left no drift unaccounted for
 	blind            bool
 	late             bool // the running hash lacks the keys from before capture, so the first check shows no drift
+
+	firsts firstValues
+	// guessed is what drifts of keys that had no record yet may have added since the last check or restore, in each combination.
+	guessed []history.StateHash
+}
+
+// firstValues has each key's terms as they were first found by the lineages that began at one
+// hash, with no list of values. They all began with one value, so two terms show a drift.
+type firstValues map[string][]history.StateHash
+
+// meet takes in the lineage's first sight of a key. Any other first value may be the one that it drifted from.
+func (h *trueHash) meet(key string, found history.StateHash) {
+	if !slices.Contains(h.firsts[key], found) {
+		h.firsts[key] = append(h.firsts[key], found)
+	}
+	earlier := h.guessed
+	h.guessed = slices.Clip(earlier) // a branch shares it
+	for _, other := range h.firsts[key] {
+		if other == found || len(h.guessed) >= 1<<mostTogether {
+			continue
+		}
+		h.guessed = append(h.guessed, found.Sub(other))
+		for _, sum := range earlier {
+			h.guessed = append(h.guessed, sum.Add(found.Sub(other)))
+		}
+	}
 }
 
 // term is a key's part of the state hash, and how many anchors and records had passed when one gave it.
@@ -49,6 +75,7 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) 
 	h.late = h.late && !anchors(e)
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
+		h.guessed = nil
 		if e.Extra.Listed {
 			h.terms, h.complete, h.checked, h.sound = map[string]term{}, true, h.records, h.records
 		}
@@ -66,6 +93,9 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) 
 		key := c.Key
 		if !known {
 			key = strings.Clone(key) // so that it holds on to no page of the log
+			if h.firsts != nil && !h.complete && e.Kind == history.Event {
+				h.meet(key, history.KeyHash(key, c.Before))
+			}
 		}
 		h.terms[key] = term{history.KeyHash(c.Key, c.After), h.anchors, h.records}
 	}
@@ -74,7 +104,7 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) 
 
 func (h *trueHash) is(hash history.StateHash) bool {
 	held := h.running.Add(h.missed)
-	return hash == held || hash == held.Sub(h.unsure)
+	return hash == held || hash == held.Sub(h.unsure) || slices.Contains(h.guessed, hash.Sub(held))
 }
 
 // driftSearch looks for the state hashes that no running hash is.
@@ -82,8 +112,9 @@ type driftSearch struct {
 	*search
 	forest  *lineage.Forest
 	unfound []*wanted
-	drifts  []drift                         // that the first reading met, in its order
-	sums    map[history.StateHash][][]drift // those that a state may have held together, by what they add to its hash
+	drifts  []drift                           // that the first reading met, in its order
+	sums    map[history.StateHash][][]drift   // those that a state may have held together, by what they add to its hash
+	firsts  map[history.StateHash]firstValues // by the hash at which lineages began; nil unless they are compared
 }
 
 // drift is what a record was the first to show.
@@ -118,7 +149,7 @@ func (d *driftSearch) addUp() {
 func (s *search) seekPastDrifts(all bool) error {
 	d := &driftSearch{search: s}
 	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {
-		d.unfound = slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || !all && w.nearest[0].Pos != 0 })
+		d.unfound = s.stateHashes(all)
 		if len(d.unfound) == 0 {
 			return nil
 		} else if reading > 0 {
@@ -128,7 +159,39 @@ func (s *search) seekPastDrifts(all bool) error {
 			return err
 		}
 	}
+	return d.seekByFirstValues()
+}
+
+// stateHashes returns those that may be ours: all, or only the unfound.
+func (s *search) stateHashes(all bool) []*wanted {
+	return slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || !all && w.nearest[0].Pos != 0 })
+}
+
+// seekByFirstValues allows for a drift that came before a lineage's first record of its key, which only
+// another lineage shows. One reading of them all gathers their first values, and a second has them all at hand.
+func (d *driftSearch) seekByFirstValues() error {
+	d.firsts = map[history.StateHash]firstValues{}
+	for range 2 {
+		d.unfound = d.stateHashes(false)
+		if len(d.unfound) == 0 {
+			return nil
+		}
+		if err := d.read(); err != nil || !d.firstValuesDiffer() {
+			return err
+		}
+	}
 	return nil
+}
+
+func (d *driftSearch) firstValuesDiffer() bool {
+	for _, firsts := range d.firsts {
+		for _, terms := range firsts {
+			if len(terms) > 1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (d *driftSearch) read() (err error) {
@@ -138,7 +201,7 @@ func (d *driftSearch) read() (err error) {
 		}
 	}
 	for _, life := range d.forest.Lives {
-		if slices.ContainsFunc(d.unfound, func(w *wanted) bool { return d.looksOn(w, life.Log.Replica) }) {
+		if d.firsts != nil || slices.ContainsFunc(d.unfound, func(w *wanted) bool { return d.looksOn(w, life.Log.Replica) }) {
 			life.Need(life.End)
 		}
 	}
@@ -150,6 +213,10 @@ func (d *driftSearch) read() (err error) {
 			}
 			h := &trueHash{terms: map[string]term{}, complete: !root.Blind() && first.State == history.StateHash{}, running: first.State, blind: first.Blind}
 			h.late = root.Attached || root.Start == timeline.AfterExpiry && first.Cut.HasHoles()
+			if d.firsts != nil && d.firsts[first.State] == nil {
+				d.firsts[first.State] = firstValues{}
+			}
+			h.firsts = d.firsts[first.State]
 			if err := d.follow(root, h); err != nil {
 				return err
 			}
