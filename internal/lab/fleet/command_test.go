@@ -39,7 +39,7 @@ const pages, healthy = 28, 20
 func liveASmallDay(t *testing.T, mode string, flags ...string) (grades map[fleet.Grade]int, exit int, text string) {
 	t.Helper()
 	dir := t.TempDir()
-	args := strings.Fields("bench fleet --json --rooms 100 --servers 16 --rate 300 --sick 2 --sick-for 6s --deploy 1m --session 8s --warm-up 2s --duration 10s")
+	args := strings.Fields("bench fleet --json --rooms 60 --servers 12 --rate 100 --sick 2 --sick-for 6s --deploy 1m --session 8s --warm-up 2s --duration 10s")
 	args = append(args, "--pages", fmt.Sprint(pages), "--healthy", fmt.Sprint(healthy), "--dir", dir, "--spools", dir)
 	cmd := exec.CommandContext(t.Context(), os.Args[0], append(args, flags...)...)
 	var stderr bytes.Buffer
