@@ -40,6 +40,9 @@ func describeListing(listing verdict.Listing) string {
 	for _, c := range listing.Splits[:min(8, len(listing.Splits))] {
 		splits = append(splits, fmt.Sprint(naming(c), " at ", c.Positions, " between ", c.Between, ";"))
 	}
+	if s := listing.Suspect; s != nil {
+		splits = append(splits, fmt.Sprint("suspect ", naming(s.Split), " at ", s.Split.Positions))
+	}
 	return fmt.Sprint("listed ", splits, " ", listing.Unexplained)
 }
 
