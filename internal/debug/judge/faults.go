@@ -22,6 +22,7 @@ func (c *comparison) judgeMisapplied(e *event, sameInputs bool, apart []string, 
 		case bothWrong && (!sameInputs || len(apart) == 0):
 			v.shared = append(v.shared, split)
 		case !sameInputs:
+			split.Witnessed = len(apart) > 0 && e.foundSameValues() && !c.stale(e) // under two payloads
 			v.splits = append(v.splits, split)
 		case !bothWrong && c.steady(e, 1-side):
 			if _, borrowed := c.borrow(e.inputs[side][0], e.inputs[1-side][0]); borrowed {
@@ -51,6 +52,11 @@ func (c *comparison) judgeDisputed(s *stretch, e *event, apart []string, v *verd
 func (c *comparison) hidesInputs(s *stretch, e *event) bool {
 	return c.whole() && len(s.events) > 1 && !c.builds(e) &&
 		c.knows(e.inputs[0][0]) && c.knows(e.inputs[1][0]) && c.steady(e, 0) && c.steady(e, 1)
+}
+
+// foundSameValues reports whether both records of an event give the same values before it.
+func (e *event) foundSameValues() bool {
+	return !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
 }
 
 // stale reports whether either side's record of an event may be a repeat.

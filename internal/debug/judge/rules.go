@@ -64,7 +64,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	}
 	c.recallUnlisted(e)
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
-	alike := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	alike := samePayload && e.foundSameValues()
 	sameInputs := alike && !c.stale(e)
 	apart := differing(e.keys, e.outputs(0), e.outputs(1))
 	twins, alone := alike && len(apart) == 0, len(s.events) == 1 && !s.last

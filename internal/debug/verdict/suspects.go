@@ -18,7 +18,7 @@ type Suspect struct {
 // chooseSuspect returns the first finding that shows a lasting difference, and is doubted or held back for records that may be missing.
 func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
 	for i, found := range slices.Concat(current, heldBack) {
-		if found.Kind == judge.Unexplained || !g.provesDifference(found) {
+		if found.Kind == judge.Unexplained || g.skipsAnIdleEvent(found) || !g.provesDifference(found) {
 			continue
 		}
 		why := g.whyDoubted
@@ -42,6 +42,17 @@ func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, erro
 		return &Suspect{split, reason}, err
 	}
 	return nil, nil
+}
+
+// skipsAnIdleEvent reports whether a skipped event changed nothing where it was applied. No record then ties it to a difference.
+func (f *findings) skipsAnIdleEvent(found *finding) bool {
+	if found.Kind != judge.Skip {
+		return false
+	}
+	return !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		applied, _ := f.retained(s.At[1-s.Side]) // the next listing tries again
+		return applied != nil && applied.Changed()
+	})
 }
 
 // whyDoubted returns no reason for a finding that passes the gate.

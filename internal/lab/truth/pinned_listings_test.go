@@ -29,7 +29,6 @@ func TestALaterSplitThatRestsOnAGuessIsNotListed(t *testing.T) {
 	examineListedRoom(t, "merged", "a_fault_on_a_board", 97000287)
 	examineListedRoom(t, "merged", "a_fleet_that_deploys", 97000285)
 	examineListedRoom(t, "late_with_none", "a_fleet_that_deploys", 110000118)
-	examineListedRoom(t, "listed", "many_faults", 110000086)
 	examineListedRoom(t, "listed", "a_fleet_that_deploys", 63000193)
 }
 
@@ -62,4 +61,14 @@ func TestACascadeThatAnEarlierSplitDivertedIsNotListedPastAMerge(t *testing.T) {
 
 func TestASplitThatRestsOnAGuessProvesNoDifferenceByItself(t *testing.T) {
 	examineListedMerge(t, "a_fault_in_a_whole_board", 63000196, merge{Replica: "b", From: 41, To: 46})
+}
+
+func TestTwoOutcomesFromTheSameValuesAreWitnessedUnderTwoPayloads(t *testing.T) {
+	examineListedRoom(t, "listed", "many_faults", 110000086)
+	examineListedRoom(t, "listed", "two_errors_cancel", 110000476)
+}
+
+func TestAnEventThatChangedNothingAnywhereIsNoSuspect(t *testing.T) {
+	examineListedRoom(t, "listed", "healthy_in_any_order_at_all", 110000498)
+	examineListedRoom(t, "listed", "healthy_in_any_order_at_all", 63000124)
 }
