@@ -60,3 +60,20 @@ func TestTwoThatDriftAlikeOutvoteAThirdUntilARecordGivesTheKey(t *testing.T) {
 	expect.Equal(t, "before one has drifted", judged(1, sound, astray, astray), rejected)
 	expect.Equal(t, "one against it", judged(2, sound, sound, astray), rejected)
 }
+
+// Replica c loads b's hole. Whether it fills that later, nothing that has been sent can say.
+func TestALoadedHoleIsASkipUntilTheRecordThatFillsItIsSent(t *testing.T) {
+	type sent = map[string]int
+	x1, x2, load := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), sim.Act{Kind: sim.Load}
+	judged := func(replica string, so sent, loader ...sim.Act) string {
+		judge := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, loader}), sim.Style{}))
+		listing := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: replica}}}
+		return classOf(judge.CheckEarlyListing(listing, truth.View{}, so))
+	}
+	const innocent = "early listing: an innocent replica for skipped"
+	expect.Equal(t, "if it never comes", judged("c", sent{"a": 2, "c": 1}, load), "")
+	expect.Equal(t, "if it is yet to come", judged("c", sent{"a": 2, "c": 1}, load, x1), "")
+	expect.Equal(t, "once it has come", judged("c", sent{"a": 2, "c": 2}, load, x1), innocent)
+	expect.Equal(t, "with the source's records", judged("c", sent{"a": 2, "b": 1, "c": 1}, load, x1), innocent)
+	expect.Equal(t, "on another replica", judged("a", sent{"a": 2, "c": 1}, load, x1), innocent)
+}
