@@ -30,6 +30,7 @@ func TestALaterSplitThatRestsOnAGuessIsNotListed(t *testing.T) {
 	examineListedRoom(t, "merged", "a_fleet_that_deploys", 97000285)
 	examineListedRoom(t, "late_with_none", "a_fleet_that_deploys", 110000118)
 	examineListedRoom(t, "listed", "a_fleet_that_deploys", 63000193)
+	examineListedRoom(t, "listed", "many_faults", 110000086)
 }
 
 func TestASnapshotIsNotListedAsADriftWhileItsSourceMayBeUnsent(t *testing.T) {
@@ -64,7 +65,6 @@ func TestASplitThatRestsOnAGuessProvesNoDifferenceByItself(t *testing.T) {
 }
 
 func TestTwoOutcomesFromTheSameValuesAreWitnessedUnderTwoPayloads(t *testing.T) {
-	examineListedRoom(t, "listed", "many_faults", 110000086)
 	examineListedRoom(t, "listed", "two_errors_cancel", 110000476)
 }
 
