@@ -56,6 +56,23 @@ This was mostly reading: of the docs, and of each linked bug's status. W22, W25'
 | K75 | Stale dependencies | Fixed | The three are at their newest releases. No database of vulnerabilities was at hand. |
 | K86, K101-K110 | False sentences in the docs, and what was never run | In part | The tests behind `-mounts` and `-many-splits` pass, and [upgrades](../docs/testing.md#upgrades) have tests. The macOS spool has still never run. |
 
+## The limits that were wrong answers
+
+A wrong answer may stay only as a limit that is ruled so, with twins, and in words that are true of both. A model read each test that [Limits](../docs/limits.md) names for that.
+
+| Limits | The ruling | What the report says |
+| --- | --- | --- |
+| A writer's buffer, half a line, a broken line, a proxy's close, a power cut, a server that was never heard | An answer covers its logs to the ends that it names | Those ends, "not logged yet", `unheard`. Of an unheard repeat: "No recorded event is to blame". |
+| A rolled-back volume, a restore of all nodes, a first folder | One lost node is the promise | "No split in the records read", and "no such room was found" |
+| Where retention begins, a difference that heals there, a silent log under `--until` | Each answer is true of its range | `begins`, and where the silent log ends |
+| Overlapping writers, an undated run | Only values join two runs | No culprit, and a note on the clock |
+| A reducer that sides with a minority, a diverted cascade, a page's lost parent, an outvoted replica | The split is sure, and its reading isn't | Both readings |
+| Another reducer's marks, rounded decimals, a drift that no record gives | By definition | The note on `--exhaustive`, and `last_checks` |
+| A drift at an unchecked snapshot | A guess never convicts | No replica |
+| An expired drift, a cold one, a passing difference, a hidden write, the Yjs clash | A true refusal is no bug | "Aren't known to be equal", or that replay can't say why |
+
+Five were in untrue words: "the logs hold" after a rollback or a restore of all, "no such room" from a first folder, "no event is to blame" for an unheard repeat, and missing state for the Yjs clash. No words were true of another cluster's old backup, so [that is refused](bugs/foreign-data-folder-accepted.md). The cap of 64 incidents has no twins, since it is a stated count and no doubt.
+
 ## Numbers of 16 and 17 digits
 
 Two replicas that store `12345678901234.567` and `12345678901234.566` get `agree`, since both round to one double. That is wrong for a product with decimal numbers, and it must write them as strings.

@@ -68,6 +68,8 @@ No count of voices rules out that all the others went wrong alike, each by itsel
 
 The price is a name: an odd loader with no `from`, and a wrong opening restore in a late capture or beside logs with no restore, are drifts with no replica. One at another cut than the others' is refused as `earlier`. Own hashes that last differed after a changed load are refused as `undecided`. Two specimens are so missed, in `testdata/missed`.
 
+With these rules and that of cold drifts, one run of `bench week --seed 57` got no page wrong, and refused none whose records were saved. Of 747 pages, all were right with stable names, and 730 with pod names.
+
 ## Cost
 
 The only new refusal is `disjoint`, where fewer than two replicas have a record. One run of `bench week --seed 57`, on a loaded machine:
