@@ -27,7 +27,7 @@ The newest place of a hash [wasn't the page's](bugs/recurring-hash-moves-a-page-
 | Prefer the same events | By the boards' records, it mends seeds 72 and 9101. In 9102 and 9103 both places have the same events. |
 | Also prefer a computed state to a loaded one | Mends all five, but is a guess: the page may have come after the resync. |
 | Refuse as `undecided` where two pairs lead to different events | Not built. Each answer is a proved split or lag of the places that it names, so a refusal would only hide both. |
-| **Answer for the likeliest, and give the others first** | Chosen. It takes a verdict for each pair, six at most. |
+| **Answer for the likeliest, and give the others first** | Chosen. It takes a verdict for each pair, six at most. A hash with no replica lies on every sound one, so pairs that only change the peer of a blamed state are counted, not judged. |
 | Seek every place in the whole history | Not built. Hashes have no index, so each page would cost a scan. The search goes back past the older hash's newest place, which it had to reach on one log anyway, and the report says where it stopped. |
 
 The others' commands needed `--hash REPLICA:POS=HASH`: one `--around` can't pick two places, and records may share a time.

@@ -52,7 +52,7 @@ func (r *rig) savedContent() (text string) {
 		text += fmt.Sprintln(log.Replica, log.Tail, log.WrittenOff)
 		for e, err := range log.Scan(1, log.End) {
 			Check(err)
-			text += fmt.Sprintln(e.Kind, e.ID, e.Parents, e.Payload, e.Changes)
+			text += fmt.Sprintln(e.Kind, e.ID, e.Parents, string(e.Payload), e.Changes)
 		}
 	}
 	return text

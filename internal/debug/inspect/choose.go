@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,22 +34,24 @@ func (p *page) choose(v *scope.View, newest Answer) (Answer, error) {
 	var answers []Answer
 	replayed := newest.Report.Replayed
 	for i, alert := range newest.Alert.choices {
-		answer := newest
-		if !alert.SamePlaces(newest.Alert) {
-			if i >= mostChoices {
-				continue
-			}
-			var err error
-			if answer, err = p.judge(v, alert, false); err != nil || answer.Alert == nil {
-				return answer, err
-			}
-			replayed += answer.Report.Replayed
+		if alert.SamePlaces(newest.Alert) {
+			answers = append(answers, newest)
+			continue
 		}
-		answers = append(answers, answer)
+		if i >= mostChoices || i > 0 && newest.hasOtherPeerIn(alert) {
+			continue
+		}
+		answer, err := p.judge(v, alert, false)
+		if errors.Is(err, errNoSplitYet) {
+			continue
+		} else if err != nil || answer.Alert == nil {
+			return answer, err
+		}
+		answers, replayed = append(answers, answer), replayed+answer.Report.Replayed
 	}
-	chosen := answers[0]
-	if meaning := chosen.Alert.Meaning; meaning == Behind || meaning == Same {
-		chosen = newest // an older place with no split doesn't clear a later one
+	chosen := newest // since an older place with no split doesn't clear a later one
+	if len(answers) > 0 && (answers[0].Alert.Meaning == Diverged || answers[0].Alert.Meaning == Incomparable) {
+		chosen = answers[0]
 	}
 	a := chosen.Alert
 	a.SoughtFrom, a.Unjudged = newest.Alert.SoughtFrom, len(newest.Alert.choices)-len(answers)
@@ -60,6 +63,24 @@ func (p *page) choose(v *scope.View, newest Answer) (Answer, error) {
 		}
 	}
 	return chosen, nil
+}
+
+// hasOtherPeerIn reports whether a pair keeps the state that the answer blames or misses, and only takes its peer from
+// another replica. A hash that names no replica lies on every sound one, and each verdict would repeat the scan and the waits.
+func (a Answer) hasOtherPeerIn(pair *Alert) bool {
+	var atFault string
+	if c := cmp.Or(a.asOther().Split, a.Report.Suspect); c != nil {
+		atFault = c.Replica
+	} else if len(a.Report.Missing) > 0 {
+		atFault = a.Report.Missing[0].Replica
+	}
+	ours, theirs := a.Alert.States(), pair.States()
+	for i, state := range ours {
+		if state.Replica == atFault && theirs[i] == state && theirs[1-i].Replica != ours[1-i].Replica {
+			return true
+		}
+	}
+	return false
 }
 
 func (a Answer) asOther() OtherPlace {

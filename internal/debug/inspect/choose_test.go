@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/script"
@@ -94,4 +95,27 @@ func TestAPageCountsThePlacesThatItDidNotJudge(t *testing.T) {
 	answer := askPage(t, room, "a=A", "b=B")
 	Equal(t, "the answer", gist(answer), "a:2 b:2 misapplied p:1 on b")
 	Equal(t, "unjudged", answer.Alert.Unjudged, 21-mostChoices)
+}
+
+func TestHashesWithNoReplicaAreJudgedOnEachWrongReplicaButOneSoundOne(t *testing.T) {
+	answer := askPage(t, script.NewRoom(`
+		a: q:1 y=1, p:1 x+1, p:2 x+1 own A
+		b: q:1 y=1, p:1 x+1 as x+2, p:2 x+1 own B
+		c: q:1 y=1, p:1 x+1, p:2 x+1 as x+2 own B
+		d: q:1 y=1, p:1 x+1, p:2 x+1 own A`), "A", "B")
+	Equal(t, "the answer", gist(answer), "a:3 b:3 misapplied p:1 on b; or a:3 c:3 misapplied p:2 on c")
+	Equal(t, "unjudged", answer.Alert.Unjudged, 1)
+}
+
+func FuzzAHashThatNamesItsPlaceReadsBack(f *testing.F) {
+	f.Add("eu:1", uint64(7), "bWluZQ==")
+	f.Add("a=", uint64(1), ":2=x\n")
+	f.Fuzz(func(t *testing.T, replica string, pos uint64, hash string) {
+		if pos == 0 || hash == "" {
+			t.Skip()
+		}
+		seen := Sighting{Replica: replica, Pos: history.Pos(pos), Hash: hash}
+		w := want([]string{replica}, seen.Argument())
+		Equal(t, "the place", Sighting{Replica: w.replica, Pos: w.pos, Hash: w.text}, seen)
+	})
 }

@@ -37,7 +37,7 @@ func behindOther(other inspect.OtherPlace) string {
 // placesLeftOut says which places of the hashes the answer doesn't speak for.
 func placesLeftOut(a *inspect.Alert) (lines []string) {
 	if a.Unjudged > 0 {
-		lines = append(lines, fmt.Sprintf("Not compared: %s of their places. Naming each hash's replica, or --around, narrows them.", Count(a.Unjudged, "less likely pair")))
+		lines = append(lines, fmt.Sprintf("Not compared: %s of their places. Naming each hash's replica, or --around, narrows them.", Count(a.Unjudged, "other pair")))
 	}
 	if len(a.SoughtFrom) > 0 {
 		start := func(replica string) string { return fmt.Sprintf("%s:%d", Name(replica), a.SoughtFrom[replica]) }
