@@ -48,7 +48,7 @@ func (h *hearing) keptAlone() bool {
 	})
 }
 
-// opensAtAnEnd reports whether a late log's opening restore has the cut at which another's ends, with no members line to say if that is still in use.
+// opensAtAnEnd reports whether a restore of an uncaptured state has the cut at which another's ends, with no members line to say if that is still in use.
 func (h *hearing) opensAtAnEnd() bool {
 	return h.Late && h.room.Members == nil && slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		for replica, pos := range h.Expired {
@@ -56,8 +56,18 @@ func (h *hearing) opensAtAnEnd() bool {
 				return true
 			}
 		}
-		return false
+		return slices.ContainsFunc(h.room.Replicas, func(replica string) bool {
+			return replica != l.replica && slices.ContainsFunc(h.room.Moments[replica], func(m *sim.Moment) bool {
+				return h.loadsUncaptured(m) && h.cut(m).equal(l.counted)
+			})
+		})
 	})
+}
+
+// loadsUncaptured reports whether a moment is a captured restore of a state whose record isn't. It then has no "from".
+func (h *hearing) loadsUncaptured(m *sim.Moment) bool {
+	taken := lastRecord(m.Prev)
+	return isRestore(m) && h.kept(step{m, none}) && taken != nil && !h.kept(step{taken, none})
 }
 
 // twinIsLost reports whether a hash shows a drift that no kept record puts a key to, and only lost records showed another lineage's like it.

@@ -92,9 +92,18 @@ func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		return l.held.has(e) && (h.endsEarly() || h.merges(l) && !h.kept(l.steps[l.at[e]])) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
-			return s.Moment != nil && s.event != none && s.Replica == c.Replica && h.ancestors(s.event).has(e)
+			if s.Moment == nil || s.Replica != c.Replica {
+				return false
+			}
+			return s.event != none && h.ancestors(s.event).has(e) || h.loadsUnsent(s.Moment) && h.cut(s.Moment).has(e)
 		})
 	})
+}
+
+// loadsUnsent reports whether a moment restores a state whose source has yet to send it. A hole in that is the loader's, as in loadedAnUnsentHole.
+func (h *hearing) loadsUnsent(m *sim.Moment) bool {
+	taken := lastRecord(m.Prev)
+	return h.growing() && isRestore(m) && taken != nil && !isSent(taken, h.sent)
 }
 
 // divertedCascade reports whether a key drifted before an event that doesn't list it, and no record ever gives its value again.

@@ -107,13 +107,13 @@ func (h *hearing) checkStarts() *Mistake {
 	return nil
 }
 
-// wasLoaded reports whether another lineage's restore gives the hash of a state of this one.
+// wasLoaded reports whether another lineage's restore gives the hash of a state that goes back to this one's first record.
+// On a page, that snapshot may have been taken past this lineage's end.
 func (h *hearing) wasLoaded(l *lineage) bool {
-	own := h.records(l)
+	first := h.records(l)[0].Moment
 	return slices.ContainsFunc(h.lineages, func(other *lineage) bool {
-		return slices.ContainsFunc(h.records(other), func(load step) bool {
-			return isRestore(load.Moment) && slices.ContainsFunc(own, func(s step) bool { return s.Moment == lastRecord(load.Prev) })
-		})
+		records := h.records(other)
+		return slices.ContainsFunc(records, func(load step) bool { return isRestore(load.Moment) && records[0].Moment == first })
 	})
 }
 

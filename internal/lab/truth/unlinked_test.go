@@ -1,0 +1,66 @@
+package truth_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// Replica b got an event in a restore that wasn't captured, or skipped it.
+func TestTwinsOfAnEventInAnUncapturedRestore(t *testing.T) {
+	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
+	view := begunAfter(map[string]history.Pos{"b": 1}, true)
+	report := &verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier, Suspect: &verdict.Culprit{Kind: verdict.Skipped, ID: &x1.ID, Replica: "b"}}
+	var texts []string
+	for _, first := range []sim.Act{{Kind: sim.Load}, {Kind: sim.Inspect}} {
+		room := sim.Enact(storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2}, {first, x2}}), sim.Style{})
+		texts = append(texts, string(capturedLines(room, view)))
+		if m := truth.NewJudge(room).Check(report, view); m != nil && !m.Miss {
+			t.Error(m)
+		}
+	}
+	expect.Equal(t, "the records", texts[0], texts[1])
+}
+
+// Replica c loads a's first state, at whose cut b ends. Only the `from` says that b hasn't moved there, and is behind.
+func TestARestoreOfAnUncapturedStateMayContinueAnotherLog(t *testing.T) {
+	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
+	story := storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2, x3}, {x1}, {{Kind: sim.Inspect}, {Kind: sim.Load}, x2, x3}})
+	judged := func(style sim.Style, view truth.View) string {
+		return classOf(truth.NewJudge(sim.Enact(story, style)).Check(&verdict.Report{Outcome: verdict.Agree}, view))
+	}
+	expect.Equal(t, "with the from", judged(sim.Style{From: true}, begunAfter(map[string]history.Pos{"c": 1}, false)), "behind leaves one out")
+	expect.Equal(t, "with none given", judged(sim.Style{}, truth.View{}), "")
+	expect.Equal(t, "with none captured", judged(sim.Style{From: true}, begunAfter(map[string]history.Pos{"a": 2}, false)), "")
+}
+
+// Replica a finds a value that it hasn't written. A snapshot that goes back to it gives its hash, also if it was taken past the page.
+func TestALaterSnapshotVouchesForALateLogOnAPage(t *testing.T) {
+	type acts = []sim.Act
+	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "k")
+	stored := sim.Act{Kind: sim.Mutate, Payload: x1.Payload}
+	const noHash = "agree on a late log with no hash"
+	lacksAHash := func(b acts, pos history.Pos) bool {
+		room := sim.Enact(storyOf([]acts{{stored, x1, x2, {Kind: sim.Save}}, b}), sim.Style{From: true})
+		page := truth.View{States: []history.Place{{Replica: "a", Pos: 1}, {Replica: "b", Pos: pos}}}
+		return classOf(truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree}, page)) == noHash
+	}
+	expect.Equal(t, "against its own snapshot", lacksAHash(acts{{Kind: sim.Load}}, 1), false)
+	expect.Equal(t, "against another's check", lacksAHash(acts{stored, x1, x2, {Kind: sim.Inspect}}, 3), true)
+}
+
+// So far c has only loaded a snapshot with a hole, whose source has sent nothing. No record says whether the parent will come.
+func TestAHoleInAnUnsentSnapshotIsJudgedAlikeWhetherOrNotItFills(t *testing.T) {
+	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
+	onLoader := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: "c"}}}
+	for _, loader := range [][]sim.Act{{{Kind: sim.Load}}, {{Kind: sim.Load}, x1}} {
+		judge := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, loader}), sim.Style{From: true}))
+		expect.Equal(t, "before the source's records", classOf(judge.CheckEarlyListing(onLoader, truth.View{}, map[string]int{"a": 2, "c": 1})), "")
+		expect.Equal(t, "after them", classOf(judge.CheckEarlyListing(onLoader, truth.View{}, map[string]int{"a": 2, "b": 1, "c": 1})), "early listing: an innocent replica for skipped")
+	}
+}
