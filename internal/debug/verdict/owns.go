@@ -7,6 +7,8 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // driftIndex finds the drifts that some records show.
@@ -128,4 +130,57 @@ func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
 	alone := *own
 	alone.cause, alone.lasts = nil, own.lasts || !f.healed(own)
 	return &alone, nil
+}
+
+// noVoterDrifted is the premise of a replica that others outvote by their own hashes. Their later records may show that they
+// are the ones that drifted, and the pass finds that only once the outvoted replica has those events too.
+func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
+	accused := f.extent.At(found.blamed)
+	if found.Kind != judge.OwnDrift || accused == nil {
+		return nil, nil
+	}
+	reached, err := accused.Reached()
+	if err != nil {
+		return nil, err
+	}
+	for _, side := range orderedSides(found) {
+		voter := side.At[side.index]
+		if voter.Replica == found.blamed.Replica {
+			continue
+		}
+		shown, err := f.driftAcross(voter)
+		if err != nil {
+			return nil, err
+		} else if shown != nil && (shown.Kind != history.Event || !reached.Cut.Has(shown.Dot)) {
+			return undecided("replica %q is outvoted by %q, whose position %d shows a drift that may be why: ask again once it has caught up",
+				found.blamed.Replica, voter.Replica, shown.Pos), nil
+		}
+	}
+	return nil, nil
+}
+
+// driftAcross returns the first record shortly after a place that doesn't find a key as it had been left there, or nil.
+func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
+	life := f.extent.At(at)
+	if life == nil {
+		return nil, nil
+	}
+	state, givenSince := lineage.State{Values: map[string]uint64{}}, map[string]bool{}
+	for e, err := range life.Log.Scan(max(life.FirstRecord(), at.Pos-min(at.Pos, firstRecords)), min(life.Stop, at.Pos+firstRecords)) {
+		if err != nil {
+			return nil, err
+		}
+		state.Take(e, func(key string, _, _ uint64) {
+			if e.Pos > at.Pos && !givenSince[key] {
+				shown = e
+			}
+		})
+		if shown != nil || e.Pos > at.Pos && e.Kind != history.Event && e.Extra.Listed {
+			break
+		}
+		for _, c := range e.Changes {
+			givenSince[c.Key] = e.Pos > at.Pos
+		}
+	}
+	return shown, nil
 }

@@ -1,11 +1,137 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/timeline"
 )
+
+// This file has the gate's doubts about splits that the judge passes over, since an unknown start would explain them.
+
+// doubtRank returns the refusal to call a split the earliest, if such a split may be among its ancestors.
+func (f *findings) doubtRank(first *finding) (*refusal, error) {
+	for _, doubt := range []premise{(*findings).doubtIgnoredAncestors, (*findings).doubtLackedAncestors, (*findings).doubtMaskedRepeats} {
+		if r, err := doubt(f, first); r != nil || err != nil {
+			return r, err
+		}
+	}
+	return nil, nil
+}
+
+func (f *findings) doubtIgnoredAncestors(first *finding) (*refusal, error) {
+	ancestry := sync.OnceValues(func() (*history.Cut, error) { return f.ancestry(first) })
+	return f.doubtIgnored(func(ignored pass.IgnoredEvent) (bool, error) {
+		before, err := ancestry()
+		return err == nil && before.Has(f.origins.Dot(ignored.ID)), err
+	})
+}
+
+// doubtIgnored returns the refusal for the first event in the range that a late log ignored, and that matters to the answer.
+// That was right if the replica had the event before its log began, and is otherwise a split.
+func (f *findings) doubtIgnored(matters func(pass.IgnoredEvent) (bool, error)) (*refusal, error) {
+	for _, ignored := range f.ignored {
+		if !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Through(e.pos, ignored.At) }) {
+			continue
+		}
+		if older, err := f.beforeRange(ignored.At); err != nil {
+			return nil, err
+		} else if older {
+			continue
+		}
+		if doubted, err := matters(ignored); err != nil {
+			return nil, err
+		} else if doubted {
+			return earlier("replica %q ignored event %s at position %d, which is a split unless it had applied that before its log began: an opening restore settles it",
+				ignored.At.Replica, ignored.ID, ignored.At.Pos), nil
+		}
+	}
+	return nil, nil
+}
+
+// lacksItsEffect reports whether another log applies an ignored event, and leaves other values than the ignoring record found.
+func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
+	own, err := f.retained(ignored.At)
+	if own == nil {
+		return false, err
+	}
+	for other, err := range f.recordsOf(own.Dot) {
+		if err != nil {
+			return false, err
+		}
+		differs := func(c history.Change) bool { return other.Change(c.Key) != nil && !sameValue(own, other, c.Key) }
+		if other.Changed() && slices.ContainsFunc(own.Changes, differs) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// doubtLackedAncestors refuses if a log is taken to have begun late only for a value that it finds, and another began empty.
+// With a drift that left the value, the ancestors that it lacks were skipped.
+func (f *findings) doubtLackedAncestors(first *finding) (*refusal, error) {
+	if !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return !e.life.Root().Blind() }) {
+		return nil, nil
+	}
+	for _, e := range f.extent.ends {
+		root := e.life.Root()
+		if !root.Attached || root.Start != timeline.Born {
+			continue
+		}
+		if older, err := f.beforeRange(root.Place(root.FirstRecord())); err != nil {
+			return nil, err
+		} else if older {
+			continue
+		}
+		if r, err := f.searchStart(e.place()).doubtLacked(first); r != nil || err != nil {
+			return r, err
+		}
+	}
+	return nil, nil
+}
+
+// doubtLacked is doubtLackedAncestors for one log. It has no doubt if that first finds each of their keys as another log does.
+func (s *startSearch) doubtLacked(first *finding) (*refusal, error) {
+	before, err := s.ancestry(first)
+	if err != nil {
+		return nil, err
+	}
+	lacked, err := s.root.LackedFirsts()
+	if err != nil {
+		return nil, err
+	}
+	changed, err := s.extent.KeysChangedBy(lacked.Intersect(before), s.root)
+	if err != nil {
+		return nil, err
+	}
+	uses, err := firstUses(s.root, slices.Collect(maps.Keys(changed)))
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(uses)) {
+		if alike, err := s.foundAlike(uses[key], key); !alike || err != nil {
+			return s.refuse("replica %q lacks earlier events on key %q, which it skipped unless it had applied them before its log began", s.root.Begins.Replica, key), err
+		}
+	}
+	return nil, nil
+}
+
+// foundAlike reports whether another log's record of an event finds the same value in a key. The pass has compared a check's.
+func (f *findings) foundAlike(own *timeline.Entry, key string) (bool, error) {
+	if own.Kind != history.Event {
+		return true, nil
+	}
+	for other, err := range f.recordsOf(own.Dot) {
+		if err != nil || other.Log != own.Log && hashFound(other, key) == hashFound(own, key) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
 
 // doubtMaskedRepeats returns the refusal to call a split the earliest, if one of its ancestors was applied again in the range.
 // The judge passes over such a repeat if its keys already differed where the records begin.

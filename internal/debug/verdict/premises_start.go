@@ -49,12 +49,31 @@ func (s *startSearch) showsTheLack(skip *finding) (bool, error) {
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
 func (f *findings) beganEmpty(found *finding) (*refusal, error) {
+	if equal, err := f.checkedAlike(found); equal || err != nil {
+		return nil, err
+	}
 	for _, s := range f.startsUnder(found) {
 		if r, err := s.doubtEmpty(found); r != nil || err != nil {
 			return r, err
 		}
 	}
 	return nil, nil
+}
+
+// checkedAlike reports whether two own hashes differ at checks that give one state. No event from before a log then explains them.
+func (f *findings) checkedAlike(found *finding) (bool, error) {
+	if found.Kind != judge.OwnDrift {
+		return false, nil
+	}
+	var states [2]history.StateHash
+	for side, at := range found.At {
+		e, err := f.retained(at)
+		if e == nil || e.Kind != history.Check || e.Whole() {
+			return false, err
+		}
+		states[side] = e.Extra.State
+	}
+	return states[0] == states[1], nil
 }
 
 // startsUnder returns a search for each lineage whose having begun empty is all that a drift is held against.
@@ -100,7 +119,8 @@ func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
 	return check.Pos > life.From.Pos, err
 }
 
-// noRedelivery is the premise of a split with a record that changed nothing. That was right, if the replica had applied the event before its log began.
+// noRedelivery is the premise that a split's records are of first deliveries. If the replica had applied an event before its log began,
+// a record that changed nothing was right, and one that did is a duplicate, which says nothing of the order.
 func (f *findings) noRedelivery(found *finding) (*refusal, error) {
 	if !slices.Contains([]judge.Kind{judge.Misapplied, judge.Disputed, judge.Order}, found.Kind) {
 		return nil, nil
@@ -113,7 +133,7 @@ func (f *findings) noRedelivery(found *finding) (*refusal, error) {
 		e, err := f.retained(at)
 		if err != nil {
 			return nil, err
-		} else if e == nil || e.Changed() {
+		} else if e == nil || e.Changed() && found.Kind != judge.Order {
 			continue
 		}
 		if again, err := s.mayBeRedelivery(e, found, found.At[1-side]); again || err != nil {
@@ -123,13 +143,9 @@ func (f *findings) noRedelivery(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// mayBeRedelivery reports whether the lineage began with what an ignored event may have left, and that has no captured ancestor.
+// mayBeRedelivery reports whether the lineage began with what an event may have left, and that has no captured ancestor.
 func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other history.Place) (bool, error) {
 	if found.Kind == judge.Order && e.Whole() && !s.root.Attached { // the reducer does nothing there either
-		return false, nil
-	}
-	// A redelivery leaves no difference. Where one lasts, it takes a value that only this side began with, and a late log has those everywhere.
-	if s.root.Attached && !s.healed(found) {
 		return false, nil
 	}
 	marked, err := s.findsItsOwnMark(e)
@@ -252,7 +268,7 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
 		return nil, err
 	}
-	if occupied, err := s.findsAValue(); !occupied || err != nil {
+	if occupied, err := s.findsAValue(e.pos); !occupied || err != nil {
 		return nil, err
 	}
 	return earlier("replica %q finds a value that its log didn't write, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica), nil
@@ -321,28 +337,4 @@ func (f *findings) hashedInRange(e *end) (bool, error) {
 		}
 	}
 	return true, nil
-}
-
-// doubtRank returns the refusal to call a split the earliest, if it may descend from an event that a late log ignored.
-// That was right if the replica had the event before its log began, and is otherwise an earlier split.
-func (f *findings) doubtRank(first *finding) (*refusal, error) {
-	var before *history.Cut
-	for _, ignored := range f.ignored {
-		compared := slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Through(e.pos, ignored.At) })
-		if !compared {
-			continue
-		}
-		older, err := f.beforeRange(ignored.At)
-		if before == nil && err == nil {
-			before, err = f.ancestry(first)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if !older && before.Has(f.origins.Dot(ignored.ID)) {
-			return earlier("replica %q ignored event %s at position %d, which is an earlier split unless it had applied that before its log began: an opening restore settles it",
-				ignored.At.Replica, ignored.ID, ignored.At.Pos), nil
-		}
-	}
-	return f.doubtMaskedRepeats(first)
 }

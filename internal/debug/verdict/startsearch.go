@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -244,8 +245,10 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	if s.root.Start != timeline.Born {
 		return false, nil
 	}
-	if check, fits, err := s.firstHash(); check != nil || err != nil {
+	if check, fits, err := s.firstHash(); fits || err != nil {
 		return fits, err
+	} else if check != nil {
+		return s.driftsExplain(check)
 	}
 	if s.root.End > firstRecords {
 		s.limit += fmt.Sprintf(", and no check is among the %d first records that are searched", firstRecords)
@@ -268,6 +271,25 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	return false, nil
 }
 
+// driftsExplain reports whether a check misses the running hash by just the drifts that the root's own records show, each between two uses of a key.
+func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
+	running, err := s.root.Log.ProgressAt(check.Pos - 1)
+	if err != nil {
+		return false, err
+	}
+	unexplained, state := check.Extra.State.Lo-running.State.Lo, lineage.State{Values: map[string]uint64{}}
+	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
+		if err != nil || e.Kind != history.Event && e.Pos > check.Pos {
+			return false, err
+		}
+		state.Take(e, func(_ string, left, found uint64) { unexplained -= found - left })
+		if unexplained == 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // cutShowsEmptyStart reports whether the cut of the root's first check has only events that its log holds,
 // and no other log shows that the room had a state before its first event.
 func (s *startSearch) cutShowsEmptyStart(*finding) (bool, error) {
@@ -283,7 +305,7 @@ func (s *startSearch) cutShowsEmptyStart(*finding) (bool, error) {
 	if err != nil || stated.Size() == 0 || !recorded.Cut.Contains(stated) {
 		return false, err
 	}
-	if occupied, err := s.findsAValue(); occupied || err != nil { // a record may then be of an event that came again
+	if occupied, err := s.findsAValue(s.root.End); occupied || err != nil { // a record may then be of an event that came again
 		return false, err
 	}
 	return s.othersBeginEmpty()
@@ -314,7 +336,7 @@ func (f *findings) showsAState(root *lineage.Life) (bool, error) {
 	if check, fits, err := s.firstHash(); check != nil || err != nil {
 		return !fits, err
 	}
-	return s.findsAValue()
+	return s.findsAValue(s.root.End)
 }
 
 // firstHash returns the first check of keys among the root's first records, or nil, and whether it fits an empty start.
@@ -336,9 +358,9 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 }
 
 // findsAValue reports whether one of the root's first records finds a key written that none of them wrote, before any hash of its state.
-func (s *startSearch) findsAValue() (bool, error) {
+func (s *startSearch) findsAValue(through history.Pos) (bool, error) {
 	given := map[string]bool{}
-	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
+	for e, err := range s.root.Log.Scan(1, min(through, firstRecords)) {
 		if err != nil || givesWholeState(e) {
 			return false, err
 		}
@@ -428,19 +450,32 @@ func (s *startSearch) descends(event *timeline.Entry) (bool, error) {
 
 // recordOf returns some lineage's record of an event, or nil.
 func (s *startSearch) recordOf(dot history.Dot) (*timeline.Entry, error) {
-	for _, e := range s.extent.ends {
-		last, err := e.life.Last()
-		if err != nil {
-			return nil, err
-		} else if !last.Cut.Has(dot) {
-			continue
-		}
-		at, err := locate(e.life, s.origins.ID(dot), e.life.Base)
-		if err != nil {
-			return nil, err
-		} else if at.Pos > 0 {
-			return s.retained(at)
-		}
+	for record, err := range s.recordsOf(dot) {
+		return record, err
 	}
 	return nil, nil
+}
+
+// recordsOf yields each compared lineage's record of an event, if it has one that is retained.
+func (f *findings) recordsOf(dot history.Dot) iter.Seq2[*timeline.Entry, error] {
+	return func(yield func(*timeline.Entry, error) bool) {
+		for _, e := range f.extent.ends {
+			record, err := f.recordIn(e.life, dot)
+			if (record != nil || err != nil) && !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+func (f *findings) recordIn(life *lineage.Life, dot history.Dot) (*timeline.Entry, error) {
+	last, err := life.Last()
+	if err != nil || !last.Cut.Has(dot) {
+		return nil, err
+	}
+	at, err := locate(life, f.origins.ID(dot), life.Base)
+	if err != nil || at.Pos == 0 {
+		return nil, err
+	}
+	return f.retained(at)
 }
