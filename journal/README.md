@@ -22,6 +22,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | --- | --- |
 | [The verdict's core](verdict-core.md) | What replaced windows and look-backs, and which rules failed on the way? |
 | [One gate, which can only refuse](the-gate.md) | What becomes of a culprit that rests on a guess, and what does each premise cost? |
+| [Proving a start](proving-a-start.md) | What may be said of a log with no opening restore? |
 | [Loaders](loaders.md) | Who is named when a snapshot passes between replicas: blank logs, migrations, unchecked sources? |
 | [Unknown healing](unknown-healing.md) | What does a report say where no record proves a healing? |
 | [Naming an incident](naming-an-incident.md) | How does an alert point at a split that isn't its room's earliest, and when does it resolve? |

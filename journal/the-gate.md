@@ -63,8 +63,7 @@ In busy rooms the search for ancestors ran into its limit inside the log's first
 
 ## What is left
 
-- With no opening restore and no sign of a late start, a skip is named if the event descends from one of the log's own. A replica that applied it before its log began, ahead of that parent, and never shows the key or a hash, leaves the same records.
-- A first value that no known event explains is a drift, though an event that no log mentions may have left it.
+- The rules above on hints at a late start have given way to [proofs of an empty one](proving-a-start.md), which says what those leave.
 - Two replicas of one build can outvote a third's opening snapshot, which is then named for a drift (`late_with_restores/two_builds` 82000022).
 - In about 1 late room of 500, two ways of asking give different refusals.
 - No search reads more than 4,096 records of a log, 1,024 ancestors or 1,024 replayed states.
