@@ -37,6 +37,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [From a bad deploy to one alert](alerts.md) | What stops a hung reducer from stalling every room, and how is each incident posted once, in its group? |
+| [Listing the splits after the first](later-splits.md) | Which later splits may be only the first one again, and what does leaving them out cost? |
 | [Posting suspects](posted-suspects.md) | How does a split that the gate doubts still page, with nobody blamed? |
 | [Repeating alerts](repeated-alerts.md) | How does a page outlast a restart of Alertmanager, or of the sweeper? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |

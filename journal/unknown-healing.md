@@ -108,6 +108,4 @@ Two batches of 2,010 rooms, each in five aspects, had 5 and then 3 wrong answers
 
 | `TestNewRooms` | What it gives |
 | --- | --- |
-| `listed/one_key_drifts_on_most_replicas` 87600012 | An early listing names a drift with the wrong keys. Not traced. |
-| `late_with_restores/a_run_of_skipped_events` 87500008 | The listing lacks the culprit that `bisect` names. Not traced. |
 | About 1 merged room in 100, such as `two_faults_ancestral` 87600006 and `two_faults_concurrent` 87500010 | A null that the judge calls needless |
