@@ -25,7 +25,7 @@ func (f *findings) mayLiveOn(found *finding) bool {
 	}
 	var cleared, doubted []*end
 	for _, e := range f.statesInUse() {
-		if f.clearByState(e, found) || f.clearByDescent(e, found) {
+		if f.clearByDescent(e, found) || f.clearByState(e, found) {
 			cleared = append(cleared, e)
 		} else {
 			doubted = append(doubted, e)

@@ -14,7 +14,7 @@ import (
 //
 //   - Both sides stay in use.
 //   - The wrong side stays, every lineage in use is placed, and none has come to be like it.
-//   - A snapshot of unknown source has just the value that the wrong side left, and has differed from the right side ever since.
+//   - A snapshot of unknown source has just the value that one side left, and has differed from the other side ever since.
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
 func (f *findings) seenToLast(found *finding) bool {
