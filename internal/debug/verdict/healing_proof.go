@@ -20,6 +20,8 @@ import (
 func (f *findings) healing(found *finding) Healing {
 	found = cmp.Or(found.cause, found)
 	switch {
+	case found.onHeirs != nil && *found.onHeirs != Healed:
+		return *found.onHeirs
 	case f.healed(found) && !f.mayLiveOn(found):
 		return Healed
 	case f.seenToLast(found):

@@ -190,7 +190,7 @@ func (f *findings) followHeirs() error {
 		}
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
-	healed, alike, wider := map[identity]bool{}, map[identity]bool{}, newInquiry(f.ctx, f.src, q)
+	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(f.ctx, f.src, q)
 	wider.replayer, wider.asked = f.replayer, f.asked
 	_ = wider.readBook(nil) // it can do without marks
 	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
@@ -204,7 +204,7 @@ func (f *findings) followHeirs() error {
 			return err
 		}
 		for _, found := range all.all {
-			healed[identify(found.Split)] = all.healed(found)
+			healings[identify(found.Split)] = all.healing(found)
 		}
 		// An heir with no `from` may be linked to another replica that got the same event wrong in the same way.
 		own := map[identity]bool{}
@@ -212,13 +212,20 @@ func (f *findings) followHeirs() error {
 			own[identify(found.Split)] = true
 		}
 		for _, found := range all.all {
-			if id := identify(found.Split); !healed[id] && !own[id] && found.ID.Seq != 0 {
-				alike[identity{kind: found.Kind, x: found.ID}] = true
+			if id := identify(found.Split); healings[id] != Healed && !own[id] && found.ID.Seq != 0 {
+				alike[identity{kind: found.Kind, x: found.ID}] = healings[id]
 			}
 		}
 	}
 	for _, found := range retired {
-		found.lasts = !healed[identify(found.Split)] || alike[identity{kind: found.Kind, x: found.ID}]
+		healing, followed := healings[identify(found.Split)]
+		if !followed {
+			healing = HealingUnknown
+		}
+		if other, exists := alike[identity{kind: found.Kind, x: found.ID}]; exists {
+			healing = healing.And(other)
+		}
+		found.lasts, found.onHeirs = healing != Healed, &healing
 	}
 	return nil
 }
