@@ -88,8 +88,8 @@ func (in *inquiry) marksOutliveRecords() bool {
 	return in.report.Background.Examined > 0 && slices.ContainsFunc(in.extent.Room.Logs, expired)
 }
 
-// oddity says why the range isn't plain, or is empty. In a plain range each lineage begins where its log does, at a
-// known cut. And either each split is local, or the judge had every record and every value when it took its sums.
+// oddity says why the range isn't plain, or is empty. In a plain range it is known how each lineage begins.
+// And either each split is local, or the judge had every record and every value when it took its sums.
 func (f *findings) oddity() string {
 	if oddity := f.extent.oddStart(); oddity != "" {
 		return oddity
@@ -121,7 +121,7 @@ func (f *findings) onlyLastHashesDiffer() bool {
 	return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, inAStretch) })
 }
 
-// oddStart says which lineage begins at no known cut, or in the middle of what is read of its log.
+// oddStart says which lineage begins at no known cut, or in the middle of what is read of its log, or has a source that may yet change.
 func (x *extent) oddStart() string {
 	begun := map[string]bool{}
 	for _, life := range x.Lives {
@@ -131,6 +131,8 @@ func (x *extent) oddStart() string {
 			continue
 		case life.Attached:
 			return fmt.Sprintf("replica %q began in a running room with no restore", replica)
+		case life.Contested:
+			return fmt.Sprintf("replica %q loaded a snapshot that fits none of its possible sources", replica)
 		case life.Restored() && life.Source == nil && begun[replica]:
 			return fmt.Sprintf("replica %q loaded a snapshot that no log leads to", replica)
 		}
