@@ -1,0 +1,46 @@
+# Short cuts stand only in a plain range
+
+## The problem
+
+Of 35 wrong answers in 20,100 generated rooms, ten were "another answer": the pass, swept or unswept, didn't give the oracle's. Two older seeds did the same. Earlier seeds of this kind had each got a rule of their own, and the rate hadn't fallen.
+
+I switched off one short cut at a time, and asked all twelve again.
+
+| Without | Seeds that pass |
+| --- | --- |
+| Judging an ended lane before the others are read to their ends | 10 |
+| Thinning | 1, a whole state in logs with no opening restore |
+| The screen | 0 |
+
+The twelfth has a log with no opening restore too. A later campaign added another cause: the marks kept a guess at a restore's source which the loader's later records would have changed.
+
+All the short cuts assume that a split is local: its own stretch shows it, with its keys and its cause. That fails for what the judge takes from sums over a lineage, and for a value that any later record may be the first to give. Often the pass was right and the oracle needlessly shy. But an answer may not go by the sweeper's progress.
+
+## The rule
+
+`verdict/shortcuts.go` has the conditions, and [the manual](../docs/verdicts.md#short-cuts) lists them. Outside them a query drops the marks' states and links, and takes the full pass, which depends on the records alone. That is the oracle while it holds at most 128 MiB of records and hands the judge about a million steps. Longer logs go from the start in rounds of the default pace. Their answer needn't be that of an unbounded oracle, but it is the same swept or not.
+
+Two things are still taken from the marks. A record that the sweeper's reducer reproduced isn't replayed again, as the contract demands. And once records have expired the marks' findings stand, since they know more than any pass can.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| End no lane early | Mends 10 of 12. Nothing matches past an ended lane, so memory grows with the history after any deploy. Not taken. |
+| The oracle for every short room | Not built. The campaign would pass, and say nothing about long rooms. |
+| The full pass for any split that isn't local | Mends all 12, and breaks three tests of cost: 20,002 replays for a bad first snapshot against a bound of 5,000, 2,200 against 1,800 for lost keys, and 763 kB against 357 for a drift before a late log. |
+| **The same, unless no lane was ended early** | Mends all 12, and keeps those bounds. |
+| The sweeper stores no marks for an odd room | Not built. Its listing needs them, and a range with other bounds may be plain. |
+| The sweeper works out a contested source at each visit | Not built. It would read the lineages again each time. |
+
+## Measured
+
+- `bench verdicts`, 200 queries on a swept room of 300,000 events with 54 faults, before and after the first form of the rule: all right, with the same replays at p50, p99 and the maximum for each kind of answer (568, 23,654 and 23,692 for a split).
+- `bench week --seed 1`: 1,422 pages, none wrong and none refused with all records saved. With stable names, none of 808 passes was widened. Both benchmarks ran before the condition on contested sources was added.
+- `TestEveryPaceGivesOneAnswer` found no difference in 47,247 rooms' aspects. With the rule off it found three in 10,879 of the same, so it is a weak net.
+
+## What is left
+
+- **The conditions are argued and tested, not proved.** They look at what the short cuts found. A split that only the full pass would find, in a range that looks plain, would slip through.
+- **An odd room costs an unswept scan for each query**, and an unswept one costs two. That takes in a drift that only hashes show, or a migration, in a room where a replica has left or resynced. It wasn't timed on a long room.
+- **The sweeper's listing isn't widened.** In an odd room it may differ from `bisect`.
