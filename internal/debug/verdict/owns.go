@@ -180,6 +180,7 @@ func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error
 		}
 		for _, c := range e.Changes {
 			givenSince[c.Key] = e.Pos > at.Pos
+			state.Values[c.Key] = lineage.Hash(c.Key, c.After) // Take passes over a whole state's restore
 		}
 	}
 	return shown, nil
