@@ -169,7 +169,11 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		},
 		"one replica starts wrong, or the two others change its snapshot alike": {
 			rooms: [2][]acts{{{open, save, x}, {spoiled, x}, {spoiled, x}}, {{open, x}, {stored, x}, {stored, x}}},
-			right: drifted("a", 0, 1), wrong: drifted("a", 1, 2),
+			right: orSharedFault(drifted("a", 0, 1)), wrong: orSharedFault(drifted("a", 1, 2)),
+		},
+		"an outvoted start takes both readings": {
+			rooms: [2][]acts{{{open, save, x}, {spoiled, x}, {spoiled, x}}, {{open, save, x}, {spoiled, saveNext, x}, {loadIt, x}}},
+			right: orSharedFault(drifted("a", 0, 1)), wrong: drifted("a", 0, 1),
 		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
 			style: sim.Style{Listed: true, From: true},
@@ -304,4 +308,9 @@ func TestTwinsOfAnExpiredRestore(t *testing.T) {
 			t.Error(failed.String())
 		}
 	}
+}
+
+func orSharedFault(r verdict.Report) verdict.Report {
+	r.Culprit.Readings = []verdict.Reading{verdict.Reading(verdict.Drift), verdict.OrSharedFault}
+	return r
 }
