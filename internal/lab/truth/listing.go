@@ -35,9 +35,6 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 		if listing.WrongReducer {
 			h.report.Reason = "reducer"
 		}
-		if h.awaitsALoadedHole(c) {
-			continue
-		}
 		_, wrong := h.recognize(c)
 		m = worst(m, wrong)
 	}
@@ -70,20 +67,6 @@ func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
 	}
 	return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
 		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !isSent(lastRecord(s.Prev), h.sent)
-	})
-}
-
-// awaitsALoadedHole is loadedAnUnsentHole for a parent that the loader applies only in records which it has yet to send.
-func (h *hearing) awaitsALoadedHole(c *verdict.Culprit) bool {
-	e, known := h.number(c.ID)
-	if c.Kind != verdict.Skipped || !known || h.sent[c.Replica] == 0 || h.checkPositions(c, e) != nil {
-		return false
-	}
-	soFar := h.newLineage(h.room.At(history.Place{Replica: c.Replica, Pos: history.Pos(h.sent[c.Replica])}))
-	comes := slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == c.Replica && !isSent(m, h.sent) })
-	return comes && !soFar.held.has(e) && slices.ContainsFunc(soFar.steps, func(s step) bool {
-		loads := s.Moment != nil && s.Replica == c.Replica && isRestore(s.Moment)
-		return loads && h.cut(s.Moment).has(e) && !isSent(lastRecord(s.Prev), h.sent)
 	})
 }
 

@@ -95,7 +95,10 @@ func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 			if s.Moment == nil || s.Replica != c.Replica {
 				return false
 			}
-			return s.event != none && h.ancestors(s.event).has(e) || h.loadsUnsent(s.Moment) && h.cut(s.Moment).has(e)
+			if h.loadsUnsent(s.Moment) {
+				return h.cut(s.Moment).has(e) && !isSent(l.steps[l.at[e]].Moment, h.sent)
+			}
+			return s.event != none && h.ancestors(s.event).has(e)
 		})
 	})
 }
