@@ -18,6 +18,8 @@ A refusal gives the incident as its lead in two cases: a whole range proves it, 
 
 Later records can restate a split's kind and whom it blames, and a late tail can move a drift's position. A digest of the whole finding would break its links each time. So the name is the event, or a drift's position, which a person can also type. A tag, made from the blamed replica and the record's time, only chooses among several that fit. In 72 scripted rooms with two faults each, half of them on the same keys, each listed split was found by its name. Two repeats of one event on one replica in the same nanosecond share a name.
 
+In the campaign's generated rooms, 3,076 listed splits were asked for by name. Of those 3,029 came back as `incident`, 44 as a refusal's lead, and 4 not at all, in rooms with gaps. The judge of real states found none of them false, and no outcome or culprit changed. In 28 the query gave the split another time or replica than the sweeper had, so a name that demanded its tag would have missed them.
+
 ## When an alert ends
 
 It used to fire for an hour, whatever became of the split. Now each repeat gives it a lease of an hour, and a healing sets its end.

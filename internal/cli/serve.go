@@ -130,7 +130,7 @@ func (s *serveCall) link(listener net.Listener) string {
 	if address.IP.IsUnspecified() {
 		address.IP = net.IPv4(127, 0, 0, 1)
 	}
-	root := s.options.Root(address.String())
+	root := s.options.OwnRoot(address.String())
 	if s.tokenFile != "" {
 		return root
 	}

@@ -63,10 +63,15 @@ func ParseProxy(text string) (netip.Prefix, error) {
 
 // Root returns the URL of the first page, for someone who reaches the server at a host and port.
 func (a *Access) Root(hostPort string) string {
-	switch {
-	case a.PublicURL != nil:
+	if a.PublicURL != nil {
 		return a.PublicURL.String()
-	case a.Certificate != nil:
+	}
+	return a.OwnRoot(hostPort)
+}
+
+// OwnRoot is Root, past any proxy.
+func (a *Access) OwnRoot(hostPort string) string {
+	if a.Certificate != nil {
 		return "https://" + hostPort + "/"
 	}
 	return "http://" + hostPort + "/"

@@ -53,7 +53,7 @@ type Finding struct {
 	Unlisted int `json:"unlisted,omitempty"`
 	// Suspect is set if it isn't proved. It is then posted, but is in no Report.
 	Suspect *Suspicion `json:"suspect,omitempty"`
-	// FiresUntil is when its alert resolves. It is set in a post that will be repeated.
+	// FiresUntil is when its alert resolves. It is zero while that has no end.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
 }
 

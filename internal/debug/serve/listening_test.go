@@ -5,6 +5,8 @@ import (
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,4 +50,20 @@ func TestItWillNotStartUnsafely(t *testing.T) {
 			t.Errorf("%s: want %q, got %s", flags, want, got)
 		}
 	}
+}
+
+func TestEveryLinkWorksBehindAProxyThatAddsAPathAndAnIdentity(t *testing.T) {
+	routes := http.NewServeMux()
+	proxy := httptest.NewServer(routes)
+	defer proxy.Close()
+	s := startServe(t, "--local", examples(t), "--proxy", "127.0.0.1", "--identity-header", "x-user", "--public-url", proxy.URL+"/splits")
+	behind := Must(url.Parse(s.root))
+	routes.Handle("/splits/", http.StripPrefix("/splits", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(behind)
+		r.Out.Header.Set("X-User", "kim")
+	}}))
+	s.root, s.token = proxy.URL+"/splits/", ""
+	address, isPublic := strings.CutPrefix(s.incidents("")[0].URL, s.root)
+	Equal(t, "an incident's URL is the proxy's", isPublic, true)
+	Equal(t, "the links lead to it", strings.Contains(s.crawl()[address], "misapplied event a:4"), true)
 }
