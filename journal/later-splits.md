@@ -21,7 +21,7 @@ The earliest split is listed if it passes the gate. So is one that lasts though 
 
 | Kind | Needs |
 | --- | --- |
-| `misapplied`, `disputed`, `content` | Its own records. If one leaves a key out, both sides began alike. If only replay shows it, the payload isn't disputed. |
+| `misapplied`, `disputed`, `content` | Records that show it without the reducer. If one leaves a key out, both sides began alike. |
 | `drift` | A `from` on each restore between its two records, and no start that may be late. An unequal start never has that. |
 | Any other | No guessed source, merge or late start in either lineage |
 
@@ -37,7 +37,7 @@ The same 1,339 rooms from seed 64000000, with and without the rule. A view pages
 | 2,678 late, with none | 1,540 | 1,077 | 855 | 853 |
 | 4,538 merged | 6,344 | 5,486 | 2,118 | 2,126 |
 
-Whole rooms weren't counted. With the new premises below, `bench week --seed 7521` got 720 of 730 pages right with pod names, and 10 refused for lost records. With stable names all 730 were right.
+That was before a later split had to be witnessed, and whole rooms weren't counted. With the new premises below, `bench week --seed 7521` got 720 of 730 pages right with pod names, and 10 refused for lost records. With stable names all 730 were right.
 
 ## What else was wrong
 

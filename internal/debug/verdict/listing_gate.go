@@ -75,16 +75,15 @@ func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
 		return !traced, err
 	case judge.Content, judge.Disputed, judge.Misapplied:
 		if !found.Shared {
-			return g.needsItsPayload(found) || g.assumesAValue(found), nil
+			return !found.witnessedByAny() || g.assumesAValue(found), nil
 		}
 	}
 	return slices.ContainsFunc(found.At[:], g.hasGuessedPast), nil
 }
 
-// needsItsPayload reports whether only a replay shows a split, of a payload on which the replicas disagree.
-func (g listingGate) needsItsPayload(found *finding) bool {
-	twoPayloads := func(other *finding) bool { return other.Kind == judge.Content && other.ID == found.ID }
-	return found.Kind == judge.Misapplied && !found.Witnessed && slices.ContainsFunc(g.all, twoPayloads)
+// witnessedByAny reports whether some pair's records show a split without the reducer.
+func (found *finding) witnessedByAny() bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed })
 }
 
 // assumesAValue reports whether a split rests on a key that one record leaves out, and the two sides aren't known to have begun equal in it.

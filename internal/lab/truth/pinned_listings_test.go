@@ -31,6 +31,7 @@ func TestALaterSplitThatRestsOnAGuessIsNotListed(t *testing.T) {
 	examineListedRoom(t, "late_with_none", "a_fleet_that_deploys", 110000118)
 	examineListedRoom(t, "listed", "a_fleet_that_deploys", 63000193)
 	examineListedRoom(t, "listed", "many_faults", 110000086)
+	examineListedRoom(t, "listed", "two_builds", 25)
 }
 
 func TestASnapshotIsNotListedAsADriftWhileItsSourceMayBeUnsent(t *testing.T) {
