@@ -1,5 +1,7 @@
 # When no record proves a healing
 
+[Proofs of healing](proofs-of-healing.md) has since replaced the rules from "A witness for `false`" on.
+
 ## The problem
 
 `healed` was a boolean. Where a wrong replica went on from a snapshot of unknown source, or only hashes showed a drift, about 340 lines guessed which

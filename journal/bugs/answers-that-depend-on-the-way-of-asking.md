@@ -12,7 +12,7 @@
 | 95000050 | A late log's hash left out a drift after a listed check. | It counts if a check or a restore gave the earlier value (`addToSum`). |
 | 90000203 | An abandoned side's last value was read where the pass stood. | It is read at that life's end (`abandonedAt`). |
 | 90000113 | A merged snapshot kept the damage, and passed for a sound load beside an odd one. | The healing is null (`badlyReplaced`). |
-| 90000174 | A check's drift went on under a key whose earlier value no record gives. | It heals only with that key (`healingOfItsKeys`). |
+| 90000174 | A check's drift went on under a key whose earlier value no record gives. | It heals only if no such key differs (`clearByState`). |
 | 90000160, 90000249 | All drifted alike, and a merged snapshot showed it before its guessed source did. | With another drift, or own hashes that end equal, the healing is null (`sourceMayShare`). The judge counts both as misses. |
 
 90000200 and 90000204 fail without these rules and pass with them; neither was traced. 90000166 had become a miss before them, and 90000226 of `a_fleet_that_deploys` passed.

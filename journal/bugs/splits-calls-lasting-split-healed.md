@@ -6,8 +6,8 @@
 
 **Cause.** `healed` was the lack of an open incident on a lineage in use, and a gap ends a lineage.
 
-**Fix.** Healing needs a place that ended the split. A restore with no known source is none.
+**Fix.** Healing needs a place that ended the split. A restore with no known source is none. If the key changed in the gap, nothing proves that the split lasts either, and `healed` is null.
 
-**Test.** `TestASplitLastsPastAGapAndARestore` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
+**Test.** `TestARestorePastAGapProvesNoHealing` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 
 **Cost.** None measured.

@@ -164,7 +164,8 @@ func (f *findings) mayDifferBy(keys []string, x, y *end) bool {
 		if first := f.bySplit[i.Splits[0]]; first != nil && f.overwritten(first, i.Splits[0], i) {
 			return false
 		}
-		return olderThanRecords(i) || overlap(i.Damage, keys)
+		mayBeItsOwn := len(keys) == 0 || !onlyHashesShow(i) // an event that spreads a difference lists the key
+		return olderThanRecords(i) && mayBeItsOwn || overlap(i.Damage, keys)
 	})
 }
 
@@ -180,7 +181,36 @@ func (f *findings) seenEqualOn(keys []string, x, y *end) bool {
 }
 
 // endEqual reports whether two lineages' whole states were equal at their last match.
-func (f *findings) endEqual(x, y *end) bool { return !f.parted(x, y) && f.hashesCompared(x, y) }
+func (f *findings) endEqual(x, y *end) bool {
+	pair := [2]*end{x, y}
+	if _, known := f.equalEnds[pair]; !known {
+		if f.equalEnds == nil {
+			f.equalEnds = map[[2]*end]bool{}
+		}
+		f.equalEnds[pair] = !f.parted(x, y) && f.hashesCompared(x, y) && f.hashesEndEqual(pair)
+	}
+	return f.equalEnds[pair]
+}
+
+// level reports whether two lineages, whose cuts are known, end with the same events.
+func level(x, y *end) bool {
+	ours, theirs := x.cut.Filled(), y.cut.Filled()
+	return ours.Contains(theirs) && theirs.Contains(ours)
+}
+
+// hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference
+// is enough only if they are level, since it says nothing of an end that it can't construct.
+func (f *findings) hashesEndEqual(pair [2]*end) bool {
+	// Whether a constructed hash counts a drift or a repeat depends on where the checkpoints lie.
+	inNoCut := func(found *finding) bool { return found.Kind == judge.Drift || found.Kind == judge.Duplicate }
+	if len(f.older) == 0 && !slices.ContainsFunc(f.all, inNoCut) {
+		p, err := f.construct(pair, allEvents, (*history.Cut).Filled)
+		if err != nil || p.sure() {
+			return err == nil && p.equal()
+		}
+	}
+	return level(pair[0], pair[1])
+}
 
 // hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.
 func (f *findings) hashesCompared(x, y *end) bool {
