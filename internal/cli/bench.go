@@ -56,8 +56,12 @@ func newBenchProgram(app *App, r reducer.Reducer, benchmark string) *cobra.Comma
 		Short:              "Run any command as a program built with the " + benchmark + "'s reducer",
 		DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			self, err := os.Executable()
+			if err != nil {
+				return err
+			}
 			built := *app
-			built.Reducer = r
+			built.Reducer, built.self = r, []string{self, "bench", r.Name()}
 			return exitStatus(built.Run(cmd.Context(), args))
 		},
 	}
