@@ -32,6 +32,8 @@ The newest place of a hash [wasn't the page's](bugs/recurring-hash-moves-a-page-
 
 The others' commands needed `--hash REPLICA:POS=HASH`: one `--around` can't pick two places, and records may share a time.
 
+With the rule, seeds 9101 to 9103 pass with stable names, and 72 with pod names, though that had also passed once without it. New seeds 7301 to 7304, with both kinds of name, had 5,592 pages: 5,544 right, none wrong, and 47 refused with records lost. One more was refused as `unflushed`, at a state that lagged at its log's end. Each was run once, on a busy machine, so the rule's cost in time wasn't measured. The week seals nothing, so it doesn't price [a seal's trace](unheard-runs.md#a-run-whose-recorder-is-sealed).
+
 ## Suggestions after a refusal
 
 The command line used to work out the whole ranges around gaps by itself, oldest first, and so led to an `agree` from before the incident. The verdict has to find a whole range for its lead anyway, so that one is the suggestion.
