@@ -12,7 +12,7 @@ I switched off one short cut at a time, and asked all twelve again.
 | Thinning | 1, a whole state in logs with no opening restore |
 | The screen | 0 |
 
-The twelfth has a log with no opening restore too. A later campaign added another cause: the marks kept a guess at a restore's source which the loader's later records would have changed.
+The twelfth has a log with no opening restore too. A later campaign added two causes. The marks kept a guess at a restore's source which the loader's later records would have changed. And haste didn't compare the last hashes of two blind starts, whose difference put a healing in doubt. So haste doesn't stand beside a blind start and a healed split: that query goes over its tail twice.
 
 All the short cuts assume that a split is local: its own stretch shows it, with its keys and its cause. That fails for what the judge takes from sums over a lineage, and for a value that any later record may be the first to give. Often the pass was right and the oracle needlessly shy. But an answer may not go by the sweeper's progress.
 
@@ -36,11 +36,11 @@ Two things are still taken from the marks. A record that the sweeper's reducer r
 ## Measured
 
 - `bench verdicts`, 200 queries on a swept room of 300,000 events with 54 faults, before and after the first form of the rule: all right, with the same replays at p50, p99 and the maximum for each kind of answer (568, 23,654 and 23,692 for a split).
-- `bench week --seed 1`: 1,422 pages, none wrong and none refused with all records saved. With stable names, none of 808 passes was widened. Both benchmarks ran before the condition on contested sources was added.
+- `bench week --seed 1`: 1,422 pages, none wrong and none refused with all records saved. With stable names, none of 808 passes was widened. Both benchmarks ran before the rules for those two later causes, as did the next test.
 - `TestEveryPaceGivesOneAnswer` found no difference in 47,247 rooms' aspects. With the rule off it found three in 10,879 of the same, so it is a weak net.
 
 ## What is left
 
-- **The conditions are argued and tested, not proved.** They look at what the short cuts found. A split that only the full pass would find, in a range that looks plain, would slip through.
+- **The conditions are argued and tested, not proved.** They look at what the short cuts found. A split that only the full pass would find, in a range that looks plain, would slip through, as that difference of hashes did.
 - **An odd room costs an unswept scan for each query**, and an unswept one costs two. That takes in a drift that only hashes show, or a migration, in a room where a replica has left or resynced. It wasn't timed on a long room.
 - **The sweeper's listing isn't widened.** In an odd room it may differ from `bisect`.

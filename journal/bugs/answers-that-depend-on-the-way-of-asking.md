@@ -21,9 +21,9 @@
 
 ## The rest
 
-Twelve more seeds, and 110000599 from a later campaign, are mended by [the rule for short cuts](../short-cuts.md). Two had been open:
+Twelve more seeds, and 110000599 and 110000626 from a later campaign, are mended by [the rule for short cuts](../short-cuts.md). Two had been open:
 
 - `late_with_none/healthy_lives` 96000013. An abandoned life is compared with a late log that gives a key only in a later check. A pass that had read the check refused needlessly, and another agreed. Every way of asking refuses, which is a miss.
 - `TestLateCaptures/a_fault_in_a_whole_state` 1103. Thinning let the pass name an `order` where the oracle refuses. Both refuse.
 
-**Tests.** Ten specimens named for their seeds, 1103 in `TestPinnedLateCaptures` and `TestAnOddRoomIsExaminedAfresh` fail without the rule. `TestAnOrdinaryRoomIsAnsweredFromItsMarks` bounds its cost.
+**Tests.** Eleven specimens named for their seeds, 1103 in `TestPinnedLateCaptures` and `TestAnOddRoomIsExaminedAfresh` fail without the rule. `TestAnOrdinaryRoomIsAnsweredFromItsMarks` bounds its cost.

@@ -56,9 +56,12 @@ func (f *findings) settled() (settled bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	blind := f.extent.startsBlind()
 	for _, found := range current {
 		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
 		if abandoned && f.healed(found) && f.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
+			return false, nil
+		} else if blind && f.healed(found) { // the last hashes, which haste doesn't compare, may put that in doubt
 			return false, nil
 		} else if f.guessBehind(found) != nil { // any split may bear on who is named
 			return false, nil

@@ -94,8 +94,7 @@ func (f *findings) oddity() string {
 	if oddity := f.extent.oddStart(); oddity != "" {
 		return oddity
 	}
-	blind := slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Root().Blind() })
-	if f.judgedAtTheEnd() && (!blind || f.onlyLastHashesDiffer()) {
+	if f.judgedAtTheEnd() && (!f.extent.startsBlind() || f.onlyLastHashesDiffer()) {
 		return ""
 	}
 	for _, incident := range f.incidents {
@@ -106,6 +105,10 @@ func (f *findings) oddity() string {
 		}
 	}
 	return ""
+}
+
+func (x *extent) startsBlind() bool {
+	return slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Root().Blind() })
 }
 
 // judgedAtTheEnd reports whether no lane was ended while another had records to read.
