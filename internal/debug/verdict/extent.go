@@ -347,6 +347,8 @@ func (x *extent) endAtStops(until Bound) error {
 			}
 			if listed, said := current(l); i < len(lives)-1 {
 				e.inUse = false
+			} else if said && l.Inherited { // its writer has died, and the vouch is only that of the recorder which sent its spool
+				e.inUse = listed
 			} else if l.Tail == source.Live || l.Tail == source.Excerpt {
 				e.inUse = true
 			} else if said {
