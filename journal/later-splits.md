@@ -53,5 +53,6 @@ A run that only sweeps, with several late starts and merges for each room, found
 | One drift had two rows | It was the cause of two incidents. |
 | Equal replicas were said to differ | A key's last value counted, though an unexplained hash followed it. |
 | A suspect's event had changed nothing anywhere | Such a skip is no suspect. |
+| A drift of a key named `*` was placed before its log | That is also the name of a whole state, whose first value a life with no event leaves unknown. Its copies' events now say which it is. |
 
 The judge was too strict three times, each about records that were yet to be sent: a drift's key whose earlier value is unsent, two replicas that outvote a third before the key shows, and a loaded hole that the loader fills later. `unsent_test.go` tries each on both of its sides.

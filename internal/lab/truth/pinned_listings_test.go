@@ -73,3 +73,7 @@ func TestAnEventThatChangedNothingAnywhereIsNoSuspect(t *testing.T) {
 	examineListedRoom(t, "listed", "healthy_in_any_order_at_all", 110000498)
 	examineListedRoom(t, "listed", "healthy_in_any_order_at_all", 63000124)
 }
+
+func TestAKeyThatIsNamedAsTheWholeStateBeginsEmptyInALifeWithNoEvent(t *testing.T) {
+	examineListedRoom(t, "listed", "bad_restore", 110000714)
+}
