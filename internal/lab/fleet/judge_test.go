@@ -194,7 +194,7 @@ func TestPostsAreHeldToTheTruth(t *testing.T) {
 		d := &day{prefix: "r"}
 		d.onCall = newOnCall(t.Context(), d)
 		d.truths.Store("r", sharedTruth{newScene(c.kind).truth, new(sync.Mutex)})
-		Check(d.judgeFindings(posted, []post{{[]byte(c.body), second(30)}}))
+		Check(d.judgeFindings(posted, []post{{[]byte(c.body), second(30)}}, new(listing)))
 		d.onCall.wait()
 		Equal(t, "grades for "+c.body, len(d.onCall.answers), len(c.want))
 		for _, grade := range c.want {

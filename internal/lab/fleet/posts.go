@@ -84,15 +84,23 @@ type finding struct {
 type listing struct {
 	Splits   []json.RawMessage
 	Sweepers []sweep.Status
+	Failing  []sweep.Failure
 }
 
-// sweptUpTo returns the time of the oldest change that a sweeper has yet to look at.
-func (l *listing) sweptUpTo(asked time.Time) time.Time {
-	var lag time.Duration
-	for _, s := range l.Sweepers {
-		lag = max(lag, s.Lag)
+// caughtUp reports whether sweepers are at work, and have looked at every change that is older than an age.
+func (l *listing) caughtUp(age time.Duration) bool {
+	lags := func(s sweep.Status) bool { return s.Lag > age || s.Starting || s.Failing > 0 } // Lag leaves out the failing rooms
+	return len(l.Sweepers) > 0 && !slices.ContainsFunc(l.Sweepers, lags)
+}
+
+// whyAbsent says what the listing has to say of a room whose fault it lacks.
+func (l *listing) whyAbsent(t *truth) error {
+	for _, f := range l.Failing {
+		if f.Room == t.Room {
+			return fmt.Errorf("the room is listed as failing: %s", f.Error)
+		}
 	}
-	return asked.Add(-lag)
+	return fmt.Errorf("no sweeper has told of a fault of the kind %s", t.Fault.Kind)
 }
 
 // awaitSweepers returns their listing once they have had their time for the last fault. Those that
@@ -114,7 +122,11 @@ func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 		if err := json.Unmarshal(stdout, l); err != nil {
 			return nil, errors.Join(failure, err)
 		}
-		if !l.sweptUpTo(asked).Before(due) || asked.After(givenUp) {
+		if l.caughtUp(asked.Sub(due)) {
+			return l, nil
+		}
+		if asked.After(givenUp) {
+			fmt.Fprintln(d.narration, "the sweepers have not caught up: what they have yet to find counts as absent")
 			return l, nil
 		}
 	}
@@ -130,14 +142,14 @@ func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
 	for _, split := range listing.Splits {
 		splits = append(splits, post{split, time.Now()})
 	}
-	if err := d.judgeFindings(listed, splits); err != nil || posts == nil {
+	if err := d.judgeFindings(listed, splits, listing); err != nil || posts == nil {
 		return err
 	}
-	return d.judgeFindings(posted, posts.all())
+	return d.judgeFindings(posted, posts.all(), listing)
 }
 
 // judgeFindings grades those in this run's rooms. A fault that has none counts as refused.
-func (d *day) judgeFindings(topic Topic, findings []post) error {
+func (d *day) judgeFindings(topic Topic, findings []post, last *listing) error {
 	found := map[string]bool{}
 	for _, p := range findings {
 		var f finding
@@ -157,7 +169,7 @@ func (d *day) judgeFindings(topic Topic, findings []post) error {
 			return
 		}
 		a := &answer{question: question{Topic: topic, Room: t.Room}, period: period{t.Fault.Planted, time.Now()}, Reason: absent}
-		a.settle(t, Refused, fmt.Errorf("no sweeper has told of a fault of the kind %s", t.Fault.Kind))
+		a.settle(t, Refused, last.whyAbsent(t))
 		d.onCall.asking.Go(func() { d.onCall.note(a) })
 	})
 	return nil
