@@ -101,6 +101,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
 | [Capture's faults on the released code](against-the-release.md) | Does each test fail without its fix? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
+| [The fleet's day](the-fleets-day.md) | How many pages get their answer through deploys and sick servers, and why do the rest miss? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |

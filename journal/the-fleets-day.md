@@ -1,0 +1,65 @@
+# The fleet's day
+
+## The problem
+
+In a real fleet rooms load and unload all day, and some server is always paused, cut off or gone. `bench week` kills one server a day and cuts none off, and `bench verdicts` asks about one room that never moves. Neither could show what a silent stranger costs a page. `splitpoint bench fleet` ([how to run it](../docs/benchmarks.md#the-fleet)) does.
+
+## Choices
+
+The options that weren't taken were weighed, not built, unless a figure is given.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| How is the truth kept? | One fault in a room, on a field that no ordinary event overwrites. A flag on each snapshot then says who has the damage. The room is replaced after its incident. | Several faults need a second oracle for "earliest". `bench week` and the campaign have that. The price: no `lasting`, and the busiest rooms stay young. |
+| Are servers processes? | No: recorders in one process, each with a network that can hold its bytes and its closes. | SIGSTOP would be a truer pause, but a room's replicas would need a real bus between 400 processes. |
+| When does a sick server hold a room? | It flushes just before it falls sick, while the rooms go on. It holds every run that hadn't closed before that flush, until a later flush returns. | A margin of time hides refusals on a quick machine, and invents them on a slow one. |
+| Does a room stand still for a question? | No. It may move or unload, but gets no fault. | An earlier trial on a fake clock froze it. 10 of the refusals below need a room that moves. |
+| How is a closed room asked about? | `--until REPLICA:POS`, as the refusal suggests: 54 of 55 agreed. | `--until` the time of the close, which lies past the last record: 3 of 38 agreed. |
+| How is an event made cheap? | An edit splices one field, and replicas with equal values share the result. | `reducer.Track` copies each value twice on each replica. Generator and recorders together still take 43 to 59 µs a record at 23,000 a second, so the peak needs some 60 cores of senders. |
+
+## First figures
+
+**The machine was busy:** 32 cores at a load average of 80 to 210, with `GOMAXPROCS=4`. These are single runs. The times say little, and the shares are somewhat too low. Seed 1 with the default flags: 1,500 rooms, 60 servers, 5,600 records a second and 420 faults. The runs of this tree also exported their misses. cfadaba ran the nodes, sweeper and queries, with the reducer as a command and this tree's recorders.
+
+| In rooms that no sick server holds | cfadaba | aca4da66 | e21a4748 with 8abcecc3 | Goal |
+| --- | --- | --- | --- | --- |
+| Wrong answers, in any room | 0 of 1,658 | 0 of 1,658 | 0 of 1,660 | 0 |
+| False posts and listed splits, in any room | 0 | 0 | 0 | 0 |
+| Pages right: guide | 15.2% of 512 | 98.6% of 508 | 99.2% of 512 | 99.5% |
+| Pages right: others | 9.1% of 110 | 92.1% of 126 | 93.1% of 116 | 95% |
+| Healthy rooms agree: guide | 24.6% of 281 | 95.3% of 279 | 97.1% of 277 | 99% |
+| Healthy rooms agree: others | 23.9% of 67 | 95.7% of 70 | 98.5% of 68 | 95% |
+| p99 to a page's answer | 10.0 s | 3.0 s | 3.3 s | 150 ms |
+| p99 to `agree` at a live end | 0.9 s, of only 27 | 2.5 s | 3.0 s | 500 ms |
+| Longest refusal, in any room | 19.8 s | 17.0 s | 16.4 s | 11 s |
+
+An earlier workload had cfadaba post falsely. This one hasn't shown that.
+
+## What it found
+
+- [A killed replica stayed in use](bugs/killed-replica-stays-in-use.md), which made one answer wrong. Fixed.
+- After a restore by hash, a key drifted before its first record. The page's true hash was then "nowhere in a history that is whole". The search tries the other lineages' first values: `TestAHashIsFoundPastADriftThatOnlyAnotherLineageShows`.
+- A sweeper that had been started with the wrong reducer by mistake failed the run with five false posts, so the judge does catch them.
+
+## The misses
+
+Seed 3 at 2703b573, with 1,400 faults in four minutes at 2,400 records a second: 4,363 questions in rooms that no sick server held. They are sorted by what the truth says of the replica that each refusal names. One or two of most kinds were read, so the causes are likely, not proved.
+
+| Guide | Others | The miss | Likely cause |
+| --- | --- | --- | --- |
+| 53 | 9 | `unflushed` on a healthy recorder | The starved nodes were over 10 s behind. The runs above had none. |
+| 40 | 8 | `unflushed` past a killed pod's log | It stayed in use. The last run above, with the fix, had none. |
+| 18 | 16 | `unflushed` before a run that began while a stranger was silent | A member that was still loading, or had left, counts as having had no run beside its lister. |
+| 0 | 46 | A bad load is refused: `unflushed` under stable names, `earlier` under pods' | With no provenance, the snapshot may be an unheard run's. |
+| 30 | 0 | A bad load by hash is named with no key | A later event finds the key changed, but the drift isn't put down to it. |
+| 10 | 1 | A skip is `unflushed`, mostly at the start of its log | A hole that a resync ended while it was young hints at an earlier unheard run. |
+| 9 | 1 | A live room is `unflushed` | It unloaded, or a replica was between servers, during the question. |
+| 6 | 1 | A page's drift is named with no replica | Two lineages from a snapshot by hash first find different values, and no third votes. |
+| 1 | 1 | `gap` under `--until` | The room was loading again, and a new member had no log yet. |
+
+The sweeper took a whole core and fell up to two minutes behind, so 2 to 6% of the faults had no post when these runs ended.
+
+## What failed
+
+- The judge first read the listing 30 s after the last fault, and then once the sweeper's lag had passed it. Both left late posts unchecked.
+- Nodes built with the race detector couldn't save even 300 records a second on that machine, and the deploy went on adding servers whose predecessors couldn't close. It replaces at most a quarter at once.
