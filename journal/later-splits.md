@@ -50,6 +50,7 @@ A run that only sweeps, with several late starts and merges for each room, found
 | A late parent was a skip, since a merge's cut claimed it | A premise: the replica doesn't go on to apply it. |
 | A drift kept a replica's name that later records took off | A write-up was kept from one listing to the next. A drift's is now compared each time. |
 | A dispute was listed as if the reducer were right | The kept write-up spared the reducer its trial. |
+| Own hashes outvoted a sound replica | One voter's log opened with a copy of the other's state. One whose hashes have differed since such a snapshot has no voice. |
 | One drift had two rows | It was the cause of two incidents. |
 | Equal replicas were said to differ | A key's last value counted, though an unexplained hash followed it. |
 | A suspect's event had changed nothing anywhere | Such a skip is no suspect. |

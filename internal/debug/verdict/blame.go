@@ -76,7 +76,7 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 		if neverEqual {
 			since = f.sureStart(since)
 		}
-		if !heard[since] && !voices[p.At[p.side].Replica] {
+		if !heard[since] && !voices[p.At[p.side].Replica] && !f.mayHaveLoadedItsHash(p) {
 			heard[since] = true
 			for _, replica := range f.voices(p) {
 				voices[replica] = true
@@ -88,6 +88,12 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 	}
 	delete(voices, accused.At[accused.side].Replica)
 	return len(voices) >= 2
+}
+
+// mayHaveLoadedItsHash reports whether a party's own hashes have differed since a snapshot of unknown source, which may be another voter's.
+func (f *findings) mayHaveLoadedItsHash(p party) bool {
+	life := f.extent.At(p.At[p.side])
+	return p.Kind == judge.OwnDrift && life != nil && life.Root().Restored() && p.Agreed[p.side] == life.Root().Begins
 }
 
 // seconded reports whether a third replica may hold what one side of an unequal start does, though it began at another cut.

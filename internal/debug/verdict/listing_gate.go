@@ -25,7 +25,7 @@ func (f *findings) newListingGate(current []*finding) (listingGate, error) {
 	g := listingGate{findings: f, firstOpen: sync.OnceValues(func() (*finding, error) {
 		return f.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return f.healing(found) == Healed }))
 	})}
-	first, err := f.earliest(current)
+	first, err := f.earliestSure(current)
 	if first == nil {
 		return g, err
 	}
@@ -38,7 +38,7 @@ func (f *findings) newListingGate(current []*finding) (listingGate, error) {
 
 // doubtListing returns why a split can be no more than a suspect, or nil.
 func (g listingGate) doubtListing(found *finding) (*refusal, error) {
-	if found == g.first {
+	if g.first != nil && found.listedAs() == g.first.listedAs() {
 		return nil, nil
 	}
 	if r, err := g.doubt(found); r != nil || err != nil {

@@ -3,6 +3,8 @@ package truth_test
 import (
 	"context"
 	"testing"
+
+	"example.com/splitpoint/history"
 )
 
 func examineListedRoom(t *testing.T, aspect, scenario string, seed uint64) {
@@ -48,13 +50,20 @@ func TestAReducerThatFailedItsTrialIsTriedAgainAtTheNextListing(t *testing.T) {
 	examineListedRoom(t, "listed", "all_wrong_alike_then_a_split", 110000238)
 }
 
-func examineListedMerge(t *testing.T, scenario string, seed uint64, m merge) {
+// wantNoWrongAnswer allows a miss, since a merge or a late start may hide a healing.
+func wantNoWrongAnswer(t *testing.T, scenario string, seed uint64, examine aspect) {
 	t.Helper()
-	examine := enacted(func(room *trial, ctx context.Context) *failure { return room.examineMerge(ctx, m) })
-	failed := onAFakeClock(t, func(ctx context.Context) *failure { return examine(newRoom(scenarioNamed(scenario), seed), ctx) })
-	if failed != nil && !failed.Miss { // a merge may hide a healing
+	failed := onAFakeClock(t, func(ctx context.Context) *failure {
+		return enacted(examine)(newRoom(scenarioNamed(scenario), seed), ctx)
+	})
+	if failed != nil && !failed.Miss {
 		t.Error(failed.String())
 	}
+}
+
+func examineListedMerge(t *testing.T, scenario string, seed uint64, m merge) {
+	t.Helper()
+	wantNoWrongAnswer(t, scenario, seed, func(room *trial, ctx context.Context) *failure { return room.examineMerge(ctx, m) })
 }
 
 func TestACascadeThatAnEarlierSplitDivertedIsNotListedPastAMerge(t *testing.T) {
@@ -76,4 +85,14 @@ func TestAnEventThatChangedNothingAnywhereIsNoSuspect(t *testing.T) {
 
 func TestAKeyThatIsNamedAsTheWholeStateBeginsEmptyInALifeWithNoEvent(t *testing.T) {
 	examineListedRoom(t, "listed", "bad_restore", 110000714)
+}
+
+func TestOwnHashesThatStandForThemselvesAreListedAsTheVerdictNamesThem(t *testing.T) {
+	examineListedRoom(t, "listed", "two_faults_ancestral", 110000752)
+}
+
+func TestALogThatOpensWithAVotersHashIsNoSecondVoice(t *testing.T) {
+	wantNoWrongAnswer(t, "state_that_only_own_hashes_cover", 66000058, func(room *trial, ctx context.Context) *failure {
+		return room.examineLate(ctx, begunAfter(map[string]history.Pos{"a": 9, "b": 6, "c": 5}, false))
+	})
 }
