@@ -48,18 +48,19 @@ func (h *hearing) keptAlone() bool {
 	})
 }
 
-// opensAtAnEnd reports whether a restore of an uncaptured state has the cut at which another's ends, with no members line to say if that is still in use.
-func (h *hearing) opensAtAnEnd() bool {
-	return h.Late && h.room.Members == nil && slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		for replica, pos := range h.Expired {
-			if replica != l.replica && h.cutAt(verdict.Bound{Replica: replica, Pos: pos}).equal(l.counted) {
-				return true
-			}
+// mayGoOnUncaptured reports whether a lineage ends at the cut of another's restore of an uncaptured state, with no members line to say if it is still in use.
+func (h *hearing) mayGoOnUncaptured(l *lineage) bool {
+	if !h.Late || h.room.Members != nil {
+		return false
+	}
+	for replica, pos := range h.Expired {
+		if replica != l.replica && h.cutAt(verdict.Bound{Replica: replica, Pos: pos}).equal(l.counted) {
+			return true
 		}
-		return slices.ContainsFunc(h.room.Replicas, func(replica string) bool {
-			return replica != l.replica && slices.ContainsFunc(h.room.Moments[replica], func(m *sim.Moment) bool {
-				return h.loadsUncaptured(m) && h.cut(m).equal(l.counted)
-			})
+	}
+	return slices.ContainsFunc(h.room.Replicas, func(replica string) bool {
+		return replica != l.replica && slices.ContainsFunc(h.room.Moments[replica], func(m *sim.Moment) bool {
+			return h.loadsUncaptured(m) && h.cut(m).equal(l.counted)
 		})
 	})
 }

@@ -312,7 +312,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if c.ID != nil {
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
-	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c.Replica)) {
+	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c)) {
 		return []split{{}}, nil
 	}
 	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
@@ -443,8 +443,9 @@ func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 
 // outvoted reports whether all the other replicas, at least two, have a drift that only own hashes show. With no
 // "from", nothing says that one had it from another, and the records are those of a room in which this one drifted.
-func (h *hearing) outvoted(replica string) bool {
-	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == replica || !l.mayBeInUse })
+// The report must give both readings.
+func (h *hearing) outvoted(c *verdict.Culprit) bool {
+	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == c.Replica || !l.mayBeInUse })
 	voices, untraced := map[string]bool{}, !h.room.From
 	for _, l := range others {
 		voices[l.replica] = true
@@ -453,7 +454,30 @@ func (h *hearing) outvoted(replica string) bool {
 	if len(voices) < 2 {
 		return false
 	}
+	if c.Replica != "" && (!slices.Contains(c.Readings, verdict.OrSharedFault) || !h.hashesAgreeAgainst(c, others)) {
+		return false
+	}
 	return all(others, h.driftedUnseenByItself) || untraced && all(others, func(l *lineage) bool { return l.hidesDrift })
+}
+
+// hashesAgreeAgainst reports whether the voters that have a record at the cut where a drift shows all give one other own hash there.
+func (h *hearing) hashesAgreeAgainst(c *verdict.Culprit, voters []*lineage) bool {
+	shown := h.room.At(history.Place{Replica: c.Replica, Pos: c.Between[1]})
+	var ballots [][]string
+	for _, l := range voters {
+		var hashes []string
+		for _, s := range l.steps {
+			if s.Moment != nil && s.Record != nil && s.Record.Extra != nil && h.cut(s.Moment).equal(h.cut(shown)) {
+				hashes = append(hashes, s.Record.Extra.OwnHash)
+			}
+		}
+		if hashes != nil {
+			ballots = append(ballots, hashes)
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(ballots...), func(hash string) bool {
+		return hash != shown.Record.Extra.OwnHash && all(ballots, func(hashes []string) bool { return slices.Contains(hashes, hash) })
+	})
 }
 
 // driftedUnseenByItself reports whether a lineage's own replica had a drift that no record so far shows, but for its own hash.

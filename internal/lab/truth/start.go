@@ -167,7 +167,7 @@ func (h *hearing) beginsApart() bool {
 		return false
 	}
 	beforeAnyEvent := func(f *fault) bool { return f.kind == verdict.Drift && h.cut(f.planted).empty() }
-	return len(h.faults(beforeAnyEvent)) > 0 || h.room.OwnHash && h.goesBackToAStart(c)
+	return len(h.faults(beforeAnyEvent)) > 0 || h.room.OwnHash && h.goesBackToAStart(c) && !h.flawless()
 }
 
 // goesBackToAStart reports whether a drift's window begins where a log does, or at a restore.

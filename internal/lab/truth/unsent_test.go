@@ -50,7 +50,7 @@ func TestTwoThatDriftAlikeOutvoteAThirdUntilARecordGivesTheKey(t *testing.T) {
 	expect.Equal(t, "the records", records(sound[:2], astray[:3], astray[:3]), records(astray[:3], sound[:2], sound[:2]))
 
 	judged := func(fromB int, parts ...[]sim.Act) string {
-		onA := verdict.Listing{Splits: []*verdict.Culprit{drifted("a", 1, 2).Culprit}}
+		onA := verdict.Listing{Splits: []*verdict.Culprit{orSharedFault(drifted("a", 1, 2)).Culprit}}
 		judge := truth.NewJudge(sim.Enact(storyOf(parts), style))
 		return classOf(judge.CheckEarlyListing(onA, truth.View{}, map[string]int{"a": 2, "b": fromB, "c": 2}))
 	}

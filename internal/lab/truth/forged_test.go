@@ -1,0 +1,56 @@
+package truth_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// These are forged reports, each next to one that an allowance lets pass.
+
+func TestASoundReplicaIsOutvotedOnlyByEqualHashesAndWithBothReadings(t *testing.T) {
+	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
+	sound, astray, otherwise := []sim.Act{x1, x2}, []sim.Act{x1, drift("d", "k"), x2}, []sim.Act{x1, drift("e", "k"), x2}
+	for _, from := range []bool{false, true} {
+		judged := func(report verdict.Report, third []sim.Act) string {
+			room := sim.Enact(storyOf([][]sim.Act{sound, astray, third}), sim.Style{From: from, OwnHash: true})
+			listing := verdict.Listing{Splits: []*verdict.Culprit{report.Culprit}}
+			return classOf(truth.NewJudge(room).CheckEarlyListing(listing, truth.View{}, map[string]int{"a": 2, "b": 2, "c": 2}))
+		}
+		const rejected = "early listing: a false drift"
+		for name, c := range map[string]struct{ got, want string }{
+			"they agree":  {judged(orSharedFault(drifted("a", 1, 2)), astray), ""},
+			"they differ": {judged(orSharedFault(drifted("a", 1, 2)), otherwise), rejected},
+			"one reading": {judged(drifted("a", 1, 2), astray), rejected},
+			"too early":   {judged(orSharedFault(drifted("a", 0, 1)), astray), rejected},
+		} {
+			t.Run(name, func(t *testing.T) { expect.Equal(t, "the mistake", c.got, c.want) })
+		}
+	}
+}
+
+// Replica c loads an uncaptured state at whose cut b ends, so b may have moved. That says nothing of d.
+func TestAReplicaThatMayHaveMovedExcusesNoOtherThatIsBehind(t *testing.T) {
+	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
+	x4 := write(id("x", 4), "add", "h")
+	story := storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2, x3, x4}, {x1}, {{Kind: sim.Inspect}, {Kind: sim.Load}, x2, x3, x4}, {x1, x2, x3}})
+	judged := func(behind ...verdict.Behind) string {
+		report := &verdict.Report{Outcome: verdict.Agree, Behind: behind}
+		return classOf(truth.NewJudge(sim.Enact(story, sim.Style{From: true})).Check(report, begunAfter(map[string]history.Pos{"a": 2}, false)))
+	}
+	expect.Equal(t, "the truth", judged(verdict.Behind{Replica: "d", First: x4.ID, Events: 1}), "")
+	expect.Equal(t, "none", judged(), "behind leaves one out")
+	expect.Equal(t, "too many", judged(verdict.Behind{Replica: "d", First: x3.ID, Events: 2}), "behind miscounts")
+}
+
+func TestAHealthyRoomWithOwnHashesHasNoSuspect(t *testing.T) {
+	part := []sim.Act{write(id("x", 1), "add", "k")}
+	report := &verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier, Suspect: drifted("a", 0, 1).Culprit}
+	judge := truth.NewJudge(twoReplicas(sim.Style{OwnHash: true}, part, part))
+	expect.Equal(t, "the mistake", classOf(judge.Check(report, truth.View{})), "a needless refusal as earlier")
+}
