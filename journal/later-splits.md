@@ -21,7 +21,7 @@ The earliest split is listed if it passes the gate. So is one that lasts though 
 
 | Kind | Needs |
 | --- | --- |
-| `misapplied`, `disputed`, `content` | Records that show it without the reducer. If one leaves a key out, both sides began alike. |
+| `misapplied`, `disputed`, `content` | Records that show it without the reducer. If one leaves a key out, both sides began alike. If one changed nothing, its log didn't begin late. |
 | `drift` | A `from` on each restore between its two records, and no start that may be late. An unequal start never has that. |
 | Any other | No guessed source, merge or late start in either lineage |
 

@@ -75,7 +75,7 @@ func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
 		return !traced, err
 	case judge.Content, judge.Disputed, judge.Misapplied:
 		if !found.Shared {
-			return !found.witnessedByAny() || g.assumesAValue(found), nil
+			return !found.witnessedByAny() || g.assumesAValue(found) || slices.ContainsFunc(found.At[:], g.mayBeARedelivery), nil
 		}
 	}
 	return slices.ContainsFunc(found.At[:], g.hasGuessedPast), nil
@@ -97,6 +97,15 @@ func (g listingGate) assumesAValue(found *finding) bool {
 	}
 	beganApart := x.Root() != y.Root() && (x.Root().Restored() || y.Root().Restored())
 	return beganApart || slices.ContainsFunc(found.At[:], g.hasGuessedPast)
+}
+
+// mayBeARedelivery reports whether a record changed nothing, in a log that may have had its event before it began.
+func (g listingGate) mayBeARedelivery(at history.Place) bool {
+	if !g.mayHaveBegunLate(at) {
+		return false
+	}
+	e, _ := g.retained(at) // nothing unread convicts
+	return e == nil || !e.Changed()
 }
 
 // driftIsTraced reports whether records say how the state that a drift is held against led to the one that shows it.

@@ -31,6 +31,7 @@ func TestALaterSplitThatRestsOnAGuessIsNotListed(t *testing.T) {
 	examineListedRoom(t, "merged", "a_fault_on_a_board", 97000287)
 	examineListedRoom(t, "merged", "a_fleet_that_deploys", 97000285)
 	examineListedRoom(t, "late_with_none", "a_fleet_that_deploys", 110000118)
+	examineListedRoom(t, "late_with_none", "each_migrates_in_its_own_time", 110000862)
 	examineListedRoom(t, "listed", "a_fleet_that_deploys", 63000193)
 	examineListedRoom(t, "listed", "many_faults", 110000086)
 	examineListedRoom(t, "listed", "two_builds", 25)
