@@ -15,8 +15,8 @@ import (
 
 // healedInsideTheEdge reports whether an event at the edge ties a sighting's key to another, after the match that healed it.
 func (f *findings) healedInsideTheEdge(s sighting) bool {
-	if !slices.ContainsFunc(s.Keys, func(key string) bool { return len(f.damagers(key)) > 0 }) {
-		return false // they are equal at the end too, which is a match
+	if !f.differsAgain(s) {
+		return false
 	}
 	ties, err := f.tiesAtTheEdge(s.incident.Sides)
 	return err != nil || slices.ContainsFunc(ties, func(tie *timeline.Entry) bool { // nothing unread heals

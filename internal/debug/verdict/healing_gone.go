@@ -93,7 +93,21 @@ func (f *findings) clearByDescent(e *end, found *finding) bool {
 
 // matchMayDeceive reports whether the match that healed a sighting may be none, or may have left out some of its damage.
 func (f *findings) matchMayDeceive(s sighting) bool {
-	return f.mayHaveBegunLate(s) || len(f.unlistedKeys(s)) > 0 || f.healedInsideTheEdge(s)
+	return f.mayHaveBegunLate(s) || len(f.unlistedKeys(s)) > 0 || f.healedAtADeadEnd(s) || f.healedInsideTheEdge(s)
+}
+
+// healedAtADeadEnd reports whether a sighting healed only on the events of a side that has gone out of use.
+func (f *findings) healedAtADeadEnd(s sighting) bool {
+	deadEnd := func(side int) bool {
+		return !f.inSight(s.incident, side) && f.healingEvents(s.incident, 1-side) == nil
+	}
+	return f.differsAgain(s) && (deadEnd(0) || deadEnd(1))
+}
+
+// differsAgain reports whether some incident has left one of a sighting's keys different.
+// If none has, the end is a match that heals it, whatever the earlier one was worth.
+func (f *findings) differsAgain(s sighting) bool {
+	return slices.ContainsFunc(s.Keys, func(key string) bool { return len(f.damagers(key)) > 0 })
 }
 
 // mayHaveBegunLate reports whether a side's log has no opening restore, and shows a sign of events before it. No match takes those into account.

@@ -65,22 +65,31 @@ func (f *findings) beganBefore(life *lineage.Life, found *finding) bool {
 	}) || f.beganWithout(life, found.Split)
 }
 
-// beganAfter reports whether a life began too late for its snapshot to have a split's damage: with the events that healed it for good.
-// A match at the end of a lineage isn't for good, since it leaves out events that the snapshot may go on to apply in another order.
+// beganAfter reports whether a life began too late for its snapshot to have a split's damage: with the events that healed it.
 func (f *findings) beganAfter(life *lineage.Life, found *finding) bool {
 	first, err := life.First()
 	covered := func(i *judge.Incident, side int) bool {
-		other := f.extent.At(i.Sides[1-side])
-		if other == nil || i.By[side].Pos == 0 || f.extent.expired(i.By[side]) {
-			return false
-		}
-		healing, failed := f.extent.cutAt(i.By[side].Replica, i.By[side].Pos)
-		last, err := other.Reached()
-		return cmp.Or(failed, err) == nil && first.Cut.Filled().Contains(healing) && last.Cut.Filled().Contains(healing)
+		events := f.healingEvents(i, side)
+		return events != nil && first.Cut.Filled().Contains(events)
 	}
 	return err == nil && !life.Attached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 		return !s.incident.Healed() || !covered(s.incident, 0) || !covered(s.incident, 1) || f.matchMayDeceive(s)
 	})
+}
+
+// healingEvents returns what one side had applied when an incident healed, or nil if the other side never got them all.
+// That match was then constructed at its end, and a snapshot that goes on from there may get the rest in another order.
+func (f *findings) healingEvents(i *judge.Incident, side int) *history.Cut {
+	other, by := f.extent.At(i.Sides[1-side]), i.By[side]
+	if other == nil || by.Pos == 0 || f.extent.expired(by) {
+		return nil
+	}
+	events, failed := f.extent.cutAt(by.Replica, by.Pos)
+	last, err := other.Reached()
+	if cmp.Or(failed, err) != nil || !last.Cut.Filled().Contains(events) {
+		return nil
+	}
+	return events
 }
 
 // ownValue returns what a lineage's records leave in a key. What only a guessed source gives is unknown, and so is what can't be read.

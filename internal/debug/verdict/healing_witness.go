@@ -112,6 +112,12 @@ func (f *findings) wrongSideStays(found *finding, s sighting) bool {
 	if wrong == nil || f.guessBehind(found) != nil || !f.allPlaced(found) {
 		return false
 	}
+	// A snapshot with no `from` may be the right side's own, which fits the wrong one because the two had come to be equal.
+	for life := wrong.life; life != nil && f.leadsTo(s.At[s.side], life.Begins); life = life.Source {
+		if life.Inferred && life.Begins.Replica == s.incident.Sides[1-s.side].Replica && !life.Restarts() {
+			return false
+		}
+	}
 	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
 	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
 		if peer == wrong {
