@@ -13,9 +13,6 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
-// zoneLevel is the level from which recorders count zones, and from which a cluster holds all recorders to that.
-const zoneLevel cluster.Level = 1
-
 // partsPerSpread is as many as the node that fetches them reads in one call.
 const partsPerSpread = 256
 

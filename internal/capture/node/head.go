@@ -47,6 +47,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 
 func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.RoomsRequest) (reply protocol.RoomsReply, err error) {
 	reply.Ready, reply.Mended = n.standing.Overall()
+	reply.Settled = n.standing.IsSettled(n.view.Map())
 	reply.Rooms, reply.More, err = holdings.Names(n.store, request.From)
 	return reply, err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -55,6 +56,28 @@ func askAll[T any](ctx context.Context, c *Client, nodes []string, timeout time.
 		for range nodes {
 			if !yield(<-results) {
 				return
+			}
+		}
+	}
+}
+
+// askMost is askAll that doesn't wait out a paused node or zone. Once the nodes
+// that haven't answered couldn't save by themselves, their calls fail after lingerFor.
+func askMost[T any](ctx context.Context, c *Client, m *cluster.Map, nodes []cluster.Node, timeout time.Duration, ask call[T]) iter.Seq[result[T]] {
+	return func(yield func(result[T]) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		unheard := nodes
+		for r := range askAll(ctx, c, cluster.Names(nodes), timeout, ask) {
+			if !yield(r) {
+				return
+			}
+			if r.err != nil {
+				continue
+			}
+			unheard = cluster.Without(unheard, r.node)
+			if !m.MaySave(unheard) {
+				defer time.AfterFunc(lingerFor, stop).Stop()
 			}
 		}
 	}

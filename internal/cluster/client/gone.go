@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -50,18 +51,18 @@ func (c *Client) FindGone(ctx context.Context, longerThan time.Duration) (*Gone,
 		recent[log.Log] = recent[log.Log] || log.For <= longerThan
 	}
 	logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] })
-	return &Gone{Logs: logs, Recorders: all.absent(longerThan), Outage: all.outage(unreached, len(c.Map().Nodes))}, nil
+	return &Gone{Logs: logs, Recorders: all.absent(longerThan), Outage: all.outage(c.Map(), unreached)}, nil
 }
 
 // outage says why a silence looks like the network's. Killed recorders count for
 // less than those that are cut off, since a server that keeps crashing leaves many.
-func (r roll) outage(unreached, nodes int) error {
+func (r roll) outage(m *cluster.Map, unreached []cluster.Node) error {
 	silent := r.absent(0)
 	heard := len(r.awaited()) - len(silent)
 	cutOff := len(slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp }))
 	switch {
-	case 2*unreached >= nodes:
-		return fmt.Errorf("%d of %d nodes are out of reach", unreached, nodes)
+	case !m.IsQuorum(cluster.Without(m.Nodes, cluster.Names(unreached)...)):
+		return fmt.Errorf("%d of %d nodes are out of reach", len(unreached), len(m.Nodes))
 	case cutOff > 1 && 5*cutOff > cutOff+heard:
 		return fmt.Errorf("%d of %d recorders are cut off, which is over a fifth", cutOff, cutOff+heard)
 	case len(silent) > 1 && len(silent) > heard:

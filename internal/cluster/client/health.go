@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -37,9 +38,10 @@ type NodeHealth struct {
 // Health asks every node. The cluster is whole only if each has compared itself with all the others within
 // maxLag, and still reaches them: one that is cut off doesn't know what it lacks. Nodes call each other twice a second.
 func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
+	down := map[string]error{}
 	for began := time.Now(); ; {
 		maxSilence := time.Since(began)
-		health, err := c.health(ctx, maxLag, maxSilence)
+		health, err := c.health(ctx, maxLag, maxSilence, down)
 		if err != nil || !health.awaitsCalls(maxSilence) || time.Since(began) > 5*patience {
 			return health, err
 		}
@@ -63,20 +65,29 @@ func reaches(status *protocol.NodeStatus, peer string, maxSilence time.Duration)
 	return known && silence <= maxSilence
 }
 
-// health tells any node that lags by more than maxLag to hurry.
-func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (Health, error) {
+// health tells any node that lags by more than maxLag to hurry. It adds the nodes that fail
+// to down, and asks none that are there already, so that a paused one is waited for only once.
+func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration, down map[string]error) (Health, error) {
 	m := c.Map()
-	answers := AskEach(ctx, c, m, 2*patience, protocol.Hurry, maxLag)
+	asked := cluster.Without(m.Nodes, slices.Collect(maps.Keys(down))...)
+	statuses := map[string]*protocol.NodeStatus{}
+	for i, answer := range AskEach(ctx, c, &cluster.Map{Nodes: asked}, 2*patience, protocol.Hurry, maxLag) {
+		if answer.Err != nil {
+			down[asked[i].Name] = answer.Err
+		} else {
+			statuses[asked[i].Name] = &answer.Reply
+		}
+	}
 	if ctx.Err() == nil && c.Map().Version != m.Version {
-		return c.health(ctx, maxLag, maxSilence)
+		clear(down) // a node may have another address
+		return c.health(ctx, maxLag, maxSilence, down)
 	}
 	health := Health{Map: m.Version, Level: m.Level, Whole: true}
-	for i, node := range m.Nodes {
-		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State}
-		if err := answers[i].Err; err != nil {
-			h.Problem = err.Error()
+	for _, node := range m.Nodes {
+		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State, Status: statuses[node.Name]}
+		if h.Status == nil {
+			h.Problem = down[node.Name].Error()
 		} else {
-			h.Status = &answers[i].Reply
 			health.OldRecorders = max(health.OldRecorders, h.Status.OldRecorders)
 			h.Problem = problem(m, node, h.Status, maxLag, maxSilence)
 		}
@@ -86,7 +97,7 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (
 }
 
 func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag, maxSilence time.Duration) string {
-	unreached := slices.DeleteFunc(names(m.Nodes), func(peer string) bool { return peer == node.Name || reaches(status, peer, maxSilence) })
+	unreached := slices.DeleteFunc(cluster.Names(m.Nodes), func(peer string) bool { return peer == node.Name || reaches(status, peer, maxSilence) })
 	switch {
 	case status.Failure != "":
 		return status.Failure
@@ -118,7 +129,7 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 // before the call or, with the last Health that it saw, once ctx ends.
 func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
 	for began := time.Now(); err == nil; err = wait.For(ctx, 100*time.Millisecond) {
-		health, err := c.health(ctx, time.Since(began), time.Since(began))
+		health, err := c.health(ctx, time.Since(began), time.Since(began), map[string]error{})
 		if err != nil {
 			return last, err
 		}

@@ -14,15 +14,15 @@ import (
 
 // Mark implements source.Source.
 func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
-	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
+	m := c.Map()
+	unheard := m.Homes(cluster.PartitionOf(room))
 	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
 		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key, AtLeast: atLeast})
 	}
-	// PutMarks waits for two homes, so all but one of them know the newest version.
+	// PutMarks waits for homes in two domains, so those of all domains but one know the newest version.
 	var newest source.Mark
 	var failures []error
-	unheard := len(homes)
-	for r := range askAll(ctx, c, homes, quorumTimeout, ask) {
+	for r := range askAll(ctx, c, cluster.Names(unheard), quorumTimeout, ask) {
 		if r.err != nil {
 			failures = append(failures, r.err)
 			continue
@@ -30,7 +30,8 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 		if r.value.Version > newest.Version || newest.Key == "" {
 			newest = r.value
 		}
-		if unheard--; unheard > 1 && (atLeast == 0 || newest.Version < atLeast) {
+		unheard = cluster.Without(unheard, r.node)
+		if m.MaySave(unheard) && (atLeast == 0 || newest.Version < atLeast) {
 			continue
 		}
 		if newest.Version < atLeast || len(newest.Value) == 0 {
@@ -41,8 +42,8 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 	return source.Mark{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...)))
 }
 
-// PutMarks implements source.MarkWriter. It returns once two homes have the
-// marks, or one if no more can be reached, and leaves the others to finish.
+// PutMarks implements source.MarkWriter. It returns once homes in two domains have the
+// marks, or in one if no more can be reached, and leaves the others to finish.
 func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark) error {
 	_, err := c.putMarks(ctx, protocol.RoomMarks{Room: room, Marks: marks})
 	return err
@@ -55,30 +56,36 @@ func (c *Client) SaveMark(ctx context.Context, room string, mark source.Mark) (s
 }
 
 func (c *Client) putMarks(ctx context.Context, marks protocol.RoomMarks) (enough bool, err error) {
-	homes := names(c.Map().Homes(cluster.PartitionOf(marks.Room)))
+	type answer struct {
+		home cluster.Node
+		err  error
+	}
+	m := c.Map()
+	homes := m.Homes(cluster.PartitionOf(marks.Room))
 	request := protocol.Encode(marks)
-	results := make(chan error, len(homes))
+	answers := make(chan answer, len(homes))
 	for _, home := range homes {
-		if err := c.wire.Peer(home).Go(context.WithoutCancel(ctx), protocol.PutMarks.Method, request, func(_ []byte, err error) { results <- err }); err != nil {
-			results <- err
+		done := func(_ []byte, err error) { answers <- answer{home, err} }
+		if err := c.wire.Peer(home.Name).Go(context.WithoutCancel(ctx), protocol.PutMarks.Method, request, done); err != nil {
+			done(nil, err)
 		}
 	}
 	var failures []error
-	stored, wanted := 0, min(2, len(homes))
-	for stored < wanted && stored+len(failures) < len(homes) {
+	var holders []cluster.Node
+	for !m.MaySave(holders) && len(holders)+len(failures) < len(homes) {
 		select {
 		case <-ctx.Done():
 			return false, ctx.Err()
-		case err := <-results:
-			if err != nil {
-				failures = append(failures, err)
+		case a := <-answers:
+			if a.err != nil {
+				failures = append(failures, a.err)
 			} else {
-				stored++
+				holders = append(holders, a.home)
 			}
 		}
 	}
 	if len(failures) == len(homes) {
 		return false, fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...))
 	}
-	return stored == wanted, nil
+	return m.MaySave(holders), nil
 }

@@ -50,7 +50,7 @@ type Answer[Reply any] struct {
 func AskEach[Request, Reply any](
 	ctx context.Context, c *Client, m *cluster.Map, timeout time.Duration, method protocol.Method[Request, Reply], request Request,
 ) []Answer[Reply] {
-	nodes := names(m.Nodes)
+	nodes := cluster.Names(m.Nodes)
 	answers := make([]Answer[Reply], len(nodes))
 	for r := range askAll(ctx, c, nodes, timeout, func(ctx context.Context, node *wire.Peer) (Answer[Reply], error) {
 		reply, err := method.Call(ctx, node, request)

@@ -49,14 +49,15 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
 	}
 	call := rollCall{roll: roll{}, waiting: map[protocol.Session]bool{}, leased: map[protocol.Session]bool{}}
-	nodes, answered := c.candidates(room), 0
-	pending := slices.Clone(nodes)
+	m := c.Map()
+	candidates := protocol.Candidates(m, cluster.PartitionOf(room))
+	unheard, pending := candidates, candidates // a node that has failed is only the first
 	var failure error
-	var news []protocol.Enrolled // of a last node that has yet to answer
+	var news []protocol.Enrolled // of the last nodes, which have yet to answer
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	for r := range askAll(asking, c, nodes, protocol.MaxLag+patience, ask) {
-		pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node })
+	for r := range askAll(asking, c, cluster.Names(candidates), protocol.MaxLag+patience, ask) {
+		pending = cluster.Without(pending, r.node)
 		if r.err != nil {
 			failure = r.err
 			continue
@@ -65,13 +66,13 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 			return errOtherVersion
 		}
 		call.addReply(r.value)
-		answered, news = answered+1, nil
-		if answered != len(nodes)-1 || len(pending) == 0 { // a recorder that can save reaches two nodes
+		unheard, news = cluster.Without(unheard, r.node), nil
+		if m.MaySave(unheard) || len(pending) == 0 {
 			continue
 		}
-		// The last node may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its list.
+		// The last node or zone may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its lists.
 		lingered := time.Now().Add(lingerFor)
-		news = c.newsOf(ctx, pending[0], call.roll)
+		news = c.newsOf(ctx, pending, call.roll)
 		if len(news) == 0 && len(call.awaited()) == 0 {
 			break
 		} else if len(news) == 0 {
@@ -87,17 +88,18 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 	switch {
 	case len(call.awaited()) > 0:
 		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: c.silenceIn(&call, room), Recorders: labels(call.awaited())})
-	case answered == 0:
+	case len(unheard) == len(candidates):
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
 	return ctx.Err()
 }
 
-// newsOf returns the entries of a node's roll that call for more waiting than those known. A node that is slow to list them counts as down.
-func (c *Client) newsOf(ctx context.Context, node string, known roll) []protocol.Enrolled {
-	ctx, cancel := context.WithTimeout(ctx, lingerFor)
-	defer cancel()
-	listed, _ := protocol.ListRoll.Call(ctx, c.wire.Peer(node), nil)
+// newsOf returns the entries of some nodes' rolls that call for more waiting than those known. A node that is slow to list them counts as down.
+func (c *Client) newsOf(ctx context.Context, nodes []cluster.Node, known roll) []protocol.Enrolled {
+	var listed []protocol.Enrolled
+	for r := range askAll(ctx, c, cluster.Names(nodes), lingerFor, listRoll) {
+		listed = append(listed, r.value...)
+	}
 	return slices.DeleteFunc(listed, func(e protocol.Enrolled) bool {
 		old, is := known[e.Session]
 		return e.Turn.Excused() || (is && e.Turn <= old.Turn && !e.Undoes(old))

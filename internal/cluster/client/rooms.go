@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
@@ -31,7 +32,7 @@ func (c *Client) Rooms(ctx context.Context) iter.Seq2[string, error] {
 	}
 }
 
-// roomsFrom merges a page from all nodes but one, as far as every page reaches.
+// roomsFrom merges a page from all domains but one, as far as every page reaches.
 // After the loss of a node it needs them all, until they have mended.
 func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, more bool, err error) {
 	m := c.Map()
@@ -39,8 +40,15 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 		return protocol.Rooms.Call(ctx, node, protocol.RoomsRequest{From: from})
 	}
 	var reach string
-	unheard, spare, failure := len(m.Nodes), m.SaveCount()-1, errors.New("some are still catching up")
-	for r := range askAll(ctx, c, names(m.Nodes), quorumTimeout, ask) {
+	failure := errors.New("some are still catching up")
+	unheard, allSettled, mended := m.Nodes, true, m.Lost
+	mayMissRooms := func() bool {
+		if allSettled { // then so is a home of each room
+			return m.MaySave(unheard)
+		}
+		return m.MayHoldAlone(unheard, mended)
+	}
+	for r := range askAll(ctx, c, cluster.Names(m.Nodes), quorumTimeout, ask) {
 		if r.err != nil {
 			failure = r.err
 			continue
@@ -50,12 +58,14 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 		if r.value.More && len(page) > 0 && (!more || page[len(page)-1] < reach) {
 			reach, more = page[len(page)-1], true
 		}
-		if r.value.Ready {
-			if unheard--; !r.value.Mended {
-				spare = 0
-			}
+		if !r.value.Ready {
+			continue
 		}
-		if unheard <= spare {
+		unheard, allSettled = cluster.Without(unheard, r.node), allSettled && r.value.Settled
+		if !r.value.Mended {
+			mended = 0
+		}
+		if !mayMissRooms() {
 			break
 		}
 	}
@@ -66,7 +76,7 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 		return c.roomsFrom(ctx, from)
 	case errors.Is(failure, wire.ErrDenied):
 		return nil, false, failure
-	case unheard > spare:
+	case mayMissRooms():
 		return nil, false, fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
 	}
 	slices.Sort(rooms)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -27,13 +28,18 @@ func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err
 			all = append(all, page...)
 		}
 	}
-	unheard := 0
-	for r := range askAll(ctx, c, names(m.Nodes), callTimeout, list) {
-		if logs = append(logs, r.value...); r.err != nil {
-			if unheard++; unheard >= m.HomeCount() {
-				err = fmt.Errorf("%w: %w", source.ErrUnavailable, r.err)
-			}
+	unheard := m.Nodes
+	var failure error
+	for r := range askMost(ctx, c, m, m.Nodes, callTimeout, list) {
+		logs = append(logs, r.value...)
+		if r.err != nil {
+			failure = r.err
+		} else {
+			unheard = cluster.Without(unheard, r.node)
 		}
+	}
+	if m.MayBeAllHomes(unheard) {
+		err = fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
 	}
 	logs = c.withoutHeard(ctx, m, logs)
 	// A node that has restarted may know of only a part of a silence.
@@ -48,8 +54,11 @@ func (c *Client) withoutHeard(ctx context.Context, m *cluster.Map, logs []protoc
 		heard[log.Session] = false
 	}
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
-		for _, answer := range AskEach(ctx, c, m, patience, protocol.Heard, batch) {
-			for i, age := range answer.Reply[:min(len(answer.Reply), len(batch))] {
+		ask := func(ctx context.Context, node *wire.Peer) ([]time.Duration, error) {
+			return protocol.Heard.Call(ctx, node, batch)
+		}
+		for r := range askMost(ctx, c, m, m.Nodes, patience, ask) {
+			for i, age := range r.value[:min(len(r.value), len(batch))] {
 				heard[batch[i]] = heard[batch[i]] || (age > 0 && age <= protocol.MaxLag)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 func (c *Client) Spread(ctx context.Context, holder string, parts []protocol.Part) error {
 	m, byHelpers := c.Map(), map[string][]protocol.Part{}
 	for _, part := range parts {
-		helpers := strings.Join(names(candidatesApartFrom(m, part.Log.Room, holder)), " ")
+		helpers := strings.Join(cluster.Names(candidatesApartFrom(m, part.Log.Room, holder)), " ")
 		byHelpers[helpers] = append(byHelpers[helpers], part)
 	}
 	calls, ctx := errgroup.WithContext(ctx)

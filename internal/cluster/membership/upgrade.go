@@ -40,3 +40,30 @@ func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err er
 	}
 	return unsettled(ctx, client, m, unable), nil
 }
+
+// AwaitSpread returns once the homes have all that one zone could save alone under earlier
+// maps, and the map says so. It calls waiting whenever the reasons for the wait change.
+func AwaitSpread(ctx context.Context, client *wire.Client, waiting func(reasons []string)) error {
+	moot := func(m *cluster.Map) bool { return !m.Unspread }
+	fetching := func(_ cluster.Node, status *protocol.NodeStatus) string {
+		if !status.Ready || !status.Settled {
+			return "fetching its rooms"
+		}
+		return ""
+	}
+	for {
+		settled, err := await(ctx, client, waiting, moot, fetching)
+		if err != nil || moot(settled) {
+			return err
+		}
+		_, err = Change(ctx, client, func(next *cluster.Map) error {
+			if next.Version == settled.Version+1 {
+				next.Unspread = false
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -7,8 +7,9 @@
 // A room's Candidates are its homes and the next two nodes in its order.
 // A fact is saved once candidates in two domains have fsynced it (one, on a
 // cluster of one node). A domain is a zone where the homes lie in three, and
-// otherwise a node. A reader hears from all candidates but one, so it meets
-// every saved fact, and never waits for one faulty node.
+// otherwise a node. A reader hears from the candidates of all domains but one, so
+// it meets every saved fact, and never waits for one faulty node or zone. At level 0
+// one zone may save alone, so there it hears from all candidates but one.
 //
 // # Runs
 //
@@ -54,8 +55,8 @@
 //  1. Acknowledge only what is fsynced, and read the map's version and the
 //     Incarnations afterwards. After a start, first hear from a peer.
 //  2. Refuse a span only if it contradicts what is held of its own run.
-//  3. Open saves its claim on most of the homes, and sees to it that the Tail is
-//     on two nodes. The claim names the runs that are Spent.
+//  3. Open saves its claim on half of the homes or more, and sees to it that the Tail is
+//     in two domains. The claim names the runs that are Spent.
 //  4. After a start, call a partition Ready only once its peers' copies have
 //     been fetched; after a change of map, call it Settled only then. After the
 //     loss of data, tell every node of a new incarnation and then copy from it,

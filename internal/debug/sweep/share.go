@@ -143,4 +143,7 @@ func (s *Sweeper) unreached() (names []string) {
 }
 
 // mostAnswer needs s.mu.
-func (s *Sweeper) mostAnswer() bool { return 2*len(s.unreached()) < len(s.options.Cluster.Map().Nodes) }
+func (s *Sweeper) mostAnswer() bool {
+	m := s.options.Cluster.Map()
+	return m.IsQuorum(cluster.Without(m.Nodes, s.unreached()...))
+}

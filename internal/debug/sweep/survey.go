@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
@@ -86,20 +87,21 @@ func readBoards(ctx context.Context, client *wire.Client, room string) (map[stri
 	m := client.View().Map()
 	type answer struct {
 		page
-		err error
+		node string
+		err  error
 	}
 	answers := make(chan answer, len(m.Nodes))
 	for _, node := range m.Nodes {
 		go func() {
 			board, err := readBoard(ctx, client.Peer(node.Name), room)
-			answers <- answer{board, err}
+			answers <- answer{board, node.Name, err}
 		}()
 	}
 	var (
 		notices  = map[string]notice{}
 		sweepers = map[string]Status{}
 		failures []error
-		needed   = len(m.Nodes) - m.HomeCount() + 1
+		unheard  = m.Nodes
 		began    = time.Now()
 	)
 	for range m.Nodes {
@@ -118,15 +120,16 @@ func readBoards(ctx context.Context, client *wire.Client, room string) (map[stri
 				sweepers[s.Name] = s
 			}
 		}
+		unheard = cluster.Without(unheard, a.node)
 		// A node that knows no sweeper may have just started, with an empty Board.
-		if needed--; needed <= 0 && len(sweepers) > 0 {
+		if !m.MayBeAllHomes(unheard) && len(sweepers) > 0 {
 			impatience := time.AfterFunc(stragglerWait+time.Since(began), cancel)
 			defer impatience.Stop()
 		}
 	}
 	if err := errors.Join(failures...); errors.Is(err, wire.ErrDenied) {
 		return nil, nil, failures[0]
-	} else if needed > 0 {
+	} else if m.MayBeAllHomes(unheard) {
 		return nil, nil, fmt.Errorf("%w:\n%w", source.ErrUnavailable, err)
 	}
 	return notices, sweepers, nil

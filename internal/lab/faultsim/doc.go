@@ -12,6 +12,7 @@
 //	saved_test.go, verdict_test.go    the checkers
 //	live_test.go, live_check_test.go  the rooms that faults are aimed at, and their checkers
 //	zones_test.go                     clusters in three zones, with a recorder that counts nodes
+//	outage_test.go                    a whole zone that fails, or loses its disks
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	world_test.go, recovery_test.go   one schedule, from start to end
 //	story_test.go                     what it prints and counts

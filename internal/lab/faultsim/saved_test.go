@@ -54,7 +54,7 @@ type copyOf struct {
 
 // audit is the checker of promise 1. It cuts the power of a copy of every disk,
 // and returns a function that looks for each acknowledged record on so many of
-// them, in as many zones if there are any. The victim is forgiven what it was given before its loss. It needs world.mu.
+// them, in as many zones or in all. The victim is forgiven what it was given before its loss. It needs world.mu.
 func (w *world) audit(copies int) func() {
 	now, victim, lostAt, rotten, hosts := time.Now(), nodeName(w.victim), w.lostAt, w.rotten, w.members()
 	var disks []*vfs.MemFS
@@ -80,11 +80,12 @@ func (w *world) audit(copies int) func() {
 			for pos := history.Pos(1); pos <= l.end(); pos++ {
 				e := l.at(pos)
 				held := holders[copyOf{l, pos, e.ackedTwin}]
-				count := w.countDomains(held)
+				counted := held
 				if rotten || !e.first.After(lostAt) {
-					count = w.countDomains(append(slices.Clone(held), victim))
+					counted = append(slices.DeleteFunc(slices.Clone(held), func(name string) bool { return name == victim }), victim)
 				}
-				if before(e.acked, now.Add(1)) && count < copies && !w.mayHaveExpired(e, now) {
+				scarce := len(counted) < copies || w.countDomains(counted) < min(copies, zoneCount)
+				if before(e.acked, now.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
 					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d",
 						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies)
 					break

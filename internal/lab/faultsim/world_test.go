@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -58,7 +59,7 @@ type world struct {
 	tally     tally
 }
 
-// play runs a schedule: work and faults, then recovery, then the loss of one more node.
+// play runs a schedule: work and faults, then recovery, then the loss of one more node or zone.
 func play(s *schedule, broken sabotage, spools string, told *story) tally {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &world{schedule: s, story: told, sabotage: broken, ctx: ctx, network: newNetwork(s.randomFor("network")), tally: newTally()}
@@ -102,9 +103,14 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		}
 		w.awaitNewsOfLoss()
 		last := oneOf(s.randomFor("last loss"), w.members()...)
-		w.note("%s is lost", last.name)
-		last.powerOff(0)
-		w.checkEveryRoom("after recovery and the loss of " + last.name)
+		lost := cmp.Or(s.zoneOf(last.name), last.name)
+		w.note("%s is lost", lost)
+		for _, h := range w.members() {
+			if h == last || s.zoneOf(h.name) == lost {
+				h.powerOff(0)
+			}
+		}
+		w.checkEveryRoom("after recovery and the loss of " + lost)
 		w.checkBesideASilentStranger()
 	}
 
@@ -120,7 +126,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 }
 
 func (w *world) startCluster() {
-	m := &cluster.Map{Retention: w.retention}
+	m := &cluster.Map{Copies: w.copies, Retention: w.retention}
 	for i := range w.nodes {
 		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1", Zone: w.zoneOf(nodeName(i))})
 	}

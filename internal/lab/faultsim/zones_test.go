@@ -14,6 +14,8 @@ import (
 	"example.com/splitpoint/internal/send/uplink"
 )
 
+const zoneCount = 3
+
 var zoneKinds = []kind{
 	{name: "zone alone with the recorders", strike: (*spell).isolateZone},
 	{name: "zone loses power", strike: func(s *spell) { s.losePower(s.hostsOfZone()...) }},
@@ -38,7 +40,7 @@ func (s *schedule) zoneOf(node string) string {
 	if s.seed < firstZoned {
 		return ""
 	}
-	return fmt.Sprint("z", Must(strconv.Atoi(node[1:]))%3)
+	return fmt.Sprint("z", Must(strconv.Atoi(node[1:]))%zoneCount)
 }
 
 // countDomains counts the zones of some nodes or, where there are none, the nodes.

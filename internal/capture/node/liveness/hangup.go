@@ -15,7 +15,7 @@ import (
 )
 
 // A kill closes all of a recorder's connections at once. A proxy may close some, and the recorder gives up those on
-// which it hears nothing. So it has hung up only if most nodes have seen its connections close since any last met it,
+// which it hears nothing. So it has hung up only if most nodes, or all but a zone, have seen its connections close since any last met it,
 // and no node that met it about as lately has been left with an open or silent one.
 // One that is killed soon after its first call may have yet to reach most nodes, so only those that met it count, if they are two or more.
 
@@ -89,22 +89,22 @@ type testimony map[string]sighted
 type sighted struct{ met, closed time.Time }
 
 // showsKill applies the rule above, where so many nodes count.
-func (t testimony) showsKill(nodes int) bool {
+func (t testimony) showsKill(m *cluster.Map, nodes int) bool {
 	var lastMet time.Time
 	for _, s := range t {
 		if s.met.After(lastMet) {
 			lastMet = s.met
 		}
 	}
-	closes := 0
-	for _, s := range t {
+	var witnesses []string
+	for name, s := range t {
 		if s.closed.IsZero() && lastMet.Sub(s.met) <= hangUpWithin {
 			return false
 		} else if !s.closed.IsZero() && lastMet.Sub(s.closed) <= witnessPatience { // as much as answers may be apart
-			closes++
+			witnesses = append(witnesses, name)
 		}
 	}
-	return closes > nodes/2
+	return len(witnesses) > nodes/2 || m.IsQuorum(cluster.Among(m.Nodes, witnesses...))
 }
 
 // WatchHangUps asks the peers about each closing for a while. Later the node that would have objected might have forgotten.
@@ -168,7 +168,7 @@ func (r *Roll) hearWitnesses(ctx context.Context, nodes *client.Client, closings
 		if s.turned == s.first && s.closed-s.first <= protocol.MaxLag { // neither its roll nor a peer's had it before
 			count = min(count, max(len(heard[c]), 2))
 		}
-		if heard[c].showsKill(count) {
+		if heard[c].showsKill(m, count) {
 			r.setHungUp(s, true)
 		}
 	}

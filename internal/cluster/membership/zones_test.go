@@ -1,0 +1,68 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// putInZones gives each node the zone that its letter names.
+func (s *standIns) putInZones(zones string) {
+	Must(Change(s.ctx, s.admin, func(m *cluster.Map) error {
+		for i := range m.Nodes {
+			m.Nodes[i].Zone = zones[i : i+1]
+		}
+		return nil
+	}))
+}
+
+func TestTheMapChangesWithoutTheLargestZoneAndNeverByItAlone(t *testing.T) {
+	for _, c := range []struct {
+		down []string
+		want error
+	}{
+		{[]string{"n0", "n1", "n2"}, nil},
+		{[]string{"n0", "n3"}, nil},
+		{[]string{"n3", "n4"}, ErrNoMajority},
+	} {
+		withStandIns(t, 5, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+			s.putInZones("aaabc")
+			for _, name := range c.down {
+				s.stop[name]()
+			}
+			if _, err := Change(s.ctx, s.admin, Revoke("x")); !errors.Is(err, c.want) {
+				t.Errorf("without %v: got %v, want %v", c.down, err, c.want)
+			}
+		})
+	}
+}
+
+func TestTheMapCallsOldFactsSpreadOnlyOnceEveryNodeHasSettled(t *testing.T) {
+	for name, finish := range map[string]func(*standIns) error{
+		"by waiting": func(s *standIns) error { return AwaitSpread(s.ctx, s.admin, func([]string) {}) },
+		"by a move":  func(s *standIns) error { return s.move(SetCopies(4)) },
+	} {
+		var roomy atomic.Bool
+		withStandIns(t, 6, func(self cluster.Node, status *protocol.NodeStatus) {
+			if self.Name == "n0" && !roomy.Load() {
+				status.Settled, status.Failure = false, "the disk is full"
+			}
+		}, func(s *standIns) {
+			s.putInZones("aabbcc")
+			Check(s.move(SetState("n5", cluster.Draining)))
+			briefly, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+			defer cancel()
+			Equal(t, "the wait runs out", errors.Is(AwaitSpread(briefly, s.admin, func([]string) {}), context.DeadlineExceeded), true)
+			Equal(t, "unspread beside a full node", s.admin.View().Map().Unspread, true)
+			roomy.Store(true)
+			Check(finish(s))
+			Equal(t, "unspread, "+name, s.admin.View().Map().Unspread, false)
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package cluster
+
+import "slices"
+
+// This file says which nodes can be done without. Callers pass the nodes that they haven't heard, and never count them.
+
+// ZoneLevel is the level from which every writer is held to two zones. Recorders of a lower one count nodes.
+const ZoneLevel Level = 1
+
+// CountsZones reports whether the map has zones, and no writer can save in one of them alone.
+func (m *Map) CountsZones() bool {
+	return m.Level >= ZoneLevel && m.Zoned() && slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Zone != "" })
+}
+
+// MaySave reports whether some nodes could save a fact by themselves, under this map.
+func (m *Map) MaySave(nodes []Node) bool {
+	if m.Level < ZoneLevel {
+		return len(nodes) >= m.SaveCount()
+	}
+	var holders Holders
+	for _, n := range nodes {
+		holders.Add(m.Domain(n))
+	}
+	return holders.Save(m)
+}
+
+// MayHoldAlone reports whether a fact that was saved under this map or an earlier one may lie on none but some nodes.
+// The copies that were lost with nodes up to the version mended have been made again.
+func (m *Map) MayHoldAlone(nodes []Node, mended uint64) bool {
+	switch {
+	case mended < m.Lost && !m.lostOnlyBeside(nodes, mended):
+		return len(nodes) > 0
+	case m.Unspread:
+		return len(nodes) >= m.SaveCount()
+	default:
+		return m.MaySave(nodes)
+	}
+}
+
+// lostOnlyBeside reports whether some nodes share a zone with all that were lost after a version, so that other zones have every fact.
+func (m *Map) lostOnlyBeside(nodes []Node, version uint64) bool {
+	if m.LostZone == "" || version < m.LostElsewhere || !m.spansZones() {
+		return false
+	}
+	return !slices.ContainsFunc(nodes, func(n Node) bool { return n.Zone != m.LostZone })
+}
+
+// spansZones reports whether every saved fact has reached two zones.
+func (m *Map) spansZones() bool { return m.CountsZones() && !m.Unspread }
+
+// NoteLoss notes in an edited map that it is about to drop a node without its copies.
+func (m *Map) NoteLoss(n Node) {
+	if n.Zone != m.LostZone {
+		m.LostZone, m.LostElsewhere = n.Zone, m.Lost
+	}
+	if n.Zone == "" || !m.spansZones() {
+		m.LostZone, m.LostElsewhere = "", 0
+	}
+	m.Lost = m.Version
+}
+
+// MayBeAllHomes reports whether a room may have no home but among some nodes.
+func (m *Map) MayBeAllHomes(nodes []Node) bool {
+	zones := map[Domain]bool{}
+	for _, n := range nodes {
+		zones[zoneOf(n)] = true
+	}
+	if m.Zoned() && len(zones) < 3 {
+		return false
+	}
+	return len(nodes) >= m.HomeCount()
+}
+
+// IsQuorum reports whether some of the map's nodes speak for the cluster. Any two sets that do share a node.
+//
+// That takes most of the nodes. Where zones count, all but one zone will do however large it is, and so one zone alone never does.
+func (m *Map) IsQuorum(nodes []Node) bool {
+	most := 2*len(nodes) > len(m.Nodes)
+	if !m.CountsZones() {
+		return most
+	}
+	allButOneZone := !m.MaySave(Without(m.Nodes, Names(nodes)...))
+	return allButOneZone || (most && m.MaySave(nodes))
+}
+
+// Without returns a copy of some nodes that lacks the named ones.
+func Without(nodes []Node, names ...string) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return slices.Contains(names, n.Name) })
+}
+
+// Among returns a copy of some nodes that has only the named ones.
+func Among(nodes []Node, names ...string) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !slices.Contains(names, n.Name) })
+}
+
+// Names lists those of some nodes.
+func Names(nodes []Node) []string {
+	names := make([]string, len(nodes))
+	for i := range nodes {
+		names[i] = nodes[i].Name
+	}
+	return names
+}
