@@ -128,7 +128,6 @@ func plant(config *sim.Config, text string) error {
 			config.Lives = append(config.Lives, sim.Life{Kind: kind, Event: event, Replica: replica, Peer: peer, Back: back})
 		}
 	default:
-		config.Opened = config.Opened || sim.Kind(what) == sim.Drift || sim.Kind(what) == sim.Skipped // or a late start might explain it
 		config.Faults = append(config.Faults, sim.Fault{
 			Kind: sim.Kind(what), Event: event, Replicas: on, Key: options.take("key", ""),
 			Add:  options.take("add", "no") == "" || sim.Kind(what) == sim.Duplicate,

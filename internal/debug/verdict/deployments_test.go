@@ -63,7 +63,6 @@ func newDeployment(seed uint64, withOdd bool) *deployment {
 			d.story = append(d.story, payload)
 		}
 	}
-	openEmpty(running...)
 	work(1)
 	unlucky, migrated := d.loaders[r.IntN(len(d.loaders))], map[*actor]bool{}
 	for _, a := range d.loaders {

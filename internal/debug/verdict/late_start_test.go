@@ -3,7 +3,6 @@ package verdict_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -28,8 +27,8 @@ func openEmpty(actors ...*actor) {
 	}
 }
 
-// In each, b is either at fault, or healthy with one event before its log, of which no record hints.
-func TestASplitWithTheRecordsOfALateStartIsOnlyASuspect(t *testing.T) {
+// In each, b is either at fault, or healthy with one event before its log, of which no record hints but for unequal first hashes.
+func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 	unmentioned := func(b *actor, late bool) {
 		if !late {
 			b.secretly("k+5")
@@ -39,12 +38,20 @@ func TestASplitWithTheRecordsOfALateStartIsOnlyASuspect(t *testing.T) {
 		beginCapture(b)
 	}
 	for want, past := range map[string]func(a, b *actor, late bool){
-		"skipped v:1 on b [cold]": aheadOfItsParent,
-		"drift on b [k] between [0 3]": func(a, b *actor, late bool) {
+		"skipped v:1 on b [cold] [skipped late_start]": func(a, b *actor, late bool) {
+			parent, child := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
+			if late {
+				b.apply(child)
+				beginCapture(b)
+			}
+			b.apply(parent)
+			run(2, "n+1", a, b)
+		},
+		"drift on b [k] between [0 3] [drift late_start]": func(a, b *actor, late bool) {
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"), a.make("k+1"))
 		},
-		"drift [*] between [0 1]": func(a, b *actor, late bool) {
+		"earlier; suspect drift [*] between [0 1]": func(a, b *actor, late bool) {
 			a.whole, b.whole = true, true
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"))
@@ -55,7 +62,7 @@ func TestASplitWithTheRecordsOfALateStartIsOnlyASuspect(t *testing.T) {
 		late, a, b := newPlay()
 		past(a, b, true)
 		sameRecords(t, faulty, late)
-		late.wantDoubts(t, "earlier; suspect "+want)
+		Equal(t, "the answer", late.readings(t), want)
 	}
 }
 
@@ -83,16 +90,19 @@ func TestWhatRulesOutALateStart(t *testing.T) {
 
 // The peer's log ends before the record that shows the drift, so no pass finds that.
 func TestALoneDriftPassesTheGate(t *testing.T) {
-	for opens, want := range map[bool]string{false: "earlier; suspect drift on b [k] between [0 3]", true: "drift on b [k] between [1 4]"} {
+	for change, want := range map[string]string{
+		"k+0": "earlier; suspect drift on b [k] between [0 3]",
+		"k+1": "drift on b [k] between [0 3]", // no event leaves that value
+	} {
 		p, a, b := newPlay()
-		if opens {
-			openEmpty(b)
-		}
-		b.secretly("k+5")
+		first := b.make("k+5")
+		beginCapture(b)
+		b.secretly(change)
 		b.apply(a.make("n+1"), a.make("n+1"))
+		a.apply(first)
 		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"})
 		report := Must(verdict.LoneDrift(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}, b.end(), a.end(), false))
-		Equal(t, "the answer", doubts(report), want)
+		Equal(t, "after "+change, doubts(report), want)
 	}
 }
 
@@ -132,26 +142,4 @@ func TestLogsThatFindAValueAgreeOnlyAfterChecks(t *testing.T) {
 	equal.want(t, "earlier")
 	checkAll(a, b)
 	equal.want(t, "agree")
-}
-
-// aheadOfItsParent has b either skip an event, or apply it before its log begins, and its parent after that.
-func aheadOfItsParent(a, b *actor, late bool) {
-	first, parent, child := a.make("n+1"), a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
-	if late {
-		b.apply(child)
-		beginCapture(b)
-	}
-	b.apply(first, parent)
-	run(2, "n+1", a, b)
-}
-
-func TestASkipLongAfterTheStartHasTheRecordsOfAVeryLateParent(t *testing.T) {
-	past := func(late bool) *play {
-		p, a, b := newPlay()
-		aheadOfItsParent(a, b, late)
-		p.spaceOut(time.Minute)
-		return p
-	}
-	sameRecords(t, past(false), past(true))
-	Equal(t, "the answer", past(true).readings(t), "skipped v:1 on b [cold] [skipped late_start]")
 }

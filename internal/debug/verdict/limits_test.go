@@ -171,7 +171,7 @@ func TestASweptRoomIsNotReadAgainForASkippedFirstEvent(t *testing.T) {
 	unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
 	swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
-	if Equal(t, "the answer", doubts(swept), "earlier; suspect skipped a:1 on b [cold]"); swept.BytesRead > unswept.BytesRead/2 {
+	if Equal(t, "the answer", gist(swept), "skipped a:1 on b [cold]"); swept.BytesRead > unswept.BytesRead/2 {
 		t.Errorf("it read %d bytes, and %d unswept", swept.BytesRead, unswept.BytesRead)
 	}
 }

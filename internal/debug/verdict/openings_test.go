@@ -76,11 +76,10 @@ func TestAMatchProvesASkipAmongALateLogsFirstRecords(t *testing.T) {
 
 func TestABusyOpeningRefusesNoLaterDrift(t *testing.T) {
 	p, a, b := newPlay()
-	openEmpty(a, b)
 	run(2000, "n+1", a, b)
 	a.make("n+0")
 	run(3000, "n+1", a, b)
 	b.secretly("k=7")
 	run(1, "k+1", a, b)
-	p.wantDoubts(t, "drift on b [k] between [1 5002]")
+	p.wantDoubts(t, "drift on b [k] between [0 5001]")
 }

@@ -9,10 +9,10 @@ import (
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
+// What b lacks follows what it has, so the search of its start needn't look up an event for each origin, and reach its limit.
 func TestADriftIsNamedInALogThatIsBehindOnManyOrigins(t *testing.T) {
 	const origins = 1500
 	p, a, b := newPlay()
-	openEmpty(a, b)
 	b.apply(a.make("x=1"))
 	for i := range origins {
 		b.apply(a.makeAs(fmt.Sprint("u", i), "x+1"))

@@ -36,7 +36,7 @@ func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
-	if proved, err := provesAny(found, s.showsTheLack, s.cameAfterOpening); proved || err != nil {
+	if proved, err := provesAny(found, s.showsTheLack, s.cameLater); proved || err != nil {
 		return nil, err
 	}
 	return s.refuseFor(found.ID), nil
@@ -86,12 +86,23 @@ func (f *findings) startsUnder(found *finding) (searches []*startSearch) {
 	return searches
 }
 
-// doubtEmpty refuses a drift unless a hash or a cut vouches for the log's start. An event that no log mentions may have left any value.
+// doubtEmpty refuses a drift if no hash vouches for the log's start, and either the room had a state or a known event would explain it.
 func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
-	if proved, err := provesAny(drift, s.hashShowsEmptyStart, s.cutShowsEmptyStart); proved || err != nil {
+	if proved, err := s.hashShowsEmptyStart(drift); proved || err != nil {
 		return nil, err
 	}
-	return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
+	held, err := s.roomHadAState()
+	if err != nil {
+		return nil, err
+	} else if held || drift.Kind == judge.UnequalStart { // one of the two didn't begin empty
+		return s.refuse("replica %q may not have been empty when its log began", s.root.Begins.Replica), nil
+	}
+	s.limit = "" // only the next search's can refuse
+	id, err := s.mayHaveHad(drift)
+	if id.Seq == 0 || err != nil {
+		return nil, err
+	}
+	return s.refuseFor(id), nil
 }
 
 // sourceBeganEmpty is the premise of a drift that only a snapshot's hash shows, if that is the first hash of its source's state.
@@ -157,9 +168,11 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
 		return false, err
 	}
-	if err := s.captureAfterOpening(); err != nil {
+	opening, err := s.captureAfterOpening()
+	if err != nil {
 		return false, err
 	}
+	s.captured = s.captured.Without(opening.mayBeRepeats())
 	follows, err := s.descends(e)
 	return !follows, err
 }
@@ -268,7 +281,7 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
 		return nil, err
 	}
-	if occupied, err := s.findsAValue(e.pos); !occupied || err != nil {
+	if occupied, err := f.findsAValue(s.root, e.pos); !occupied || err != nil {
 		return nil, err
 	}
 	return earlier("replica %q finds a value that its log didn't write, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica), nil

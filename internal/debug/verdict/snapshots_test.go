@@ -96,7 +96,6 @@ func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
 		named, except, sourceGetsIt, relayed := way&1 != 0, way&2 != 0, way&4 != 0, way&8 != 0
 		t.Run(fmt.Sprintf("from %v, except %v, the source gets it %v, relayed %v", named, except, sourceGetsIt, relayed), func(t *testing.T) {
 			p, a, b := newPlay()
-			openEmpty(a, b)
 			run(5, "n+1", a, b)
 			parent, child := a.make("k+1"), a.make("j+1")
 			b.apply(child)
@@ -132,7 +131,6 @@ func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 	for _, form := range []string{"state", "hash"} {
 		past := func(atSource, atLoader string, afterwards func(a, b, c *actor)) (*play, *actor, *actor) {
 			p, a, b := newPlay()
-			openEmpty(a)
 			c := p.cast("c")
 			run(1, "k+1", a, c)
 			a.secretly(atSource)

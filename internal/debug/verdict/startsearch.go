@@ -73,23 +73,71 @@ func (s *startSearch) restoreLackedIt(skip *finding) (bool, error) {
 	return err == nil && !first.Cut.Has(s.origins.Dot(skip.ID)), err
 }
 
-// cameAfterOpening reports whether no record hints at a late start, and a skipped event descends from one that the lineage applied
-// past its first seconds. That leaves only an event which came before the log, and ahead of its ancestor by more than a hole's grace.
-func (s *startSearch) cameAfterOpening(skip *finding) (bool, error) {
+// cameLater reports whether no record hints at a late start, and a skipped event descends from one that the lineage has a record of.
+// That leaves only an event which came before the log, and ahead of its ancestor.
+func (s *startSearch) cameLater(skip *finding) (bool, error) {
 	event, err := s.retained(skip.At[1-skip.Side])
 	if event == nil || event.Kind != history.Event {
 		return false, err
 	}
-	if held, err := s.showsAState(s.root); held || err != nil {
+	if hinted, err := s.hintsAtLateStart(skip); hinted || err != nil {
 		return false, err
 	}
-	if empty, err := s.othersBeginEmpty(); !empty || err != nil {
+	opening, err := s.readOpening()
+	if err != nil {
 		return false, err
 	}
-	if err := s.captureAfterOpening(); err != nil {
+	last, err := s.extent.At(skip.Shown()).Last()
+	if err != nil {
 		return false, err
 	}
+	s.captured, s.early, s.follows = last.Cut.Without(opening.mayBeRepeats()), nil, nil
 	return s.descends(event)
+}
+
+// hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
+func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
+	if held, err := s.roomHadAState(); held || err != nil {
+		return held, err
+	}
+	for _, found := range s.all { // a value that no earlier event could have left is a drift, and no hint
+		if !s.goesBackToTheStart(found, nil) {
+			continue
+		}
+		if doubt, err := s.beganEmpty(found); doubt != nil || err != nil {
+			return true, err
+		}
+	}
+	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
+		return true, err
+	}
+	if marked, err := s.beganWith(skip.Keys, skip.At[1-skip.Side]); marked || err != nil {
+		return marked, err
+	}
+	return s.opensAfterAnUnprovedSkip()
+}
+
+// opensAfterAnUnprovedSkip reports whether some log's first record follows an event that it lacks, and no value shows
+// that the replica lacked it. Capture may then have begun in a running room, on the other replicas too.
+func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
+	for _, found := range s.all {
+		if found.Kind != judge.Skip {
+			continue
+		}
+		root := s.unstarted(found.Shown())
+		if root == nil || found.Shown() != root.Place(root.FirstRecord()) {
+			continue
+		}
+		proofs := []startProof{s.valuesShowTheLack}
+		if root != s.root {
+			other := s.searchStart(found.Shown())
+			proofs = []startProof{other.valuesShowTheLack, other.hashShowsEmptyStart}
+		}
+		if proved, err := provesAny(found, proofs...); !proved || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
@@ -290,53 +338,30 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 	return false, nil
 }
 
-// cutShowsEmptyStart reports whether the cut of the root's first check has only events that its log holds,
-// and no other log shows that the room had a state before its first event.
-func (s *startSearch) cutShowsEmptyStart(*finding) (bool, error) {
-	check, _, err := s.firstHash()
-	if check == nil || s.root.Attached {
-		return false, err
-	}
-	stated, err := history.ReadCut(s.origins, check.Extra.Cut)
-	if err != nil {
-		return false, err
-	}
-	recorded, err := s.root.Log.ProgressAt(check.Pos - 1)
-	if err != nil || stated.Size() == 0 || !recorded.Cut.Contains(stated) {
-		return false, err
-	}
-	if occupied, err := s.findsAValue(s.root.End); occupied || err != nil { // a record may then be of an event that came again
-		return false, err
-	}
-	return s.othersBeginEmpty()
-}
-
-// othersBeginEmpty reports whether no other log's first records show a state from before them.
-func (s *startSearch) othersBeginEmpty() (bool, error) {
-	for _, life := range s.extent.Lives {
-		if life.Source != nil || life.Log == s.root.Log {
+// roomHadAState reports whether some log's first records show a state from before them. Then any log with no opening restore may have had one.
+func (f *findings) roomHadAState() (bool, error) {
+	for _, life := range f.extent.Lives {
+		if life.Source != nil {
 			continue
 		}
-		if held, err := s.showsAState(life); held || err != nil {
-			return false, err
+		if held, err := f.showsAState(life); held || err != nil {
+			return held, err
 		}
 	}
-	return true, nil
+	return false, nil
 }
 
-// showsAState reports whether a root's first records show that it didn't begin empty.
 func (f *findings) showsAState(root *lineage.Life) (bool, error) {
-	if root.Blind() {
+	switch {
+	case root.Attached:
 		return true, nil
-	} else if root.Start != timeline.Born {
-		restore, err := f.extent.Entry(root.Begins)
-		return err == nil && restore.Extra.State != history.StateHash{}, err
+	case root.Start == timeline.Born:
+		return f.findsAValue(root, root.End)
+	case root.Start != timeline.Restored || root.Base > 1:
+		return false, nil
 	}
-	s := &startSearch{findings: f, root: root, life: root}
-	if check, fits, err := s.firstHash(); check != nil || err != nil {
-		return !fits, err
-	}
-	return s.findsAValue(s.root.End)
+	restore, err := f.extent.Entry(root.Begins)
+	return err == nil && (root.Restored() || restore.Extra.State != history.StateHash{}), err
 }
 
 // firstHash returns the first check of keys among the root's first records, or nil, and whether it fits an empty start.
@@ -357,40 +382,88 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 	return err == nil && !stated.Whole() && running.State == stated.Extra.State, err
 }
 
-// findsAValue reports whether one of the root's first records finds a key written that none of them wrote, before any hash of its state.
-func (s *startSearch) findsAValue(through history.Pos) (bool, error) {
+// findsAValue reports whether one of a root's first records finds a key written that none of them wrote, before any hash of its state.
+// It leaves a value to the judge if another log finds none there, since that is a drift or a difference.
+func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
 	given := map[string]bool{}
-	for e, err := range s.root.Log.Scan(1, min(through, firstRecords)) {
+	for e, err := range root.Log.Scan(1, min(through, firstRecords)) {
 		if err != nil || givesWholeState(e) {
 			return false, err
 		}
 		for _, c := range e.Changes {
-			if !given[c.Key] && hashFound(e, c.Key) != 0 {
-				return true, nil
-			}
+			unwritten := !given[c.Key] && hashFound(e, c.Key) != 0
 			given[c.Key] = true
+			if !unwritten {
+				continue
+			}
+			if absent, err := f.absentElsewhere(e, c.Key); !absent || err != nil {
+				return err == nil, err
+			}
 		}
 	}
 	return false, nil
 }
 
-// captureAfterOpening takes for captured all that the life applies but its early events.
-func (s *startSearch) captureAfterOpening() error {
-	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
-	if err != nil {
-		return err
-	}
-	s.early = history.NewCut(s.origins)
-	for _, e := range records {
-		if e.Kind == history.Event && timeOf(e).Sub(timeOf(records[0])) < holeGrace {
-			s.early.Add(e.Dot)
+// absentElsewhere reports whether another log's record of an event finds a key absent.
+func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error) {
+	for other, err := range f.recordsOf(own.Dot) {
+		if err != nil || other.Change(key) != nil && hashFound(other, key) == 0 {
+			return err == nil, err
 		}
+	}
+	return false, nil
+}
+
+// opening is what a root's first records show.
+type opening struct {
+	early *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
+	idle  []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+}
+
+// mayBeRepeats returns the idle records' events. They may be from before the log, and so may their descendants.
+func (o opening) mayBeRepeats() *history.Cut {
+	events := history.NewCut(o.early.Origins())
+	for _, e := range o.idle {
+		events.Add(e.Dot)
+	}
+	return events
+}
+
+func (s *startSearch) readOpening() (opening, error) {
+	o, applied, beganWith := opening{early: history.NewCut(s.origins)}, history.NewCut(s.origins), map[string]bool{}
+	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
+	for _, e := range records {
+		inherited := false
+		for _, c := range e.Changes {
+			if _, used := beganWith[c.Key]; !used {
+				beganWith[c.Key] = hashFound(e, c.Key) != 0
+			}
+			inherited = inherited || beganWith[c.Key]
+		}
+		if e.Kind != history.Event || !applied.Add(e.Dot) {
+			continue
+		}
+		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {
+			o.early.Add(e.Dot)
+		}
+		if inherited && !e.Changed() {
+			o.idle = append(o.idle, e)
+		}
+	}
+	return o, err
+}
+
+// captureAfterOpening takes for captured all that the life applies but its early events.
+func (s *startSearch) captureAfterOpening() (opening, error) {
+	o, err := s.readOpening()
+	if err != nil {
+		return o, err
 	}
 	last, err := s.life.Last()
 	if err == nil {
-		s.captured, s.follows = last.Cut.Without(s.early), nil
+		s.captured, s.early, s.follows = last.Cut.Without(o.early), o.early, nil
 	}
-	return err
+	return o, err
 }
 
 // parentsOf lists an event's parents, with its origin's previous event.

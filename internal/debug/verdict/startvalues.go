@@ -1,18 +1,140 @@
 package verdict
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// This file asks whether events from before a log began could have left a value that it finds.
+// This file asks whether events from before a log began could have left what looks like a drift from the empty state.
 
-// startStates is how many values that search follows.
+// startStates is how many values, or hashes, that search follows.
 const startStates = 1 << 10
+
+// mayHaveHad returns an event that would help explain a drift, had the replica applied it before its log began, or nothing.
+func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
+	events, unread, err := s.mayPrecede()
+	if unread.Seq != 0 || err != nil {
+		return unread, err
+	}
+	if life := s.extent.At(drift.Shown()); drift.Kind == judge.Drift && life.Source != nil && life.Root() == s.root {
+		first, err := life.First() // a restore's cut would have them
+		if err != nil {
+			return history.ID{}, err
+		}
+		events = slices.DeleteFunc(events, func(e *timeline.Entry) bool { return !first.Cut.Has(e.Dot) })
+	}
+	if len(drift.Keys) > 0 {
+		events = slices.DeleteFunc(events, func(e *timeline.Entry) bool { return !touches(e, drift.Keys) })
+	}
+	if len(events) == 0 {
+		return history.ID{}, nil
+	}
+	var explained bool
+	if replayable := drift.Kind == judge.Drift && !events[0].Whole(); replayable {
+		explained, err = s.couldLeave(events, drift)
+	} else {
+		events, err = s.withoutRefuted(events, drift)
+		explained = len(events) > 0
+	}
+	if !explained || err != nil {
+		return history.ID{}, err
+	}
+	return s.origins.ID(events[0].Dot), nil
+}
+
+// mayPrecede returns records of the events that may precede the log: they have no captured ancestor, and either never
+// come, or change nothing when they do. It gives up at one that can't be read, and returns that as unread.
+func (s *startSearch) mayPrecede() (events []*timeline.Entry, unread history.ID, _ error) {
+	opening, err := s.captureAfterOpening()
+	if err != nil {
+		return nil, unread, err
+	}
+	events = slices.DeleteFunc(opening.idle, func(e *timeline.Entry) bool { return slices.ContainsFunc(parentsOf(e), s.captured.Has) })
+	applied := s.captured.Union(opening.early)
+	firsts, heard, err := s.firstLacked(applied)
+	if err != nil {
+		return nil, unread, err
+	}
+	for _, first := range firsts {
+		for dot := s.origins.Dot(first); !s.captured.Has(dot); dot.Seq++ {
+			if opening.early.Has(dot) { // it may have come late, after its origin's next
+				continue
+			}
+			follows, err := s.followsStart(dot)
+			if err != nil || s.limit != "" {
+				return nil, s.origins.ID(dot), err
+			} else if follows {
+				break
+			}
+			event, err := s.recordOf(dot)
+			if err != nil || event == nil && heard.Has(dot) {
+				return nil, s.origins.ID(dot), err
+			} else if event == nil { // the origin's events end here
+				break
+			}
+			events = append(events, event)
+		}
+	}
+	return events, unread, nil
+}
+
+// firstLacked lists each origin's first event that the life never applies, of those that were around by the life's end.
+// Heard has the events that its records mention.
+func (s *startSearch) firstLacked(applied *history.Cut) (firsts []history.ID, heard *history.Cut, _ error) {
+	heard = applied.Filled()
+	if check, _, err := s.firstHash(); err != nil {
+		return nil, nil, err
+	} else if check != nil {
+		claimed, err := history.ReadCut(s.origins, check.Extra.Cut)
+		if err != nil {
+			return nil, nil, err
+		}
+		heard = heard.Union(claimed)
+	}
+	around, inUse := heard, slices.ContainsFunc(s.inUse, func(e *end) bool { return e.life.Begins == s.life.Begins })
+	for _, e := range s.inUse {
+		life, pos := e.life, e.life.End
+		if !inUse {
+			life, pos = e.near(heard.Size())
+		}
+		there, err := life.Log.ProgressAt(pos)
+		if err != nil {
+			return nil, nil, err
+		}
+		around = around.Union(there.Cut)
+	}
+	for first := range around.Without(applied).Firsts() {
+		firsts = append(firsts, s.origins.ID(first))
+	}
+	slices.SortFunc(firsts, history.ID.Compare)
+	return firsts, heard, nil
+}
+
+// withoutRefuted stands in for couldLeave where replay has nothing to go by. It drops the events that the root's records speak against.
+func (s *startSearch) withoutRefuted(events []*timeline.Entry, drift *finding) ([]*timeline.Entry, error) {
+	uses, err := firstUses(s.root, keysOf(events))
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.root.Last()
+	if err != nil {
+		return nil, err
+	}
+	foundAbsent := func(c history.Change) bool {
+		return len(c.After) > 0 && uses[c.Key] != nil && hashFound(uses[c.Key], c.Key) == 0
+	}
+	return slices.DeleteFunc(events, func(e *timeline.Entry) bool {
+		onlyHashes := drift.Kind == judge.OwnDrift || e.Whole() // so no value hints that it came ahead of its parent
+		return slices.ContainsFunc(e.Changes, foundAbsent) || onlyHashes && slices.ContainsFunc(parentsOf(e), last.Cut.Has)
+	}), nil
+}
 
 func keysOf(events []*timeline.Entry) (keys []string) {
 	for _, e := range events {
@@ -22,6 +144,30 @@ func keysOf(events []*timeline.Entry) (keys []string) {
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
+}
+
+// couldLeave reports whether some choice among events, applied to the empty state, adds to its hash just what a drift did.
+func (s *startSearch) couldLeave(events []*timeline.Entry, drift *finding) (bool, error) {
+	keys := drift.Keys
+	if len(keys) == 0 {
+		keys = keysOf(events)
+	}
+	sums := map[uint64]bool{0: true}
+	for _, key := range keys {
+		values, complete, err := s.reachable(events, key)
+		if err != nil {
+			return false, err
+		} else if !complete || len(sums)*len(values) > startStates {
+			s.limit += fmt.Sprintf(", as far as replay of %d states shows", startStates)
+			return true, nil
+		}
+		for _, sum := range slices.Collect(maps.Keys(sums)) {
+			for value := range values {
+				sums[sum+lineage.Hash(key, []byte(value))] = true
+			}
+		}
+	}
+	return sums[drift.Change], nil
 }
 
 // reachable returns the values that a choice among some events can leave in a key that was absent, and whether replay found them all.

@@ -45,7 +45,6 @@ type Config struct {
 	Repeats float64 // the share of deliveries that come again and change nothing
 
 	CheckEvery uint64 // each replica checks its whole state after so many events; never
-	Opened     bool   // each log begins with a check, which proves that its replica began empty
 	Listed     bool   // restores and checks list the state, besides its hash
 
 	Partitions []Partition

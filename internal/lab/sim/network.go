@@ -306,12 +306,6 @@ func (n *network) deliver(r int, now time.Duration, e *event) {
 // record adds a step that takes a position.
 func (n *network) record(s step) history.Pos {
 	p := &n.peers[s.replica]
-	if n.config.Opened && p.pos == 0 && s.action == apply {
-		clock := p.clock
-		p.clock = Clock{}
-		n.record(step{replica: s.replica, action: check})
-		p.clock = clock
-	}
 	p.pos++
 	s.pos, s.time, s.cut = p.pos, p.time, p.clock
 	n.steps = append(n.steps, s)
