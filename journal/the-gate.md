@@ -63,7 +63,7 @@ In busy rooms the search for ancestors ran into its limit inside the log's first
 
 ## What is left
 
-- The rules above on hints at a late start have given way to [proofs of an empty one](proving-a-start.md), which says what those leave.
+- With no opening restore and no sign of a late start, a skip or a drift gets both readings. [Proving a start](proving-a-start.md) has the rules that replace some of those above, and why it isn't refused.
 - Two replicas of one build can outvote a third's opening snapshot, which is then named for a drift (`late_with_restores/two_builds` 82000022).
 - In about 1 late room of 500, two ways of asking give different refusals.
 - No search reads more than 4,096 records of a log, 1,024 ancestors or 1,024 replayed states.

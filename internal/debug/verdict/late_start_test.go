@@ -90,19 +90,16 @@ func TestWhatRulesOutALateStart(t *testing.T) {
 
 // The peer's log ends before the record that shows the drift, so no pass finds that.
 func TestALoneDriftPassesTheGate(t *testing.T) {
-	for change, want := range map[string]string{
-		"k+0": "earlier; suspect drift on b [k] between [0 3]",
-		"k+1": "drift on b [k] between [0 3]", // no event leaves that value
-	} {
+	for opens, want := range map[bool]string{false: "earlier; suspect drift on b [k] between [0 3]", true: "drift on b [k] between [1 4]"} {
 		p, a, b := newPlay()
-		first := b.make("k+5")
-		beginCapture(b)
-		b.secretly(change)
+		if opens {
+			openEmpty(b)
+		}
+		b.secretly("k+5")
 		b.apply(a.make("n+1"), a.make("n+1"))
-		a.apply(first)
 		b.apply(deed{id: history.ID{Origin: "u", Seq: 1}, payload: "k+1"})
 		report := Must(verdict.LoneDrift(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}, b.end(), a.end(), false))
-		Equal(t, "after "+change, doubts(report), want)
+		Equal(t, "the answer", doubts(report), want)
 	}
 }
 
