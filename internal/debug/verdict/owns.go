@@ -133,15 +133,10 @@ func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
 }
 
 // noVoterDrifted is the premise of a replica that others outvote by their own hashes. Their later records may show that they
-// are the ones that drifted, and the pass finds that only once the outvoted replica has those events too.
+// are the ones that drifted, and the pass finds that only if the outvoted replica has those events too, and hasn't drifted alike by then.
 func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
-	accused := f.extent.At(found.blamed)
-	if found.Kind != judge.OwnDrift || accused == nil {
+	if found.Kind != judge.OwnDrift || f.extent.At(found.blamed) == nil {
 		return nil, nil
-	}
-	reached, err := accused.Reached()
-	if err != nil {
-		return nil, err
 	}
 	for _, side := range orderedSides(found) {
 		voter := side.At[side.index]
@@ -151,8 +146,8 @@ func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
 		shown, err := f.driftAcross(voter)
 		if err != nil {
 			return nil, err
-		} else if shown != nil && (shown.Kind != history.Event || !reached.Cut.Has(shown.Dot)) {
-			return undecided("replica %q is outvoted by %q, whose position %d shows a drift that may be why: ask again once it has caught up",
+		} else if shown != nil {
+			return undecided("replica %q is outvoted by %q, whose position %d shows a drift that may be why: if the first is behind, ask again once it has caught up",
 				found.blamed.Replica, voter.Replica, shown.Pos), nil
 		}
 	}
@@ -166,7 +161,11 @@ func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error
 		return nil, nil
 	}
 	state, givenSince := lineage.State{Values: map[string]uint64{}}, map[string]bool{}
-	for e, err := range life.Log.Scan(max(life.FirstRecord(), at.Pos-min(at.Pos, firstRecords)), min(life.Stop, at.Pos+firstRecords)) {
+	from := max(life.FirstRecord(), at.Pos-min(at.Pos, firstRecords))
+	if life.Source == nil && from == life.FirstRecord() { // then a key that no record has given may be known to be absent
+		state = *f.extent.Beginning(at)
+	}
+	for e, err := range life.Log.Scan(from, min(life.Stop, at.Pos+firstRecords)) {
 		if err != nil {
 			return nil, err
 		}
