@@ -33,12 +33,13 @@ The options that weren't taken were weighed, not built, unless a figure is given
 | p99 to `agree` at a live end | 0.9 s, of only 27 | 2.5 s | 3.0 s | 500 ms |
 | Longest refusal, in any room | 19.8 s | 17.0 s | 16.4 s | 11 s |
 
-An earlier workload had cfadaba post falsely. This one hasn't shown that.
+A fourth run, at 4878140f, got less of the machine: no wrong answer, but only 92.9% of the guide's pages, with a p99 of 23 s. An earlier workload had cfadaba post falsely. This one hasn't shown that.
 
 ## What it found
 
 - [A killed replica stayed in use](bugs/killed-replica-stays-in-use.md), which made one answer wrong. Fixed.
 - After a restore by hash, a key drifted before its first record. The page's true hash was then "nowhere in a history that is whole". The search tries the other lineages' first values: `TestAHashIsFoundPastADriftThatOnlyAnotherLineageShows`.
+- **Open.** In one small day at 962971c4, a post said `healed: true` in a room that a sick server held, and whose replicas had never been alike since the fault. The test then kept no export, and twelve more days didn't repeat it. A run that no node knew is the likely cause.
 - A sweeper that had been started with the wrong reducer by mistake failed the run with five false posts, so the judge does catch them.
 
 ## The misses
@@ -61,5 +62,5 @@ The sweeper took a whole core and fell up to two minutes behind, so 2 to 6% of t
 
 ## What failed
 
-- The judge first read the listing 30 s after the last fault, and then once the sweeper's lag had passed it. Both left late posts unchecked.
+- The judge first read the listing 30 s after the last fault, and then once the sweeper's lag had passed it. Both left late posts unchecked: the lag leaves out rooms whose visit has lasted 30 s, and a starved sweeper had up to 26.
 - Nodes built with the race detector couldn't save even 300 records a second on that machine, and the deploy went on adding servers whose predecessors couldn't close. It replaces at most a quarter at once.

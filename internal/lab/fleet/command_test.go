@@ -62,9 +62,11 @@ func liveASmallDay(t *testing.T, mode string, flags ...string) (grades map[fleet
 // How many are refused depends on the machine's speed, so this asks only that not all are.
 func TestADayHasNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	if grades, exit, text := liveASmallDay(t, honest); exit != 0 || grades[fleet.Right] == 0 {
-		t.Errorf("exit code %d\n%s", exit, text)
+	missed := Must(os.MkdirTemp("", "splitpoint-missed-")) // a day's timing never repeats, so a failure keeps it
+	if grades, exit, text := liveASmallDay(t, honest, "--export-missed", missed); exit != 0 || grades[fleet.Right] == 0 {
+		t.Fatalf("exit code %d; the misses are in %s\n%s", exit, missed, text)
 	}
+	Check(os.RemoveAll(missed))
 }
 
 func TestAProgramThatAlwaysAgreesFailsTheDay(t *testing.T) {
