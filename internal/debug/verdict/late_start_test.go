@@ -76,7 +76,7 @@ func TestWhatRulesOutALateStart(t *testing.T) {
 		a.makeAs("v", "cold+1")
 		run(2, "n+1", a, b)
 		proof(a, b)
-		t.Run(name, func(t *testing.T) { p.wantDoubts(t, "skipped v:1 on b [cold]") })
+		Equal(t, name, p.readings(t), "skipped v:1 on b [cold] []")
 	}
 	for _, kind := range []string{"restore", "check"} {
 		p, a, b := newPlay()
@@ -84,7 +84,7 @@ func TestWhatRulesOutALateStart(t *testing.T) {
 		run(1, "n+1", a, b)
 		b.secretly("k+5")
 		run(1, "k+1", a, b)
-		Equal(t, "a drift after a "+kind, ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+		Equal(t, "a drift after a "+kind, len(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit.Readings), 0)
 	}
 }
 

@@ -65,7 +65,9 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		"a skip follows an opening restore": {
 			room: []acts{{open, x1, x2}, {open, x2}}, report: refused(source.Earlier, skipOf(x1)), class: needless + "earlier",
 		},
-		"a skip follows its own ancestor": {room: []acts{{x1, x2, x3}, {x1, x3}}, report: refused(source.Earlier, skipOf(x2))},
+		"a skip follows its own ancestor": {
+			room: []acts{{x1, x2, x3}, {x1, x3}}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",
+		},
 		"a check shows that the skipper began empty": {
 			room: []acts{{x1, x2, x3}, {x1, x3, check}}, report: refused(source.Earlier, skipOf(x2)), class: needless + "earlier",
 		},

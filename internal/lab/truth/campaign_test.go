@@ -405,7 +405,7 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	}
 	if !same {
 		failed = fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
-		failed.Miss = got.Outcome == verdict.Refused || want.Suspect != nil // of other records, so it contradicts nothing
+		failed.Miss = got.Outcome == verdict.Refused // of other records, so it contradicts nothing
 	}
 	return failed
 }

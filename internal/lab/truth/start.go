@@ -138,10 +138,12 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 		hash := h.firstHash(l)
 		explained := hash != nil && !slices.ContainsFunc(l.faults, func(drift *fault) bool { return drift.shown == hash })
 		shown := explained || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
-		return *suspect.ID == h.events[f.event].id && !l.opensWithARestore() && !shown
-	case verdict.Drift: // unless an earlier record gives the key, or a hash
-		byTheFirstHash := f.shown == h.firstHash(l) && (f.hashed() || !h.gives(l.steps[:f.step], f.keys[0]))
-		return !l.opensWithARestore() && (f.atStart || byTheFirstHash)
+		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
+	case verdict.Drift: // if that event would explain the first that is seen of the key
+		return slices.ContainsFunc(h.events, func(e *event) bool {
+			explains := f.atStart && e.moments[0].Record.Change(f.keys[0]) != nil || f.hashed() && f.shown == h.firstHash(l)
+			return explains && h.mayHaveHad(l, h.numbers[e.id])
+		})
 	default:
 		return false
 	}
@@ -153,6 +155,11 @@ func (h *hearing) opensUnequal(f *fault) bool {
 	before := lastRecord(f.planted.Prev)
 	opening := before != nil && isRestore(before) && h.cut(before).empty()
 	return opening && slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 && h.cut(m).empty() })
+}
+
+// mayHaveHad reports whether a lineage has no opening restore, and no record of an event or of any of its ancestors.
+func (h *hearing) mayHaveHad(l *lineage, e int) bool {
+	return !l.opensWithARestore() && !l.held.has(e) && !h.ancestors(e).meets(l.held)
 }
 
 func (l *lineage) opensWithARestore() bool {
