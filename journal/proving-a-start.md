@@ -21,7 +21,7 @@ Four more rules end false agreements and ranks. Each has its shrunk room in `Tes
 | Rule | Seeds |
 | --- | --- |
 | A log that finds a value which it didn't write, and no peer finds absent, gets no `agree` without a hash. | 97000211, 97000077 |
-| Nor does one that ignored an event, if another log applied that and was left with other values. | 110000028 |
+| Nor does one that ignored an event, if another log's record of that leaves other values. | 110000028, 72000022 |
 | The last own hashes are compared although only one side has heard of some uncaptured event. | 97000243 |
 | Ancestors that a late log lacks, and a whole one holds, may be skips, unless the two first find their keys alike. | 97000263 |
 

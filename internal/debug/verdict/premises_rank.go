@@ -53,7 +53,7 @@ func (f *findings) doubtIgnored(matters func(pass.IgnoredEvent) (bool, error)) (
 	return nil, nil
 }
 
-// lacksItsEffect reports whether another log applies an ignored event, and leaves other values than the ignoring record found.
+// lacksItsEffect reports whether another record of an ignored event leaves other values than the ignoring record found.
 func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
 	own, err := f.retained(ignored.At)
 	if own == nil {
@@ -64,7 +64,7 @@ func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
 			return false, err
 		}
 		differs := func(c history.Change) bool { return other.Change(c.Key) != nil && !sameValue(own, other, c.Key) }
-		if other.Changed() && slices.ContainsFunc(own.Changes, differs) {
+		if slices.ContainsFunc(own.Changes, differs) {
 			return true, nil
 		}
 	}
