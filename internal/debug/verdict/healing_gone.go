@@ -84,10 +84,23 @@ func (f *findings) clearByDescent(e *end, found *finding) bool {
 	}
 	return f.placed(e, found) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 		if !s.incident.Healed() {
-			return f.endsDamaged(e, found, s)
+			return f.endsDamaged(e, found, s) || f.stillOpposed(e, found, s)
 		}
 		wasWrong := func(side int) bool { return s.side != 1-side && f.holds(e, s.incident, side) }
 		return (wasWrong(0) || wasWrong(1)) && f.matchMayDeceive(s)
+	})
+}
+
+// stillOpposed reports whether a lineage on a sighting's wrong side still differs by it from one in use that has the same events.
+// To have been equal with a third proves nothing then, since that may have come to be wrong alike.
+func (f *findings) stillOpposed(e *end, found *finding, s sighting) bool {
+	return f.unmended(found, s) && slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
+		return f.holds(e, s.incident, side) && slices.ContainsFunc(f.inUse, func(other *end) bool {
+			_, failed := f.cutOf(e)
+			_, err := f.cutOf(other)
+			unread := failed != nil || err != nil // nothing unread heals
+			return f.holds(other, s.incident, 1-side) && (unread || level(e, other))
+		})
 	})
 }
 

@@ -1,0 +1,51 @@
+# Proofs of healing
+
+## The problem
+
+A wrong `healed` was the largest kind among the [campaign's](wider-campaign.md) 35 wrong answers in 20,100 rooms. Most were in listings, which show later splits that a report never names. [Earlier rules](unknown-healing.md) had carved `null` out of `true` and `false` a case at a time.
+
+The nine seeds shrank to rooms of a dozen records. Most shared one assumption: that the two lineages which showed a split say all there is to say about it. They don't if a third has an unknown start, if their match was none, or if a skip's keys weren't all known.
+
+## The choice
+
+`healing` gives an answer only with a proof, to reports and listings alike.
+
+| Answer | Takes | Proofs |
+| --- | --- | --- |
+| `true` | One for each lineage in use | By descent, by its state, or by a peer (`healing_gone.go`) |
+| `false` | One | Both sides stay, the wrong side stays, or a snapshot keeps a side's value (`healing_witness.go`) |
+
+Both rest on `placed`: a lineage's start is known, or lies before the split, or after its healing.
+
+Deleted: the witnesses by a hash that is off by just the damage, by a guessed snapshot's drift to one side, and by "the same log goes on, and the key still differs", which a spoiled resync fits too.
+The code didn't shrink: it went from about 950 lines to 1,080. Each proof has conditions, and the edge of retention takes 140 lines. `healing.go` still guesses where damage went, since ranks and refusals go by that.
+
+## What failed
+
+| Tried | Outcome |
+| --- | --- |
+| Trust the judge if no root is blind | Two builds that part twice on one key healed the second split against a replica that had left (110000035). |
+| Null for each guessed snapshot that its source may share, and for own hashes after any drift | With the rest of that first draft, 14 tests failed, and nulls in whole rooms went from 26 to 105. A snapshot that opens a log is taken at its word, unless the room has another drift. |
+| Take the judge's silence for equality | It says nothing of an end that it can't construct (110000653). Ends that aren't level need a constructed hash. |
+| Null while any replica in use still differs by the split | A replica that had only stopped early made ordinary healings null. It must be level. |
+| Null past retention whenever the key differs again | Not built: a bug that recurs would never be seen to heal. `healing_edge.go` works out which matches the lost events may tie together. |
+
+## Figures
+
+A scratch test swept generated rooms with faults once each (whole, past retention, begun late in both ways, and merged), and judged each listed `healed`. Listings came to name fewer splits between these runs, for other reasons.
+
+| The same 15,678 views, from seed 50000000 | Wrong | Needless nulls | Null among listed splits: whole | Past retention | Merged |
+| --- | --- | --- | --- | --- | --- |
+| The old rules | 2 | 37 | 26 of 5,664 | 17 of 3,167 | 578 of 5,059 |
+| The proofs, before the last three conditions | 0 | 58 | 49 of 5,180 | 46 of 3,091 | 576 of 4,000 |
+
+Those needless nulls were all in merged rooms. Some that are pinned are in `internal/lab/truth/testdata/unproved`.
+
+On new seeds, 65,360 views had no wrong `healed`. Then 22,946 late and merged views had three, all merged, and the campaign found one in a late room. They gave `healedAtADeadEnd`, `stillOpposed` and the doubt of an inferred link in `wrongSideStays`. No new seeds were swept after those, so **the proofs aren't shown to be complete**.
+
+`bench week --seed 8801`, on the first version: 730 of 730 pages right with stable names, and 728 with pod names, the other 2 refused for lost records.
+
+## Pasts that the proofs still assume away
+
+- The guessed source of an opening snapshot had the same drift unseen, in a room with no other drift: `false`.
+- Events that only a merge brought spread the damage to a key that no record gives, and its own keys end equal: `true`.
