@@ -133,12 +133,24 @@ func (f *findings) mayBeOutvoted(p party) bool {
 	if p.Kind == judge.UnequalStart {
 		return len(foundedAlike(life)) == 1
 	}
+	if life != nil && life.Root().Restored() && f.cameRoundByItself(p) {
+		return false
+	}
 	if life == nil || p.Agreed[p.side] != life.Root().Begins {
 		return true
 	}
 	// It may have differed since it began.
 	shown, err := f.extent.cutAt(at.Replica, at.Pos)
 	return err == nil && !f.awaitsAVoteAt(life, shown) // nothing unread convicts
+}
+
+// cameRoundByItself reports whether a party's own hash became the other side's again, with no restore on either. It may then only
+// have been the last to take a change that all did. After a snapshot from before capture, the voters' records needn't show theirs.
+func (f *findings) cameRoundByItself(p party) bool {
+	return slices.ContainsFunc(p.sightings, func(s sighting) bool {
+		sameLife := func(side int) bool { return f.extent.At(s.incident.Sides[side]) == f.extent.At(s.At[side]) }
+		return s.incident.Healed() && sameLife(0) && sameLife(1)
+	})
 }
 
 // awaitsAVoteAt reports whether another replica in use has yet to reach some events of a life. It may come to agree with it there.
