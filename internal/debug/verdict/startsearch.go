@@ -404,11 +404,15 @@ func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, e
 	return false, nil
 }
 
-// absentElsewhere reports whether another log's record of an event finds a key absent.
+// absentElsewhere reports whether another log's record of an event finds a key absent. One past a page's state doesn't count.
 func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error) {
 	for other, err := range f.recordsOf(own.Dot) {
-		if err != nil || other.Change(key) != nil && hashFound(other, key) == 0 {
-			return err == nil, err
+		if err != nil {
+			return false, err
+		}
+		pastThePage := slices.ContainsFunc(f.States, func(state history.Place) bool { return state.Replica == other.Log.Replica && state.Pos < other.Pos })
+		if !pastThePage && other.Change(key) != nil && hashFound(other, key) == 0 {
+			return true, nil
 		}
 	}
 	return false, nil
