@@ -1,0 +1,58 @@
+# A second reading of the coarse rules
+
+## The problem
+
+The rules on [starts](proving-a-start.md), [votes](loaders.md), [healing](proofs-of-healing.md), [listings](later-splits.md) and [short cuts](short-cuts.md) came with changes to the judge, the generator and old tests. Fewer wrong answers mean nothing if the checks were eased, or if ordinary rooms paid for them. I read each such change since 45510d70, which I hadn't written, and put forged reports to the judge.
+
+## The judge
+
+| Change | Ruling |
+| --- | --- |
+| Two that drift alike outvote a third by own hashes | **Loose.** A sound replica could be named though the two differed from each other, at a place before any drift, and with one reading. All three forgeries passed, and are rejected in `forged_test.go`. |
+| A restore of an uncaptured state may continue another log | **Loose.** It switched off the check of `behind` for the whole room. It excuses only that lineage. |
+| A drift against a plain log's start may be a suspect | **Loose.** A healthy room with own hashes could be refused. It can't. |
+| Any skip or first drift in a plain log may be refused | **Fitted to the code**, against the contract's rule that such a log began empty. Undone, with its test's row. |
+| With padding, any answer is only a miss if the plain room had a suspect | Undone. The suspect itself may still become the culprit, since padding adds records. |
+| A value that a log didn't write shows a late start | Stands. It is stricter on `agree`. |
+| An unsent log has no voice on the start | Stands. It is narrower than before, and demands both readings. |
+| No key while its earlier value is unsent; a loaded hole until it is filled; a later snapshot's hash; a suspect behind an uncaptured restore | Stand, by reading. Their tests reject the neighbouring report, but for the last, which has a twin. |
+| The fault simulator's audit for more copies than zones | Stands, by reading. It is the same for old schedules, whose last loss has grown to a zone. |
+
+## The generator and old tests
+
+| Change | Ruling |
+| --- | --- |
+| `sim` and the benchmark opened their logs with a check, and some ten tests with a restore | **Fitted to the code.** Its author narrowed the rule and undid them. I put back the sweeper's test of a skip, whose room had grown fivefold to pass. |
+| `TestWhatRulesOutALateStart` dropped its checks of `readings` | **Loose.** It would have passed with no proof at all. Put back. Its row on distance stays out, since a distance proves nothing. |
+| Two acceptance scripts count from null; the tests of a stray write, a lone drift, unequal whole states and a skip in a late log | Stand. In each, a record shows a state from before the log. |
+| An odd loader with no `from` goes unnamed, and one specimen is refused | Weaker, and allowed: a guessed source never convicts. They are misses. |
+| Five rooms and a split past a gap get `healed: null` | Weaker. The judge still counts the five as misses, and rejects a wrong `healed`. The gap has no twin test. |
+| An old backup is `unavailable`; an excused recorder is listed as `unheard`; a cold drift is named; a listing has one row | Stricter, or as exact |
+| An alert fires while its split lasts | A new behaviour. Its tests keep the old ones' repeats, takeover and end. |
+
+## Ordinary rooms
+
+A script that shares no code with the generator made 500 rooms of 120 or 6,000 events, with and without opening restores, checks, own hashes, restarts, deploys and resyncs, and up to two faults. Each was asked through the command line, from a folder and from a swept cluster of three nodes. Their delivery is in step, but for the planted orders.
+
+| Program | `split` | `agree` | Refused | Listed, of 696 planted |
+| --- | --- | --- | --- | --- |
+| 45510d70 | 445 | 55 | 0 | 696 |
+| With a proof asked of every plain log's start | 439 | 55 | 6 | 689 |
+| With that asked only if the room shows a state | 445 | 55 | 0 | 696 |
+
+No `healed` changed, and swept answers equalled unswept ones. Of 45 small histories aimed at the rules, four lost something:
+
+- Plain logs that begin from a stored state and never check it are refused: when healthy, when a split has healed by a resync with no `from`, and when they begin unequal. The contract asks for the first.
+- Of three logs that open at one cut of a running room, the odd one is not named.
+
+Two pages after a resync gained their culprit. They had got `agree`.
+
+## A wrong answer on the way
+
+In `one_key_drifts_on_most_replicas` 71002089 all three replicas take one drift, and the last to do so was outvoted. The voters' own records showed theirs, but the gate looked only at keys that had been written, and only at events that the third lacked. It now looks at both, and refuses. After an opening in a running room the voters may show nothing, so there a hash that comes round by itself names no replica.
+
+I first tried that last rule for all rooms. It failed the contract's case `own-hash-differs`, which demands the name.
+
+## What is left
+
+A constant still decides two answers. Plain logs that both find an unwritten value are refused if that is in their first 4,096 records, and agree if it comes later. And a voter's drift is sought only within 4,096 records of the vote, past which the name stands with the reading `shared_fault`.
