@@ -46,7 +46,12 @@ func (f *findings) mayGoOnUnseen(found *finding) bool {
 			if !e.continued && !e.life.Replaced && f.hasUnrecordedReplica() {
 				return true
 			}
-			guessedMove := func(next *lineage.Life) bool { return next.Guessed && next.From == e.life.Place(e.life.Log.End) }
+			guessedMove := func(next *lineage.Life) bool {
+				if next.From != e.life.Place(e.life.Log.End) {
+					return false
+				}
+				return next.Guessed || next.Inferred && !f.mayShareOwnHash(next.From, next.Begins)
+			}
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || f.badlyReplaced(e.life, s.incident)
 		})
 	})

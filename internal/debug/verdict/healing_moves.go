@@ -33,6 +33,11 @@ func (f *findings) mayOpenWith(heir *lineage.Life, e *end) bool {
 	} else if heir.Size <= e.life.Size { // two idle copies of one snapshot can't each have moved to the other
 		return false
 	}
+	return f.mayShareOwnHash(e.place(), heir.Begins)
+}
+
+// mayShareOwnHash reports whether a restore's own hash doesn't rule out that it is the state at some place.
+func (f *findings) mayShareOwnHash(state, restore history.Place) bool {
 	ownHash := func(at history.Place) string {
 		record, _ := f.retained(at) // one that is unread rules nothing out
 		if record == nil || record.Extra == nil {
@@ -40,6 +45,6 @@ func (f *findings) mayOpenWith(heir *lineage.Life, e *end) bool {
 		}
 		return record.Extra.OwnHash
 	}
-	left, loaded := ownHash(e.place()), ownHash(heir.Begins)
+	left, loaded := ownHash(state), ownHash(restore)
 	return left == "" || loaded == "" || left == loaded
 }
