@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -43,8 +44,25 @@ func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 }
 
 // showsTheLack reports whether a cut, a value or a hash proves that the lineage's state lacked a skipped event.
+// If the other side wrongly ignored the event, this one may have too, before its log began. That leaves no value to go by.
 func (s *startSearch) showsTheLack(skip *finding) (bool, error) {
+	ignored, err := s.wronglyIgnored(skip.At[1-skip.Side])
+	if err != nil {
+		return false, err
+	} else if ignored {
+		return s.restoreLackedIt(skip)
+	}
 	return provesAny(skip, s.restoreLackedIt, s.valuesShowTheLack, s.hashShowsEmptyStart, s.equalWithoutIt)
+}
+
+// wronglyIgnored reports whether a record's event changed nothing, though the reducer has it change something.
+func (f *findings) wronglyIgnored(at history.Place) (bool, error) {
+	e, err := f.retained(at)
+	if e == nil || e.Kind != history.Event || e.Changed() {
+		return false, err
+	}
+	replayed, err := f.replayer.Verify(e)
+	return replayed == replay.Wrong, err
 }
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.

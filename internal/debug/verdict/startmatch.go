@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -33,10 +34,6 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	s.captured, s.follows = last.Cut, nil
-	if follows, err := s.descends(event); !follows || err != nil {
-		return false, err
-	}
 	before, err := cutBefore(event, at.Pos-1)
 	if err != nil {
 		return false, err
@@ -53,6 +50,14 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 	if err != nil || !own.Sure || !theirs.Sure {
 		return false, err
 	}
+	erasers, err := s.erasers(own.records, event, skip.Keys)
+	if err != nil {
+		return false, err
+	}
+	s.captured, s.follows = last.Cut.Without(erasers), nil
+	if follows, err := s.descends(event); !follows || err != nil {
+		return false, err
+	}
 	// With one of these at its start, a side may have come to the same value by chance.
 	unplaced := slices.Concat(own.mayPrecede(theirs, event.Dot), theirs.mayPrecede(own, event.Dot))
 	for _, key := range skip.Keys {
@@ -63,6 +68,31 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 		}
 	}
 	return own.hashed() && own.Hash == theirs.Hash && !overlap(keysOf(unplaced), skip.Keys), nil
+}
+
+// erasers returns the events that would have left the same in one of some keys, had a skipped event come just before.
+// If the log began with a value there, such a record may be a repeat that erased what its descendant had left.
+func (s *startSearch) erasers(records []*timeline.Entry, skipped *timeline.Entry, keys []string) (*history.Cut, error) {
+	events := history.NewCut(s.origins)
+	if held, err := s.beganWith(keys, history.Place{}); !held || err != nil || skipped.Whole() {
+		return events, err
+	}
+	for _, e := range records {
+		for i, c := range e.Changes {
+			if e.Kind != history.Event || !slices.Contains(keys, c.Key) || bytes.Equal(c.Before, c.After) {
+				continue
+			}
+			before := replay.Before(e)
+			before[i] = replay.Value{Seen: bytes.Clone(lineage.After(skipped, c.Key))}
+			after, err := s.replayer.Apply(e, before)
+			if err != nil {
+				return nil, err
+			} else if bytes.Equal(after[i].Seen, c.After) {
+				events.Add(e.Dot)
+			}
+		}
+	}
+	return events, nil
 }
 
 // span is a run of one life's records, and the state that they give at some cut.

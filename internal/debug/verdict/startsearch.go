@@ -387,8 +387,10 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
 	given := map[string]bool{}
 	for e, err := range root.Log.Scan(1, min(through, firstRecords)) {
-		if err != nil || givesWholeState(e) {
+		if err != nil {
 			return false, err
+		} else if givesWholeState(e) { // a log that opens with a check says what it began with
+			return e.Pos == 1 && !e.Whole() && e.Extra.State != history.StateHash{}, nil
 		}
 		for _, c := range e.Changes {
 			unwritten := !given[c.Key] && hashFound(e, c.Key) != 0
