@@ -180,7 +180,13 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	marked, err := s.findsItsOwnMark(e)
 	if err != nil {
 		return false, err
-	} else if marked || s.healed(found) && !e.Whole() {
+	}
+	if e.Changed() && !marked { // with no sign of an earlier state, the log began empty
+		if had, err := s.roomHadAState(); !had || err != nil {
+			return false, err
+		}
+	}
+	if marked || s.healed(found) && !e.Whole() {
 		other = history.Place{}
 	}
 	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
