@@ -60,6 +60,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |
 | [Checks that the recorder asks for](periodic-checks.md) | How is a host's state hashed at intervals, and never at the wrong position? |
 | [Saved in two zones](zones.md) | How does a recorder that counts nodes come to save in two zones? |
+| [Doing without a zone](doing-without-a-zone.md) | When may a reader, a roll call or a vote leave a whole zone out? |
 | [Choosing nodes](choosing-nodes.md) | Why did help for slow nodes make them slower, and what kept an outage's backlog waiting? |
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |

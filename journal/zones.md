@@ -43,4 +43,4 @@ It uses the call that openings already had. The cost is two more round trips and
 
 The test on real processes first waited 3 s for a lone zone to acknowledge, and so passed with the rule taken out: with most nodes down, a recorder turns to spares only after 4 s.
 
-Readers still count nodes, so a zone's outage refuses many rooms as `unavailable`.
+Readers came to [count zones](doing-without-a-zone.md) later.

@@ -1,6 +1,6 @@
 # A zone that is down delays openings, and refuses queries
 
-Status: open
+Status: fixed
 
 **Found by** model testers of upgrades and of a fleet. cfadaba does the same.
 
@@ -12,4 +12,6 @@ Status: open
 
 **Cause.** By reading, an opening waits 3 s for all its candidates when it screens them, and again when it puts its claim. It also needs most of its homes, and two of four are not most. Readers need all candidates but one, and make no use of [zones](../zones.md).
 
-**Test.** None. It was measured on real processes, on a shared machine.
+**Fix.** Polls [count zones](../doing-without-a-zone.md), so the candidates of two zones are a whole answer, and half of the homes do for a claim.
+
+**Test.** `TestNothingWaitsForAZoneThatIsDown` in `internal/capture/node`, and `TestOutageSchedules` in `internal/lab/faultsim`.
