@@ -17,7 +17,7 @@ import (
 
 // mayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
 func (f *findings) mayLiveOn(found *finding) bool {
-	if slices.ContainsFunc(found.effects, f.mayLiveOn) || f.mayGoOnUnseen(found) {
+	if slices.ContainsFunc(found.effects, f.mayLiveOn) || f.mayGoOnUnseen(found) || f.sideMayStay(found) {
 		return true
 	}
 	if found.upheld() { // the loaders' poll has put what still differs down to the odd one
@@ -54,6 +54,17 @@ func (f *findings) mayGoOnUnseen(found *finding) bool {
 			}
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || f.badlyReplaced(e.life, s.incident)
 		})
+	})
+}
+
+// sideMayStay reports whether a lineage that ended on either side of a split is out of use only by a restore that may be a merge.
+func (f *findings) sideMayStay(found *finding) bool {
+	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
+		onASide := func(s sighting) bool {
+			return f.unmended(found, s) && (f.holds(e, s.incident, 0) || f.holds(e, s.incident, 1))
+		}
+		return !e.inUse && slices.ContainsFunc(found.sightings, onASide) && slices.ContainsFunc(e.life.Copies, mergeFitsIt)
 	})
 }
 

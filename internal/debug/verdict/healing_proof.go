@@ -37,25 +37,15 @@ func (f *findings) statesInUse() []*end {
 
 // placed reports whether the records say how a lineage stands to a split: which side it descends from, if either.
 func (f *findings) placed(e *end, found *finding) bool {
-	start := unknownStart(e.life)
+	start := f.unprovedStart(e.life)
 	return start == nil || f.beganBefore(start, found) || f.beganAfter(start, found)
-}
-
-// unknownStart returns the newest life in a lineage whose source is unknown or guessed, or nil.
-func unknownStart(life *lineage.Life) *lineage.Life {
-	for ; life != nil; life = life.Source {
-		if life.Guessed || life.Source == nil && life.Blind() {
-			return life
-		}
-	}
-	return nil
 }
 
 // beganBefore reports whether a life began too early for its snapshot to have a split's damage.
 func (f *findings) beganBefore(life *lineage.Life, found *finding) bool {
 	descends := func(at history.Place) bool { return at.Replica != "" && f.extent.At(at).Through(at.Pos, life.Begins) }
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		if life.Guessed {
+		if life.Source != nil { // the incident may have been handed on by that very link
 			return slices.ContainsFunc(s.At[:], descends)
 		}
 		return slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {

@@ -29,7 +29,7 @@ func (f *findings) seenToLast(found *finding) bool {
 
 // masked reports whether what still differs between a sighting's sides may be another fault's doing.
 func (f *findings) masked(found *finding, s sighting) bool {
-	startIsUnknown := func(side history.Place) bool { return unknownStart(f.extent.At(side)) != nil }
+	startIsUnknown := func(side history.Place) bool { return f.unprovedStart(f.extent.At(side)) != nil }
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
@@ -112,12 +112,6 @@ func (f *findings) wrongSideStays(found *finding, s sighting) bool {
 	if wrong == nil || f.guessBehind(found) != nil || !f.allPlaced(found) {
 		return false
 	}
-	// A snapshot with no `from` may be the right side's own, which fits the wrong one because the two had come to be equal.
-	for life := wrong.life; life != nil && f.leadsTo(s.At[s.side], life.Begins); life = life.Source {
-		if life.Inferred && life.Begins.Replica == s.incident.Sides[1-s.side].Replica && !life.Restarts() {
-			return false
-		}
-	}
 	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
 	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
 		if peer == wrong {
@@ -156,7 +150,7 @@ func (f *findings) keepsValue(heir, other *end, key string, from history.Place) 
 	} else if last.Hash == first.Hash && f.parted(heir, other) && f.leavesOtherwise(other, key, left, from) {
 		return true
 	}
-	start := unknownStart(heir.life).Begins
+	start := f.unprovedStart(heir.life).Begins
 	fromTheStart := func(s *judge.Split) bool {
 		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || s.Kind == judge.Drift && s.Shown() == first.At
 	}
@@ -180,7 +174,7 @@ func (f *findings) leavesOtherwise(e *end, key string, theirs lineage.Value, at 
 
 // firstValue returns what the first record from a lineage's unknown start on finds in a key.
 func (f *findings) firstValue(e *end, key string) lineage.Value {
-	start := unknownStart(e.life).Begins
+	start := f.unprovedStart(e.life).Begins
 	if value, err := f.extent.Left(key, start); err == nil && value.At == start {
 		return value
 	}

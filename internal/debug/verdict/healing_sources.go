@@ -1,0 +1,59 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/debug/lineage"
+)
+
+// A restore with no `from` is linked to a place that held its state. That says what the snapshot holds,
+// and not always which faults led to it. This file tells the links that no proof of healing may cross.
+
+// unknownStart returns the newest life in a lineage whose source is unknown or guessed, or nil.
+func unknownStart(life *lineage.Life) *lineage.Life {
+	for ; life != nil; life = life.Source {
+		if life.Guessed || startsBlind(life) {
+			return life
+		}
+	}
+	return nil
+}
+
+// unprovedStart is unknownStart, but it also stops at a link that may be a coincidence.
+func (f *findings) unprovedStart(life *lineage.Life) *lineage.Life {
+	unknown := unknownStart(life)
+	for ; life != unknown; life = life.Source {
+		if f.mayBeMislinked(life) {
+			return life
+		}
+	}
+	return unknown
+}
+
+// mayBeMislinked reports whether a life's source was worked out from the other logs, and another past fits its restore too.
+func (f *findings) mayBeMislinked(life *lineage.Life) bool {
+	switch {
+	case life.Source == nil || !life.Inferred || !life.Restored():
+		return false
+	case life.Restarts(): // one that fits its log's running hash isn't worked out
+		return true
+	case slices.ContainsFunc(f.extent.Lives, startsBlind): // that lineage may have held the state too, with no hash to show it
+		return true
+	}
+	return f.mayBeAMerge(life)
+}
+
+func startsBlind(life *lineage.Life) bool { return life.Source == nil && life.Blind() }
+
+// mayBeAMerge reports whether a restore in mid-log names no source, and adds events to those that its log had.
+func (f *findings) mayBeAMerge(life *lineage.Life) bool {
+	if !life.Inferred || !life.Restored() || life.Base == 1 {
+		return false
+	}
+	had, failed := f.extent.cutAt(life.Begins.Replica, life.Base-1)
+	first, err := life.First()
+	if failed != nil || err != nil { // nothing unread is a proof
+		return true
+	}
+	return first.Cut.Contains(had) && !had.Contains(first.Cut)
+}
