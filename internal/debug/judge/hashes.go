@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -123,8 +124,10 @@ func (c *comparison) sumsMayTellMore() bool {
 	switch x, y := c.sides[0], c.sides[1]; {
 	case slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting):
 		return false // they differ anyway
-	case c.unsure || x.Whole || y.Whole || !c.gauged():
+	case c.unsure || x.Whole || y.Whole || !c.stated():
 		return false // they don't stand for the states
+	case !c.gauged() && slices.Contains(slices.Collect(maps.Values(c.provisional)), true):
+		return false // they may count a drift twice, which is enough to refuse on, but not to convict or clear
 	case c.pair.Unseen:
 		return true
 	case x.Root.At == y.Root.At: // two copies of a log that had stated no hash may each have stated another since
@@ -245,7 +248,18 @@ func (c *comparison) compareWholes() {
 // is all that says how a lineage began, nothing says which of its drifts that takes in.
 func (c *comparison) gauged() bool {
 	for side, s := range c.sides {
-		if s.Root.Sight == Gapped || s.Root.Sight == Attached && (!s.Gauged || s.Stated > c.ends[side] || c.drifted[side] || c.pair.Drifted[side] != 0) {
+		if s.Root.Sight == Attached && (c.drifted[side] || c.pair.Drifted[side] != 0) {
+			return false
+		}
+	}
+	return c.stated()
+}
+
+// stated reports whether each side's start, or a check since, gives the hash of its state.
+func (c *comparison) stated() bool {
+	for side, s := range c.sides {
+		checked := s.Gauged && s.Stated <= c.ends[side]
+		if s.Root.Sight == Gapped || s.Root.Sight == Attached && !checked {
 			return false
 		}
 	}

@@ -35,9 +35,14 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 	return r, nil
 }
 
-// mayPrecedeCapture reports whether a life's snapshot may hold what its replica did before its log: it opens that, or that began late.
+// mayPrecedeCapture reports whether a life's snapshot may hold what a replica did before its log:
+// it opens its own, or that began late, or some log opens no sooner with a snapshot of unknown source.
 func (f *findings) mayPrecedeCapture(life *lineage.Life) bool {
-	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached
+	opensNoSooner := func(other *lineage.Life) bool {
+		opensLate := other.Base == 1 && other.Restored() && (other.Source == nil || other.Guessed)
+		return opensLate && other.Size >= life.Size
+	}
+	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached || slices.ContainsFunc(f.extent.Lives, opensNoSooner)
 }
 
 // mayOpenLate reports whether a root's log opens in a running room, or finds a value in some keys that it hasn't written.

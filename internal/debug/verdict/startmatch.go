@@ -61,6 +61,9 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 	// With one of these at its start, a side may have come to the same value by chance.
 	unplaced := slices.Concat(own.mayPrecede(theirs, event.Dot), theirs.mayPrecede(own, event.Dot))
 	for _, key := range skip.Keys {
+		if c := event.Change(key); c == nil || bytes.Equal(c.Before, c.After) { // a later event hides its mark
+			continue
+		}
 		ours, known := own.value(key)
 		other, alsoKnown := theirs.value(key)
 		if known && alsoKnown && ours == other && !slices.Contains(keysOf(unplaced), key) {

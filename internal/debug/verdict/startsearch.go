@@ -424,6 +424,7 @@ func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error
 type opening struct {
 	early *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
 	idle  []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
+	again []*timeline.Entry // those that changed such a key, and follow no record of the log, as a duplicate of an earlier event does
 }
 
 // mayBeRepeats returns the idle records' events. They may be from before the log, and so may their descendants.
@@ -454,6 +455,8 @@ func (s *startSearch) readOpening() (opening, error) {
 		}
 		if inherited && !e.Changed() {
 			o.idle = append(o.idle, e)
+		} else if inherited && !slices.ContainsFunc(parentsOf(e), applied.Has) {
+			o.again = append(o.again, e)
 		}
 	}
 	return o, err

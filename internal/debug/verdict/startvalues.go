@@ -50,13 +50,14 @@ func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
 }
 
 // mayPrecede returns records of the events that may precede the log: they have no captured ancestor, and either never
-// come, or change nothing when they do. It gives up at one that can't be read, and returns that as unread.
+// come, or may be repeats when they do. It gives up at one that can't be read, and returns that as unread.
 func (s *startSearch) mayPrecede() (events []*timeline.Entry, unread history.ID, _ error) {
 	opening, err := s.captureAfterOpening()
 	if err != nil {
 		return nil, unread, err
 	}
 	events = slices.DeleteFunc(opening.idle, func(e *timeline.Entry) bool { return slices.ContainsFunc(parentsOf(e), s.captured.Has) })
+	events = append(events, opening.again...)
 	applied := s.captured.Union(opening.early)
 	firsts, heard, err := s.firstLacked(applied)
 	if err != nil {
