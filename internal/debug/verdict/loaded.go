@@ -60,7 +60,8 @@ func (f *findings) explainOwnHashesAtRestores() {
 		if own.Kind != judge.OwnDrift {
 			continue
 		}
-		cause := cmp.Or(shown[own.At[0]], shown[own.At[1]], shown[f.guessSinceAgreed(own, 0)], shown[f.guessSinceAgreed(own, 1)])
+		first := count(judge.ComparePlaces(own.At[0], own.At[1]) > 0) // which side is which depends on the pass's rounds
+		cause := cmp.Or(shown[own.At[first]], shown[own.At[1-first]], shown[f.guessSinceAgreed(own, first)], shown[f.guessSinceAgreed(own, 1-first)])
 		if cause == nil {
 			continue
 		}
