@@ -22,6 +22,9 @@ func (f *findings) seenToLast(found *finding) bool {
 		if !f.unmended(found, s) || f.masked(found, s) || f.mayBeNoMatch(s.incident) || f.sourceMayShare(found) {
 			return false
 		}
+		if f.witnessMayHaveLoadedAlike(found, s) {
+			return false
+		}
 		held := found.lasts || f.stillHeld(found, s)
 		return held && (f.bothSidesStay(found, s) || f.wrongSideStays(found, s)) || f.snapshotKeepsIt(found, s)
 	})
@@ -82,6 +85,29 @@ func (f *findings) sourceMayShare(found *finding) bool {
 	}
 	shared, err := f.mayBeTheSources(found.load)
 	return shared || err != nil // nothing unread is a witness
+}
+
+// witnessMayHaveLoadedAlike reports whether a changed snapshot lasts only against a log that may have begun with the same:
+// that has no opening restore, no check, and no record of one of the snapshot's events or of a changed key.
+func (f *findings) witnessMayHaveLoadedAlike(found *finding, s sighting) bool {
+	if found.load == nil || s.side == judge.Neither {
+		return false
+	}
+	witness := s.incident.Sides[1-s.side]
+	root := f.unstarted(witness)
+	if root == nil || root != f.extent.At(witness) {
+		return false
+	}
+	given := func(key string) bool {
+		left, err := f.extent.Left(key, witness)
+		return err == nil && left.At.Pos > 0
+	}
+	if check, _, _ := f.searchStart(witness).firstHash(); check != nil || slices.ContainsFunc(s.Keys, given) {
+		return false
+	}
+	loaded, failed := found.load.life.First()
+	last, err := root.Last()
+	return failed != nil || err != nil || last.Cut.Intersect(loaded.Cut).Size() == 0 // nothing unread is a witness
 }
 
 // stayer returns a lineage that is surely in use, and surely on one side of a sighting, or nil.

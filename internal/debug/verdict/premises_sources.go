@@ -113,3 +113,36 @@ func (f *findings) mayBeginAsACopy(at, state history.Place) (bool, error) {
 	last, err := root.Last()
 	return err == nil && last.Cut.Intersect(had).Size() == 0, err
 }
+
+// noUncapturedStateGaveIt is the premise of a drift between a log's snapshot of unknown source and its later one with no `from`.
+// If another replica passed the second's cut before its log began, that may be its sound state, and the first the wrong one.
+func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
+	if found.load == nil || found.load.life.Source == nil {
+		return nil, nil
+	}
+	life := found.load.life
+	if root := life.Root(); root.Log != life.Log || !root.Restored() {
+		return nil, nil
+	}
+	if named, err := f.namesSource(life); named || err != nil {
+		return nil, err
+	}
+	loaded, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range f.extent.Lives {
+		opensLate := other.Base == 1 && other.Restored() && (other.Source == nil || other.Inferred)
+		if !opensLate || other.Log == life.Log || other.Size < life.Size {
+			continue
+		}
+		opening, err := other.First()
+		if err != nil {
+			return nil, err
+		} else if opening.Cut.Contains(loaded.Cut) {
+			return earlier("the snapshot at position %d of replica %q may be one that %q took before its log began: `from` on that restore settles it",
+				life.Base, life.Begins.Replica, other.Begins.Replica), nil
+		}
+	}
+	return nil, nil
+}

@@ -21,6 +21,9 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) erro
 		c.Replica = ""
 	}
 	l := found.load
+	if err := f.noteSourceDrift(l, c); err != nil {
+		return err
+	}
 	if l == nil || found.blamed != l.life.Begins {
 		return nil
 	}
@@ -57,6 +60,9 @@ func (f *findings) convicts(found *finding) (bool, error) {
 	l := found.load
 	switch {
 	case l == nil:
+		if carried, err := f.mayBeInASnapshot(found); carried || err != nil {
+			return false, err
+		}
 		copied := f.restoreThatShows(found) // faithfully, since it is no load
 		return !f.unconvicted(found) && (copied == nil || copied.Source.Log == copied.Log), nil
 	case found.blamed.Replica != l.life.Begins.Replica: // it may have copied what that load's hash hid
@@ -75,6 +81,30 @@ func (f *findings) convicts(found *finding) (bool, error) {
 	}
 	inherited, err := f.mayBeTheSources(l)
 	return !inherited, err
+}
+
+// mayBeInASnapshot reports whether another replica's snapshot lies between a key's two records, and has a hash
+// that its source's events don't lead to. The key's drift may be part of that difference.
+func (f *findings) mayBeInASnapshot(drift *finding) (bool, error) {
+	if drift.Kind != judge.Drift || drift.ID.Seq == 0 {
+		return false, nil
+	}
+	for life := f.extent.At(drift.blamed); life != nil && life.Source != nil && life != f.extent.At(drift.Left); life = life.Source {
+		if life.Source.Log == life.Log {
+			continue
+		}
+		check, err := f.checkAtSource(life)
+		if err != nil {
+			return false, err
+		} else if check == nil || check.Kind != history.Check || check.Whole() || check.Extra.Listed {
+			continue
+		}
+		running, err := life.Source.Log.ProgressAt(check.Pos - 1)
+		if err != nil || running.State != check.Extra.State {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // awaitsSource reports whether a life's restore names a source in another log that can't be read. Any fault may have arisen there.
@@ -106,6 +136,24 @@ func (f *findings) namesSource(life *lineage.Life) (bool, error) {
 
 // mayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.
 func (f *findings) mayBeTheSources(l *load) (bool, error) {
+	return f.nothingClearsTheSource(l, l.life.From.Pos)
+}
+
+// noteSourceDrift gives the other reading to a loader that only a sound snapshot from the same position convicts.
+// Its source may have drifted between the two.
+func (f *findings) noteSourceDrift(l *load, c *Culprit) error {
+	if c.Replica == "" || l == nil || l.standing != unopposed {
+		return nil
+	}
+	doubted, err := f.nothingClearsTheSource(l, l.life.From.Pos+1)
+	if doubted {
+		c.addReading(OrSourceDrift)
+	}
+	return err
+}
+
+// nothingClearsTheSource goes by the source's own records, and by its other snapshots from some position on.
+func (f *findings) nothingClearsTheSource(l *load, since history.Pos) (bool, error) {
 	source := l.life.Source
 	if source.Log == l.life.Log {
 		return false, nil
@@ -114,7 +162,7 @@ func (f *findings) mayBeTheSources(l *load) (bool, error) {
 		return false, err
 	}
 	for _, next := range source.Copies {
-		if next == l.life || !next.Needed || next.From.Pos < l.life.From.Pos {
+		if next == l.life || !next.Needed || next.From.Pos < since {
 			continue
 		}
 		named, err := f.namesSource(next)
