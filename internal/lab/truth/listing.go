@@ -21,10 +21,43 @@ func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
 	for _, c := range listing.Splits {
 		m = worst(m, h.checkNamed(c, nil))
 	}
-	if listing.Unexplained != "" && h.allEndEqual() {
+	if listing.Unexplained != "" && h.allEndEqual() && !h.anyPair(h.equalOnlyByAnUnseenDrift) {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
 	return m.about("listing")
+}
+
+// equalOnlyByAnUnseenDrift reports whether an opening or a merge shows one side's drift, and no record shows the other's on that key.
+// Without the second, the same records would be those of replicas that differ.
+func (h *hearing) equalOnlyByAnUnseenDrift(p *pair) bool {
+	if h.Unplaced || !h.Late && !h.Merged || !h.bothInUse(p) {
+		return false
+	}
+	ours, theirs := h.driftsSeen(p.sides[0]), h.driftsSeen(p.sides[1])
+	for key, seen := range ours {
+		if alsoSeen, drifted := theirs[key]; drifted && seen != alsoSeen {
+			return true
+		}
+	}
+	return false
+}
+
+// driftsSeen says of each key that drifted whether a record follows that gives it or a hash. A restore stands for those that aren't kept.
+func (h *hearing) driftsSeen(l *lineage) map[string]bool {
+	seen := map[string]bool{}
+	for _, s := range l.steps {
+		if s.Moment == nil {
+			continue
+		} else if s.Fault == sim.Drift {
+			seen[s.Wrong[0]] = false
+		}
+		for key := range seen {
+			if s.Record != nil && (!h.kept(s) || !isEvent(s.Moment) || s.Record.Change(key) != nil) {
+				seen[key] = true
+			}
+		}
+	}
+	return seen
 }
 
 // CheckEarlyListing is CheckListing for logs that have sent only so many records. Each split is then a lead: real, as of some earlier end.

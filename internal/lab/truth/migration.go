@@ -48,9 +48,20 @@ func (h *hearing) changedOnLoadAtAnotherCut(f *fault, other *lineage) bool {
 	return isRestore(f.planted) && theirs != nil && !h.cut(theirs).equal(h.cut(f.planted))
 }
 
+// namesAnotherDrift reports whether a culprit also has the key of a second drift, which the same restore shows and which hasn't healed.
+func (h *hearing) namesAnotherDrift(c *verdict.Culprit, migration *fault) bool {
+	return slices.ContainsFunc(migration.lineage.faults, func(f *fault) bool {
+		another := f.kind == verdict.Drift && f.shown == migration.shown && !f.planted.Migrates
+		return another && slices.Contains(c.Keys, f.keys[0]) && !h.healed(f)
+	})
+}
+
 // checkMigration rejects a report whose last word is a sound loader, though all that are in use have migrated.
 func (h *hearing) checkMigration(c *verdict.Culprit, s split) *Mistake {
 	if s.fault == nil || !s.fault.planted.Migrates || c.Healed != verdict.Unhealed || !h.seesAll() {
+		return nil
+	}
+	if h.namesAnotherDrift(c, s.fault) {
 		return nil
 	}
 	inUse, odd := 0, false

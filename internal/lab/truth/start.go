@@ -199,7 +199,7 @@ func (h *hearing) suspectCameLate() bool {
 
 // outvotedAtItsOpening reports whether a drift names an opening restore that all the other logs, at least two, open against: with one
 // other state at the empty cut, and no "from". Those are the records of one wrong start, though all the others may have changed its snapshot.
-// It must give that reading too. A log that has sent nothing yet has no part in those records.
+// It must give that reading too. A log that has sent nothing yet has no part in those records, and one that joins later no vote.
 func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
 	atOpening := slices.Contains(h.room.Replicas, c.Replica) && c.Between != nil && c.Between[1] == 1
 	givesBoth := slices.Contains(c.Readings, verdict.OrSharedFault)
@@ -213,7 +213,10 @@ func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
 		if h.growing() && h.sent[replica] == 0 {
 			continue
 		}
-		if !isRestore(opening) || !h.cut(opening).empty() {
+		joins := isRestore(opening) && !h.cut(opening).empty()
+		if joins && opening != own {
+			continue
+		} else if joins || !isRestore(opening) {
 			return false
 		} else if opening != own {
 			against = append(against, opening.Record.Extra.State)

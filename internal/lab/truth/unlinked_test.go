@@ -2,6 +2,7 @@ package truth_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
@@ -63,4 +64,26 @@ func TestAHoleInAnUnsentSnapshotIsJudgedAlikeWhetherOrNotItFills(t *testing.T) {
 		expect.Equal(t, "before the source's records", classOf(judge.CheckEarlyListing(onLoader, truth.View{}, map[string]int{"a": 2, "c": 1})), "")
 		expect.Equal(t, "after them", classOf(judge.CheckEarlyListing(onLoader, truth.View{}, map[string]int{"a": 2, "b": 1, "c": 1})), "early listing: an innocent replica for skipped")
 	}
+}
+
+// Only c's record of y says whether z descends from x, and so whether a has skipped x or is behind by it.
+func TestASkipThatOnlyALeftOutLogLinksPassesForLag(t *testing.T) {
+	x, y, z := write(id("x", 1), "add", "k"), write(id("y", 1), "add", "j"), write(id("z", 1), "add", "i")
+	z.Parents = []history.ID{y.ID}
+	child, direct := y, z
+	child.Parents, direct.Parents = []history.ID{x.ID}, []history.ID{x.ID, y.ID}
+	enact := func(y, z sim.Act) *sim.Reality {
+		return sim.Enact(storyOf([][]sim.Act{{z}, {x, z}, {x, y}}).Opened(nil), sim.Style{})
+	}
+	judged := func(room *sim.Reality, replicas ...string) string {
+		behind := verdict.Behind{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(0, room.Log("b")[1].Time)}
+		return classOf(truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{behind}}, truth.View{Replicas: replicas}))
+	}
+	lags, skips := enact(y, z), enact(child, z)
+	withoutC := begunAfter(map[string]history.Pos{"c": 3}, true)
+	expect.Equal(t, "the records", string(capturedLines(skips, withoutC)), string(capturedLines(lags, withoutC)))
+	expect.Equal(t, "either past", judged(lags, "a", "b")+judged(skips, "a", "b"), "")
+	const wrong = "agree despite a skipped fault"
+	expect.Equal(t, "with every log", judged(skips), wrong)
+	expect.Equal(t, "with a link of their own", judged(enact(child, direct), "a", "b"), wrong)
 }

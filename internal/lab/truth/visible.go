@@ -48,7 +48,7 @@ func (h *hearing) visible() (found []split) {
 	}
 	h.anyPair(func(p *pair) bool {
 		for _, s := range p.stretches {
-			if h.seesAll() && s.differs() && !h.awaitsEvent(p, s) {
+			if h.seesAll() && s.differs() && !h.awaitsEvent(p, s) && !h.passesForLag(p, s) {
 				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
 					found[len(found)-1].span = &s.events
 					found = append(found, h.keyByKey(p, s)...)
@@ -58,6 +58,22 @@ func (h *hearing) visible() (found []split) {
 		return false
 	})
 	return found
+}
+
+// passesForLag reports whether a stretch is one skipped event, which only a log that is left out links to its descendant.
+// The compared records are then those of a replica that is behind by it.
+func (h *hearing) passesForLag(p *pair, s *stretch) bool {
+	events := s.events.list()
+	if h.seesEveryLog() || len(events) != 1 {
+		return false
+	}
+	id := h.events[events[0]].id
+	reaches := func(other history.ID) bool { return other.Origin == id.Origin && other.Seq >= id.Seq }
+	follows := func(s step) bool {
+		return isEvent(s.Moment) && s.Record.ID != id && (reaches(s.Record.ID) || slices.ContainsFunc(s.Record.Parents, reaches))
+	}
+	linked := slices.ContainsFunc(h.compared, func(l *lineage) bool { return slices.ContainsFunc(l.steps, follows) })
+	return !linked && p.sides[0].held.has(events[0]) != p.sides[1].held.has(events[0])
 }
 
 // keyByKey ranks an unequal stretch by the events on each key that differs, where no key depends on another.
