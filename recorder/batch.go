@@ -39,6 +39,7 @@ type chunk [16 << 10]byte
 type receipt struct {
 	writer    *writer
 	pos       history.Pos // is saved
+	lastTag   uint64      // as in writer
 	offset    uint64      // the spool may release what lies before it
 	bytes     int         // the memory that its run takes
 	repeat    bool        // the position was only compared
@@ -136,7 +137,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
-	b.receipts = append(b.receipts, receipt{writer: w, first: run.First, pos: run.Last(), offset: w.unread, bytes: size, restore: restore})
+	b.receipts = append(b.receipts, receipt{writer: w, first: run.First, pos: run.Last(), lastTag: w.lastTag, offset: w.unread, bytes: size, restore: restore})
 	return true
 }
 

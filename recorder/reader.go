@@ -76,6 +76,9 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 				return
 			}
 			w.unread, w.seen = e.end, max(w.seen, pos)
+			if e.flags&entryCounted != 0 {
+				w.lastTag = e.tag
+			}
 		}
 		if w.unread = next; skipped {
 			r.noteLoss(w, w.position(last))

@@ -61,6 +61,7 @@ type writer struct {
 	wrote   bool
 
 	seen     history.Pos // the highest of the entries before it
+	lastTag  uint64      // what AppendTagged gave the last entry that was read, if its position is automatic
 	rejoin   history.Pos // unless zero, the next entry is at this position, and needs a new run
 	compared history.Pos // up to here the log holds nothing but what the run gives
 

@@ -3,6 +3,7 @@ package lines
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 
 	"example.com/splitpoint/history"
@@ -43,14 +44,32 @@ func parseRestore(object []byte, r *history.Record, extra *history.Extra) (err e
 		return err
 	}
 	if from := canon.Member(object, "from"); !canon.IsNull(from) {
-		if extra.From.Replica, err = parseName("restore.from.replica", canon.Member(from, "replica")); err != nil {
-			return err
-		}
-		if extra.From.Pos, err = parsePos("restore.from.pos", canon.Member(from, "pos")); err != nil {
+		if err := parseFrom(from, extra); err != nil {
 			return err
 		}
 	}
 	return parseState("restore", object, r, extra)
+}
+
+// parseFrom reads where a snapshot was taken: at a position, or at a record of a run with automatic positions.
+func parseFrom(from []byte, extra *history.Extra) error {
+	replica, err := parseName("restore.from.replica", canon.Member(from, "replica"))
+	if err != nil {
+		return err
+	}
+	pos, run := canon.Member(from, "pos"), canon.Member(from, "run")
+	if pos != nil || run == nil {
+		extra.From.Replica = replica
+		extra.From.Pos, err = parsePos("restore.from.pos", pos)
+		return err
+	}
+	tag, err := strconv.ParseUint(borrow(canon.Text(run)), 16, 64)
+	if err != nil || tag == 0 {
+		return wrong("restore.from.run", run, "the text that record printed for the snapshot")
+	}
+	number, err := parsePos("restore.from.number", canon.Member(from, "number"))
+	extra.Taken = history.Counted{Replica: replica, Run: tag, Number: uint64(number)}
+	return err
 }
 
 func parseCheck(object []byte, r *history.Record, extra *history.Extra) (err error) {

@@ -98,6 +98,9 @@ func (r *Reader) split(data []byte, atEOF bool) (advance int, token []byte, err 
 // Number is the number of the line that Next last returned, or is now reading.
 func (r *Reader) Number() uint64 { return r.number }
 
+// Text is the line that Next last returned, in UTF-8. It is valid until the next call.
+func (r *Reader) Text() []byte { return r.scanner.Bytes() }
+
 // Begun reports whether Next, while it waits for input, has some of its line.
 func (r *Reader) Begun() bool { return r.searched > 0 || r.overlong != nil }
 
