@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -63,6 +64,13 @@ func TestAfterALossOnlyTheLostNodesZoneCanBeDoneWithout(t *testing.T) {
 
 	m = inZones("aaabbbccc", 0).edited(func(next *Map) { next.Level = 1 }).lose("n0")
 	Equal(t, "where the zone may have saved alone", needs("n1", 0), true)
+}
+
+func TestAStoredMapKeepsWhatItSaysOfZones(t *testing.T) {
+	var m Map
+	Check(json.Unmarshal([]byte(`{"version":9,"lost":8,"lost_zone":"a","lost_elsewhere":5,"unspread":true,"level":1}`), &m))
+	next := m.Next()
+	Equal(t, "the next map", fmt.Sprintln(next.LostZone, next.LostElsewhere, next.Unspread), "a 5 true\n")
 }
 
 func TestQuorumsOverlapAndOutlastAZone(t *testing.T) {

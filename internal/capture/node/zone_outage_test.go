@@ -191,3 +191,17 @@ func TestNoLogOpensPastAZoneThatHasMostOfItsHomes(t *testing.T) {
 		Equal(t, "it saves", r.flushes(rec), false)
 	})
 }
+
+func TestTwoSmallZonesWitnessAKillAndExpireRecords(t *testing.T) {
+	withNodesIn(t, "aaabc", 3, func(r *rig) {
+		r.record("r", 1, 100, "x")
+		rec := r.recorder("next")
+		time.Sleep(20 * time.Second) // a recorder that is younger needs fewer witnesses
+		r.kill(r.nodesIn("a")...)
+		crash(rec)
+		time.Sleep(20 * time.Second)
+		Equal(t, "it counts as killed", Must(r.reader.Absent(r.soon(), 0))[0].HungUp, true)
+		time.Sleep(2 * retention)
+		r.expect("r", "expired1-100 closed")
+	})
+}

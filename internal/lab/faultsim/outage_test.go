@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/debug/sweep"
 )
 
 // outageKinds strike the victim's whole zone.
@@ -42,6 +43,20 @@ func newOutageSchedule(seed uint64) *schedule {
 		}
 	}
 	return s
+}
+
+// checkLists demands answers of `rooms` and `splits` while a zone is down.
+func (w *world) checkLists(lost string) {
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	for _, err := range nodes.Rooms(w.ctx) {
+		if err != nil {
+			w.violate(liveness, "without %s the rooms can't be listed: %v", lost, err)
+		}
+	}
+	if _, err := sweep.Survey(w.ctx, nodes.Wire(), ""); err != nil {
+		w.violate(liveness, "without %s the splits can't be listed: %v", lost, err)
+	}
 }
 
 // inZone makes a fault of one host strike all those of its zone at once.

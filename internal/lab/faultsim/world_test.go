@@ -111,6 +111,9 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 			}
 		}
 		w.checkEveryRoom("after recovery and the loss of " + lost)
+		if s.seed >= firstZoned {
+			w.checkLists(lost)
+		}
 		w.checkBesideASilentStranger()
 	}
 
