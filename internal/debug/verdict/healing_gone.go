@@ -216,6 +216,8 @@ func (f *findings) mayDifferBy(keys []string, x, y *end) bool {
 func (f *findings) seenEqualOn(keys []string, x, y *end) bool {
 	if f.endEqual(x, y) {
 		return true
+	} else if f.crossesAMerge(x) || f.crossesAMerge(y) { // events with no record may have spread the damage to any key
+		return false
 	}
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
 		ours, theirs := f.ownValue(x, key), f.ownValue(y, key)

@@ -19,6 +19,11 @@ func unknownStart(life *lineage.Life) *lineage.Life {
 	return nil
 }
 
+func fromAnUnknownSnapshot(e *end) bool {
+	start := unknownStart(e.life)
+	return start != nil && start.Restored()
+}
+
 // unprovedStart is unknownStart, but it also stops at a link that may be a coincidence.
 func (f *findings) unprovedStart(life *lineage.Life) *lineage.Life {
 	unknown := unknownStart(life)
@@ -56,4 +61,13 @@ func (f *findings) mayBeAMerge(life *lineage.Life) bool {
 		return true
 	}
 	return first.Cut.Contains(had) && !had.Contains(first.Cut)
+}
+
+func (f *findings) crossesAMerge(e *end) bool {
+	for life := e.life; life != nil; life = life.Source {
+		if f.mayBeAMerge(life) {
+			return true
+		}
+	}
+	return false
 }

@@ -36,6 +36,8 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
+	case f.damageIsAssumed(s.incident):
+		return !f.hashesEndApart(s.incident)
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
@@ -44,6 +46,18 @@ func (f *findings) masked(found *finding, s sighting) bool {
 		return true
 	}
 	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
+}
+
+// damageIsAssumed reports whether a side of an incident goes back to a snapshot of unknown source, and has given none of the damaged keys since.
+func (f *findings) damageIsAssumed(incident *judge.Incident) bool {
+	for side := range 2 {
+		e := f.holderInUse(incident, side)
+		given := func(key string) bool { return f.ownValue(e, key).Known }
+		if e != nil && fromAnUnknownSnapshot(e) && !onlyHashesShow(incident) && !slices.ContainsFunc(incident.Damage, given) {
+			return true
+		}
+	}
+	return false
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
