@@ -195,7 +195,8 @@ func (f *findings) clearByState(e *end, found *finding) bool {
 	uncompared := func(s sighting) bool {
 		return f.mayBeNoMatch(s.incident) || slices.ContainsFunc(f.unlistedKeys(s), unseen) && f.holds(e, s.incident, s.Side)
 	}
-	if f.placed(e, found) && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference
+	mislinked := slices.ContainsFunc(others, func(other *end) bool { return f.crossesALinkedMerge(other) && !f.placed(other, found) })
+	if f.placed(e, found) && !mislinked && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference
 		return true
 	}
 	return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !f.seenEqualOn(keys, e, other) })
@@ -246,6 +247,9 @@ func level(x, y *end) bool {
 // hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference
 // is enough only if they are level, since it says nothing of an end that it can't construct.
 func (f *findings) hashesEndEqual(pair [2]*end) bool {
+	if slices.ContainsFunc(pair[:], f.crossesALinkedMerge) && !level(pair[0], pair[1]) { // the link would lend the hash
+		return false
+	}
 	// Whether a constructed hash counts a drift or a repeat depends on where the checkpoints lie.
 	inNoCut := func(found *finding) bool { return found.Kind == judge.Drift || found.Kind == judge.Duplicate }
 	if len(f.older) == 0 && !slices.ContainsFunc(f.all, inNoCut) {

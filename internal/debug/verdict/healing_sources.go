@@ -52,15 +52,11 @@ func startsBlind(life *lineage.Life) bool { return life.Source == nil && life.Bl
 
 // mayBeAMerge reports whether a restore in mid-log names no source, and adds events to those that its log had.
 func (f *findings) mayBeAMerge(life *lineage.Life) bool {
-	if !life.Inferred || !life.Restored() || life.Base == 1 {
+	if !life.Inferred {
 		return false
 	}
-	had, failed := f.extent.cutAt(life.Begins.Replica, life.Base-1)
-	first, err := life.First()
-	if failed != nil || err != nil { // nothing unread is a proof
-		return true
-	}
-	return first.Cut.Contains(had) && !had.Contains(first.Cut)
+	adds, err := life.AddsEvents()
+	return adds || err != nil // nothing unread is a proof
 }
 
 func (f *findings) crossesAMerge(e *end) bool {
@@ -70,4 +66,10 @@ func (f *findings) crossesAMerge(e *end) bool {
 		}
 	}
 	return false
+}
+
+// crossesALinkedMerge reports whether the judge has taken a lineage for another's copy, though it may only have merged its way there.
+func (f *findings) crossesALinkedMerge(e *end) bool {
+	start := f.unprovedStart(e.life)
+	return start != nil && start.Source != nil && f.crossesAMerge(e)
 }

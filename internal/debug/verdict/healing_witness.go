@@ -36,8 +36,8 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case f.damageIsAssumed(s.incident):
-		return !f.hashesEndApart(s.incident)
+	case f.damageIsAssumed(s):
+		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
@@ -48,16 +48,15 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
 }
 
-// damageIsAssumed reports whether a side of an incident goes back to a snapshot of unknown source, and has given none of the damaged keys since.
-func (f *findings) damageIsAssumed(incident *judge.Incident) bool {
-	for side := range 2 {
-		e := f.holderInUse(incident, side)
+// damageIsAssumed reports whether two records of an event differ only on keys that one side has never given since a snapshot of unknown source.
+// The judge takes those to have been what the other side found.
+func (f *findings) damageIsAssumed(s sighting) bool {
+	assumed := func(side int) bool {
+		e := f.holderInUse(s.incident, side)
 		given := func(key string) bool { return f.ownValue(e, key).Known }
-		if e != nil && fromAnUnknownSnapshot(e) && !onlyHashesShow(incident) && !slices.ContainsFunc(incident.Damage, given) {
-			return true
-		}
+		return e != nil && fromAnUnknownSnapshot(e) && !slices.ContainsFunc(s.incident.Damage, given)
 	}
-	return false
+	return slices.Contains([]Kind{Content, Misapplied, Disputed}, kinds[s.Kind]) && (assumed(0) || assumed(1))
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.

@@ -13,6 +13,9 @@ import (
 // checkOpaque refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
 func (f *findings) checkOpaque() error {
+	if err := f.checkHashlessMerges(); err != nil {
+		return err
+	}
 	sweptWhatIsGone := f.report.Background.Examined > 0 && !f.extent.Intact()
 	someCutIsUnknown := slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached })
 	if sweptWhatIsGone || someCutIsUnknown {
@@ -41,6 +44,26 @@ func (f *findings) checkOpaque() error {
 		if !compared {
 			return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
 				"the records of replica %q never have the same events as another's, and no snapshot lets replay bring it there", e.life.Begins.Replica)})
+		}
+	}
+	return nil
+}
+
+// checkHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.
+func (f *findings) checkHashlessMerges() error {
+	for _, e := range f.inUse {
+		for life, pos := e.life, e.pos; life != nil && pos == life.Base; life, pos = life.Source, life.From.Pos {
+			if !f.mayBeAMerge(life) {
+				continue
+			}
+			restore, err := f.extent.Entry(life.Begins)
+			if err != nil {
+				return err
+			} else if restore.Whole() && len(restore.Changes) == 0 {
+				return &refusal{reason: source.Earlier, detail: fmt.Sprintf(
+					"the restore of replica %q at position %d has neither a `from` nor a `whole.hash`, and no later record says what it loaded",
+					life.Begins.Replica, life.Base)}
+			}
 		}
 	}
 	return nil
