@@ -18,7 +18,11 @@ import (
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
 func (f *findings) seenToLast(found *finding) bool {
-	return slices.ContainsFunc(found.effects, f.seenToLast) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
+	shows := func(effect *finding) bool { // own hashes may stay apart for any other key
+		ofOneKey := found.Kind == judge.Drift && found.ID.Seq != 0
+		return (effect.Kind != judge.OwnDrift || !ofOneKey) && f.seenToLast(effect)
+	}
+	return slices.ContainsFunc(found.effects, shows) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		if !f.unmended(found, s) || f.masked(found, s) || f.mayBeNoMatch(s.incident) || f.sourceMayShare(found) {
 			return false
 		}
