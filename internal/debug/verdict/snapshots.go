@@ -199,6 +199,8 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 			return false, err
 		case e.Kind == history.Event && e.Pos == taken:
 			continue
+		case e.Kind == history.Restore && source.Restored() && e.Extra.From.Pos == 0: // it may stand for events, as a merge does
+			continue
 		case e.Kind != history.Event && !e.Whole() && e.Extra.State == running:
 			return true, nil
 		}
