@@ -272,7 +272,11 @@ func (f *findings) doubtEquality() (*refusal, error) {
 		if root.Attached {
 			doubt = f.doubtAttached
 		}
-		if r, err := doubt(e); r != nil || err != nil {
+		r, err := doubt(e)
+		if r == nil && err == nil && !root.Attached && f.capturedLate() { // it may have begun late too
+			r, err = f.doubtBehind(e)
+		}
+		if r != nil || err != nil {
 			return r, err
 		}
 	}
@@ -329,12 +333,19 @@ func (f *findings) doubtBehind(e *end) (*refusal, error) {
 		}
 		lacked = lacked.Union(cut.Without(own.Filled()))
 	}
+	if lacked.Size() == 0 {
+		return nil, nil
+	}
 	s := f.searchStart(e.place())
 	last, err := s.root.Last() // the pass's cut also has what the lineage is taken to have lost
 	if err != nil {
 		return nil, err
 	}
-	s.captured = last.Cut
+	opening, err := s.readOpening()
+	if err != nil {
+		return nil, err
+	}
+	s.captured = last.Cut.Without(opening.mayBeRepeats())
 	for _, first := range slices.SortedFunc(lacked.Firsts(), func(x, y history.Dot) int { return f.origins.ID(x).Compare(f.origins.ID(y)) }) {
 		if follows, err := s.followsStart(first); !follows || err != nil {
 			return s.refuseFor(f.origins.ID(first)), err
