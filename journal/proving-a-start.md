@@ -38,6 +38,23 @@ Logs that open with a restore lose nothing, and the contract's 60 cases pass. Wi
 - Whole states that begin unequal are refused, and so is a first value at an event that no peer has yet.
 - Two acceptance scripts whose counters began at 1 lost their `agree`.
 
+## No distance hides a start
+
+The searches first read 4,096 records of a log, and that constant decided answers. Two logs that found an unwritten value at record 4,201 got `agree`, and a skip beside it was named. At record 4 both were refused.
+
+| Option | Result |
+| --- | --- |
+| Refuse past the limit, with its name | Refuses every long plain log that has no check. Not tried. |
+| Each query reads to the first check | Right, but a swept query read 419,600 bytes, and an unswept one 418,277. |
+| The pass notes first uses | Nothing smaller than the set of keys tells a first use, and each snapshot would hold that. Not built. |
+| The sweeper stores each key's first position in a mark of its own | Chosen. |
+
+The mark is rewritten after 4,096 records, or as many as it has keys, so its cost for each record is bounded. The sweeper keeps none of it between visits. If it is lost, a query reads the log. `TestNoDistanceHidesHowALogBegan` asks each room at both distances.
+
 ## What is left
 
-The searches read a log's first 4,096 records. A first check that comes later proves nothing, and a value that both sides first find later, alike, doesn't keep them from `agree`.
+Three searches still end at 4,096 records, and can name a split where a longer one would refuse:
+
+- An event is taken to follow a log's start if it descends from one past its first 10 seconds or 4,096 records. A redelivery that comes later than that passes for a first delivery.
+- The proof that two sides were equal just before a skip looks that far for other events which one may have begun with.
+- So does the search for a drift of a replica that outvotes another by its own hash. The report gives both readings.

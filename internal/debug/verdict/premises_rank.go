@@ -108,7 +108,7 @@ func (s *startSearch) doubtLacked(first *finding) (*refusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	uses, err := firstUses(s.root, slices.Collect(maps.Keys(changed)))
+	uses, err := s.firstUses(s.root, slices.Collect(maps.Keys(changed)))
 	if err != nil {
 		return nil, err
 	}

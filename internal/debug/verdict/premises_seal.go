@@ -67,7 +67,7 @@ func (f *findings) keptPastTheSeal(sealed *lineage.Life, skip *finding) (bool, e
 	if next == nil || f.healed(skip) {
 		return false, nil
 	}
-	uses, err := firstUses(next, skip.Keys)
+	uses, err := f.firstUses(next, skip.Keys)
 	if err != nil {
 		return false, err
 	}

@@ -143,7 +143,7 @@ func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
 	}
 	check, _, err := s.firstHash()
 	if check == nil {
-		return err == nil && life.From.Pos <= firstRecords, err
+		return err == nil, err
 	}
 	return check.Pos > life.From.Pos, err
 }
@@ -306,10 +306,10 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 		}
 	}
 	s := f.searchStart(e.place())
-	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
+	if occupied, err := f.findsAValue(s.root, e.pos); !occupied || err != nil {
 		return nil, err
 	}
-	if occupied, err := f.findsAValue(s.root, e.pos); !occupied || err != nil {
+	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
 		return nil, err
 	}
 	return earlier("replica %q finds a value that its log didn't write, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica), nil

@@ -1,7 +1,6 @@
 package verdict_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -164,13 +163,6 @@ func TestASplitAfterWhatMayBeARedeliveryIsOnlyALead(t *testing.T) {
 	sameRecords(t, past(false), past(true))
 	past(true).wantDoubts(t, "earlier; lead misapplied a:3 on b [n]")
 	past(true).want(t, "misapplied a:3 on b [n]", verdict.Query{Since: at("a:4")})
-}
-
-func TestTheSearchForAFirstCheckEndsAtALimitThatItNames(t *testing.T) {
-	p, a, b := firstEventUnrecorded(true)
-	run(4200, "n+1", a, b)
-	report := Must(verdict.Bisect(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()}))
-	Equal(t, report.Detail+" names the limit", strings.Contains(report.Detail, "among the 4096 first records"), true)
 }
 
 func TestALateLogIsNotCalledBehindByAnEventThatMayPrecedeIt(t *testing.T) {

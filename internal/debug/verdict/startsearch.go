@@ -142,13 +142,13 @@ func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
 
 // beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
 func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error) {
-	own, err := firstUses(s.root, keys)
+	own, err := s.firstUses(s.root, keys)
 	if err != nil {
 		return false, err
 	}
 	var theirs map[string]*timeline.Entry
 	if root := s.unstarted(other); root != nil && root != s.root {
-		if theirs, err = firstUses(root, keys); err != nil {
+		if theirs, err = s.firstUses(root, keys); err != nil {
 			return false, err
 		}
 	}
@@ -159,23 +159,6 @@ func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error
 		}
 		return value != 0 && value != hashFound(theirs[key], key)
 	}), nil
-}
-
-// firstUses returns the first of a life's first records to give each of some keys. It leaves out those that none gives.
-func firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
-	uses := map[string]*timeline.Entry{}
-	for e, err := range life.Log.Scan(life.FirstRecord(), min(life.End, life.Base+firstRecords)) {
-		if err != nil || len(uses) == len(keys) {
-			return uses, err
-		}
-		listsAll := e.Kind != history.Event && e.Extra.Listed
-		for _, key := range keys {
-			if uses[key] == nil && (listsAll || e.Change(key) != nil) {
-				uses[key] = e
-			}
-		}
-	}
-	return uses, nil
 }
 
 // hashFound returns the hash of what a record finds in a key. It is zero for an absent key, and for no record.
@@ -298,10 +281,6 @@ func (s *startSearch) hashShowsEmptyStart(*finding) (bool, error) {
 	} else if check != nil {
 		return s.driftsExplain(check)
 	}
-	if s.root.End > firstRecords {
-		s.limit += fmt.Sprintf(", and no check is among the %d first records that are searched", firstRecords)
-		return false, nil
-	}
 	for _, copied := range s.root.Copies {
 		if sure, err := surelyFromRoot(copied); err != nil {
 			return false, err
@@ -326,7 +305,7 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 		return false, err
 	}
 	unexplained, state := check.Extra.State.Lo-running.State.Lo, lineage.State{Values: map[string]uint64{}}
-	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
+	for e, err := range s.root.Log.Scan(1, s.root.End) {
 		if err != nil || e.Kind != history.Event && e.Pos > check.Pos {
 			return false, err
 		}
@@ -338,7 +317,7 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 	return false, nil
 }
 
-// roomHadAState reports whether some log's first records show a state from before them. Then any log with no opening restore may have had one.
+// roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
 func (f *findings) roomHadAState() (bool, error) {
 	for _, life := range f.extent.Lives {
 		if life.Source != nil {
@@ -364,46 +343,9 @@ func (f *findings) showsAState(root *lineage.Life) (bool, error) {
 	return err == nil && (root.Restored() || restore.Extra.State != history.StateHash{}), err
 }
 
-// firstHash returns the first check of keys among the root's first records, or nil, and whether it fits an empty start.
-func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
-	for e, err := range s.root.Log.Scan(1, min(s.root.End, firstRecords)) {
-		if err != nil || e.Whole() {
-			return nil, false, err
-		} else if e.Kind != history.Event {
-			fits, err := s.runningHashIs(e, e.Pos-1)
-			return e, fits, err
-		}
-	}
-	return nil, false, nil
-}
-
 func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bool, error) {
 	running, err := s.root.Log.ProgressAt(pos)
 	return err == nil && !stated.Whole() && running.State == stated.Extra.State, err
-}
-
-// findsAValue reports whether one of a root's first records finds a key written that none of them wrote, before any hash of its state.
-// It leaves a value to the judge if another log finds none there, since that is a drift or a difference.
-func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
-	given := map[string]bool{}
-	for e, err := range root.Log.Scan(1, min(through, firstRecords)) {
-		if err != nil {
-			return false, err
-		} else if givesWholeState(e) { // a log that opens with a check says what it began with
-			return e.Pos == 1 && !e.Whole() && e.Extra.State != history.StateHash{}, nil
-		}
-		for _, c := range e.Changes {
-			unwritten := !given[c.Key] && hashFound(e, c.Key) != 0
-			given[c.Key] = true
-			if !unwritten {
-				continue
-			}
-			if absent, err := f.absentElsewhere(e, c.Key); !absent || err != nil {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
 }
 
 // absentElsewhere reports whether another log's record of an event finds a key absent. One past a page's state doesn't count.

@@ -120,7 +120,7 @@ func (s *startSearch) firstLacked(applied *history.Cut) (firsts []history.ID, he
 
 // withoutRefuted stands in for couldLeave where replay has nothing to go by. It drops the events that the root's records speak against.
 func (s *startSearch) withoutRefuted(events []*timeline.Entry, drift *finding) ([]*timeline.Entry, error) {
-	uses, err := firstUses(s.root, keysOf(events))
+	uses, err := s.firstUses(s.root, keysOf(events))
 	if err != nil {
 		return nil, err
 	}
