@@ -36,13 +36,17 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 }
 
 // mayPrecedeCapture reports whether a life's snapshot may hold what a replica did before its log:
-// it opens its own, or that began late, or some log opens no sooner with a snapshot of unknown source.
+// it opens its own, or that began late, or some log opens past it.
 func (f *findings) mayPrecedeCapture(life *lineage.Life) bool {
-	opensNoSooner := func(other *lineage.Life) bool {
-		opensLate := other.Base == 1 && other.Restored() && (other.Source == nil || other.Guessed)
-		return opensLate && other.Size >= life.Size
-	}
-	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached || slices.ContainsFunc(f.extent.Lives, opensNoSooner)
+	opensLater := func(other *lineage.Life) bool { return opensPast(other, life) }
+	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached || slices.ContainsFunc(f.extent.Lives, opensLater)
+}
+
+// opensPast reports whether a log opens with a snapshot of unknown source, and more events than a life began with.
+// Its replica may then have held that life's snapshot before any record.
+func opensPast(opening, life *lineage.Life) bool {
+	unsourced := opening.Source == nil || opening.Guessed
+	return opening.Base == 1 && opening.Restored() && unsourced && opening.Size > life.Size
 }
 
 // mayOpenLate reports whether a root's log opens in a running room, or finds a value in some keys that it hasn't written.
@@ -58,13 +62,16 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 }
 
 // noLateLogGaveIt is the premise of a drift that puts a restore with no `from` down to its own replica. A log
-// that began late with no restore doesn't say which events it had, so it may have held just that snapshot.
+// that began late with no restore doesn't say which events it had, so it may have held just that snapshot. So may one that opens past it.
 func (f *findings) noLateLogGaveIt(found *finding) (*refusal, error) {
 	if found.load == nil {
 		return nil, nil
 	}
 	life := found.load.life
-	i := slices.IndexFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Attached && other.Log != life.Log && other != life.Root() })
+	i := slices.IndexFunc(f.extent.Lives, func(other *lineage.Life) bool {
+		mayHaveHeldIt := other.Attached || opensPast(other, life)
+		return mayHaveHeldIt && other.Log != life.Log && other != life.Root()
+	})
 	if i < 0 {
 		return nil, nil
 	}

@@ -53,3 +53,25 @@ func awaitSource(life *lineage.Life) *refusal {
 	return undecided("the snapshot of replica %q was taken at position %d of %q: that log's records up to there settle it",
 		life.Begins.Replica, life.Awaits.Pos, life.Awaits.Replica)
 }
+
+// assumedNoGuessedValue is the premise of a cascade that seems to stop short: the replica held the key that its record leaves out.
+// A value from before a snapshot whose source is a guess doesn't show that.
+func (f *findings) assumedNoGuessedValue(found *finding) (*refusal, error) {
+	if found.Kind != judge.Misapplied || len(found.Keys) == 0 {
+		return nil, nil
+	}
+	guessed := lastUnsourced(f.extent.At(found.Shown()))
+	if guessed == nil || !guessed.Guessed {
+		return nil, nil
+	}
+	for _, key := range found.Keys {
+		left, err := f.extent.Left(key, found.Shown())
+		if err != nil {
+			return nil, err
+		} else if left.At == guessed.Begins || f.leadsTo(guessed.Begins, left.At) {
+			return nil, nil
+		}
+	}
+	return undecided("no record shows that replica %q held key %q, since the source of the snapshot at position %d of %q is a guess: `from` on that restore settles it",
+		found.Shown().Replica, found.Keys[0], guessed.Base, guessed.Begins.Replica), nil
+}

@@ -320,7 +320,7 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 // roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
 func (f *findings) roomHadAState() (bool, error) {
 	for _, life := range f.extent.Lives {
-		if life.Source != nil {
+		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
 		}
 		if held, err := f.showsAState(life); held || err != nil {
@@ -336,7 +336,7 @@ func (f *findings) showsAState(root *lineage.Life) (bool, error) {
 		return true, nil
 	case root.Start == timeline.Born:
 		return f.findsAValue(root, root.End)
-	case root.Start != timeline.Restored || root.Base > 1:
+	case root.Start != timeline.Restored || root.Base > 1 && root.Restored():
 		return false, nil
 	}
 	restore, err := f.extent.Entry(root.Begins)
