@@ -22,7 +22,7 @@ func (f *findings) healing(found *finding) Healing {
 	switch {
 	case found.onHeirs != nil && *found.onHeirs != Healed:
 		return *found.onHeirs
-	case f.healed(found) && !f.mayLiveOn(found):
+	case f.healed(found) && !f.mayLiveOn(found) && !f.awaitsAReplica(found):
 		return Healed
 	case f.seenToLast(found):
 		return Unhealed

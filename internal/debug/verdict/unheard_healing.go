@@ -1,0 +1,99 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A split that was never mended at a match heals once one of its sides has gone out of use. That is a claim about
+// every replica in use, and so also about those whose states the nodes have yet to hear of.
+
+// healsByDeparture reports whether some two lineages were last seen to differ by a split.
+func (f *findings) healsByDeparture(found *finding) bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.unmended(found, s) })
+}
+
+// awaitsAReplica reports whether a split's damage is in use, and a running replica has yet to show which side it takes.
+func (f *findings) awaitsAReplica(found *finding) bool {
+	damageInUse := func(s sighting) bool {
+		return f.unmended(found, s) && (s.side == judge.Neither || f.inSight(s.incident, s.side))
+	}
+	if len(f.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
+		return false
+	}
+	return slices.ContainsFunc(f.extent.logs, func(l *log) bool {
+		open := l.Running || l.Tail == source.Silent && f.extent.listerOf(l.Replica) != nil
+		return open && !f.hasComeAsFar(l, found.Shown())
+	})
+}
+
+// hasComeAsFar reports whether a log's part of the range has all the events that another had at some place.
+func (f *findings) hasComeAsFar(l *log, at history.Place) bool {
+	theirs, failed := f.extent.cutAt(at.Replica, at.Pos)
+	ours, err := f.extent.cutAt(l.Replica, l.stop)
+	return cmp.Or(failed, err) == nil && ours.Contains(theirs) // nothing unread heals
+}
+
+// listedHealing is findings.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
+// so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
+func (r *sweptRoom) listedHealing(f *findings, found *finding, c *Culprit, allAreHeard func() bool) Healing {
+	healing := f.healing(found)
+	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != Healed {
+		return healing
+	}
+	if !f.healsByDeparture(cmp.Or(found.cause, found)) || r.wasListedAsHealed(c) || allAreHeard() {
+		return Healed
+	}
+	r.listed.holeDue = cmp.Or(r.listed.holeDue, time.Now().Add(holeGrace)) // a vouch brings no visit
+	return HealingUnknown
+}
+
+func (r *sweptRoom) wasListedAsHealed(c *Culprit) bool {
+	return slices.ContainsFunc(readListed(r.book.Listing).Splits, func(was *Culprit) bool {
+		return was.Healed == Healed && was.Kind == c.Kind && was.Replica == c.Replica && sameEventOrPlace(was, c)
+	})
+}
+
+func sameEventOrPlace(x, y *Culprit) bool {
+	if x.ID != nil && y.ID != nil {
+		return *x.ID == *y.ID
+	}
+	return x.Time.Equal(y.Time)
+}
+
+// allAreHeard reports whether each replica in use is still in the lineage in which the pass has left it, by its recorder's word.
+func (r *sweptRoom) allAreHeard(f *findings) bool {
+	if !f.seesAllIn(r.extent.Room.Head()) { // no recorder is worth a wait
+		return false
+	}
+	var inUse []string
+	for _, e := range f.inUse {
+		inUse = append(inUse, e.life.Log.Replica)
+	}
+	fresh, err := r.src.FreshHead(r.ctx, r.Room, inUse)
+	return err == nil && !scope.HasNewRun(r.extent.Room, fresh) && f.seesAllIn(fresh)
+}
+
+// seesAllIn reports whether a head shows no replica in use that may hold a state from outside the compared lineages.
+func (f *findings) seesAllIn(head source.Head) bool {
+	read := map[string]history.Pos{}
+	for _, e := range f.inUse {
+		read[e.life.Log.Replica] = e.pos
+	}
+	if awaitsMember(head) || listsMember(head, func(member string) bool { return read[member] == 0 }) {
+		return false
+	}
+	return !slices.ContainsFunc(head.Logs, func(l source.Log) bool {
+		pos, inUse := read[l.Replica]
+		silent := l.Tail == source.Silent || l.Tail == source.Unreachable
+		reloaded := len(l.Restores) > 0 && slices.Max(l.Restores) > pos
+		loading := slices.Contains(l.Unvouched, l.End+1)
+		return inUse && (silent || reloaded || loading)
+	})
+}

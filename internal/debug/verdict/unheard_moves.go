@@ -1,0 +1,24 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A replica that moves has no writer until its next server has loaded the room. For those seconds it looks just like
+// one that has gone on at a silent server.
+
+// awaitsMember reports whether a running replica lists a member that has no writer.
+func awaitsMember(head source.Head) bool {
+	written := map[string]bool{}
+	for _, l := range head.Logs {
+		written[l.Replica] = l.Tail != source.Closed && !l.Inherited
+	}
+	return listsMember(head, func(member string) bool { return !written[member] })
+}
+
+// listsMember reports whether a running replica lists a member of some sort.
+func listsMember(head source.Head, is func(member string) bool) bool {
+	return slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Running && isLive(l) && slices.ContainsFunc(l.Members, is) })
+}
