@@ -45,6 +45,22 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 
 // CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
 func (c *Client) CallRoll(ctx context.Context, room string) error {
+	defer source.Await(ctx, awaitedRoll)()
+	if source.Waited(ctx) < protocol.MaxLag {
+		return c.callRoll(ctx, room)
+	}
+	brief, cancel := context.WithTimeout(ctx, lastChance)
+	defer cancel()
+	err := c.callRoll(brief, room)
+	if err != nil && brief.Err() != nil {
+		return cmp.Or(ctx.Err(), source.ErrCutOff) // the worst that it could have found
+	}
+	return err
+}
+
+const awaitedRoll = "all recorders to answer a roll call, since one may hold a run of this room"
+
+func (c *Client) callRoll(ctx context.Context, room string) error {
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {
 		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
 	}

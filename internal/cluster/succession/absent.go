@@ -33,8 +33,18 @@ func (r *Run) missesMember(logs []*Log) bool {
 		case r.written():
 			return !member.Newest().written()
 		default: // one that has only its opening record may have lasted any time
-			return r.reach() > r.start()+1 && !slices.ContainsFunc(member.Runs, r.meets)
+			return r.reach() > r.start()+1 && !slices.ContainsFunc(member.Runs, r.meets) && !r.leftWhileLoading(member, logs)
 		}
+	})
+}
+
+// leftWhileLoading reports whether a member opened just after a run had ended, and beside a peer that was there before both.
+// So the room stayed loaded, and the run's list hints at no more than that peer's does.
+func (r *Run) leftWhileLoading(member *Log, logs []*Log) bool {
+	return slices.ContainsFunc(member.Runs, func(next *Run) bool {
+		late := protocol.TimeOf(next.Epoch).Sub(time.UnixMicro(r.lastRecord()))
+		sawBoth := func(peer *Run) bool { return peer.Epoch < r.Epoch && peer.meets(next) }
+		return 0 < late && late <= protocol.MaxLag && slices.ContainsFunc(logs, func(l *Log) bool { return slices.ContainsFunc(l.Runs, sawBoth) })
 	})
 }
 

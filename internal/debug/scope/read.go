@@ -38,12 +38,13 @@ func UnknownReplica(err error) bool { return errors.Is(err, timeline.ErrNoReplic
 // Read runs work on a room that may change meanwhile, and returns its last outcome. Work begins again:
 //
 //   - at once, if its records have moved or expired since its head, up to mostTries in all;
-//   - after a pause, if it returns ErrPremature, until Grace has passed since the call;
+//   - after a pause, if it returns ErrPremature, until Grace has passed, counting what its question has waited before;
 //   - after a roll call, if Request.MayBeUnheard picks its failure, or View.RuleOut has brought a run.
 //
 // So it must get its heads from the view, and show nothing to the user before View.Commit.
 func Read(ctx context.Context, src source.Source, q Request, work func(*View) error) error {
 	v, pause := NewView(src, q.Room), Poll
+	v.graceEnds = v.graceEnds.Add(-source.Waited(ctx))
 	for {
 		v.begin()
 		switch outcome := work(v); {
@@ -51,7 +52,7 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 			return outcome
 		case errors.Is(outcome, errNewRun):
 		case errors.Is(outcome, ErrPremature) && v.MayWait():
-			if err := wait.For(ctx, min(pause, Grace-time.Since(v.Asked))); err != nil {
+			if err := v.pause(ctx, pause); err != nil {
 				return err
 			}
 			pause *= 2
@@ -69,6 +70,13 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 			return outcome
 		}
 	}
+}
+
+// pause gives what is on its way some time. No earlier roll call speaks for what it brings.
+func (v *View) pause(ctx context.Context, longest time.Duration) error {
+	defer source.Await(ctx, "a replica that may be loading the room")()
+	v.roll = rollCalls{}
+	return wait.For(ctx, min(longest, time.Until(v.graceEnds)))
 }
 
 // UnheardError is a failure that a silent recorder's records may end.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,7 @@ const sideBySide = 8
 // extent is a query's range as it falls on each lineage, and what is missing from it.
 type extent struct {
 	*lineage.Forest
+	measured time.Time // all its records were saved by then
 	replicas []string
 	departed []string // as present gives them
 	logs     []*log
@@ -74,7 +76,7 @@ func (e *end) stop() history.Pos {
 func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
 	room.Origins, room.CacheBytes, room.Clocks = in.origins, in.cacheBytes, in.Clocks
-	x := &extent{replicas: in.Replicas}
+	x := &extent{measured: time.Now(), replicas: in.Replicas}
 	if len(x.replicas) == 0 {
 		x.replicas, x.departed = present(room)
 	}

@@ -47,7 +47,7 @@ func (in *inquiry) agreesBefore() bool {
 		q.Until.Pos--
 	}
 	before := newInquiry(in.ctx, in.src, q)
-	before.replayer, before.asked = in.replayer, in.asked
+	before.replayer, before.asked, before.holesDue = in.replayer, in.asked, in.holesDue
 	_ = before.readBook(nil) // it can do without marks
 	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil {
 		return false

@@ -191,7 +191,7 @@ func (f *findings) followHeirs() error {
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
 	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(f.ctx, f.src, q)
-	wider.replayer, wider.asked = f.replayer, f.asked
+	wider.replayer, wider.asked, wider.holesDue = f.replayer, f.asked, f.holesDue
 	_ = wider.readBook(nil) // it can do without marks
 	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
 		wider.lasting = 0 // or the judge would make haste

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/splitpoint/internal/format/source"
@@ -8,6 +9,20 @@ import (
 
 // A replica that moves has no writer until its next server has loaded the room. For those seconds it looks just like
 // one that has gone on at a silent server.
+
+// mayBeMoving reports whether a split was refused for a run that no node knows, while a member is between servers.
+// An agreement past a close is refused at once.
+func (in *inquiry) mayBeMoving(outcome error) bool {
+	refused, is := errors.AsType[*refusal](outcome)
+	if !is || refused.reason != source.Unflushed || refused.suspect == nil && in.Until.IsZero() {
+		return false
+	}
+	if awaitsMember(in.extent.Room.Head()) {
+		return true
+	}
+	head, err := in.src.Head(in.ctx, in.Room) // the roll call may have seen a later move
+	return err == nil && awaitsMember(head)
+}
 
 // awaitsMember reports whether a running replica lists a member that has no writer.
 func awaitsMember(head source.Head) bool {

@@ -1,0 +1,84 @@
+package source
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// unremarkable is how long a wait goes untold. Sound recorders answer sooner.
+const unremarkable = 500 * time.Millisecond
+
+// waits is what one question has waited for. Its searches, verdicts and retries share it, so that each doesn't wait anew.
+type waits struct {
+	tell   func(awaited string)
+	inVain sync.Map // as a set
+
+	mu    sync.Mutex
+	total time.Duration
+	told  map[string]bool
+	each  map[string]time.Duration
+}
+
+type waitsKey struct{}
+
+// ForQuestion returns the context for all the reads of one question.
+// Tell, unless it is nil, is called on any goroutine, once for each thing that keeps the question waiting.
+func ForQuestion(ctx context.Context, tell func(awaited string)) context.Context {
+	return context.WithValue(ctx, waitsKey{}, &waits{tell: tell, told: map[string]bool{}, each: map[string]time.Duration{}})
+}
+
+// Waited returns how long the question has waited so far. Outside of one, that is zero.
+func Waited(ctx context.Context) time.Duration {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.total
+}
+
+// NoteInVain has the question remember that it has waited for something, which must be comparable, to no avail.
+func NoteInVain(ctx context.Context, awaited any) {
+	if w, inQuestion := ctx.Value(waitsKey{}).(*waits); inQuestion {
+		w.inVain.Store(awaited, true)
+	}
+}
+
+// WasInVain reports whether NoteInVain was called for something in this question.
+func WasInVain(ctx context.Context, awaited any) bool {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return false
+	}
+	_, was := w.inVain.Load(awaited)
+	return was
+}
+
+// Await counts the time until done is called as the question's wait for something.
+func Await(ctx context.Context, awaited string) (done func()) {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return func() {}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	began, telling := time.Now(), time.AfterFunc(unremarkable-w.each[awaited], func() { w.tellOnce(awaited) })
+	return func() {
+		telling.Stop()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.total += time.Since(began)
+		w.each[awaited] += time.Since(began)
+	}
+}
+
+func (w *waits) tellOnce(awaited string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tell != nil && !w.told[awaited] {
+		w.told[awaited] = true
+		w.tell(awaited)
+	}
+}
