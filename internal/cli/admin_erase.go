@@ -16,10 +16,11 @@ func newAdminErase(app *App) *cobra.Command {
 		Use:   "erase ROOM... --for-good",
 		Short: "Erase rooms from every node, for good",
 		Long: `Erase has the cluster refuse the rooms at once, and returns when they are off every
-node's disk. If it is interrupted the nodes carry on, and running it again waits again.
+node's disk, with their kept incidents and cases. If it is interrupted the nodes carry
+on, and running it again waits again.
 
 It can't be undone, and the rooms' names can never be recorded again. It doesn't reach
-exports, cases, backups or recorders' spools. Each call reads every node's whole disk,
+exports, case files, backups or recorders' spools. Each call reads every node's whole disk,
 so name many rooms in one.`,
 		Example: "  splitpoint admin erase doc-42 doc-43 --for-good --cluster ./prod/admin.json",
 		Args:    cobra.MinimumNArgs(1),
@@ -32,7 +33,7 @@ so name many rooms in one.`,
 		}
 		// A slip of the name would pass for an erasure, and leave the room.
 		for i := 0; i < len(rooms) && !*unseen; i++ {
-			if _, err := a.reader.Head(a.ctx, rooms[i]); err != nil && !errors.Is(err, source.ErrErased) {
+			if err := checkKnownRoom(a.ctx, a.reader, rooms[i]); err != nil && !errors.Is(err, source.ErrErased) {
 				return fmt.Errorf("nothing is erased, since room %q can't be found (--unseen erases it all the same): %w", rooms[i], err)
 			}
 		}

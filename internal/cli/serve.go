@@ -109,19 +109,20 @@ func (s *serveCall) run(ctx context.Context) error {
 	}
 	return s.from.with(ctx, func(src source.Source) error {
 		return s.reducers.withAll(ctx, func(reducers map[string]reducer.Reducer) error {
-			s.options.List = listerOf(src, reducers)
+			s.options.List, s.options.Annals = listerOf(src, reducers)
 			fmt.Fprintln(s.app.Stdout, "ready", s.link(listener))
 			return serve.New(s.options).Serve(ctx, listener)
 		})
 	})
 }
 
-// listerOf says where incidents come from: a cluster's sweepers, or else a sweep of our own.
-func listerOf(src source.Source, reducers map[string]reducer.Reducer) serve.Lister {
+// listerOf says where incidents come from: a cluster's sweepers and nodes, or else a sweep of our own.
+func listerOf(src source.Source, reducers map[string]reducer.Reducer) (serve.Lister, *sweep.Annals) {
 	if nodes, isCluster := src.(*client.Client); isCluster {
-		return func(ctx context.Context) (sweep.Summary, error) { return sweep.Survey(ctx, nodes.Wire(), "") }
+		annals := sweep.NewAnnals(nodes)
+		return func(ctx context.Context) (sweep.Summary, error) { return annals.Survey(ctx, "") }, annals
 	}
-	return sweep.NewLocal(src, reducers).Survey
+	return sweep.NewLocal(src, reducers).Survey, nil
 }
 
 // link leaves out a token that is meant to last, since a service's output is kept in logs.

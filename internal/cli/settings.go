@@ -47,6 +47,23 @@ func addSealAfterFlag(cmd *cobra.Command) *time.Duration {
 	return after
 }
 
+// addKeepCasesFlag's value is zero for "off".
+func addKeepCasesFlag(cmd *cobra.Command) *time.Duration {
+	life := new(time.Duration)
+	cmd.Flags().Func("keep-cases", "keep each incident's report and case, values included, for `TIME` after it is found, or off (off in a new cluster)", func(text string) (err error) {
+		if text == "off" {
+			*life = 0
+			return nil
+		}
+		*life, err = parseDays(text)
+		if err != nil || *life > protocol.FactsLife {
+			return fmt.Errorf("want off, or a time of at most %dd, such as 30d", protocol.FactsLife/(24*time.Hour))
+		}
+		return nil
+	})
+	return life
+}
+
 // addCountFlag adds a flag that refuses zero, so that zero can mean "not given".
 func addCountFlag(cmd *cobra.Command, count *int, name, usage string) {
 	cmd.Flags().Func(name, usage, func(text string) (err error) {

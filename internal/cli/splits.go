@@ -29,6 +29,7 @@ func newSplits(app *App) *cobra.Command {
 the servers at fault and a room to start from. Then it lists the newest splits, the
 replicas that have been behind for minutes, and the rooms that can't be swept.
 With ROOM it lists the first split of each of that room's incidents, earliest first.
+A proved incident stays listed for 90 days, without its keys once its records expire.
 
 An entry is a lead: 'splitpoint bisect ROOM' proves it. Splits exits 0 whether or
 not it lists any, and 3 if no sweeper is at work, since the list then says nothing
@@ -59,11 +60,11 @@ of the other rooms.`,
 		var room string
 		if len(args) > 0 {
 			room = args[0]
-			if _, err := nodes.Head(cmd.Context(), room); err != nil { // a slip of the name must not pass for a healthy room
+			if err := checkKnownRoom(cmd.Context(), nodes, room); err != nil { // a slip of the name must not pass for a healthy room
 				return fmt.Errorf("room %q: %w", room, err)
 			}
 		}
-		summary, err := sweep.Survey(cmd.Context(), nodes.Wire(), room)
+		summary, err := sweep.NewAnnals(nodes).Survey(cmd.Context(), room)
 		if err != nil {
 			return err
 		}

@@ -48,6 +48,9 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	defer cancel()
 	defer context.AfterFunc(s.calls.closing, cancel)()
 	defer context.AfterFunc(s.health.Context(), cancel)()
+	if err := s.dropErasedKeepsakes(); err != nil {
+		return err
+	}
 	var files []blockFile
 	// The second flush is for the writes that were under way at the first.
 	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {

@@ -54,12 +54,12 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	heapFloor := make([]byte, sweeperFloor)
 	defer runtime.KeepAlive(heapFloor)
 	bulk.UseHugePages(sweeperMemory)
-	var pacing sync.WaitGroup
-	defer pacing.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if os.Getenv("GOGC") == "" {
-		pacing.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
+		background.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
 	}
 	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
 	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
@@ -72,6 +72,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	}
 	defer metrics.Close()
 	options.OnReady()
+	background.Go(func() { sweep.NewArchivist(sweeper, nodes, options.Reducers).Run(ctx) })
 	sweeper.Run(ctx)
 	options.Log.Info("stopped")
 	return nil

@@ -52,6 +52,10 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 		return nil, err
 	}
 	all, err := s.keeper.get(r.Context(), age)
+	isCached := err == nil && age > 0
+	if isCached && s.Annals != nil && s.Annals.MayShowErased(r.Context(), all) {
+		all, err = s.keeper.get(r.Context(), 0)
+	}
 	list.Summary, list.unhealedOnly = filter.Apply(all), filter.Unhealed
 	return list, err
 }

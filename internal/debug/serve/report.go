@@ -5,13 +5,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/splitpoint/internal/debug/ask"
+	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/render"
 )
 
@@ -19,6 +18,7 @@ import (
 type report struct {
 	*render.Verdict
 	question ask.Question
+	isKept   bool // it is from a case on the nodes
 }
 
 func (s *Server) bisect(r *http.Request) (answer, error) {
@@ -38,6 +38,9 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 		}
 		return nil
 	})
+	if kept := s.findKept(r.Context(), q, found.Verdict, err); kept != nil {
+		return s.recall(r.Context(), q, kept)
+	}
 	if err == nil && s.MaskValues {
 		maskVerdict(found.Verdict)
 	}
@@ -60,7 +63,8 @@ func (found report) page(*http.Request) (view, error) {
 	}
 	call := found.question.Call()
 	asJSON := render.Step{Why: "JSON", Address: "." + apiRoot + call.Address()}
-	if v.Culprit != nil && v.Case == nil && !v.Masked {
+	sourceIsCase := v.Case != nil && !found.isKept
+	if v.Culprit != nil && !sourceIsCase && !v.Masked {
 		call.Verb = "case"
 		links = append(links, render.Step{Why: "download the case", Address: call.Address()})
 	}
@@ -84,23 +88,28 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir, err := os.MkdirTemp("", "splitpoint-case-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, "case")
-	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) error {
-		v, err := asker.Bisect(ctx, q)
-		if err == nil {
-			_, err = asker.WriteCase(ctx, v, path)
+	var v *render.Verdict
+	var content []byte
+	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
+		v, err = asker.Bisect(ctx, q)
+		switch {
+		case err != nil || v.Culprit == nil:
+		case v.Case != nil:
+			err = ask.WrongCallf("the source is a case already")
+		default:
+			content, err = casefile.Encode(ctx, asker.Source, v.Report, asker.Reducer)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	kept := s.findKept(r.Context(), q, v, err)
+	switch {
+	case kept != nil && kept.Kept.HasCase():
+		content, err = s.Annals.Case(r.Context(), kept.Kept)
+	case kept != nil:
+		err = errCaseNotKept
+	case err == nil && content == nil:
+		err = ask.ErrNoCulprit
 	}
-	content, err := os.ReadFile(path)
 	stem := strings.Trim(unfitForFileName.ReplaceAllString(q.Room, "-"), "-")
 	return download{fmt.Sprintf("%.100s.case", cmp.Or(stem, "room")), content}, err
 }

@@ -29,6 +29,8 @@ type Options struct {
 	// Ask runs work with the source, and a room's reducer. Its answers stand only if Ask returns nil.
 	Ask  func(ctx context.Context, room string, work func(context.Context, *ask.Asker) error) error
 	List Lister
+	// Annals is nil unless the source is a cluster.
+	Annals *sweep.Annals
 	Access
 
 	Timeout    time.Duration // of a request

@@ -124,7 +124,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 // the room needs another even if nothing changes, or zero. It needs s.mu.
 func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
 	var lagging, listed []Laggard
-	revisit = refreshEvery
+	revisit = min(refreshEvery, s.shareOfRetention()) // expiry is in no feed, and a finding's keys must go with its records
 	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
 		// Records may have no time, or that of a clock which is ahead.
 		l := Laggard{r.name, b.Replica, b.First.String(), b.Events, now.Truncate(time.Second)}
@@ -155,6 +155,11 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 		return 0
 	}
 	return revisit
+}
+
+// shareOfRetention is a wait that is short beside the life of records.
+func (s *Sweeper) shareOfRetention() time.Duration {
+	return max(s.options.Cluster.Map().Retention/8, time.Second)
 }
 
 // fail reports that a room can't be swept. It needs s.mu.

@@ -55,6 +55,8 @@ type Finding struct {
 	Suspect *Suspicion `json:"suspect,omitempty"`
 	// FiresUntil is when its alert resolves. It is zero while that has no end.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
+	// Kept is set, by Annals, once the nodes keep it.
+	Kept *Kept `cbor:"-" json:"kept,omitempty"`
 }
 
 // Incident tells a room's findings apart.

@@ -172,6 +172,15 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	return nil
 }
 
+// asStored leaves out of an alert what no repeat needs, since it may fire for longer than its records are kept.
+func (e entry) asStored() entry {
+	if e.Alert != nil {
+		e.Alert = new(*e.Alert)
+		e.Alert.Keys, e.Alert.Payload = nil, ""
+	}
+	return e
+}
+
 // save waits for the nodes' disks if anything was posted, since no later sweep could find that out.
 func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 	if !l.unsaved {
@@ -182,7 +191,7 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 		if !e.Alert.needsRepeats() {
 			e.Alert = nil
 		}
-		stored.Entries = append(stored.Entries, *e)
+		stored.Entries = append(stored.Entries, e.asStored())
 	}
 	l.version++
 	mark, saved := source.Mark{Key: ledgerKey, Version: l.version, Value: protocol.Encode(stored)}, true

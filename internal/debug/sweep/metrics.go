@@ -27,6 +27,7 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Gauge("sweeper_webhook_queue", "Splits that await the webhook.", float64(status.Unposted))
 	m.Gauge("sweeper_webhook_queue_age_seconds", "Age of the oldest of those.", status.UnpostedFor.Seconds())
 	m.Gauge("sweeper_split_rooms", "Rooms of its share that have split.", float64(status.Splits))
+	m.Gauge("sweeper_unkept_rooms", "Rooms with a listed split that it has yet to prove and save on the nodes.", float64(s.unkept.Load()))
 	m.Counter("sweeper_new_splits_total", "Splits that it was the first to find.", float64(status.NewSplits))
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
 	m.Counter("sweeper_failures_total", "Visits that failed.", float64(status.Failures))

@@ -26,6 +26,10 @@ type Summary struct {
 	WrongReducer []string  `json:"wrong_reducer"` // rooms
 	Failing      []Failure `json:"failing"`
 	Sweepers     []Status  `json:"sweepers"` // those at work, by name
+	// PastIncomplete says that too few nodes answered to list all the incidents that they keep.
+	PastIncomplete bool `json:"past_incomplete,omitempty"`
+
+	erasures int // the rooms that were known to be erased when Annals began it
 }
 
 // Failure is why a room can't be swept, or says that its replicas differ for no reason on record.

@@ -17,6 +17,11 @@ func (f *Finding) KeysText() string {
 	if f.ShownBy == verdict.ByOwnHash {
 		return "(only own hashes differ)"
 	}
+	if f.IsPast() && f.Kept.HasCase() {
+		return "(in its case)"
+	} else if f.IsPast() {
+		return "(not kept)"
+	}
 	return render.Names(f.Keys)
 }
 
@@ -69,6 +74,9 @@ func (summary Summary) Caveats() (caveats []string) {
 	}
 	if all.Starting {
 		add("The list may be incomplete: a sweeper has taken rooms over, and is still going through them.")
+	}
+	if summary.PastIncomplete {
+		add("The list may lack past incidents: too many nodes are down, or still catching up.")
 	}
 	if all.Stalled {
 		add("The list is out of date: a sweeper is overloaded, or its reducer hangs.")

@@ -50,6 +50,8 @@ type Options struct {
 	Dial  wire.Dialer    // for the connections of a refill
 	// CopyRoll takes a peer's roll of recorders. A peer isn't heard until that has succeeded.
 	CopyRoll func(context.Context, *wire.Peer) error
+	// CopyKeepsakes takes the incidents that a peer keeps. No group counts as copied until that has succeeded.
+	CopyKeepsakes func(context.Context, *wire.Peer) error
 
 	Standing Standing
 	Started  time.Time // when the node did
@@ -83,6 +85,8 @@ type Repairer struct {
 	pressure   *leisure.Pressure
 	memory     int64
 
+	copyKeepsakes func(context.Context, *wire.Peer) error
+
 	started time.Time
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince atomic.Int64
@@ -99,7 +103,7 @@ func New(o Options) *Repairer {
 	l := local{name: view.Config().Name, store: o.Store, rooms: o.Rooms, tending: o.Tending, view: view, cluster: o.Nodes, log: o.Logger}
 	r := &Repairer{
 		local: l, standing: o.Standing, wear: o.Wear, unproven: o.Unproven, copyRoll: o.CopyRoll, saveClaims: o.SaveClaims,
-		pressure: o.Pressure, memory: o.Memory, started: o.Started,
+		pressure: o.Pressure, memory: o.Memory, started: o.Started, copyKeepsakes: o.CopyKeepsakes,
 	}
 	// Importing and serving have a gate each, so that a disk that hangs on writes holds up no peer.
 	r.copier = newCopier(o.Store, leisure.NewGate(o.Pressure, briskWhileImporting), view, o.Dial)

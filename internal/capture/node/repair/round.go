@@ -200,6 +200,9 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Claims = r.term })
+	if err := r.copyKeepsakes(ctx, r.peer); err != nil {
+		return err
+	}
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
 		_ = wait.For(ctx, inFlight+min(2*r.pressure.Felt(), leisure.LongestRest))
 		for g := range Groups {

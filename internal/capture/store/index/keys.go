@@ -22,12 +22,16 @@ const (
 	probeKey   = "u" // only ever deleted: see checkNumbering
 	VersionKey = "v" // of the whole folder (level.go)
 	FloorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
+
+	// Labels lie apart too, so that a start needn't read the cases. Both take level 1.
+	LabelKeys    = 'y' // room, incident, 'f' for its facts or 'c' for its case: a keepsake's label (keepsakes.go)
+	KeepsakeKeys = 'z' // the same: the whole keepsake
 )
 
 // splitTables ends a table where the kind of key changes. Saving a few rooms would
 // otherwise give one that spans the index, and compacting that rewrites all between.
 func splitTables(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, border := range []byte{EntryKeys, JournalKeys, PastKeys, FloorKeys} {
+	for _, border := range []byte{EntryKeys, JournalKeys, PastKeys, FloorKeys, KeepsakeKeys} {
 		if len(start) == 0 || start[0] < border {
 			return pebble.SpanPolicy{}, []byte{border}, nil
 		}
