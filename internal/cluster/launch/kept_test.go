@@ -35,7 +35,7 @@ func TestAnIncidentOutlivesItsRecordsUntilItIsErased(t *testing.T) {
 	t.Parallel()
 	const key = "the-secret-key"
 	dir := t.TempDir()
-	c := start(t, launch.Options{Dir: dir, Sweepers: 1})
+	c := start(t, launch.Options{Dir: dir, Sweepers: 1, Retention: patience}) // records expire in steps that follow the retention of their arrival
 	admin := func(wantExit int, args ...string) {
 		run(t, wantExit, "", append([]string{"admin", "--cluster", filepath.Join(dir, "admin.json")}, args...)...)
 	}
@@ -67,7 +67,7 @@ func TestAnIncidentOutlivesItsRecordsUntilItIsErased(t *testing.T) {
 	open, masked, link := browse(t, "--cluster", reader), browse(t, "--cluster", reader, "--mask-values"), past.Call().Address()
 	wantText(t, open("api/v1/incidents"), `"id":"a:5"`)
 	wantText(t, open(link), "Replica b misapplied event a:5")
-	wantText(t, open(link), "download the case")
+	wantText(t, open(link), `href="case?room=with-case`)
 	wantText(t, open("api/v1/"+link), `{"count":99}`)
 	wantText(t, masked("api/v1/"+link), `"masked":true`)
 	Equal(t, "a masked report has a value", strings.Contains(masked("api/v1/"+link), `"count":99`), false)

@@ -59,8 +59,8 @@ func encodeFacts(f *Finding, replicas []string) []byte {
 	})
 }
 
-// decodeKept returns the incidents that some keepsakes hold.
-func decodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, _ error) {
+// DecodeKept returns the incidents that some keepsakes hold.
+func DecodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, _ error) {
 	casesUntil := map[protocol.KeepsakeID]time.Time{}
 	for _, k := range keepsakes {
 		if k.IsCase && !k.Lapsed(m, time.Now()) {
@@ -141,16 +141,17 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	} else {
 		keepsakes, whole = a.nodes.Keepsakes(ctx, room)
 	}
-	// The boards come second, or an incident that was kept in between would pass for a past one.
 	summary, err := Survey(ctx, a.nodes.Wire(), room)
 	if err != nil {
 		return Summary{}, err
 	}
-	kept, err := decodeKept(keepsakes, a.nodes.Map())
+	kept, err := DecodeKept(keepsakes, a.nodes.Map())
 	if err != nil {
 		return Summary{}, err
 	}
-	past := markKept(summary.Splits, kept)
+	// A new incident may be kept before its sweeper's report has reached the boards, and must not pass for a past one.
+	newSince := time.Now().Add(-min(time.Minute, a.nodes.Map().Retention/2))
+	past := slices.DeleteFunc(markKept(summary.Splits, kept), func(f Finding) bool { return f.Found.After(newSince) })
 	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
 	if room == "" {
@@ -192,7 +193,7 @@ func (a *Annals) InRoom(ctx context.Context, room string) ([]Finding, error) {
 	if !whole {
 		return nil, cmp.Or(ctx.Err(), source.ErrUnavailable)
 	}
-	return decodeKept(keepsakes, a.nodes.Map())
+	return DecodeKept(keepsakes, a.nodes.Map())
 }
 
 // Find returns the kept incident of some name as a past one, or nil. As in bisect, the tag only chooses among the splits of one event.

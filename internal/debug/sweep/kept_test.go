@@ -1,0 +1,43 @@
+package sweep
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+func TestWhatOutlivesRetentionHoldsNoKeyOrPayload(t *testing.T) {
+	f := &Finding{Incident: Incident{ID: "a:5"}, Keys: []string{"secret"}, Cause: Cause{Payload: "{op:secret}"}}
+	for name, stored := range map[string][]byte{"facts": encodeFacts(f, nil), "alert": protocol.Encode(entry{Alert: f}.asStored())} {
+		Equal(t, name+" has the event, and the secret", []bool{bytes.Contains(stored, []byte("a:5")), bytes.Contains(stored, []byte("secret"))}, []bool{true, false})
+	}
+}
+
+func TestARestatedIncidentIsListedOnceAndARepeatedOneTwice(t *testing.T) {
+	split := func(kind verdict.Kind, replica string, found int64) Finding {
+		return Finding{Room: "r", Incident: Incident{Kind: kind, ID: "a:5", Replica: replica, Shown: found}, Found: time.Unix(found, 0)}
+	}
+	kept := split(verdict.Disputed, "", 1)
+	kept.Kept = new(Kept)
+	for name, test := range map[string]struct {
+		listed []Finding
+		past   int
+	}{
+		"restated":            {[]Finding{split(verdict.Misapplied, "b", 1)}, 0},
+		"found again later":   {[]Finding{split(verdict.Disputed, "", 2)}, 1},
+		"no longer in a list": {nil, 1},
+	} {
+		past := markKept(test.listed, []Finding{kept})
+		Equal(t, name, len(past), test.past)
+		for _, f := range past {
+			Equal(t, name+": its healing", f.Healed, verdict.HealingUnknown)
+		}
+	}
+	both := []Finding{split(verdict.Misapplied, "c", 1), split(verdict.Disputed, "", 1)}
+	markKept(both, []Finding{kept})
+	Equal(t, "which split of one event is the kept one", []bool{both[0].Kept != nil, both[1].Kept != nil}, []bool{false, true})
+}
