@@ -73,7 +73,8 @@ func TestAnIncidentOutlivesItsRecordsUntilItIsErased(t *testing.T) {
 	Equal(t, "a masked report has a value", strings.Contains(masked("api/v1/"+link), `"count":99`), false)
 	caseFile := filepath.Join(t.TempDir(), "case")
 	Check(os.WriteFile(caseFile, []byte(open(strings.Replace(link, "bisect", "case", 1))), 0o600))
-	wantText(t, run(t, 1, "", "bisect", "--local", caseFile), "misapplied event a:5")
+	proved, _ := command(t, "bisect", "--local", caseFile).Output() // a split exits 1
+	wantText(t, string(proved), "split: replica b misapplied event a:5")
 
 	admin(2, "set", "--keep-cases", "off")
 	admin(0, "set", "--keep-cases", "off", "--delete-older")
