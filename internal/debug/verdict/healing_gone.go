@@ -57,14 +57,12 @@ func (f *findings) mayGoOnUnseen(found *finding) bool {
 	})
 }
 
-// sideMayStay reports whether a lineage that ended on either side of a split is out of use only by a restore that may be a merge.
+// sideMayStay reports whether a split's healing needs some lineage to be out of use, and one is so only by a restore that may be a merge.
 func (f *findings) sideMayStay(found *finding) bool {
-	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+	unmended := func(s sighting) bool { return f.unmended(found, s) }
+	return slices.ContainsFunc(found.sightings, unmended) && slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
-		onASide := func(s sighting) bool {
-			return f.unmended(found, s) && (f.holds(e, s.incident, 0) || f.holds(e, s.incident, 1))
-		}
-		return !e.inUse && slices.ContainsFunc(found.sightings, onASide) && slices.ContainsFunc(e.life.Copies, mergeFitsIt)
+		return !e.inUse && slices.ContainsFunc(e.life.Copies, mergeFitsIt)
 	})
 }
 
@@ -158,28 +156,6 @@ func (f *findings) mayHaveBegunWithAValue(root *lineage.Life) bool {
 	})
 }
 
-// unlistedKeys returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
-func (f *findings) unlistedKeys(s sighting) (keys []string) {
-	if s.Kind != judge.Skip {
-		return nil
-	}
-	event, err := f.retained(s.At[1-s.Side])
-	if err != nil {
-		return []string{anyKey} // nothing unread heals
-	} else if event == nil {
-		return nil
-	}
-	for _, c := range event.Changes {
-		if slices.Contains(s.Keys, c.Key) {
-			continue
-		}
-		if held, err := f.extent.Recall(c.Key, s.At[s.Side]); err != nil || !held.Known {
-			keys = append(keys, c.Key)
-		}
-	}
-	return keys
-}
-
 func (f *findings) clearByState(e *end, found *finding) bool {
 	var keys []string
 	for _, s := range found.sightings {
@@ -247,18 +223,18 @@ func level(x, y *end) bool {
 // hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference
 // is enough only if they are level, since it says nothing of an end that it can't construct.
 func (f *findings) hashesEndEqual(pair [2]*end) bool {
-	if slices.ContainsFunc(pair[:], f.crossesALinkedMerge) && !level(pair[0], pair[1]) { // the link would lend the hash
+	if level(pair[0], pair[1]) {
+		return true
+	} else if slices.ContainsFunc(pair[:], f.crossesALinkedMerge) { // the link would lend the hash
 		return false
 	}
 	// Whether a constructed hash counts a drift or a repeat depends on where the checkpoints lie.
 	inNoCut := func(found *finding) bool { return found.Kind == judge.Drift || found.Kind == judge.Duplicate }
-	if len(f.older) == 0 && !slices.ContainsFunc(f.all, inNoCut) {
-		p, err := f.construct(pair, allEvents, (*history.Cut).Filled)
-		if err != nil || p.sure() {
-			return err == nil && p.equal()
-		}
+	if len(f.older) > 0 || len(f.repeats) > 0 || slices.ContainsFunc(f.all, inNoCut) {
+		return false
 	}
-	return level(pair[0], pair[1])
+	p, err := f.construct(pair, allEvents, (*history.Cut).Filled)
+	return err == nil && p.sure() && p.equal()
 }
 
 // hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.

@@ -42,6 +42,8 @@ func (f *findings) masked(found *finding, s sighting) bool {
 		return true // its own keys are equal again, and the others may have differed all along
 	case f.damageIsAssumed(s):
 		return true
+	case s.Kind == judge.OwnDrift && found.cause != nil && f.hasOtherDamage(found.cause):
+		return true // an own hash covers those keys too
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
@@ -61,6 +63,11 @@ func (f *findings) damageIsAssumed(s sighting) bool {
 		return e != nil && fromAnUnknownSnapshot(e) && !slices.ContainsFunc(s.incident.Damage, given)
 	}
 	return slices.Contains([]Kind{Content, Misapplied, Disputed}, kinds[s.Kind]) && (assumed(0) || assumed(1))
+}
+
+// hasOtherDamage reports whether some split that is no effect of one has left keys different.
+func (f *findings) hasOtherDamage(found *finding) bool {
+	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.lasts(other) })
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
@@ -182,6 +189,10 @@ func (f *findings) snapshotKeepsIt(found *finding, s sighting) bool {
 
 // keepsValue reports whether a lineage of unknown start first gave a key just as some record left it, and has differed there from another ever since.
 func (f *findings) keepsValue(heir, other *end, key string, from history.Place) bool {
+	start := f.unprovedStart(heir.life).Begins
+	if f.extent.At(from).Through(from.Pos, start) { // its own records can't say where it came from
+		return false
+	}
 	last := f.ownValue(heir, key)
 	left, err := f.extent.Left(key, from)
 	if err != nil || !left.Known || !last.Known { // nothing unread is a witness
@@ -193,7 +204,6 @@ func (f *findings) keepsValue(heir, other *end, key string, from history.Place) 
 	} else if last.Hash == first.Hash && f.parted(heir, other) && f.leavesOtherwise(other, key, left, from) {
 		return true
 	}
-	start := f.unprovedStart(heir.life).Begins
 	fromTheStart := func(s *judge.Split) bool {
 		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || s.Kind == judge.Drift && s.Shown() == first.At
 	}

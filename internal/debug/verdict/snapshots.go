@@ -59,6 +59,8 @@ func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *claim) {
 func (f *findings) convicts(found *finding) (bool, error) {
 	l := found.load
 	switch {
+	case f.mergeLiesWithin(found):
+		return false, nil
 	case l == nil:
 		if carried, err := f.mayBeInASnapshot(found); carried || err != nil {
 			return false, err
@@ -105,6 +107,19 @@ func (f *findings) mayBeInASnapshot(drift *finding) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// mergeLiesWithin reports whether a drift's two records are joined only by the link of what may be a merge. The source may be the one that drifted.
+func (f *findings) mergeLiesWithin(found *finding) bool {
+	if found.Left.Replica == "" || len(found.Keys) == 0 {
+		return false
+	}
+	for life := f.extent.At(found.blamed); life != nil && f.leadsTo(found.Left, life.Begins); life = life.Source {
+		if f.mayBeAMerge(life) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsSource reports whether a life's restore names a source in another log that can't be read. Any fault may have arisen there.

@@ -1,0 +1,74 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+)
+
+// unlistedKeys returns the keys that a sighting may have left different, though it doesn't list them.
+func (f *findings) unlistedKeys(s sighting) []string {
+	switch kinds[s.Kind] {
+	case Skipped:
+		return f.keysPastASkip(s)
+	case Misapplied, Disputed, Content:
+		return f.keysPastACascade(s.Split)
+	default:
+		return nil
+	}
+}
+
+// keysPastASkip returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
+func (f *findings) keysPastASkip(s sighting) (keys []string) {
+	event, err := f.retained(s.At[1-s.Side])
+	if err != nil {
+		return []string{anyKey} // nothing unread heals
+	} else if event == nil {
+		return nil
+	}
+	for _, c := range event.Changes {
+		if slices.Contains(s.Keys, c.Key) {
+			continue
+		}
+		if held, err := f.extent.Recall(c.Key, s.At[s.Side]); err != nil || !held.Known {
+			keys = append(keys, c.Key)
+		}
+	}
+	return keys
+}
+
+// keysPastACascade returns the damaged keys that a cascade which stopped short may have had to reach on its own side alone.
+// The other side's record says nothing of a key that held another value there.
+func (f *findings) keysPastACascade(s *judge.Split) (keys []string) {
+	if s.At[0].Replica == "" || s.At[1].Replica == "" {
+		return nil
+	}
+	x, failed := f.retained(s.At[0])
+	y, err := f.retained(s.At[1])
+	sameKey := func(ours, theirs history.Change) bool { return ours.Key == theirs.Key }
+	if cmp.Or(failed, err) != nil {
+		return []string{anyKey} // nothing unread heals
+	} else if x == nil || y == nil || slices.EqualFunc(x.Changes, y.Changes, sameKey) {
+		return nil
+	}
+	for _, incident := range f.incidents {
+		if incident.Healed() || onlyHashesShow(incident) {
+			continue
+		}
+		for _, key := range incident.Damage {
+			if x.Change(key) == nil && y.Change(key) == nil && !f.heldAlike(key, s.At) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// heldAlike reports whether the records through two places say the same of a key, if only that they never give it.
+func (f *findings) heldAlike(key string, at [2]history.Place) bool {
+	ours, failed := f.extent.Recall(key, at[0])
+	theirs, err := f.extent.Recall(key, at[1])
+	return failed == nil && err == nil && ours.Known == theirs.Known && ours.Hash == theirs.Hash
+}
