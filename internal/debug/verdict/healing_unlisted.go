@@ -20,6 +20,11 @@ func (f *findings) unlistedKeys(s sighting) []string {
 	}
 }
 
+// mayHaveMissedAKey reports whether a key that still differs may be the unlisted damage of a cascade, and so no later split's.
+func (f *findings) mayHaveMissedAKey(found *finding) bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Kind != judge.Skip && len(f.unlistedKeys(s)) > 0 })
+}
+
 // keysPastASkip returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
 func (f *findings) keysPastASkip(s sighting) (keys []string) {
 	event, err := f.retained(s.At[1-s.Side])

@@ -42,8 +42,6 @@ func (f *findings) masked(found *finding, s sighting) bool {
 		return true // its own keys are equal again, and the others may have differed all along
 	case f.damageIsAssumed(s):
 		return true
-	case s.Kind == judge.OwnDrift && found.cause != nil && f.hasOtherDamage(found.cause):
-		return true // an own hash covers those keys too
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
@@ -63,11 +61,6 @@ func (f *findings) damageIsAssumed(s sighting) bool {
 		return e != nil && fromAnUnknownSnapshot(e) && !slices.ContainsFunc(s.incident.Damage, given)
 	}
 	return slices.Contains([]Kind{Content, Misapplied, Disputed}, kinds[s.Kind]) && (assumed(0) || assumed(1))
-}
-
-// hasOtherDamage reports whether some split that is no effect of one has left keys different.
-func (f *findings) hasOtherDamage(found *finding) bool {
-	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.lasts(other) })
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
