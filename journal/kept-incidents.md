@@ -26,3 +26,13 @@ A payload's shape holds its operation's word, so it counts as payload and isn't 
 - A firing alert lay in the ledger with its keys and shape, for as long as its room differed. No repeat needs them.
 - Under load, 3 of 314 new incidents showed as past for a moment: they were kept before their report reached the boards. One that was found within the last minute is never listed as past.
 - The page's cached list showed an erased name for ten seconds. Each page now asks a quorum for the map, and waits for a new list only if a room has been erased since.
+
+## While nodes fail
+
+Four nodes, two sweepers and a retention of 30 s took 2,000 healthy events a second, and 1,000 rooms that each split. Meanwhile one node was paused for 4 s, and then another node and a sweeper were killed. With that node still down all 1,000 turned into past incidents, each with its planted event and a case. So they were after three disks had been emptied in turn and the fourth node removed. At both points 40 links were opened, and each showed its culprit from the kept case. An erased room was gone from the next page.
+
+An earlier run, with 45 s, opened all 1,000 links with the node down, and all were right. That took so long that its script's timeout ended it before the last check. A link takes 1.6 s there, as a plain `bisect` of such a room does, since the records are asked first. The model that wrote the code made both runs.
+
+## Left open
+
+A room whose records have all expired is still refused in words that name the key on which its replicas differed. That name is in no keepsake, and presumably comes from the sweeper's marks, which no retention ends.

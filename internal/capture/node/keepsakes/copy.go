@@ -28,7 +28,8 @@ func (k *Keeper) CopyFrom(ctx context.Context, peer *wire.Peer) error {
 	}
 	k.noteClock(peer.Name(), time.Unix(theirs.Now, 0))
 	// A disk that takes no writes must not fail the round, which lets the node answer for the records that it has.
-	if len(theirs.Digests) != len(mine) || k.Store.Err() != nil || k.Store.Full() {
+	takesWrites := k.Store.Err() == nil && !k.Store.Full()
+	if len(theirs.Digests) != len(mine) || !takesWrites {
 		return nil
 	}
 	var copied atomic.Bool
