@@ -37,6 +37,9 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
+	if len(faults) == 0 && c.Kind == verdict.Skipped && h.ignoredBeforeItsLog(c.Replica, e) {
+		return []split{{}}, nil
+	}
 	if len(faults) == 0 {
 		return nil, mistake("a false "+string(c.Kind), "%s had no such fault", c.ID)
 	}
@@ -100,6 +103,14 @@ func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 			}
 			return s.event != none && h.ancestors(s.event).has(e)
 		})
+	})
+}
+
+// ignoredBeforeItsLog reports whether a replica wrongly ignored an event before its log began with no restore. Those are the records of a skip.
+func (h *hearing) ignoredBeforeItsLog(replica string, e int) bool {
+	return h.Unplaced && slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool {
+		ignored := m.Fault == sim.Misapplied && !m.Record.Changed()
+		return ignored && m.Replica == replica && !h.kept(step{m, e})
 	})
 }
 

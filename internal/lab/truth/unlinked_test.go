@@ -87,3 +87,19 @@ func TestASkipThatOnlyALeftOutLogLinksPassesForLag(t *testing.T) {
 	expect.Equal(t, "with every log", judged(skips), wrong)
 	expect.Equal(t, "with a link of their own", judged(enact(child, direct), "a", "b"), wrong)
 }
+
+func TestAnEventThatWasIgnoredBeforeALogBeganHasTheRecordsOfASkip(t *testing.T) {
+	x1, x2, check := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "k"), sim.Act{Kind: sim.Inspect}
+	view := begunAfter(map[string]history.Pos{"b": 1}, true)
+	enact := func(first sim.Act) *sim.Reality {
+		return sim.Enact(storyOf([][]sim.Act{{x1, x2}, {first, x2}}), sim.Style{})
+	}
+	judged := func(first sim.Act, replica string) string {
+		culprit := &verdict.Culprit{Kind: verdict.Skipped, ID: &x1.ID, Replica: replica, Keys: []string{"k"}}
+		return classOf(truth.NewJudge(enact(first)).Check(&verdict.Report{Outcome: verdict.Split, Culprit: culprit}, view))
+	}
+	expect.Equal(t, "the records", string(capturedLines(enact(ignored(x1)), view)), string(capturedLines(enact(check), view)))
+	expect.Equal(t, "either past", judged(check, "b")+judged(ignored(x1), "b"), "")
+	expect.Equal(t, "on the other replica", judged(ignored(x1), "a"), "a false skipped")
+	expect.Equal(t, "if it was applied", judged(x1, "b"), "a false skipped")
+}
