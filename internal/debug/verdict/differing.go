@@ -86,10 +86,19 @@ func (f *findings) hashMayHideAChange(since history.Place, e *end) bool {
 	return slices.ContainsFunc(f.gauges, follows) || slices.ContainsFunc(f.hidden, func(drift *finding) bool { return follows(drift.Shown()) })
 }
 
-// lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes.
+// lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes that still count.
 func (f *findings) lastChecksDiffer(x, y *end) bool {
 	equal, sameEvents := f.compareLastChecks(x, y)
-	return sameEvents && !equal
+	return sameEvents && !equal && !f.healedSinceLastCheck(x, y)
+}
+
+// healedSinceLastCheck reports whether a difference between two lineages has ended since the first's last check. That may be all that it showed.
+func (f *findings) healedSinceLastCheck(x, y *end) bool {
+	check, _ := f.recentCheck(x)
+	follows := func(at history.Place) bool { return check != nil && f.leadsTo(x.life.Place(check.Pos), at) }
+	return slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
+		return i.Healed() && slices.ContainsFunc(i.By[:], follows) && f.between(i, x, y)
+	})
 }
 
 // checkedEqual reports whether a lineage's last check is that of each other in use.
