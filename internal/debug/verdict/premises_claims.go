@@ -144,3 +144,26 @@ func (f *findings) overtakenSince(state history.Place, e *timeline.Entry, keys [
 	}
 	return false, nil
 }
+
+// noRestartClaimedItsHoles is the premise of a drift between two states that only their cuts say should be equal.
+// A restore whose cut only fills its own log's holes may be a restart that still lacks those events.
+func (f *findings) noRestartClaimedItsHoles(found *finding) (*refusal, error) {
+	for _, state := range f.equalByCuts(found) {
+		before := history.Place{Replica: state.Replica, Pos: state.Pos - 1}
+		if !f.extent.isRestore(state) || before.Pos == 0 || f.extent.At(before) == nil {
+			continue
+		}
+		had, err := f.extent.At(before).Last()
+		if err != nil {
+			return nil, err
+		}
+		claimed, err := f.extent.At(state).First()
+		if err != nil {
+			return nil, err
+		}
+		if claimed.Cut.Contains(had.Cut) && !had.Cut.Contains(claimed.Cut) && had.Cut.Filled().Contains(claimed.Cut) {
+			return undecided("the restore at position %d of replica %q may still lack the events that its log does: `from` or `except` on it settles it", state.Pos, state.Replica), nil
+		}
+	}
+	return nil, nil
+}

@@ -178,6 +178,8 @@ func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
 	alike := skip.At[1-skip.Side] // a value that both began with isn't the event's, unless it came again to the other
 	if event, err := s.retained(alike); event == nil {
 		return false, err
+	} else if event.Whole() && s.extent.At(alike).Root().Blind() { // no record says which hash the empty state has
+		return false, nil
 	} else if !event.Changed() || s.capturedLate() {
 		alike = history.Place{}
 	}
