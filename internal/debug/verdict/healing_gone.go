@@ -169,7 +169,8 @@ func (f *findings) clearByState(e *end, found *finding) bool {
 	}
 	unseen := func(key string) bool { return !f.ownValue(e, key).Known }
 	uncompared := func(s sighting) bool {
-		return f.mayBeNoMatch(s.incident) || slices.ContainsFunc(f.unlistedKeys(s), unseen) && f.holds(e, s.incident, s.Side)
+		mayBeWrong := s.Side == judge.Neither || f.holds(e, s.incident, s.Side)
+		return f.mayBeNoMatch(s.incident) || mayBeWrong && slices.ContainsFunc(f.unlistedKeys(s), unseen)
 	}
 	mislinked := slices.ContainsFunc(others, func(other *end) bool { return f.crossesALinkedMerge(other) && !f.placed(other, found) })
 	if f.placed(e, found) && !mislinked && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference

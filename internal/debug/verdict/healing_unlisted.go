@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // unlistedKeys returns the keys that a sighting may have left different, though it doesn't list them.
@@ -26,26 +27,31 @@ func (f *findings) mayHaveMissedAKey(found *finding) bool {
 }
 
 // keysPastASkip returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
-func (f *findings) keysPastASkip(s sighting) (keys []string) {
+func (f *findings) keysPastASkip(s sighting) []string {
 	event, err := f.retained(s.At[1-s.Side])
 	if err != nil {
 		return []string{anyKey} // nothing unread heals
 	} else if event == nil {
 		return nil
 	}
+	return f.unknownAt(s.At[s.Side], event, s.Keys)
+}
+
+// unknownAt returns the keys of a record, but for some, whose values before a place in another lineage no record gives.
+func (f *findings) unknownAt(at history.Place, event *timeline.Entry, except []string) (keys []string) {
 	for _, c := range event.Changes {
-		if slices.Contains(s.Keys, c.Key) {
+		if slices.Contains(except, c.Key) {
 			continue
 		}
-		if held, err := f.extent.Recall(c.Key, s.At[s.Side]); err != nil || !held.Known {
+		if held, err := f.extent.Recall(c.Key, at); err != nil || !held.Known {
 			keys = append(keys, c.Key)
 		}
 	}
 	return keys
 }
 
-// keysPastACascade returns the damaged keys that a cascade which stopped short may have had to reach on its own side alone.
-// The other side's record says nothing of a key that held another value there.
+// keysPastACascade returns the keys that a cascade which stopped short may have missed unseen: those that only the other
+// record lists, if nothing says what they held, and damaged ones that neither lists, if the two sides held other values there.
 func (f *findings) keysPastACascade(s *judge.Split) (keys []string) {
 	if s.At[0].Replica == "" || s.At[1].Replica == "" {
 		return nil
@@ -58,6 +64,8 @@ func (f *findings) keysPastACascade(s *judge.Split) (keys []string) {
 	} else if x == nil || y == nil || slices.EqualFunc(x.Changes, y.Changes, sameKey) {
 		return nil
 	}
+	keys = append(f.unknownAt(s.At[0], y, s.Keys), f.unknownAt(s.At[1], x, s.Keys)...)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return x.Change(key) != nil && y.Change(key) != nil })
 	for _, incident := range f.incidents {
 		if incident.Healed() || onlyHashesShow(incident) {
 			continue
