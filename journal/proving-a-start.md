@@ -40,21 +40,24 @@ Logs that open with a restore lose nothing, and the contract's 60 cases pass. Wi
 
 ## No distance hides a start
 
-The searches first read 4,096 records of a log, and that constant decided answers. Two logs that found an unwritten value at record 4,201 got `agree`, and a skip beside it was named. At record 4 both were refused.
+The searches first read 4,096 records of a log, and that constant decided answers. Two logs that found an unwritten value at record 4,201 got `agree`. At record 4 they were refused.
 
 | Option | Result |
 | --- | --- |
 | Refuse past the limit, with its name | Refuses every long plain log that has no check. Not tried. |
 | Each query reads to the first check | Right, but a swept query read 419,600 bytes, and an unswept one 418,277. |
 | The pass notes first uses | Nothing smaller than the set of keys tells a first use, and each snapshot would hold that. Not built. |
-| The sweeper stores each key's first position in a mark of its own | Chosen. |
+| The sweeper stores each key's first position in a mark of its own | It passed every test, and a split in the benchmark's room of a million events read up to 59 MB, not 4. |
+| The sweeper stores the values that it found, and apart from them the keys' hashes, in sorted lists that it merges | Chosen. |
 
-The mark is rewritten after 4,096 records, or as many as it has keys, so its cost for each record is bounded. The sweeper keeps none of it between visits. If it is lost, a query reads the log. `TestNoDistanceHidesHowALogBegan` asks each room at both distances.
+A query needs the keys only to settle the records past the sweeper's last version, which comes every 2,048. In that room (20 queries, one run) a split still reads 2.0 MB at the median and 4.0 at most. An `agree` at the end reads 5.0 MB, not 2.4. That grows by 8 bytes for each key of each log, so about 50 MB in the room of 400 million events, which wasn't run. One check on each replica ends it. If the marks are lost, a query reads the log. `TestNoDistanceHidesHowALogBegan` asks each room at both distances.
 
 ## What is left
 
-Three searches still end at 4,096 records, and can name a split where a longer one would refuse:
+Five searches still end at 4,096 records, and can name a split where a longer one would refuse:
 
+- A skip or a drift from the empty state is in doubt if some log finds an unwritten value in any key. With only a later one it is named, with the reading `late_start`. To look further would have such a query read all the keys.
+- A late log's lacked ancestors put a rank in doubt if it first finds their keys unlike another log. A key that it finds absent only later is passed over.
 - An event is taken to follow a log's start if it descends from one past its first 10 seconds or 4,096 records. A redelivery that comes later than that passes for a first delivery.
 - The proof that two sides were equal just before a skip looks that far for other events which one may have begun with.
 - So does the search for a drift of a replica that outvotes another by its own hash. The report gives both readings.

@@ -14,8 +14,13 @@ func Clocks(ctx context.Context, src source.Source, room string) func(*timeline.
 	load := wait.Once(func() (*Book, error) { return Load(ctx, src, room, nil) })
 	return func(l *timeline.Log) timeline.Clock {
 		book, err := load()
-		if err != nil || book.Clocks[l.Replica] == nil || !book.Anchors[l.Replica].fits(l) {
+		if err != nil || book.Clocks[l.Replica] == nil {
 			return timeline.Clock{}
+		}
+		if anchor := book.Anchors[l.Replica]; anchor.Epoch != l.Epoch || anchor.Pos == l.End {
+			if chain, err := l.ChainAt(anchor.Pos); err != nil || chain != anchor.Chain {
+				return timeline.Clock{}
+			}
 		}
 		return *book.Clocks[l.Replica]
 	}

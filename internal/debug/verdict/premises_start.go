@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -109,7 +110,7 @@ func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
 	if proved, err := s.hashShowsEmptyStart(drift); proved || err != nil {
 		return nil, err
 	}
-	held, err := s.roomHadAState()
+	held, err := s.roomHadAState(firstRecords) // with a later sign only, the report gives both readings
 	if err != nil {
 		return nil, err
 	} else if held || drift.Kind == judge.UnequalStart { // one of the two didn't begin empty
@@ -177,28 +178,27 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	if found.Kind == judge.Order && e.Whole() && !s.root.Attached { // the reducer does nothing there either
 		return false, nil
 	}
+	opening, err := s.captureAfterOpening()
+	if err != nil {
+		return false, err
+	}
+	s.captured = s.captured.Without(opening.mayBeRepeats())
+	if follows, err := s.descends(e); follows || err != nil {
+		return false, err
+	}
 	marked, err := s.findsItsOwnMark(e)
 	if err != nil {
 		return false, err
 	}
 	if e.Changed() && !marked { // with no sign of an earlier state, the log began empty
-		if had, err := s.roomHadAState(); !had || err != nil {
+		if had, err := s.roomHadAState(math.MaxUint64); !had || err != nil {
 			return false, err
 		}
 	}
 	if marked || s.healed(found) && !e.Whole() {
 		other = history.Place{}
 	}
-	if held, err := s.beganWith(found.Keys, other); !held || err != nil {
-		return false, err
-	}
-	opening, err := s.captureAfterOpening()
-	if err != nil {
-		return false, err
-	}
-	s.captured = s.captured.Without(opening.mayBeRepeats())
-	follows, err := s.descends(e)
-	return !follows, err
+	return s.beganWith(found.Keys, other)
 }
 
 // findsItsOwnMark reports whether a record finds in some key just what its event leaves in the empty state.

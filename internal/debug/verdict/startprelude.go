@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -13,38 +14,59 @@ import (
 // This file finds what a log with no opening restore began with, however far in it lies. The sweeper
 // stores each long prelude, so that a query reads only the records since.
 
-// preludeStep is how many records a search reads before it asks whether it has enough.
-const preludeStep = 1 << 12
-
 // prelude returns a log's prelude, as far as the sweeper or this inquiry has read it.
 func (in *inquiry) prelude(l *timeline.Log) *timeline.Prelude {
 	if l.Prelude == nil {
-		l.Prelude = in.book.Prelude(in.ctx, l)
+		l.Prelude = in.book.Prelude(in.ctx, l.Replica)
 	}
 	return l.Prelude
 }
 
-// readPrelude reads on in a root's prelude until it has enough. Records that are missing past the range only end the search.
-func (in *inquiry) readPrelude(root *lineage.Life, enough func(*timeline.Prelude) bool) (*timeline.Prelude, error) {
-	p := in.prelude(root.Log)
-	for step := history.Pos(preludeStep); !p.Ended && p.Through < root.End && !enough(p); step *= 2 {
-		through, pastTheRange := min(p.Through+step, root.End), p.Through >= root.Stop
-		if !pastTheRange {
-			through = min(through, root.Stop)
-		}
-		err := p.Extend(root.Log, through)
-		if pastTheRange && errors.As(err, new(*source.MissingError)) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
+// settle is Prelude.Settle for a log's. If the stored keys can't be read, it reads the log again.
+func (in *inquiry) settle(l *timeline.Log, wanted func(timeline.Find) bool) error {
+	stored := in.prelude(l)
+	err := stored.Settle(wanted)
+	if err == nil || in.sweeps && errors.Is(err, marks.ErrOutOfReach) { // a sweeper can wait for them
+		return err
 	}
-	return p, nil
+	l.Prelude = new(timeline.Prelude)
+	if err := l.Prelude.Extend(l, stored.Through); err != nil {
+		return err
+	}
+	return l.Prelude.Settle(wanted)
+}
+
+// readPrelude reads a root's prelude through a position. Records that are missing past the range only end the search.
+func (f *findings) readPrelude(root *lineage.Life, through history.Pos) error {
+	if f.windowed {
+		through = min(through, firstRecords)
+	}
+	p := f.prelude(root.Log)
+	if err := p.Extend(root.Log, min(through, root.Stop)); err != nil {
+		return err
+	}
+	if err := p.Extend(root.Log, through); !errors.As(err, new(*source.MissingError)) {
+		return err
+	}
+	return nil
+}
+
+// unwrittenValues returns the wanted ones of the values that a root finds through a position, before any hash of its state, and hasn't written.
+func (f *findings) unwrittenValues(root *lineage.Life, through history.Pos, wanted func(timeline.Find) bool) ([]timeline.Find, error) {
+	counts := func(find timeline.Find) bool { return find.Pos <= through && wanted(find) }
+	if err := f.readPrelude(root, through); err != nil {
+		return nil, err
+	}
+	if err := f.settle(root.Log, counts); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(f.prelude(root.Log).Finds), func(find timeline.Find) bool { return !counts(find) }), nil
 }
 
 // firstHash returns the root's first check of keys, or nil, and whether it fits an empty start.
 func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
-	p, err := s.readPrelude(s.root, func(*timeline.Prelude) bool { return false })
+	err := s.readPrelude(s.root, s.root.End)
+	p := s.prelude(s.root.Log)
 	if err != nil || !p.Ended || p.Through > s.root.End {
 		return nil, false, err
 	}
@@ -56,26 +78,24 @@ func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
 	return check, fits, err
 }
 
-// findsAValue reports whether a root's records, through some position, find a key written that none of them wrote, before any hash of its state.
+// findsAValue reports whether a root finds an unwritten value through some position, or opens with a check of some state.
 // It leaves a value to the judge if another log finds none there, since that is a drift or a difference.
 func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
-	for i := 0; ; i++ {
-		p, err := f.readPrelude(root, func(p *timeline.Prelude) bool { return i < len(p.Finds) || p.Through >= through })
-		switch {
-		case err != nil:
-			return false, err
-		case p.Ended && p.Through == 1: // a log that opens with a check says what it began with
-			e, err := root.Log.At(1)
-			return err == nil && !e.Whole() && e.Extra.State != history.StateHash{}, err
-		case i == len(p.Finds) || p.Finds[i] > through:
-			return false, nil
-		}
-		e, err := root.Log.At(p.Finds[i])
+	finds, err := f.unwrittenValues(root, through, anyFind)
+	if err != nil {
+		return false, err
+	}
+	if p := f.prelude(root.Log); p.Ended && p.Through == 1 {
+		e, err := root.Log.At(1)
+		return err == nil && !e.Whole() && e.Extra.State != history.StateHash{}, err
+	}
+	for _, find := range finds {
+		e, err := root.Log.At(find.Pos)
 		if err != nil {
 			return false, err
 		}
 		for _, c := range e.Changes {
-			if p.First(c.Key) != e.Pos || hashFound(e, c.Key) == 0 {
+			if !find.In(c.Key) {
 				continue
 			}
 			if absent, err := f.absentElsewhere(e, c.Key); !absent || err != nil {
@@ -83,59 +103,47 @@ func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, e
 			}
 		}
 	}
+	return false, nil
 }
 
-// firstUses returns the first of a life's records to give each of some keys. It leaves out those that none gives.
-func (in *inquiry) firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
-	uses, from := map[string]*timeline.Entry{}, life.FirstRecord()
-	if life.Start == timeline.Born {
-		p, err := in.readPrelude(life, func(p *timeline.Prelude) bool {
-			return !slices.ContainsFunc(keys, func(key string) bool { return p.First(key) == 0 })
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range keys {
-			if pos := p.First(key); pos > 0 && pos <= life.End && err == nil {
-				uses[key], err = life.Log.At(pos)
-			}
-		}
-		if !p.Ended || err != nil {
-			return uses, err
-		}
-		from = p.Through
-	}
-	sought, err := in.givenFrom(life, from, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return uses[key] != nil }))
-	if len(sought) == 0 {
+func anyFind(timeline.Find) bool { return true }
+
+// firstUses returns the first of a life's records to give each of some keys. Past the first records, it has only those that find an unwritten value.
+func (f *findings) firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
+	uses, err := earlyUses(life, keys)
+	if err != nil || life.Start != timeline.Born {
 		return uses, err
 	}
-	for e, err := range life.Log.Scan(from, life.End) {
-		if err != nil || len(sought) == 0 {
-			return uses, err
+	for _, key := range keys {
+		if uses[key] != nil {
+			continue
 		}
-		listsAll := e.Kind != history.Event && e.Extra.Listed
-		for key := range sought {
-			if listsAll || e.Change(key) != nil {
-				uses[key] = e
-				delete(sought, key)
-			}
+		finds, err := f.unwrittenValues(life, life.End, func(find timeline.Find) bool { return find.In(key) })
+		if len(finds) > 0 {
+			uses[key], err = life.Log.At(finds[0].Pos)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return uses, nil
 }
 
-// givenFrom returns those of some keys that a life's records give from a position on. The marks may know that of a key that is long unused.
-func (in *inquiry) givenFrom(life *lineage.Life, from history.Pos, keys []string) (map[string]bool, error) {
-	given := map[string]bool{}
-	for _, key := range keys {
-		last, err := in.extent.Left(key, life.Place(life.End))
-		if err != nil {
-			return nil, err
-		} else if last.At.Replica == life.Log.Replica && last.At.Pos >= from {
-			given[key] = true
+// earlyUses is firstUses for a life's first records.
+func earlyUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
+	uses := map[string]*timeline.Entry{}
+	for e, err := range life.Log.Scan(life.FirstRecord(), min(life.End, life.Base+firstRecords)) {
+		if err != nil || len(uses) == len(keys) {
+			return uses, err
+		}
+		listsAll := e.Kind != history.Event && e.Extra.Listed
+		for _, key := range keys {
+			if uses[key] == nil && (listsAll || e.Change(key) != nil) {
+				uses[key] = e
+			}
 		}
 	}
-	return given, nil
+	return uses, nil
 }
 
 // duePreludes returns the roots whose preludes the sweeper is to store.
@@ -159,11 +167,17 @@ func (r *sweptRoom) extendPreludes(through map[string]history.Pos) error {
 // storePreludes puts those that are due in the book, and drops those whose logs have begun to expire.
 func (r *sweptRoom) storePreludes() error {
 	for _, root := range r.duePreludes() {
-		if p := r.prelude(root.Log); p.Ended || p.Through >= r.book.PreludeDue(root.Log.Replica) {
-			if err := r.book.PutPrelude(root.Log, p); err != nil {
-				return err
-			}
+		l := root.Log
+		if p := r.prelude(l); !p.Ended && p.Through < r.book.PreludeDue(l.Replica) {
+			continue
 		}
+		if err := r.settle(l, anyFind); err != nil {
+			return err
+		}
+		if err := r.book.PutPrelude(r.ctx, l.Replica, r.prelude(l)); err != nil {
+			return err
+		}
+		l.Prelude = nil // its lists of keys have changed
 	}
 	r.preludesDue = map[string]history.Pos{}
 	for _, life := range r.extent.Lives {

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,10 +25,10 @@ func TestNoDistanceHidesHowALogBegan(t *testing.T) {
 			after:  func(a, b *actor) { run(1, "x+1", a, b); checkAll(a, b) },
 			want:   "agree",
 		},
-		"such a value puts a skip in doubt": {
-			before: func(a, b *actor) { a.secretly("x+1"); b.secretly("x+1"); run(1, "n+1", a, b); a.make("cold=1") },
-			after:  func(a, b *actor) { run(1, "x+1", a, b) },
-			want:   "earlier; suspect skipped a:1 on b [cold]",
+		"an event from before the log is no skip": {
+			before: func(a, b *actor) { b.apply(a.make("n+1")); a.make("x+1"); b.secretly("x+1") },
+			after:  func(_, b *actor) { b.make("x+1") },
+			want:   "earlier; suspect skipped a:2 on b [x]",
 		},
 		"a first check proves a skip": {
 			before: func(a, _ *actor) { a.make("x+1") },
@@ -64,15 +65,21 @@ func TestTheSweeperSparesAQueryTheSearchForAnUnwrittenValue(t *testing.T) {
 		run(events, payload, a, b)
 		p.captureMore(src, past)
 	}
-	for range 60 {
-		grow(500, "n+1")
+	for i := range 60 {
+		grow(499, "n+1")
+		grow(1, fmt.Sprint("k", i, "+1"))
 		sweep(t, sweeper)
 	}
-	grow(1, "written+1")
+	for _, payload := range []string{"written+1", "k0+1", "k30+1", "k55+1"} {
+		grow(1, payload)
+	}
 	swept := ask(t, src, q)
 	Equal(t, "a key that the logs wrote", doubts(swept), "agree")
 	grow(1, "stored+1")
 	Equal(t, "one that they didn't", doubts(ask(t, src, q)), "earlier")
+	grow(3000, "n+1")
+	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	Equal(t, "once another sweeper has stored that", doubts(ask(t, src, q)), "earlier")
 	src.DropMarks(room, func(m source.Mark) bool { return strings.HasPrefix(m.Key, "k/") })
 	unaided := ask(t, src, q)
 	Equal(t, "with the sweeper's index lost", doubts(unaided), "earlier")

@@ -11,9 +11,9 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// A search gives up after so much reading, and its refusal then names the limit.
+// A search gives up after so much reading.
 const (
-	firstRecords    = 1 << 12 // of a life, in search of its first check or its first use of a key
+	firstRecords    = 1 << 12 // of a life, in search of a sign that it began late
 	ancestorLookups = 1 << 10 // events, in search of an ancestor that the lineage has applied
 )
 
@@ -97,7 +97,7 @@ func (s *startSearch) cameLater(skip *finding) (bool, error) {
 
 // hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
 func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
-	if held, err := s.roomHadAState(); held || err != nil {
+	if held, err := s.roomHadAState(firstRecords); held || err != nil {
 		return held, err
 	}
 	for _, found := range s.all { // a value that no earlier event could have left is a drift, and no hint
@@ -319,25 +319,25 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 	return false, nil
 }
 
-// roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
-func (f *findings) roomHadAState() (bool, error) {
+// roomHadAState reports whether some log's records, through a position, show a state from before them. Then any log with no opening restore may have had one.
+func (f *findings) roomHadAState(through history.Pos) (bool, error) {
 	for _, life := range f.extent.Lives {
 		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
 		}
-		if held, err := f.showsAState(life); held || err != nil {
+		if held, err := f.showsAState(life, through); held || err != nil {
 			return held, err
 		}
 	}
 	return false, nil
 }
 
-func (f *findings) showsAState(root *lineage.Life) (bool, error) {
+func (f *findings) showsAState(root *lineage.Life, through history.Pos) (bool, error) {
 	switch {
 	case root.Attached:
 		return true, nil
 	case root.Start == timeline.Born:
-		return f.findsAValue(root, root.End)
+		return f.findsAValue(root, min(root.End, through))
 	case root.Start != timeline.Restored || root.Base > 1 && root.Restored():
 		return false, nil
 	}
