@@ -62,14 +62,15 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 }
 
 // noLateLogGaveIt is the premise of a drift that puts a restore with no `from` down to its own replica. A log
-// that began late with no restore doesn't say which events it had, so it may have held just that snapshot. So may one that opens past it.
+// that began late with no restore doesn't say which events it had, so it may have held just that snapshot.
+// So may one that opens past it, in a room whose capture began late.
 func (f *findings) noLateLogGaveIt(found *finding) (*refusal, error) {
 	if found.load == nil {
 		return nil, nil
 	}
 	life := found.load.life
 	i := slices.IndexFunc(f.extent.Lives, func(other *lineage.Life) bool {
-		mayHaveHeldIt := other.Attached || opensPast(other, life)
+		mayHaveHeldIt := other.Attached || life.Root().Restored() && opensPast(other, life)
 		return mayHaveHeldIt && other.Log != life.Log && other != life.Root()
 	})
 	if i < 0 {
