@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -31,13 +32,20 @@ func newServeReducer(app *App) *cobra.Command {
 	}
 }
 
-// ownReducerCommand runs the very program of this process, even after an upgrade has replaced
-// its file, with any words that led to the service's command in its arguments.
+// ownReducerCommand runs this program, with any words that led to the service's command in its arguments.
 func ownReducerCommand() string {
 	args := os.Args[1:]
 	before := args[:max(slices.IndexFunc(args, func(arg string) bool { return arg == "sweeper" || arg == "serve" || strings.HasPrefix(arg, "-") }), 0)]
-	words := slices.Concat([]string{fmt.Sprintf("/proc/%d/exe", os.Getpid())}, before, []string{serveReducer})
+	words := slices.Concat([]string{ownProgram()}, before, []string{serveReducer})
 	return fmt.Sprintf("exec %s %d>&1 >&2", render.Command(words...), answersFD)
+}
+
+// ownProgram names the program of this process: on Linux, even after an upgrade has replaced its file.
+func ownProgram() string {
+	if runtime.GOOS != "linux" {
+		return os.Args[0]
+	}
+	return fmt.Sprintf("/proc/%d/exe", os.Getpid())
 }
 
 // namedProcess is a command under the name of the reducer that it runs.

@@ -126,6 +126,30 @@ func SaveNode(nodeDir string, config *cluster.Config) error {
 	return rewrite(filepath.Join(nodeDir, NodeFile), config)
 }
 
+// SeedNode makes a node's folder from the node.json at path, unless the folder has its own, whose map may be newer.
+// To the node, a folder that was lost and made again is its oldest backup.
+func SeedNode(nodeDir, path string) error {
+	seed, err := cluster.Load(path)
+	if err != nil {
+		return err
+	}
+	if seed.Role&cluster.RoleNode == 0 {
+		return fmt.Errorf("%s is no node's credential", path)
+	}
+	own, err := cluster.Load(filepath.Join(nodeDir, NodeFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return SaveNode(nodeDir, seed)
+	case err != nil:
+		return err
+	case !own.SameCluster(seed):
+		return fmt.Errorf("%s belongs to another cluster than %s", nodeDir, path)
+	case own.ID != seed.ID:
+		return fmt.Errorf("%s belongs to node %s, under another credential than %s", nodeDir, own.Name, path)
+	}
+	return nil
+}
+
 // Newest returns dir's cluster.json, with the newest map that it or a node in dir has seen.
 func Newest(dir string) (*cluster.Config, error) {
 	config, err := cluster.Load(filepath.Join(dir, ClusterFile))
