@@ -41,21 +41,11 @@ A scratch test swept generated rooms with faults once each (whole, past retentio
 
 Those needless nulls were all in merged rooms. Some that are pinned are in `internal/lab/truth/testdata/unproved`.
 
-On new seeds, 65,360 views had no wrong `healed`. Then 22,946 late and merged views had three, all merged, and the campaign found one in a late room. They gave `healedAtADeadEnd`, `stillOpposed` and the doubt of an inferred link in `wrongSideStays`. No new seeds were swept after those, and **three of the campaign's rooms [still fail](#what-still-fails)**.
+On new seeds, 65,360 views had no wrong `healed`. Then 22,946 late and merged views had three, all merged, and the campaign found one in a late room. They gave `healedAtADeadEnd` and `stillOpposed`. Three more rested on [a source that was a coincidence](merges-and-links.md).
 
 `bench week --seed 8801`, on the first version: 730 of 730 pages right with stable names, and 728 with pod names, the other 2 refused for lost records.
 
 ## Pasts that the proofs still assume away
 
-- The guessed source of an opening snapshot had the same drift unseen, in a room with no other drift: `false`.
-- Events that only a merge brought spread the damage to a key that no record gives, and its own keys end equal: `true`.
-
-## What still fails
-
-| Aspect, scenario and seed | Wrong answer | What the trace shows |
-| --- | --- | --- |
-| `late_with_none/a_fleet_that_deploys` 110000858 | `true`, in a listing | The wrong side healed against a replica that had taken its state, by restores with no `from`. `stillOpposed` mended the shrunk room, and not the whole one. |
-| `merged/most_replicas_repeat_an_event` 110000953 | All healed | The only sound replica passes for out of use, since a merge fits its last record. |
-| `merged/three_faults_on_one_key` 110000987 | `false` | A merge fits the wrong side's state after an overwrite, and so passes for its copy. |
-
-All three seem to rest on a link that was inferred from an equal state, which `placed` takes for known. To doubt such links wasn't tried.
+- The guessed source of an opening snapshot had the same drift unseen, in a room with no other drift: `false`. The contract's case `snapshot-spoiled-on-the-way` demands that answer.
+- A newcomer with no `from` came by itself to a state that the wrong side held after an overwrite: it passes for that side's copy.
