@@ -70,24 +70,3 @@ func (f *findings) rolledBackToItsStart(found *finding) (*refusal, error) {
 	}
 	return earlier("replica %q may not have been empty when its log began: an opening restore settles it", life.From.Replica), nil
 }
-
-// heldTheKeysItLeftOut is the premise of an event that is wrong only on keys which its record doesn't list.
-// More than a guessed source must say what one of them held.
-func (f *findings) heldTheKeysItLeftOut(found *finding) (*refusal, error) {
-	if found.Kind != judge.Misapplied {
-		return nil, nil
-	}
-	at := found.Shown()
-	guessed := lastUnsourced(f.extent.At(at))
-	if guessed == nil || !guessed.Guessed {
-		return nil, nil
-	}
-	for _, key := range found.Keys {
-		left, err := f.extent.Left(key, at)
-		if err != nil || f.extent.At(left.At).Through(left.At.Pos, guessed.Begins) {
-			return nil, err
-		}
-	}
-	return undecided("event %s leaves out keys that the snapshot at position %d of replica %q may not have held: `from` on that restore settles it",
-		found.ID, guessed.Base, guessed.Begins.Replica), nil
-}
