@@ -83,7 +83,8 @@ func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
 // hashMayHideAChange reports whether a lineage has stated a hash since some record, and its records don't account for that hash.
 func (f *findings) hashMayHideAChange(since history.Place, e *end) bool {
 	follows := func(at history.Place) bool { return f.leadsTo(since, at) && e.life.Through(e.pos, at) }
-	return slices.ContainsFunc(f.gauges, follows) || slices.ContainsFunc(f.hidden, func(drift *finding) bool { return follows(drift.Shown()) })
+	byAHash := func(change *finding) bool { return len(change.Keys) == 0 && follows(change.Shown()) }
+	return slices.ContainsFunc(f.gauges, follows) || slices.ContainsFunc(slices.Concat(f.hidden, f.older), byAHash)
 }
 
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes that still count.
