@@ -15,9 +15,37 @@ import (
 
 // doubtRank returns the refusal to call a split the earliest, if such a split may be among its ancestors.
 func (f *findings) doubtRank(first *finding) (*refusal, error) {
-	for _, doubt := range []premise{(*findings).doubtIgnoredAncestors, (*findings).doubtLackedAncestors, (*findings).doubtMaskedRepeats} {
+	for _, doubt := range []premise{(*findings).doubtIgnoredAncestors, (*findings).doubtLackedAncestors, (*findings).doubtMaskedRepeats, (*findings).doubtUnsourcedLoads} {
 		if r, err := doubt(f, first); r != nil || err != nil {
 			return r, err
+		}
+	}
+	return nil, nil
+}
+
+// doubtUnsourcedLoads refuses if a snapshot in mid-log has no source, differs from another lineage, and precedes the split.
+// Its replica may have changed it as it loaded it, which is an earlier drift.
+func (f *findings) doubtUnsourcedLoads(first *finding) (*refusal, error) {
+	if !f.extent.Intact() || !f.Since.IsZero() {
+		return nil, nil
+	}
+	for _, found := range f.all {
+		for _, at := range found.At {
+			if found.Kind != judge.Earlier || at.Pos <= 1 || !f.extent.isRestore(at) {
+				continue
+			}
+			before, err := f.ancestry(first)
+			if err != nil {
+				return nil, err
+			}
+			loaded, err := f.extent.cutAt(at.Replica, at.Pos)
+			if err != nil {
+				return nil, err
+			}
+			ties := first.pivot().Seq == 0 && loaded.Contains(before)
+			if before.Contains(loaded) && !ties {
+				return earlier("the snapshot at position %d of replica %q has no known source, and may be an earlier drift: `from` on that restore settles it", at.Pos, at.Replica), nil
+			}
 		}
 	}
 	return nil, nil
