@@ -26,6 +26,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Loaders](loaders.md) | Who is named when a snapshot passes between replicas: blank logs, migrations, unchecked sources? |
 | [Unknown healing](unknown-healing.md) | What does a report say where no record proves a healing? |
 | [Short cuts](short-cuts.md) | When does an answer from marks and rounds stand, and when is the whole history examined? |
+| [Short rooms](short-rooms.md) | What did the campaign's rarest wrong answers assume? |
 | [Proofs of healing](proofs-of-healing.md) | Which few proofs may make `healed` true or false? |
 | [Naming an incident](naming-an-incident.md) | How does an alert point at a split that isn't its room's earliest, and when does it resolve? |
 | [Answers in a browser](serve.md) | How does `serve` share the commands' code, list 10,000 incidents in time, and mask values? |
