@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { Connection, type beforeUnloadDocumentPayload, type Extension, type onLoadDocumentPayload, type onStoreDocumentPayload } from "@hocuspocus/server";
 import type * as Y from "yjs";
-import type { Recorder } from "./recorder.js";
+import type { Recorder } from "splitpoint-node";
 import type { Event, Replica, ReplicaOptions, Snapshot } from "./replica.js";
 import { recordUnder } from "./yjs.js";
 

@@ -1,6 +1,5 @@
-import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
-import { pipeline } from "node:stream/promises";
+import { serveLines } from "splitpoint-node";
 import { fromText, toText, type Document, type Library } from "./document.js";
 
 /** What the debugger asks: one event with the whole state before it, or something of a document that it has had loaded. */
@@ -40,13 +39,7 @@ export class Reducer {
 
   /** Speaks the `--reducer-cmd` protocol until the input ends. */
   async serve(input: Readable, output: Writable): Promise<void> {
-    await pipeline(this.#answers(input), output);
-  }
-
-  async *#answers(input: Readable): AsyncGenerator<string> {
-    for await (const line of createInterface({ input, crlfDelay: Infinity })) {
-      yield JSON.stringify(this.answer(JSON.parse(line) as Request)) + "\n";
-    }
+    await serveLines(input, output, (line) => JSON.stringify(this.answer(JSON.parse(line) as Request)));
   }
 }
 

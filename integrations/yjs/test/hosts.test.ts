@@ -20,6 +20,7 @@ test("the oldest Yjs that the package admits writes logs that the newest replays
   writeFileSync(join(app, "package.json"), '{"type":"module"}');
   mkdirSync(join(app, "node_modules"));
   symlinkSync(fileURLToPath(new URL("../../node_modules/yjs-oldest", import.meta.url)), join(app, "node_modules", "yjs"));
+  symlinkSync(fileURLToPath(new URL("../../node_modules/splitpoint-node", import.meta.url)), join(app, "node_modules", "splitpoint-node"));
   const oldest = (await import(join(app, "test", "rooms.js"))) as typeof rooms;
   const lines = new Lines();
   oldest.editConcurrently(oldest.join(lines, "room", [1, 2, 3]), 1, 150);

@@ -1,0 +1,146 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawnSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { PassThrough, Readable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Cut } from "../src/cut.js";
+import { Log, Recorder, serveReducer, type LogOptions, type RecorderOptions } from "../src/index.js";
+import { add, type Counter } from "./counter.js";
+
+const folder = mkdtempSync(join(tmpdir(), "splitpoint-node-"));
+const program = join(folder, "splitpoint");
+execFileSync("go", ["build", "-o", program, "./cmd/splitpoint"], { cwd: new URL("../../../..", import.meta.url) });
+const withPid = join(folder, "with-pid");
+writeFileSync(withPid, '#!/bin/sh\necho $$ > "$0.pid"\nexec "$(dirname "$0")/splitpoint" "$@"\n', { mode: 0o700 });
+const signalRecord = (signal: string) => process.kill(Number(readFileSync(`${withPid}.pid`, "utf8")), signal);
+after(() => {
+  rmSync(folder, { recursive: true });
+});
+
+async function until(holds: () => boolean): Promise<void> {
+  while (!holds()) await setTimeout(10);
+}
+
+function newRoom(room: string, options: RecorderOptions = {}) {
+  const source = ["--local", join(folder, room)];
+  const errors: string[] = [];
+  let savedLine = 0;
+  const recorder = new Recorder(source, { program: withPid, onError: (error) => errors.push(error.message), onSaved: ({ line = 0 }) => (savedLine = line), ...options });
+  const run = (command: string, ...args: string[]) => spawnSync(program, [command, room, ...args, ...source], { cwd: new URL(".", import.meta.url), encoding: "utf8", maxBuffer: Infinity });
+  return {
+    recorder,
+    errors,
+    run,
+    allSaved: () => until(() => savedLine === recorder.lines),
+    open(replica: string, state: Record<string, Counter> = {}, more: Partial<LogOptions<Counter>> = {}) {
+      const log = new Log(recorder, { room, replica, state: () => state, ...more });
+      const play = (seq: number, reducer = add, key = "k") => {
+        log.apply({ id: `x:${seq}`, payload: { key, n: 1 } }, reducer);
+      };
+      return { log, state, play };
+    },
+    verdict(): string {
+      const { stdout, stderr, status } = run("bisect", "--json", "--reducer-cmd", "node counter.js");
+      assert.notEqual(status, 2, stderr);
+      const { outcome, reason, culprit } = JSON.parse(stdout) as { outcome: string; reason?: string; culprit?: Record<string, string> };
+      return [outcome, reason, culprit?.kind, culprit?.replica, culprit?.id].filter(Boolean).join(" ");
+    },
+  };
+}
+
+test("replicas agree in any order of events, on a key of any name", async () => {
+  const room = newRoom("healthy");
+  for (const [name, order] of Object.entries({ a: [1, 2, 3, 4], b: [4, 2, 1, 3] })) {
+    const { log, play } = room.open(name);
+    for (const seq of order) {
+      play(seq, add, "__proto__");
+      log.check();
+    }
+  }
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["agree", []]);
+});
+
+test("a snapshot's provenance names the replica that loaded it wrongly", async (t) => {
+  const room = newRoom("snapshot");
+  const a = room.open("a");
+  a.play(1);
+  t.mock.timers.enable({ apis: ["setTimeout"] }); // a busy machine may take over a second
+  const provenance = await a.log.snapshot();
+  t.mock.timers.reset();
+  room.open("b", { k: { count: 7 } }, { start: { provenance } });
+  await room.recorder.close();
+  assert.match(room.run("cat", "b").stdout, /"from":{"replica":"a","pos":3}/);
+  assert.equal(room.verdict(), "split drift b");
+});
+
+test("a periodic check finds a change that no event made", async () => {
+  const room = newRoom("drift");
+  const [a, b] = [room.open("a"), room.open("b", {}, { checkEveryMs: 20 })];
+  a.play(1);
+  b.play(1);
+  b.state.k = { count: 9 };
+  await until(() => room.recorder.lines > 4);
+  await room.recorder.close();
+  assert.equal(room.verdict(), "split drift b");
+});
+
+test("a value that isn't JSON, or an event inside another, is applied and leaves a gap", async () => {
+  for (const flaw of ["bigint", "nested"]) {
+    const room = newRoom(flaw);
+    const [a, b] = [room.open("a"), room.open("b")];
+    a.play(1);
+    b.play(1, (_, state) => {
+      state.set("k", { count: 1, text: flaw === "bigint" ? (1n as unknown as string) : undefined });
+      if (flaw === "nested") b.play(2, add, "other");
+    });
+    await room.recorder.close();
+    assert.deepEqual([b.state.k?.count, room.verdict()], [1, "refused gap"]);
+    assert.match(room.errors.join(), /has a gap/);
+  }
+});
+
+test("a frozen record costs bounded memory and a gap", async () => {
+  const room = newRoom("frozen", { maxWaitingBytes: 1 << 20 });
+  const a = room.open("a");
+  await room.allSaved();
+  signalRecord("SIGSTOP");
+  for (let seq = 1; seq <= 100_000; seq++) a.play(seq);
+  const waiting = room.recorder.waitingBytes;
+  a.log.close();
+  signalRecord("SIGCONT");
+  await assert.rejects(room.recorder.close(), /were dropped/);
+  assert.ok(waiting < 1.1 * 2 ** 20, `${waiting} bytes waited`);
+  assert.deepEqual([a.state.k?.count, room.errors.length, room.run("cat", "a").status], [100_000, 1, 3]);
+});
+
+test("a killed record is replaced, and the log goes on after a gap", async () => {
+  const room = newRoom("killed");
+  const a = room.open("a");
+  a.play(1);
+  await room.allSaved();
+  signalRecord("SIGKILL");
+  a.play(2);
+  await until(() => room.errors.length > 0);
+  a.play(3);
+  await assert.rejects(room.recorder.close(), /SIGKILL/);
+  const { stdout, status } = room.run("cat", "a");
+  assert.deepEqual([stdout.match(/(?<="id":")x:\d/g), status], [["x:1", "x:3"], 3]);
+});
+
+test("the reducer says when it reached a key that it wasn't given", async () => {
+  const output = new PassThrough();
+  const requests = ["k", "other"].map((key) => JSON.stringify({ id: "x:1", payload: { key, n: 1 }, before: { k: { count: 1 } } }) + "\n");
+  const [answers] = await Promise.all([text(output), serveReducer(add, Readable.from(requests), output)]);
+  assert.equal(answers, '{"after":{"k":{"count":2}},"beyond":false}\n{"after":{"other":{"count":1}},"beyond":true}\n');
+});
+
+test("a cut lists the events that it lacks", () => {
+  const cut = new Cut({ cut: { "a:b": 2 }, except: [["a:b:1", "a:b:1"]] });
+  for (const seq of [8, 5, 1, 5, 3]) cut.add(`a:b:${seq}`);
+  assert.equal(JSON.stringify(cut.fields()), '{"cut":{"a:b":8},"except":[["a:b:4","a:b:4"],["a:b:6","a:b:7"]]}');
+});

@@ -1,0 +1,4 @@
+import { serveReducer } from "splitpoint-node";
+import { replay } from "./wiring.js";
+
+await serveReducer(replay);
