@@ -39,7 +39,7 @@ A fourth run, at 4878140f, got less of the machine: no wrong answer, but only 92
 
 - [A killed replica stayed in use](bugs/killed-replica-stays-in-use.md), which made one answer wrong. Fixed.
 - After a restore by hash, a key drifted before its first record. The page's true hash was then "nowhere in a history that is whole". The search tries the other lineages' first values: `TestAHashIsFoundPastADriftThatOnlyAnotherLineageShows`.
-- **Open.** In one small day at 962971c4, a post said `healed: true` in a room that a sick server held, and whose replicas had never been alike since the fault. The test then kept no export, and twelve more days didn't repeat it. A run that no node knew is the likely cause.
+- [A post said healed while a member was out of sight](bugs/healed-while-a-member-is-out-of-sight.md). The likely cause is fixed.
 - A sweeper that had been started with the wrong reducer by mistake failed the run with five false posts, so the judge does catch them.
 
 ## The misses
@@ -59,6 +59,39 @@ Seed 3 at 2703b573, with 1,400 faults in four minutes at 2,400 records a second:
 | 1 | 1 | `gap` under `--until` | The room was loading again, and a new member had no log yet. |
 
 The sweeper took a whole core and fell up to two minutes behind, so 2 to 6% of the faults had no post when these runs ended.
+
+## Ending some of the misses
+
+| Miss | Rule | Not chosen, and why |
+| --- | --- | --- |
+| A split is refused while a member is between servers | Wait for it, as for a member with no log. | To ignore it: that is just how a move to a cut-off server looks. |
+| A short run ended while a member loaded, which refused for the whole lease | No hint, if the member opened within 10 s and an older peer stayed throughout. | The 10 s alone: the next session could then hide a member that was away for all of this one. |
+| A bad load by hash has no key | The key whose two values differ by just what the two hashes do. All 12 such misses of seed 11 then named the planted key from their exports. | The same in listings, which would read a migrating room again each time. |
+| Each search, verdict and retry waited anew | They share 10 s. A recorder that stalls late gets 3 s. One page went from 17.7 s to under 11 s on the fake clock. | A hard stop at 11 s, which would refuse a young skip whenever its last flush is slow. |
+
+Reading the waits also showed [a false skip](bugs/hole-that-opens-during-a-wait.md).
+
+These are single runs with `--rate 2000 --pages 600 --healthy 600`, on different seeds and a starved machine. They show no gain or loss by themselves.
+
+| | Seed 11, before the key's rule | Seed 12, at c176cc9c |
+| --- | --- | --- |
+| Load average | About 180 | About 200 to 250 |
+| Wrong answers, and false posts | 0 of 2,394, and 0 of 1,202 | 0 of 2,400, and 0 of 1,206 |
+| Pages right: guide, others | 98.4%, 89.1% | 95.8%, 88.1% |
+| Healthy rooms agree: guide, others | 98.1%, 95.6% | 92.0%, 93.8% |
+| Refusals over 11 s, and the longest | 16 of 327, 19 s | 164 of 423, 36 s |
+
+Of seed 11's ten missed guide pages, eight lacked only the key. Of seed 12's 29, 25 were for a healthy recorder that didn't flush in time, which seed 11 never had. The shared wait may add to those, and that wasn't measured apart. A third day was more starved still, with refusals of up to 49 s.
+
+At first, a question that had had its wait asked no recorder that looked silent. One that has just connected looks so too, so only those that have failed the question are left out.
+
+### Still missed
+
+- **A bad load with no provenance** is 22 of seed 11's 25 missed pages in the other rooms. It may be a faithful load of an unheard run's snapshot, so 95% needs more evidence.
+- **An idle room that is loaded again under new names.** Both sessions' lists have come equally far, so the closed logs stay in use. The one such miss that was read had this cause, and 6 of seed 11's 12 healthy misses look alike.
+- A live room that unloads or moves during the question, a young hole before a resync, and a page's drift with no third vote.
+- **Refusals over 11 s.** A hole's grace and a late roll call come on top of the shared wait.
+- A sick server that has inherited a killed one's logs refuses their rooms, which the benchmark counts as untouched.
 
 ## What failed
 
