@@ -108,6 +108,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The fleet's day](the-fleets-day.md) | How many pages get their answer through deploys and sick servers, and why do the rest miss? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
+| [Installing](installing.md) | What shapes the image and the chart, and how are they checked with no containers? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
 | [The documented limits](documented-limits.md) | Which of them let a default answer wrongly, lose data or leak it? |
 | [A second reading](second-reading.md) | Were the checks eased for the coarse rules, and did ordinary rooms pay for them? |
