@@ -41,6 +41,8 @@ The same 5,102 short views, from seed 60000000. The second row is from before th
 
 Misses in short merged rooms went from 204 in 19,042 to 366 in 23,863, though the second run left out the healthy scenarios.
 
+With all the rules for merges, 27,534 new short merged rooms of 37 scenarios had no wrong answer; the run then met its time limit. `bench week --seed 8801` with pod names gave 724 of 730 pages right, none wrong, and 6 refused for lost records. Its half with stable names didn't finish.
+
 ## Not mended
 
 One short room of `two_builds` is judged a false `misapplied`. After a rollback its bad build applies an event soundly that it got wrong before, so the reducer really doesn't reproduce that record. The generator seems to be at fault, and is unchanged.

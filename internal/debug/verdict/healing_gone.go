@@ -169,6 +169,9 @@ func (f *findings) clearByState(e *end, found *finding) bool {
 	}
 	unseen := func(key string) bool { return !f.ownValue(e, key).Known }
 	uncompared := func(s sighting) bool {
+		if len(s.Keys) == 0 && f.unhashed(e) { // only a hash could show it
+			return true
+		}
 		mayBeWrong := s.Side == judge.Neither || f.holds(e, s.incident, s.Side)
 		return f.mayBeNoMatch(s.incident) || mayBeWrong && slices.ContainsFunc(f.unlistedKeys(s), unseen)
 	}

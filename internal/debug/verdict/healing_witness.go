@@ -18,6 +18,9 @@ import (
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
 func (f *findings) seenToLast(found *finding) bool {
+	if f.allMadeItsChange(found) {
+		return false
+	}
 	shows := func(effect *finding) bool { // own hashes may stay apart for any other key
 		ofOneKey := found.Kind == judge.Drift && found.ID.Seq != 0
 		return (effect.Kind != judge.OwnDrift || !ofOneKey) && f.seenToLast(effect)
@@ -61,6 +64,31 @@ func (f *findings) damageIsAssumed(s sighting) bool {
 		return e != nil && fromAnUnknownSnapshot(e) && !slices.ContainsFunc(s.incident.Damage, given)
 	}
 	return slices.Contains([]Kind{Content, Misapplied, Disputed}, kinds[s.Kind]) && (assumed(0) || assumed(1))
+}
+
+// allMadeItsChange reports whether every lineage in use has made a load's very change. Their last match may only lie before one of those loads.
+func (f *findings) allMadeItsChange(found *finding) bool {
+	if found.load == nil || len(found.Keys) == 0 || len(found.load.changes) == 0 || len(f.statesInUse()) < 2 {
+		return false
+	}
+	for key, made := range found.load.changes {
+		for _, e := range f.statesInUse() {
+			if !slices.Equal(f.changesOnLoad(e, key), []uint64{made.Change}) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// changesOnLoad returns what each of a lineage's loads changed a key by.
+func (f *findings) changesOnLoad(e *end, key string) (changes []uint64) {
+	for life := e.life; life != nil; life = life.Source {
+		if l, err := f.loads.of(life); err == nil && l != nil && l.changes[key] != nil {
+			changes = append(changes, l.changes[key].Change)
+		}
+	}
+	return changes
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
