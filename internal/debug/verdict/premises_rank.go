@@ -31,7 +31,8 @@ func (f *findings) doubtUnsourcedLoads(first *finding) (*refusal, error) {
 	}
 	for _, found := range f.all {
 		for _, at := range found.At {
-			if found.Kind != judge.Earlier || at.Pos <= 1 || !f.extent.isRestore(at) {
+			loadsInMidLog := at.Pos > 1 && f.extent.isRestore(at) && f.extent.At(at).Restored()
+			if found.Kind != judge.Earlier || !loadsInMidLog {
 				continue
 			}
 			before, err := f.ancestry(first)
