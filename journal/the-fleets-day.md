@@ -81,7 +81,7 @@ These are single runs with `--rate 2000 --pages 600 --healthy 600`, on different
 | Healthy rooms agree: guide, others | 98.1%, 95.6% | 92.0%, 93.8% |
 | Refusals over 11 s, and the longest | 16 of 327, 19 s | 164 of 423, 36 s |
 
-Of seed 11's ten missed guide pages, eight lacked only the key. Of seed 12's 29, 25 were for a healthy recorder that didn't flush in time, which seed 11 never had. The shared wait may add to those, and that wasn't measured apart. A third day was more starved still, with refusals of up to 49 s.
+Of seed 11's ten missed guide pages, eight lacked only the key. Of seed 12's 29, 25 were for a healthy recorder that didn't flush in time, which seed 11 never had. The shared wait may add to those, and that wasn't measured apart. A third day was more starved still, with 93.2% of the guide's pages right, and refusals of up to 49 s. Its judge called one answer wrong: an `agree` under `--until`, whose note said that a cut-off log was compared only through its last saved record, at that cut. That is the documented answer, so the judge demands of such a log the position at which it came to the cut.
 
 At first, a question that had had its wait asked no recorder that looked silent. One that has just connected looks so too, so only those that have failed the question are left out.
 

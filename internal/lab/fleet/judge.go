@@ -84,6 +84,10 @@ func (j judge) covers(q question, report *verdict.Report) error {
 		return nil // it says that it may not
 	}
 	for replica, had := range q.Had {
+		held := func(r *run) bool { return r.Replica == replica && r.held(j.period) }
+		if atCut, bounded := q.AtCut[replica]; bounded && slices.ContainsFunc(j.Runs, held) {
+			had.End = atCut // under --until, a silent log that has all the cut's events ends at its last saved record
+		}
 		reaches := func(log verdict.Log) bool { return log.Replica == replica && log.To >= had.End }
 		if !slices.ContainsFunc(report.Logs, reaches) {
 			return fmt.Errorf("it agrees without comparing %s up to position %d", replica, had.End)

@@ -83,6 +83,7 @@ type room struct {
 	stored   holding    // the snapshot in the product's database
 	bus      bus
 	ends     map[string]history.Pos // of the logs, were no record lost
+	atCut    map[string]history.Pos // where each log came to the events that it ends with
 
 	stay                               time.Duration // of the next session
 	loadAt, unloadAt, eventAt, storeAt time.Time
@@ -106,7 +107,7 @@ func (s *slot) newRoom() *room {
 	d.truths.Store(t.Room, sharedTruth{t, &s.mu})
 	r := &room{
 		truth: t, day: d, slot: s, random: random, generator: objects.NewGenerator(random, d.Keys),
-		size: fewestReplicas + random.IntN(mostReplicas-fewestReplicas+1), ends: map[string]history.Pos{},
+		size: fewestReplicas + random.IntN(mostReplicas-fewestReplicas+1), ends: map[string]history.Pos{}, atCut: map[string]history.Pos{},
 	}
 	r.stay = r.sessionTime()
 	r.stored.state = make(map[string][]byte, d.Keys)
