@@ -19,6 +19,7 @@ type Listing struct {
 	log     *timeline.Log
 	ranges  []source.Range
 	missing []source.Missing
+	open    bool // it ends wherever the log does
 }
 
 // List finds a range in one log.
@@ -41,7 +42,7 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	if err != nil {
 		return nil, err
 	}
-	l := &Listing{From: first, To: part.Last(), log: log, missing: part.Missing}
+	l := &Listing{From: first, To: part.Last(), log: log, missing: part.Missing, open: until.IsZero()}
 	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
 		r.From = max(r.From, first)
 		if n := len(l.ranges); n > 0 && l.ranges[n-1].To+1 == r.From {
@@ -74,22 +75,25 @@ func runNotes(log *timeline.Log, first, last history.Pos, open bool) (notes []st
 	return notes
 }
 
+// walker is Walk, or a replay.
+type walker = func(log *timeline.Log, from, to history.Pos, visit Visit) error
+
 // Walk has walk visit the records, up to the first that is missing or past those too. Its error names all that is missing.
 // If expiry overtakes it before its first record it fails, so that the read can begin again.
-func (l *Listing) Walk(pastMissing bool, walk func(log *timeline.Log, from, to history.Pos, visit Visit) error, visit Visit) error {
+func (l *Listing) Walk(pastMissing bool, walk walker, visit Visit) error {
 	log, missing, begun := l.log, slices.Clone(l.missing), false
 	for _, r := range l.ranges {
 		if len(missing) > 0 && !pastMissing {
 			r.To = min(r.To, missing[0].From-1)
 		}
 		for r.From <= r.To {
-			err := walk(log, r.From, r.To, func(e *timeline.Entry, state history.StateHash) error {
+			err := l.walkSaved(walk, log, r.From, r.To, func(e *timeline.Entry, state history.StateHash) error {
 				r.From, begun = e.Pos+1, true
 				return visit(e, state)
 			})
 			if err == nil {
 				break
-			} else if !pastMissing || !begun || !expiredMeanwhile(err) {
+			} else if !pastMissing || !begun || !lacksOnly(err, source.Expired) {
 				return err
 			}
 			later, failed := log.Later()
@@ -105,7 +109,50 @@ func (l *Listing) Walk(pastMissing bool, walk func(log *timeline.Log, from, to h
 	return Lacking(scope.Sort(missing))
 }
 
-func expiredMeanwhile(err error) bool {
+// walkSaved is walk for a log whose last records may be unsaved, and go with the node that has them.
+// That fails a whole read, so the saved records in it are read again.
+func (l *Listing) walkSaved(walk walker, log *timeline.Log, from, to history.Pos, visit Visit) error {
+	var visited history.Pos
+	failure := walk(log, from, to, func(e *timeline.Entry, state history.StateHash) error {
+		visited = e.Pos
+		return visit(e, state)
+	})
+	if !lacksOnly(failure, source.Unflushed) {
+		return failure
+	}
+	shorter, err := log.Shrunk(failure)
+	if err != nil {
+		return err
+	}
+	lackingTheRest := func(reason source.Reason) error {
+		return Lacking([]source.Missing{{Range: source.Range{Replica: log.Replica, From: max(from, visited+1), To: to}, Reason: reason}})
+	}
+	end := min(to, shorter.End)
+	if lacking := shorter.Lacks(max(from, visited+1), end); len(lacking) > 0 {
+		end = lacking[0].From - 1
+	}
+	// It begins again, since a replay that began further on would take the recorded values for its own.
+	err = walk(shorter, from, end, func(e *timeline.Entry, state history.StateHash) error {
+		if e.Pos <= visited {
+			return nil
+		}
+		visited = e.Pos
+		return visit(e, state)
+	})
+	switch {
+	case lacksOnly(err, source.Unflushed): // it has shrunk again
+		return lackingTheRest(source.Unavailable)
+	case err != nil || end == to:
+		return err
+	case end < shorter.End || shorter.Tail == source.Unreachable:
+		return lackingTheRest(source.Unavailable)
+	case l.open:
+		return nil
+	}
+	return lackingTheRest(source.Unflushed)
+}
+
+func lacksOnly(err error, reason source.Reason) bool {
 	lacking, ok := errors.AsType[*source.MissingError](err)
-	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
+	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != reason })
 }

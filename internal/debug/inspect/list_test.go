@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,4 +53,54 @@ func TestAListGoesOnWhenExpiryOvertakesIt(t *testing.T) {
 	before := len(visited) - (end - 16_000)
 	Equal(t, "the last position", visited[len(visited)-1], history.Pos(end))
 	Equal(t, "the error", fmt.Sprint(err), fmt.Sprintf(`replica "a" lacks positions %d-16000 (expired)`, before+1))
+}
+
+// shrinking has lost position 262 by the time that it is read, and from then on has another head. Its first read stops at 63.
+type shrinking struct {
+	source.Source
+	after  source.Source
+	shrunk atomic.Bool
+}
+
+func (s *shrinking) Head(ctx context.Context, room string) (source.Head, error) {
+	if s.shrunk.Load() {
+		return s.after.Head(ctx, room)
+	}
+	return s.Source.Head(ctx, room)
+}
+
+func (s *shrinking) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	switch r := ranges[0]; {
+	case r.From <= 63:
+		return ownedLog(63).Read(ctx, room, []source.Range{{Replica: "a", From: 1, To: 63}})
+	case r.From <= 262 && r.To >= 262:
+		s.shrunk.Store(true)
+		return s.after.Read(ctx, room, ranges)
+	}
+	return s.Source.Read(ctx, room, ranges)
+}
+
+func TestAListGivesAllThatIsSavedWhenAnUnsavedTailGoesWithItsNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		until source.Bound
+		tail  source.Tail
+		want  string
+	}{
+		"with no bound":      {source.Bound{}, source.Live, "<nil>"},
+		"with a bound in it": {source.Bound{Replica: "a", Pos: 4990}, source.Live, `replica "a" lacks positions 262-4990 (unflushed)`},
+		"if it may be saved": {source.Bound{}, source.Unreachable, `replica "a" lacks positions 262-5000 (unavailable)`},
+	} {
+		before, after := ownedLog(5000), ownedLog(261)
+		before.SetTail("room", "a", source.Live)
+		after.SetTail("room", "a", c.tail)
+		list := Must(List(Must(Open(t.Context(), &shrinking{Source: before, after: after}, "room")), "a", source.Bound{}, c.until))
+		var last history.Pos
+		err := list.Walk(true, Walk, func(e *timeline.Entry, _ history.StateHash) error {
+			last++
+			Equal(t, "the next position", e.Pos, last)
+			return nil
+		})
+		Equal(t, name+", the last position", last, history.Pos(261))
+		Equal(t, name+", the error", fmt.Sprint(err), c.want)
+	}
 }
