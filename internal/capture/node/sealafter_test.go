@@ -113,3 +113,30 @@ func TestASilentRecorderIsCalledByItsName(t *testing.T) {
 		Equal(r.T, refusal, strings.Contains(refusal, `recorder "frozen"`), true)
 	})
 }
+
+// Sealing many logs takes long, and the recorders are excused last.
+func TestARecorderThatCallsDuringItsSealIsStillWaitedFor(t *testing.T) {
+	withServers(t, 0, func(r *rig, _ []*recorder.Recorder) {
+		r.cut("s0", "*")
+		time.Sleep(2 * time.Minute)
+		gone := Must(r.reader.FindGone(r.soon(), time.Minute))
+		Equal(r.T, "the recorders that are gone", len(gone.Recorders), 1)
+		r.heal()
+		time.Sleep(10 * time.Second)
+		r.cut("s0", "*")
+		Check(r.reader.Excuse(r.soon(), gone.Recorders))
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "those that are waited for", len(Must(r.reader.Absent(r.soon(), 0))), 1)
+	})
+}
+
+func TestANodeThatWasCutOffLengthensNoSilence(t *testing.T) {
+	withServers(t, 0, func(r *rig, _ []*recorder.Recorder) {
+		r.cut("n0", "n1", "n2", "s0")
+		time.Sleep(2 * time.Minute)
+		r.cut("s0", "*")
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "logs silent for a minute", len(Must(r.reader.FindGone(r.soon(), time.Minute)).Logs), 0)
+		Equal(r.T, "logs silent for 15 s", len(Must(r.reader.FindGone(r.soon(), 15*time.Second)).Logs), 1)
+	})
+}

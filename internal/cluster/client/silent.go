@@ -47,21 +47,27 @@ func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err
 	return slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Compare(b) == 0 }), cmp.Or(ctx.Err(), err)
 }
 
-// withoutHeard drops the logs whose recorders some node hears. The one that lists them may have been out of touch with its peers too.
+// withoutHeard drops the logs whose recorders some node hears, and counts the others' silence from
+// the last vouch that any node remembers. The one that lists them may have been out of touch with its peers too.
 func (c *Client) withoutHeard(ctx context.Context, m *cluster.Map, logs []protocol.SilentLog) []protocol.SilentLog {
-	heard := map[protocol.Session]bool{}
+	silence := map[protocol.Session]time.Duration{}
 	for _, log := range logs {
-		heard[log.Session] = false
+		silence[log.Session] = max(silence[log.Session], log.For)
 	}
-	for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(silence)), protocol.MaxBatch) {
 		ask := func(ctx context.Context, node *wire.Peer) ([]time.Duration, error) {
 			return protocol.Heard.Call(ctx, node, batch)
 		}
 		for r := range askMost(ctx, c, m, m.Nodes, patience, ask) {
 			for i, age := range r.value[:min(len(r.value), len(batch))] {
-				heard[batch[i]] = heard[batch[i]] || (age > 0 && age <= protocol.MaxLag)
+				if age > 0 {
+					silence[batch[i]] = min(silence[batch[i]], age)
+				}
 			}
 		}
 	}
-	return slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return heard[log.Session] })
+	for i := range logs {
+		logs[i].For = min(logs[i].For, silence[logs[i].Session])
+	}
+	return slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return log.For <= protocol.MaxLag })
 }
