@@ -37,6 +37,19 @@ func (m *Map) MayHoldAlone(nodes []Node, mended uint64) bool {
 	}
 }
 
+// ZoneMayHoldAlone reports whether zones count, and yet a fact from before that may lie on two nodes of one.
+func (m *Map) ZoneMayHoldAlone() bool {
+	return m.Unspread && countZones(m.Nodes) < len(m.Nodes)
+}
+
+func countZones(nodes []Node) int {
+	zones := map[Domain]bool{}
+	for _, n := range nodes {
+		zones[zoneOf(n)] = true
+	}
+	return len(zones)
+}
+
 // lostOnlyBeside reports whether some nodes share a zone with all that were lost after a version, so that other zones have every fact.
 func (m *Map) lostOnlyBeside(nodes []Node, version uint64) bool {
 	if m.LostZone == "" || version < m.LostElsewhere || !m.spansZones() {
@@ -61,11 +74,7 @@ func (m *Map) NoteLoss(n Node) {
 
 // MayBeAllHomes reports whether a room may have no home but among some nodes.
 func (m *Map) MayBeAllHomes(nodes []Node) bool {
-	zones := map[Domain]bool{}
-	for _, n := range nodes {
-		zones[zoneOf(n)] = true
-	}
-	if m.Zoned() && len(zones) < 3 {
+	if m.Zoned() && countZones(nodes) < 3 {
 		return false
 	}
 	return len(nodes) >= m.HomeCount()

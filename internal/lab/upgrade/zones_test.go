@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,21 +13,27 @@ import (
 	"example.com/splitpoint/internal/cluster/launch"
 )
 
-// An upgraded cluster of six nodes loses two zones for a while, and then the third for good, with the recorders.
-func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
+// startZones runs this release on six nodes in three zones that cfadaba has set up.
+func startZones(t *testing.T) (*fleet, []string) {
 	t.Parallel()
 	f := &fleet{site: site{t, t.TempDir()}, old: build(t, "cfadaba"), now: build(t, ""), nodes: map[string]*daemon{}}
 	nodes, args := []string{"a1", "a2", "b1", "b2", "c1", "c2"}, []string{"init", "--dir", "c"}
 	for i, addr := range Must(launch.FreeAddrs(len(nodes))) {
 		args = append(args, fmt.Sprintf("%s=%s@%s", nodes[i], addr, nodes[i][:1]))
 	}
+	f.run(f.old, 0, args...)
+	f.startNodes(f.now, nodes...)
+	return f, nodes
+}
+
+// An upgraded cluster of six nodes loses two zones for a while, and then the third for good, with the recorders.
+func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
+	f, nodes := startZones(t)
 	kill := func(names ...string) {
 		for _, name := range names {
 			f.nodes[name].stop(syscall.SIGKILL)
 		}
 	}
-	f.run(f.old, 0, args...)
-	f.startNodes(f.now, nodes...)
 	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
 	f.awaitSaving()
 	f.admin(f.now, 0, "at level 1", "upgrade")
@@ -58,6 +65,24 @@ func TestNoRecorderSavesInOneZoneAlone(t *testing.T) {
 		}
 		Equal(t, "the records of "+room+" on "+w.replica, len(f.cat(f.now, room, w.replica, "--until", fmt.Sprint(w.replica, ":", saved))), saved)
 	})
+}
+
+func TestAnUpgradeWaitsForAZoneThatDiesAfterTheVote(t *testing.T) {
+	f, nodes := startZones(t)
+	Check(f.upgradeWhileGoingBack()) // the vote alone
+	for _, name := range nodes[:2] {
+		f.nodes[name].stop(syscall.SIGKILL)
+	}
+	upgrade := f.spawn(f.command(f.now, "splitpoint", "admin", "upgrade", "--cluster", "c/admin.json"))
+	f.await(func() string {
+		if !strings.Contains(upgrade.said(), "at level 1") {
+			return "the upgrade doesn't give the level"
+		}
+		return ""
+	})
+	f.startNodes(f.now, nodes[:2]...)
+	upgrade.awaitExit(0, "yet to take the level")
+	Equal(t, "a record may lie in one zone alone", f.connectAdmin().Map().Unspread, false)
 }
 
 func (f *fleet) eachLog(visit func(w *writer, room string)) {
