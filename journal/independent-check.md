@@ -272,6 +272,36 @@ Two clustered Alertmanagers paged for each of four splits, through kills of both
 
 `namespaces.sh --rate 20000`, with the default 240,000 logs, ran once more on 9f02f3ee, to see whether a quieter machine ends the lateness. The machine's load rose past 120 again, so that is still unknown. **It failed.** Acknowledgements took up to 14 s with one node faulty, some splits were listed late or never, and 76 whole histories were refused at the end, as in the run above. The load's reading back fell into the phase that cuts off all nodes, so this run doesn't show that its records were kept.
 
+## With a zone down, and seals by the nodes
+
+A model that wrote none of 79b737bd, d74c838e, 64edf856 and 5f03fad9 read them, and checked 2d496ce6 against the five promises and these from the manual:
+
+- Saved means in two zones, also for cfadaba's recorders after `admin upgrade`, which returns once no record lies in one zone alone.
+- With one zone dead, paused or cut off, logs open, records are saved, and queries and seals work. An emptied zone refills. Moves wait for it, or it is removed as lost.
+- `--seal-after` seals only what has been silent so long, by the last vouch that any node remembers, and nothing while over a fifth of the recorders are cut off.
+- A seal leaves a named trace under `unheard`, and the recorder's return undoes both.
+
+Six nodes in three zones each had a network namespace, on one machine of 32 cores with a load average of 90 to 180. `faultcheck run --every 2s --cut-off 0` ran beside `bench load --small --rate 2000 --rooms 200 --senders 8`. One faulty zone did **not** count as an outage, so a needless refusal or a late acknowledgement was a failure. A first try with the load's 60,000 rooms never got to its first fault.
+
+| Run | Faults | Lines | Verdicts | Reads | Broken |
+| --- | --- | --- | --- | --- | --- |
+| New cluster | A zone killed, paused, cut off one way and both, emptied, rolled back; emptied after being alone with the recorders; one emptied while one is behind and one paused | 405,415 | 1,116 | 1,794 | **1** |
+| Rolled from cfadaba, with its recorders | Spills into a zone that is cut off, then killed during `admin upgrade` and emptied right after it; alone with the recorders and emptied; paused; killed | 383,068 | 900 | 1,699 | 0 |
+| Changes of map | A zone emptied, killed or paused during or just after `drain`, `activate`, `--copies` 4 and 3, and `add`; two nodes removed as lost | 331,630 | 1,089 | 1,641 | 0 |
+
+Each ended by reading everything back with a zone dead. In a fourth run ten recorders wrote two lines a second each, with `--seal-after 10s`, and every room was asked about every 12 s. Three cut off with a zone for 50 s weren't sealed, nor was one that reached only one zone. One cut off alone, with a zone paused, was sealed after 25 to 36 s. Its room then agreed on what was captured, marked as sealed, and the trace outlived two emptied zones and a restart of all nodes. On its return the split planted meanwhile was named, and every log had all its records.
+
+| Found | How | Rule | Test |
+| --- | --- | --- | --- |
+| `cat` stopped at position 63 of 261 saved, and named only 262-267 as missing. That unsaved tail had gone with its nodes between the head and the read, which failed as a whole. | The first run | The listing takes a new head, and reads what is left. | `TestAListGivesAllThatIsSavedWhenAnUnsavedTailGoesWithItsNode` |
+| `admin upgrade` exited 0 without waiting for spills, if a node was down after the vote. | Reading | It waits, unless each zone has one node. | `TestAnUpgradeWaitsForAZoneThatDiesAfterTheVote` |
+| A recorder that called again while logs were being sealed was written off all the same, until its next call. | Reading | The excuse spares those heard since they were listed. | `TestARecorderThatCallsDuringItsSealIsStillWaitedFor` |
+| A log silent for 20 s was listed for a seal as silent for over a minute, on the word of a node that was cut off. | Reading | The last vouch that any node remembers bounds the silence. | `TestANodeThatWasCutOffLengthensNoSilence` |
+
+The fault simulation's audit, changed for four copies, demands the same as before with two or three. Its last loss is stricter, and the moved test of one zone keeps its assertions.
+
+Only read, with nothing found: the backup rule of a cluster of two, and the repeated call, which the restarts above may have used. Not run: uneven zones, more than 16 seals, and the refusals that a seal's trace causes. Suspected and not tried: nodes hold only an old recorder's packs to two zones, so its close, or a tail that it inherits, may count as saved in one.
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.

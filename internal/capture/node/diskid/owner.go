@@ -49,7 +49,7 @@ func NewFolder(fs disk.FS, dir string, peers *wire.Client, log *slog.Logger) *Fo
 }
 
 // Unproven reports whether the data may be another cluster's. The node then takes
-// no part in repair and saves nothing, and votes only if it has one peer.
+// no part in repair, saves nothing and answers no reader.
 func (f *Folder) Unproven() bool { return f.unproven.Load() }
 
 // ownerFile says whose a data folder is. It is no key of the index, which a rebuild would lose.
