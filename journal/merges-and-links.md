@@ -12,7 +12,7 @@ A restore **may be a merge** if it names no source, lies in mid-log, keeps its l
 
 | Rule | Where |
 | --- | --- |
-| Unless a place had its state and its own hash, it has no source. Another restore with no `from` at the same cut is none either. | `lineage/link.go` |
+| A place with another own hash is no source. Nor is one with another state in its own log, or one whose drift it lacks. To allow no guess at all refused spoiled resyncs. Another restore with no `from` at the same cut is none either. | `lineage/link.go` |
 | If it is linked, no proof of healing goes by descent across it. Nor does one cross a restart that doesn't fit its hash, or any worked-out link while some lineage is blind. | `healing_sources.go` |
 | Past it, equal keys prove nothing: the whole states must end equal. | `seenEqualOn` |
 | It puts no replica out of use for a proof of `true`, and convicts nobody of a drift across it. | `sideMayStay`, `mergeLiesWithin` |

@@ -40,7 +40,7 @@ func (f *findings) mayBeMislinked(life *lineage.Life) bool {
 	switch {
 	case life.Source == nil || !life.Inferred || !life.Restored():
 		return false
-	case life.Restarts(): // one that fits its log's running hash isn't worked out
+	case life.Restarts() && !life.Sure: // one that fits its log's running hash isn't worked out
 		return true
 	case slices.ContainsFunc(f.extent.Lives, startsBlind): // that lineage may have held the state too, with no hash to show it
 		return true
