@@ -15,7 +15,12 @@ import (
 
 // doubtRank returns the refusal to call a split the earliest, if such a split may be among its ancestors.
 func (f *findings) doubtRank(first *finding) (*refusal, error) {
-	for _, doubt := range []premise{(*findings).doubtIgnoredAncestors, (*findings).doubtLackedAncestors, (*findings).doubtMaskedRepeats, (*findings).doubtUnsourcedLoads} {
+	for _, doubt := range []premise{
+		(*findings).doubtIgnoredAncestors,
+		(*findings).doubtLackedAncestors,
+		(*findings).doubtMaskedRepeats,
+		(*findings).doubtUnsourcedLoads,
+	} {
 		if r, err := doubt(f, first); r != nil || err != nil {
 			return r, err
 		}
@@ -221,4 +226,29 @@ func (f *findings) maskedRepeats() (masked []*judge.Split) {
 		}
 	}
 	return masked
+}
+
+// doubtUnreachedRepeats returns the refusal to agree over a repeat that changed the state, of an event from before its lineage's records.
+// The judge can hold it only against a lineage that has come as far.
+func (f *findings) doubtUnreachedRepeats() (*refusal, error) {
+	for _, repeat := range f.repeats {
+		at := repeat.Shown()
+		i := slices.IndexFunc(f.inUse, func(e *end) bool { return e.life.Through(e.pos, at) })
+		if i < 0 || !f.inUse[i].life.Root().Restored() {
+			continue
+		}
+		first, err := f.inUse[i].life.Root().First()
+		if err != nil {
+			return nil, err
+		} else if !first.Cut.Has(f.origins.Dot(repeat.ID)) {
+			continue
+		}
+		reached, err := f.extent.cutAt(at.Replica, at.Pos)
+		if err != nil {
+			return nil, err
+		} else if f.awaitsAVoteAt(f.inUse[i].life, reached) {
+			return earlier("replica %q applied event %s at position %d, though its opening restore claims that: ask again once the others have caught up", at.Replica, repeat.ID, at.Pos), nil
+		}
+	}
+	return nil, nil
 }

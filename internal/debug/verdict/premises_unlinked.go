@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -74,4 +75,35 @@ func (f *findings) assumedNoGuessedValue(found *finding) (*refusal, error) {
 	}
 	return undecided("no record shows that replica %q held key %q, since the source of the snapshot at position %d of %q is a guess: `from` on that restore settles it",
 		found.Shown().Replica, found.Keys[0], guessed.Base, guessed.Begins.Replica), nil
+}
+
+// inferredSourceKeptItsKey is the premise of a drift from a value in another log, which an opening restore with no `from` is linked to.
+// A running hash misses a drift, so it fits that restore also if the key had drifted in the other log, and the snapshot was never there.
+func (f *findings) inferredSourceKeptItsKey(found *finding) (*refusal, error) {
+	source := f.extent.At(found.Left)
+	acrossLogs := source != nil && found.Left.Replica != found.blamed.Replica
+	if found.Kind != judge.Drift || len(found.Keys) == 0 || !acrossLogs {
+		return nil, nil
+	}
+	opensLate := f.extent.Of(found.blamed.Replica)[0].Restored()
+	if !opensLate || f.traced(found.Left, found.blamed) || f.unconvicted(found) {
+		return nil, nil
+	}
+	key := found.Keys[0]
+	var next *timeline.Entry
+	for e, err := range source.Log.BackwardFor(source.FirstRecord(), found.Left.Pos, func() ([]string, history.Pos) { return []string{key}, 0 }) {
+		switch {
+		case err != nil:
+			return nil, err
+		case e.Change(key) == nil:
+			continue
+		case next != nil && hashFound(next, key) != lineage.Hash(key, lineage.After(e, key)):
+			return undecided("key %q had drifted on replica %q by position %d, and %q may never have held that state: `from` on its restore settles it",
+				key, found.Left.Replica, next.Pos, found.blamed.Replica), nil
+		case e.Kind != history.Event: // its hash takes in any earlier drift
+			return nil, nil
+		}
+		next = e
+	}
+	return nil, nil
 }

@@ -54,6 +54,15 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if erasers.Size() > 0 { // then an ancestor proves nothing either, if its record may be a duplicate
+		opening, err := s.readOpening()
+		if err != nil {
+			return false, err
+		}
+		for _, e := range opening.again {
+			erasers.Add(e.Dot)
+		}
+	}
 	s.captured, s.follows = last.Cut.Without(erasers), nil
 	if follows, err := s.descends(event); !follows || err != nil {
 		return false, err
