@@ -29,7 +29,10 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	if err != nil {
 		return nil, err
 	}
-	bounds := ranges[0]
+	return listIn(ranges[0], replica, since, until)
+}
+
+func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Listing, error) {
 	log, err := bounds.Room.Log(replica)
 	if err != nil {
 		return nil, err
