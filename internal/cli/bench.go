@@ -80,7 +80,7 @@ func addBigRoomFlags(cmd *cobra.Command, room *bench.BigRoom, replicasFlag strin
 
 func benchDebugger(from *sourceFlags, flags []string) (bench.Debugger, error) {
 	program, err := os.Executable()
-	return bench.Debugger{Program: program, Flags: append(from.args(), flags...)}, err
+	return bench.Debugger{Program: []string{program}, Source: from.args(), BisectFlags: flags}, err
 }
 
 // benchSetup is the cluster that a benchmark starts, and its recorders.

@@ -101,7 +101,7 @@ func (b *benchFleetCall) chooseProgram() error {
 	}
 	b.day.Program = []string{self, "bench", objects.Reducer.Name()}
 	if b.program != "" {
-		command := fmt.Sprintf("exec %s %s %d>&1", render.Command(b.day.Program...), serveReducer, answersFD)
+		command := reducerCommandOf(b.day.Program)
 		b.day.Program, b.day.ReducerFlags = []string{b.program}, []string{"--reducer-cmd", command}
 		b.setup.create = initWithProgram
 	}

@@ -1,17 +1,11 @@
 package cli
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
-	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/recorder"
 )
 
@@ -45,50 +39,13 @@ func newBenchRoom(app *App) *cobra.Command {
 				return err
 			}
 			defer draft.Discard()
-			return bench.RecordRoom(cmd.Context(), app.benchOutput(), room, cluster, func(truth *sim.Truth) error {
-				if err := render.JSON(draft, truth); err != nil {
+			return bench.RecordRoom(cmd.Context(), app.benchOutput(), room, cluster, func(facts *bench.Facts) error {
+				if err := render.JSON(draft, facts); err != nil {
 					return err
 				}
 				return draft.Publish()
 			})
 		})
-	}
-	return cmd
-}
-
-func newBenchVerdicts(app *App) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "verdicts --truth FILE [-- BISECT-FLAG...]",
-		Short: "Time cold verdicts on a big room, and check each against the truth",
-		Long: `Each query is a new 'splitpoint bisect' process, timed from start to exit. A wrong
-verdict or a needless refusal fails the run. Another --seed gives other queries.`,
-		Example: `  splitpoint bench verdicts --truth big.json --cluster cluster.json
-  splitpoint bench verdicts --truth big.json --local big.export --queries 1 -- --exhaustive`,
-	}
-	var (
-		from    = addSourceFlags(cmd)
-		flags   = cmd.Flags()
-		path    = flags.String("truth", "", "the `FILE` that 'bench room' wrote")
-		queries = flags.Int("queries", 200, "queries, of which the first is about the whole room")
-		seed    = flags.Uint64("seed", 1, "the seed of the queries")
-	)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *path == "" || *queries < 1 {
-			return usagef("give --truth, and at least one query")
-		}
-		text, err := os.ReadFile(*path)
-		if err != nil {
-			return err
-		}
-		var truth sim.Truth
-		if err := json.Unmarshal(text, &truth); err != nil || len(truth.Replicas) < 2 {
-			return errors.Join(fmt.Errorf("%s is not the truth about a room", *path), err)
-		}
-		debugger, err := benchDebugger(from, args)
-		if err != nil {
-			return err
-		}
-		return bench.Verdicts(cmd.Context(), app.benchOutput(), debugger, &truth, *queries, *seed)
 	}
 	return cmd
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,15 +16,16 @@ import (
 
 // recording is a big room on its way through one sender for each replica.
 type recording struct {
-	room    *sim.Room
-	senders []Sender
-	logs    []Log
+	room      *sim.Room
+	senders   []Sender
+	logs      []Log
+	witnesses []witness
 }
 
 // RecordRoom records a big room as fast as it can, prints what that cost and
-// passes the truth to saved. Then it goes on in real time, if the room is to,
+// passes the facts to saved. Then it goes on in real time, if the room is to,
 // until that or the context ends.
-func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, saved func(*sim.Truth) error) (err error) {
+func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, saved func(*Facts) error) (err error) {
 	config, err := big.config(time.Now())
 	if err != nil {
 		return err
@@ -37,6 +37,7 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	if r.room, err = sim.NewRoom(config); err != nil {
 		return err
 	}
+	r.witnesses = newWitnesses(config)
 	closeAll := sync.OnceValue(func() error { return r.close(ctx) })
 	defer func() { err = cmp.Or(err, closeAll()) }()
 	if err := r.open(cluster); err != nil {
@@ -65,12 +66,11 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	for _, end := range ends {
 		capture.Records += int64(end)
 	}
-	truth := *r.room.Truth()
-	truth.Points = slices.DeleteFunc(slices.Clone(truth.Points), func(p sim.Point) bool { return uint64(p.Pos) > big.Events })
+	facts := gatherFacts(big, config, r.room, r.witnesses)
 	out.heading("Room %s (%s): %d events on %d replicas, a state of %s MB, %d faults",
-		big.Name, big.Shape, big.Events, big.Replicas, megabytes(truth.StateBytes), len(truth.Splits))
+		big.Name, big.Shape, big.Events, big.Replicas, megabytes(facts.StateBytes), len(facts.Splits))
 	capture.print(out)
-	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(&truth)); err != nil {
+	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(facts)); err != nil {
 		return err
 	}
 	return r.runLive(ctx)
@@ -97,12 +97,8 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 	running, pause := context.WithCancel(ctx)
 	defer pause()
 	start, step := time.Now(), history.Pos(big.Events/10)
-	last := make([]struct {
-		pos history.Pos
-		_   [56]byte // the replicas' goroutines would otherwise share a cache line
-	}, len(r.logs))
 	err := r.room.Run(running, func(replica int, record *history.Record) error {
-		last[replica].pos = record.Pos
+		r.witnesses[replica].see(record)
 		if replica == 0 && record.Pos%step == 0 {
 			fmt.Fprintf(out.Narration, "%4.0f s %10d events recorded\n", time.Since(start).Seconds(), record.Pos)
 		}
@@ -114,9 +110,9 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 	if errors.Is(err, context.Canceled) {
 		err = ctx.Err()
 	}
-	ends := make([]history.Pos, len(last))
-	for i := range last {
-		ends[i] = last[i].pos
+	ends := make([]history.Pos, len(r.witnesses))
+	for i := range ends {
+		ends[i] = r.witnesses[i].last
 	}
 	return ends, err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -27,6 +28,7 @@ const (
 	roomOrigins   = 3000
 	roomFaults    = 54 // each kind three times in each manner
 	minRoomEvents = 10_000
+	stretch       = 1000 // records that a short cat or replay prints
 )
 
 // shapes turn a healthy room into a benchmark's.
@@ -74,6 +76,7 @@ func (b BigRoom) config(now time.Time) (sim.Config, error) {
 	}
 	shapes[b.Shape](&p)
 	p.settle()
+	p.landmarks()
 	p.Events = b.Events + uint64(b.Live.Seconds()*p.Rate)
 	p.Start = now.Add(-p.duration()).Truncate(time.Millisecond)
 	return p.Config, nil
@@ -92,6 +95,28 @@ func (p *plan) settle() {
 		}
 	}
 }
+
+// landmarks chooses the positions that questions can name: all over the room, each with another
+// a stretch later, and more closely in the partitions and the last ten minutes.
+func (p *plan) landmarks() {
+	spread := func(count, from, length uint64) {
+		for i := range count {
+			p.Landmarks = append(p.Landmarks, history.Pos(from+length*(i+1)/(count+1)))
+		}
+	}
+	spread(200, 0, p.events)
+	spread(200, stretch, p.events)
+	recent := recentEvents(p.events)
+	spread(50, p.events-recent, recent)
+	for _, cut := range p.Partitions {
+		spread(50, cut.Event, uint64(cut.Lasts.Seconds()*p.Rate))
+	}
+	slices.Sort(p.Landmarks)
+	p.Landmarks = slices.Compact(p.Landmarks)
+}
+
+// recentEvents is how many events a room's last ten minutes hold, or a short room's last fiftieth.
+func recentEvents(events uint64) uint64 { return min(600*weekRate, events/50) }
 
 // depth picks an event in the i-th of n equal parts of the room's middle nine tenths.
 func (p *plan) depth(i, n int) uint64 {

@@ -28,7 +28,7 @@ func (s Suite) Run(ctx context.Context, out Output, cluster *Cluster, debugger D
 	}
 	var truth *sim.Truth
 	start := time.Now()
-	if err := RecordRoom(ctx, out, s.Room, cluster, func(t *sim.Truth) error { truth = t; return nil }); err != nil {
+	if err := RecordRoom(ctx, out, s.Room, cluster, func(f *Facts) error { truth = &f.Truth; return nil }); err != nil {
 		return err
 	}
 	if err := awaitSweepers(ctx, out, cluster.Meter(), 5*time.Since(start)); err != nil {

@@ -1,62 +1,24 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"example.com/splitpoint/internal/debug/verdict"
-	"example.com/splitpoint/internal/lab/sim"
 )
-
-// Debugger runs `splitpoint bisect`, in a new process each time.
-type Debugger struct {
-	Program string
-	Flags   []string // the source, and any others
-}
-
-// answer is what one process said, and what it took from start to exit.
-type answer struct {
-	question
-	report  verdict.Report
-	elapsed time.Duration
-	miss    error // nil if it was right
-}
-
-func (d Debugger) answer(ctx context.Context, q question) answer {
-	cmd := exec.CommandContext(ctx, d.Program, slices.Concat([]string{"bisect", "--json"}, q.args, d.Flags)...)
-	var stdout, stderr bytes.Buffer
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	start := time.Now()
-	runErr := cmd.Run() // a split and a refusal exit with 1 and 3
-	a := answer{question: q, elapsed: time.Since(start)}
-	if json.Unmarshal(stdout.Bytes(), &a.report) != nil {
-		a.miss = fmt.Errorf("no report (%w): %s", runErr, bytes.TrimSpace(stderr.Bytes()))
-	} else {
-		a.miss = q.judge(&a.report)
-	}
-	return a
-}
-
-// Verdicts times count first-time queries about a room, and checks each against the truth.
-func Verdicts(ctx context.Context, out Output, debugger Debugger, truth *sim.Truth, count int, seed uint64) error {
-	return debugger.examine(ctx, out, "Verdicts on "+truth.Room, newAsker(truth, seed).ask(count))
-}
 
 // examine asks the questions one after another, prints the figures, and fails if any answer was wrong.
 func (d Debugger) examine(ctx context.Context, out Output, title string, questions []question) error {
 	const listed = 5
 	groups := map[string][]answer{}
 	var all, missed []answer
+	late := 0
 	for i, q := range questions {
-		a := d.answer(ctx, q)
+		a := d.answer(ctx, q.call())
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -64,11 +26,17 @@ func (d Debugger) examine(ctx context.Context, out Output, title string, questio
 		if a.miss != nil {
 			missed = append(missed, a)
 		}
+		if errors.Is(a.miss, errLate) {
+			late++
+		}
+		if late == mostLate {
+			break
+		}
 		if (i+1)%50 == 0 || a.elapsed > 5*time.Second {
 			fmt.Fprintf(out.Narration, "%d of %d queries, %d missed\n", i+1, len(questions), len(missed))
 		}
 	}
-	out.heading("%s: %d cold queries, %d wrong or needlessly refused; p50 / p99 / max", title, len(all), len(missed))
+	out.heading("%s: %d cold queries, %d wrong, late or needlessly refused; p50 / p99 / max", title, len(all), len(missed))
 	for _, group := range []string{groupSplit, groupAgreeOpen, groupAgree, groupEarlier} {
 		if answers := groups[group]; len(answers) > 0 {
 			out.figure(fmt.Sprintf("%s (%d)", group, len(answers)), "%s", summary(answers))
@@ -77,7 +45,7 @@ func (d Debugger) examine(ctx context.Context, out Output, title string, questio
 	worst := func(title string, count int, cost func(answer) int64) {
 		slices.SortStableFunc(all, func(a, b answer) int { return cmp.Compare(cost(b), cost(a)) })
 		for _, a := range all[:min(count, len(all))] {
-			out.figure(fmt.Sprintf("%s: %d ms", title, a.elapsed.Milliseconds()), "bisect %s: %s, %d replayed, %d examined, %s MB",
+			out.figure(fmt.Sprintf("%s: %d ms", title, a.elapsed.Milliseconds()), "%s: %s, %d replayed, %d examined, %s MB",
 				strings.Join(a.args, " "), cmp.Or(describe(a.report.Culprit), string(a.report.Outcome)), a.report.Replayed, a.report.Examined, megabytes(a.report.BytesRead))
 		}
 	}
@@ -85,10 +53,10 @@ func (d Debugger) examine(ctx context.Context, out Output, title string, questio
 	worst("most replays", 1, func(a answer) int64 { return a.report.Replayed })
 	worst("most bytes", 1, func(a answer) int64 { return a.report.BytesRead })
 	for _, a := range missed[:min(4*listed, len(missed))] {
-		out.figure("MISS", "bisect %s: %v", strings.Join(a.args, " "), a.miss)
+		out.figure("MISS", "%s: %v", strings.Join(a.args, " "), a.miss)
 	}
 	if len(missed) > 0 {
-		return fmt.Errorf("%d of %d queries were missed", len(missed), len(all))
+		return fmt.Errorf("%d of %d queries were missed, and %d more not asked", len(missed), len(all), len(questions)-len(all))
 	}
 	return nil
 }
@@ -97,7 +65,13 @@ func summary(answers []answer) string {
 	var times []time.Duration
 	var replays, read []int64
 	for _, a := range answers {
-		times, replays, read = append(times, a.elapsed), append(replays, a.report.Replayed), append(read, a.report.BytesRead)
+		times = append(times, a.elapsed)
+		if a.report.Outcome != "" {
+			replays, read = append(replays, a.report.Replayed), append(read, a.report.BytesRead)
+		}
+	}
+	if len(replays) == 0 {
+		return formatTimes(SpreadOf(times))
 	}
 	return fmt.Sprintf("%s, %s, %s", formatTimes(SpreadOf(times)),
 		SpreadOf(replays).format("replayed", func(n int64) string { return strconv.FormatInt(n, 10) }),

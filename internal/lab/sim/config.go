@@ -15,6 +15,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/splitpoint/history"
 )
 
 // MaxReplicas is the most replicas that a room can have.
@@ -50,6 +52,8 @@ type Config struct {
 	Partitions []Partition
 	Lives      []Life
 	Faults     []Fault
+
+	Landmarks []history.Pos // the positions for Truth.Landmarks, ascending
 }
 
 // Sizes bounds the payload of a register write, in bytes. One always has a few

@@ -69,6 +69,7 @@ type peer struct {
 	next   time.Duration              // the earliest of these whose ancestors are all here
 	from   int                        // and its stream
 	again  []repeat
+	passed int // how many of Config.Landmarks
 	// skipped holds the events that it skipped, until it applies a descendant. Till then it is only behind.
 	skipped []event
 }
@@ -311,6 +312,10 @@ func (n *network) record(s step) history.Pos {
 	n.steps = append(n.steps, s)
 	if p.pos%n.truth.pointEvery == 0 {
 		n.point(&n.steps[len(n.steps)-1])
+	}
+	if ahead := n.config.Landmarks[p.passed:]; len(ahead) > 0 && ahead[0] == p.pos {
+		p.passed++
+		n.truth.Landmarks = append(n.truth.Landmarks, n.pointOf(&s))
 	}
 	return p.pos
 }

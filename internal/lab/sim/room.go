@@ -3,6 +3,7 @@ package sim
 import (
 	"container/heap"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +63,17 @@ func (room *Room) Truth() *Truth {
 		t.StateBytes += int64(len(c.text))
 	}
 	return t
+}
+
+// State yields the keys and values that a replica really holds. The room must not be running.
+func (room *Room) State(replica int) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for c := range room.replicas[replica].state.all() {
+			if len(c.value()) > 0 && !yield(c.key(), c.value()) {
+				return
+			}
+		}
+	}
 }
 
 // Run generates the whole room as fast as it can. Each replica emits on a

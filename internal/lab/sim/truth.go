@@ -21,6 +21,8 @@ type Truth struct {
 	// Points are places for a query's bounds: up to a thousand on each log of a
 	// room with faults, and each fault's first event on every replica.
 	Points []Point `json:"points"`
+	// Landmarks are the positions that the config asks for, on each log.
+	Landmarks []Point `json:"landmarks,omitempty"`
 
 	origins    []string
 	pointEvery history.Pos
@@ -213,7 +215,9 @@ func (t *Truth) add(index int, f *Fault, event uint64, replica string) *Split {
 }
 
 // point notes where the record that a replica has just been given stands.
-func (n *network) point(s *step) {
+func (n *network) point(s *step) { n.truth.Points = append(n.truth.Points, n.pointOf(s)) }
+
+func (n *network) pointOf(s *step) Point {
 	p := Point{
 		Replica: replicaNames[s.replica], Pos: s.pos, Cut: s.cut, Before: s.cut,
 		Time: n.config.Start.Add(s.time.Truncate(time.Millisecond)),
@@ -226,5 +230,5 @@ func (n *network) point(s *step) {
 			p.Cut[skipped.home] = p.Before[skipped.home]
 		}
 	}
-	n.truth.Points = append(n.truth.Points, p)
+	return p
 }
