@@ -32,7 +32,13 @@ func (f *findings) mayLiveOn(found *finding) bool {
 		}
 	}
 	return slices.ContainsFunc(doubted, func(e *end) bool {
-		return f.placed(e, found) || !slices.ContainsFunc(cleared, func(other *end) bool { return f.endEqual(e, other) })
+		if f.placed(e, found) {
+			return true
+		}
+		if source := f.standsFor(e); source != nil && (f.clearByDescent(source, found) || f.clearByState(source, found)) {
+			return false
+		}
+		return !slices.ContainsFunc(cleared, func(other *end) bool { return f.endEqual(e, other) })
 	})
 }
 
@@ -58,11 +64,11 @@ func (f *findings) mayGoOnUnseen(found *finding) bool {
 }
 
 // sideMayStay reports whether a split's healing needs some lineage to be out of use, and one is so only by a restore that may be a merge.
+// If it ends equal to one in use, it makes no difference whether it stays.
 func (f *findings) sideMayStay(found *finding) bool {
 	unmended := func(s sighting) bool { return f.unmended(found, s) }
-	return slices.ContainsFunc(found.sightings, unmended) && slices.ContainsFunc(f.extent.ends, func(e *end) bool {
-		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
-		return !e.inUse && slices.ContainsFunc(e.life.Copies, mergeFitsIt)
+	return slices.ContainsFunc(found.sightings, unmended) && slices.ContainsFunc(f.mayStay(), func(e *end) bool {
+		return !slices.ContainsFunc(f.statesInUse(), func(other *end) bool { return f.standsFor(other) == e })
 	})
 }
 

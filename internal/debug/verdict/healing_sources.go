@@ -3,6 +3,7 @@ package verdict
 import (
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
@@ -72,4 +73,46 @@ func (f *findings) crossesAMerge(e *end) bool {
 func (f *findings) crossesALinkedMerge(e *end) bool {
 	start := f.unprovedStart(e.life)
 	return start != nil && start.Source != nil && f.crossesAMerge(e)
+}
+
+// mayStay returns the lineages that are out of use, and whose last record is continued by a restore that may be a merge.
+func (f *findings) mayStay() []*end {
+	return slices.DeleteFunc(slices.Clone(f.extent.ends), func(e *end) bool {
+		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
+		return e.inUse || !slices.ContainsFunc(e.life.Copies, mergeFitsIt)
+	})
+}
+
+// standsFor returns the lineage that may stay, if this one's restore has the hash of its last state, and nothing has gone wrong since.
+// The two are equal, and one in use descends from that state, whether the restore loaded it or merged it.
+func (f *findings) standsFor(e *end) *end {
+	if !f.mayBeAMerge(e.life) {
+		return nil
+	}
+	sources := f.mayStay()
+	i := slices.IndexFunc(sources, func(source *end) bool { return source.place() == e.life.From })
+	if i < 0 || f.mayDifferFromSource(e.life) {
+		return nil
+	}
+	later := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica && at.Pos >= e.life.Base }
+	for _, found := range f.all {
+		if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
+			return nil
+		}
+	}
+	return sources[i]
+}
+
+// mayDifferFromSource reports whether no hash ties a restore to the place that it is linked to.
+// After a drift, a log's running hash may fit a state that it never held.
+func (f *findings) mayDifferFromSource(life *lineage.Life) bool {
+	restore, err := f.extent.Entry(life.Begins)
+	switch {
+	case err != nil, life.Source == nil, life.Guessed:
+		return true
+	case restore.Whole():
+		return len(restore.Changes) == 0
+	}
+	state, err := f.extent.StateAt(life.From)
+	return err != nil || state.DriftedFrom(restore.Extra.State)
 }

@@ -158,7 +158,12 @@ func (f *findings) witnessMayHaveLoadedAlike(found *finding, s sighting) bool {
 // stayer returns a lineage that is surely in use, and surely on one side of a sighting, or nil.
 func (f *findings) stayer(found *finding, s sighting, side int) *end {
 	for _, e := range f.inUse {
-		if f.holds(e, s.incident, side) && (side == 1-s.side || f.placed(e, found)) && !f.mayHaveMoved(e) {
+		if !f.holds(e, s.incident, side) {
+			continue
+		}
+		source := f.standsFor(e)
+		placed := f.placed(e, found) || source != nil && f.placed(source, found)
+		if (side == 1-s.side || placed) && !f.mayHaveMoved(e) {
 			return e
 		}
 	}

@@ -115,7 +115,7 @@ func (f *findings) mergeLiesWithin(found *finding) bool {
 		return false
 	}
 	for life := f.extent.At(found.blamed); life != nil && f.leadsTo(found.Left, life.Begins); life = life.Source {
-		if f.mayBeAMerge(life) {
+		if f.mayBeAMerge(life) && f.mayDifferFromSource(life) {
 			return true
 		}
 	}
