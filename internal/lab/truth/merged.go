@@ -60,3 +60,20 @@ func (h *hearing) behindTheMerge() bool {
 	merged := h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To})
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool { return h.mayUse(l) && !l.held.covers(merged) })
 }
+
+// mayEndInAHashlessMerge reports whether no split shows, and a log ends in a restore that adds events to its own, with neither
+// a "from" nor a hash. A merge that left the replica unequal to its peer has the same records.
+func (h *hearing) mayEndInAHashlessMerge() bool {
+	return len(h.visible()) == 0 && slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		end := history.Pos(len(h.room.Log(l.replica)))
+		if !h.mayUse(l) || end < 2 || !h.Until.IsZero() {
+			return false
+		}
+		last := h.room.At(history.Place{Replica: l.replica, Pos: end})
+		if !isRestore(last) || !isHashless(last) || last.Record.Extra.From.Pos != 0 {
+			return false
+		}
+		had, has := h.cutAt(verdict.Bound{Replica: l.replica, Pos: end - 1}), h.cut(last)
+		return has.covers(had) && !had.covers(has)
+	})
+}

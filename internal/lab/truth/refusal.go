@@ -33,7 +33,7 @@ func (h *hearing) mayRefuse() bool {
 	case source.Expired:
 		return h.mayHaveDifferedBefore()
 	case source.Earlier:
-		return h.mayHaveDifferedBefore() || h.startIsUnknown()
+		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
 		return h.sourceIsAGuess()
 	case source.Disjoint:
