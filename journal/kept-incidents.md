@@ -35,4 +35,4 @@ An earlier run, with 45 s, opened all 1,000 links with the node down, and all we
 
 ## Left open
 
-A room whose records have all expired is still refused in words that name the key on which its replicas differed. That name is in no keepsake, and presumably comes from the sweeper's marks, which no retention ends.
+A room whose records had all expired was still refused in words that named a key. That came from the sweeper's marks, and is [mended in part](on-call-walk.md#content-in-the-marks).

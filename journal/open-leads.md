@@ -52,6 +52,12 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - A drift between two runs with no restore is a suspect, whose `suspect.replica` may be a healthy one with an unheard run there.
 - Two skips and a drift went unposted under a retention of 30 s. It wasn't reproduced.
 
+## Incidents and privacy
+
+- [Marks keep keys, payloads and values past retention](on-call-walk.md#content-in-the-marks) in a room that is still in use, has an open log or has no kept incident. How long a deleted mark's bytes stay in the index's files wasn't measured. By reading, a ledger also keeps an unposted finding's keys until it is posted.
+- A skip's cause lacks the build that skipped. With `b` on v2 and the others on v1 it is listed under v1, so `--build v2` would miss it. A drift that a check showed was listed with no build.
+- `bisect --incident` on a past incident with no case refuses, and doesn't say that the nodes keep its facts.
+
 ## Checkers that excuse too much
 
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/sweep"
 )
 
 // addExtras does what was asked for beside the verdict.
@@ -32,9 +33,28 @@ func (b *bisectCall) writeCase(ctx context.Context, asker *ask.Asker, v *render.
 	case err != nil:
 		return err
 	default:
-		fmt.Fprintf(b.app.Stderr, "wrote %s (%s)\n", render.Name(b.casePath), humanize.Bytes(uint64(size)))
+		b.sayCaseWritten(uint64(size))
 	}
 	return nil
+}
+
+func (b *bisectCall) writeKeptCase(ctx context.Context, annals *sweep.Annals, kept *sweep.Kept) error {
+	if b.casePath == "" {
+		return nil
+	}
+	content, err := annals.Case(ctx, kept)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteFile(b.casePath, content); err != nil {
+		return fmt.Errorf("writing the case: %w", err)
+	}
+	b.sayCaseWritten(uint64(len(content)))
+	return nil
+}
+
+func (b *bisectCall) sayCaseWritten(size uint64) {
+	fmt.Fprintf(b.app.Stderr, "wrote %s (%s)\n", render.Name(b.casePath), humanize.Bytes(size))
 }
 
 func (b *bisectCall) writePage(v *render.Verdict) error {

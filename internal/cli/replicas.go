@@ -51,7 +51,7 @@ func newReplicas(app *App) *cobra.Command {
 
 func clock(t time.Time) string {
 	if t.IsZero() {
-		return "never"
+		return "none"
 	}
 	return t.Format(time.RFC3339)
 }

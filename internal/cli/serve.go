@@ -118,11 +118,20 @@ func (s *serveCall) run(ctx context.Context) error {
 
 // listerOf says where incidents come from: a cluster's sweepers and nodes, or else a sweep of our own.
 func listerOf(src source.Source, reducers map[string]reducer.Reducer) (serve.Lister, *sweep.Annals) {
-	if nodes, isCluster := src.(*client.Client); isCluster {
-		annals := sweep.NewAnnals(nodes)
-		return func(ctx context.Context) (sweep.Summary, error) { return annals.Survey(ctx, "") }, annals
+	annals := annalsOf(src)
+	if annals == nil {
+		return sweep.NewLocal(src, reducers).Survey, nil
 	}
-	return sweep.NewLocal(src, reducers).Survey, nil
+	return func(ctx context.Context) (sweep.Summary, error) { return annals.Survey(ctx, "") }, annals
+}
+
+// annalsOf returns nil for any source but a cluster.
+func annalsOf(src source.Source) *sweep.Annals {
+	nodes, isCluster := src.(*client.Client)
+	if !isCluster {
+		return nil
+	}
+	return sweep.NewAnnals(nodes)
 }
 
 // link leaves out a token that is meant to last, since a service's output is kept in logs.

@@ -43,7 +43,7 @@ func ReplicaRows(head source.Head) (rows []ReplicaRow) {
 			Log:  verdict.Log{Replica: log.Replica, From: log.Expired + 1, To: log.End},
 			Tail: tailNames[log.Tail], Restores: len(log.Restores), Missing: []missingRow{},
 		}
-		if log.End > 0 {
+		if log.End > log.Expired {
 			row.Time = log.Time.UTC()
 		}
 		for _, m := range log.Missing {

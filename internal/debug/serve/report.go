@@ -38,7 +38,7 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 		}
 		return nil
 	})
-	if kept := s.findKept(r.Context(), q, found.Verdict, err); kept != nil {
+	if kept := s.Annals.Outlived(r.Context(), q, found.Verdict, err); kept != nil {
 		return s.recall(r.Context(), q, kept)
 	}
 	if err == nil && s.MaskValues {
@@ -101,7 +101,7 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 		}
 		return err
 	})
-	kept := s.findKept(r.Context(), q, v, err)
+	kept := s.Annals.Outlived(r.Context(), q, v, err)
 	switch {
 	case kept != nil && kept.Kept.HasCase():
 		content, err = s.Annals.Case(r.Context(), kept.Kept)
