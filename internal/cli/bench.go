@@ -36,16 +36,19 @@ against what was planted and every record is read back: a miss fails the run.`,
 	flags.Float64Var(&suite.Busy, "busy", 0, "ask again under so many records a second, with every node up, one paused and one dead")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		suite.Room.Seed = suite.Traffic.Seed
+		program, err := programWith(suite.Room.Reducer())
+		if err != nil {
+			return err
+		}
+		setup.Program = program
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
-			debugger, err := benchDebugger(&sourceFlags{cluster: cluster.Recorders.Cluster}, nil)
-			if err != nil {
-				return err
-			}
+			debugger := bench.Debugger{Program: program, Source: []string{"--cluster", cluster.Recorders.Cluster}}
 			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
 		})
 	}
 	cmd.AddCommand(newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
-		newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"))
+		newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
+		newBenchProgram(app, bench.Documents, "big room"))
 	return cmd
 }
 
@@ -56,12 +59,12 @@ func newBenchProgram(app *App, r reducer.Reducer, benchmark string) *cobra.Comma
 		Short:              "Run any command as a program built with the " + benchmark + "'s reducer",
 		DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			self, err := os.Executable()
+			self, err := programWith(r.Name())
 			if err != nil {
 				return err
 			}
 			built := *app
-			built.Reducer, built.self = r, []string{self, "bench", r.Name()}
+			built.Reducer, built.self = r, self
 			return exitStatus(built.Run(cmd.Context(), args))
 		},
 	}
@@ -76,11 +79,16 @@ func addBigRoomFlags(cmd *cobra.Command, room *bench.BigRoom, replicasFlag strin
 	flags.Uint64Var(&room.Events, "events", 10_000_000, "events in the big room")
 	flags.IntVar(&room.Replicas, replicasFlag, 3, "replicas of the big room, from 3 to 5")
 	flags.StringVar(&room.Shape, "shape", "faults", "the kind of big room: "+strings.Join(bench.Shapes(), ", "))
+	flags.StringSliceVar(&room.With, "with", nil, "give the big room "+bench.AllFeatures+", or some, of: "+strings.Join(bench.Features(), ", "))
 }
 
-func benchDebugger(from *sourceFlags, flags []string) (bench.Debugger, error) {
-	program, err := os.Executable()
-	return bench.Debugger{Program: []string{program}, Source: from.args(), BisectFlags: flags}, err
+// programWith returns the words that run this program with a benchmark's reducer or, given no name, with its own.
+func programWith(reducerName string) ([]string, error) {
+	self, err := os.Executable()
+	if reducerName == "" {
+		return []string{self}, err
+	}
+	return []string{self, "bench", reducerName}, err
 }
 
 // benchSetup is the cluster that a benchmark starts, and its recorders.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,14 +54,17 @@ The kinds: ` + strings.Join(bench.Kinds(), ", "),
 		if err != nil {
 			return err
 		}
-		debugger, err := benchDebugger(from, args)
+		self, err := programWith(facts.Reducer)
 		if err != nil {
 			return err
 		}
-		survey.Command = cmp.Or(survey.Command, reducerCommandOf(debugger.Program))
-		debugger.Limit = *limit
+		survey.Command = cmp.Or(survey.Command, reducerCommandOf(self))
+		debugger := bench.Debugger{Program: self, Source: from.args(), BisectFlags: args, Limit: *limit}
 		if *program != "" {
-			debugger.Program[0] = *program
+			if facts.Reducer != "" && slices.Contains(survey.Reducers, bench.ThroughGo) {
+				return usagef("another program lacks this room's reducer: give --reducers %s", bench.ThroughCommand)
+			}
+			debugger.Program = []string{*program}
 		}
 		return survey.Run(cmd.Context(), app.benchOutput(), debugger, facts)
 	}

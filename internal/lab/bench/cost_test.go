@@ -18,7 +18,7 @@ func swept(t *testing.T, config sim.Config) source.Source {
 	t.Helper()
 	logs, truth, err := sim.Generate(config)
 	expect.Check(err)
-	return sweptSource(t, truth, logs)
+	return sweptSource(t, truth, logs, kv.Reducer{})
 }
 
 func TestAKeyThatTakesEveryWriteLeavesLittleForAQuery(t *testing.T) {

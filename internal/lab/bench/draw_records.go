@@ -77,7 +77,7 @@ func expectEvents(want uint64) func(io.Reader) error {
 		lines.Buffer(make([]byte, 1<<20), 64<<20)
 		for lines.Scan() {
 			posText, rest := between(lines.Bytes(), `"pos":`, `,`)
-			if !bytes.HasPrefix(rest, []byte(`"id":`)) {
+			if !bytes.HasPrefix(rest, []byte(`"id":"`)) {
 				continue // a check or a restore
 			}
 			idText, rest := between(rest, `"id":"`, `"`)

@@ -66,7 +66,7 @@ func inPartition(d *drawer, s spot) bool {
 }
 
 func recent(d *drawer, s spot) bool {
-	return uint64(d.Logs[s.Replica].End-s.Pos) <= recentEvents(d.Events)
+	return s.Pos >= d.Recent
 }
 
 // connected leaves out the partitions, and keeps to the landmarks that are spread evenly, which begin a stretch.

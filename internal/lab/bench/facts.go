@@ -13,8 +13,10 @@ import (
 // Facts is all that answers about a big room are held to. It comes from the generator, and never from the debugger.
 type Facts struct {
 	sim.Truth
-	Live bool                `json:"live,omitempty"` // the room goes on past the logs' ends
-	Logs map[string]LogFacts `json:"logs"`
+	Live    bool                `json:"live,omitempty"`    // the room goes on past the logs' ends
+	Reducer string              `json:"reducer,omitempty"` // its name, unless it is kv
+	Recent  history.Pos         `json:"recent"`            // where the history's last minutes begin
+	Logs    map[string]LogFacts `json:"logs"`
 }
 
 // LogFacts is what one replica did, up to the end of the room's history.
@@ -86,8 +88,10 @@ func (w *witness) see(r *history.Record) {
 
 // gatherFacts sums up a room that has run to the end of its history.
 func gatherFacts(big BigRoom, config sim.Config, room *sim.Room, witnesses []witness) *Facts {
-	f := &Facts{Truth: *room.Truth(), Live: big.Live > 0, Logs: map[string]LogFacts{}}
+	f := &Facts{Truth: *room.Truth(), Live: big.Live > 0, Reducer: big.Reducer(), Logs: map[string]LogFacts{}}
+	f.Recent = history.Pos(big.Events - recentEvents(big.Events))
 	f.Points = slices.DeleteFunc(slices.Clone(f.Points), func(p sim.Point) bool { return uint64(p.Pos) > big.Events })
+	product := big.product()
 	watched := map[string]bool{hottestKey: true}
 	for _, s := range f.Splits {
 		for _, key := range s.Keys {
@@ -97,9 +101,9 @@ func gatherFacts(big BigRoom, config sim.Config, room *sim.Room, witnesses []wit
 	for i, replica := range f.Replicas {
 		log := LogFacts{End: witnesses[i].last, Sightings: witnesses[i].sightings, Values: map[string]string{}, Partitioned: partitioned(config, i)}
 		for key, value := range room.State(i) {
-			log.State = log.State.Add(history.KeyHash(key, value))
+			log.State = log.State.Add(product.keyHash(key, value))
 			if watched[key] {
-				log.Values[strings.Clone(key)] = string(value)
+				log.Values[strings.Clone(key)] = string(product.value(key, value))
 			}
 		}
 		f.Logs[replica] = log

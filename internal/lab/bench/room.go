@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 // recording is a big room on its way through one sender for each replica.
 type recording struct {
 	room      *sim.Room
+	product   document
+	target    Target
 	senders   []Sender
 	logs      []Log
 	witnesses []witness
@@ -33,14 +36,14 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	if _, err := cluster.Source.Head(ctx, big.Name); !errors.Is(err, source.ErrNoRoom) {
 		return cmp.Or(err, fmt.Errorf("the cluster already has a room %q", big.Name))
 	}
-	var r recording
+	r := recording{target: cluster, product: big.product()}
 	if r.room, err = sim.NewRoom(config); err != nil {
 		return err
 	}
 	r.witnesses = newWitnesses(config)
 	closeAll := sync.OnceValue(func() error { return r.close(ctx) })
 	defer func() { err = cmp.Or(err, closeAll()) }()
-	if err := r.open(cluster); err != nil {
+	if err := r.open(); err != nil {
 		return err
 	}
 
@@ -68,7 +71,7 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	}
 	facts := gatherFacts(big, config, r.room, r.witnesses)
 	out.heading("Room %s (%s): %d events on %d replicas, a state of %s MB, %d faults",
-		big.Name, big.Shape, big.Events, big.Replicas, megabytes(facts.StateBytes), len(facts.Splits))
+		big.Name, strings.Join(append([]string{big.Shape}, big.With...), ", "), big.Events, big.Replicas, megabytes(facts.StateBytes), len(facts.Splits))
 	capture.print(out)
 	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(facts)); err != nil {
 		return err
@@ -76,20 +79,47 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	return r.runLive(ctx)
 }
 
-func (r *recording) open(target Target) error {
-	for _, replica := range r.room.Replicas() {
-		sender, err := target.NewSender()
+func (r *recording) open() error {
+	for replica := range r.room.Replicas() {
+		sender, err := r.target.NewSender()
 		if err != nil {
 			return err
 		}
-		r.senders = append(r.senders, sender)
-		log, err := sender.Log(LogName{Room: r.room.Name(), Replica: replica}, r.room.Replicas())
-		if err != nil {
+		r.senders, r.logs = append(r.senders, sender), append(r.logs, nil)
+		if err := r.openLog(replica); err != nil {
 			return err
 		}
-		r.logs = append(r.logs, log)
 	}
 	return nil
+}
+
+func (r *recording) openLog(replica int) (err error) {
+	members := r.room.Replicas()
+	r.logs[replica], err = r.senders[replica].Log(LogName{Room: r.room.Name(), Replica: members[replica]}, members)
+	return err
+}
+
+// send appends a record to its log. A restore comes from the server that the replica has moved to.
+func (r *recording) send(ctx context.Context, replica int, record *history.Record) error {
+	if record.Kind == history.Restore {
+		if err := r.move(ctx, replica); err != nil {
+			return err
+		}
+	}
+	return r.logs[replica].AppendRecord(record)
+}
+
+func (r *recording) move(ctx context.Context, replica int) error {
+	next, err := r.target.NewSender()
+	if err != nil {
+		return err
+	}
+	old := r.senders[replica]
+	r.senders[replica] = next
+	if err := old.Close(ctx); err != nil {
+		return err
+	}
+	return r.openLog(replica)
 }
 
 // runHistory runs the room up to where it goes live, and returns each log's last position.
@@ -98,6 +128,7 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 	defer pause()
 	start, step := time.Now(), history.Pos(big.Events/10)
 	err := r.room.Run(running, func(replica int, record *history.Record) error {
+		record = r.product.record(record)
 		r.witnesses[replica].see(record)
 		if replica == 0 && record.Pos%step == 0 {
 			fmt.Fprintf(out.Narration, "%4.0f s %10d events recorded\n", time.Since(start).Seconds(), record.Pos)
@@ -105,7 +136,7 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 		if big.Live > 0 && uint64(record.Pos) == big.Events {
 			pause()
 		}
-		return r.logs[replica].AppendRecord(record)
+		return r.send(ctx, replica, record)
 	})
 	if errors.Is(err, context.Canceled) {
 		err = ctx.Err()
@@ -136,7 +167,7 @@ func (r *recording) runLive(ctx context.Context) error {
 				return err
 			}
 		}
-		return r.logs[replica].AppendRecord(record)
+		return r.send(ctx, replica, r.product.record(record))
 	})
 	if errors.Is(err, context.Canceled) {
 		return nil

@@ -15,7 +15,8 @@ import (
 // BigRoom describes one long, busy room.
 type BigRoom struct {
 	Name     string
-	Shape    string // one of Shapes
+	Shape    string   // one of Shapes
+	With     []string // some of Features, or AllFeatures
 	Events   uint64
 	Replicas int
 	Seed     uint64
@@ -75,6 +76,9 @@ func (b BigRoom) config(now time.Time) (sim.Config, error) {
 		events: b.Events, random: rand.New(rand.NewPCG(b.Seed, 0)),
 	}
 	shapes[b.Shape](&p)
+	if err := b.addFeatures(&p); err != nil {
+		return sim.Config{}, err
+	}
 	p.settle()
 	p.landmarks()
 	p.Events = b.Events + uint64(b.Live.Seconds()*p.Rate)

@@ -95,3 +95,11 @@ func TestWrongAndLateAnswersAreMisses(t *testing.T) {
 		t.Log(output)
 	}
 }
+
+func TestARoomWithEveryFeatureIsRecordedAndAnswered(t *testing.T) {
+	cluster := startCluster(t, 0)
+	truth := recordRoom(t, cluster, "big", "--with", "all", "--replicas", "5", "--shape", "long-partition")
+	if output := program(t, surveyArgs(cluster, truth, "--kinds", "state,diff-key,replay,cat-all,replicas")...); strings.Contains(output, "(0)") {
+		t.Error(output)
+	}
+}

@@ -12,12 +12,14 @@ import (
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
 )
 
 var (
-	truthSeeds  = flag.Uint64("truth.seeds", 1, "rooms of each shape for TestTruthAgreesWithTheDebugger")
-	truthEvents = flag.Uint64("truth.events", minRoomEvents, "events in each of them")
+	truthSeeds    = flag.Uint64("truth.seeds", 1, "rooms of each shape for TestTruthAgreesWithTheDebugger")
+	truthEvents   = flag.Uint64("truth.events", minRoomEvents, "events in each of them")
+	truthFeatures = flag.String("truth.with", AllFeatures, "lists of features for TestTruthHoldsWithFeatures, with spaces between them")
 )
 
 // asWritten returns a room's truth as its file holds it.
@@ -63,28 +65,32 @@ func TestTruthAgreesWithTheDebugger(t *testing.T) {
 				t.Parallel()
 				config, _ := BigRoom{Name: "big", Shape: shape, Events: *truthEvents, Replicas: 5 - int(seed%3), Seed: seed}.config(time.Unix(1e9, 0))
 				logs, truth, _ := sim.Generate(config)
-				asker, src := newAsker(asWritten(t, truth), seed), sweptSource(t, truth, logs)
-				for asked := 0; asked < 40; {
-					r := asker.drawRange()
-					q := asker.phrase(r)
-					if q.want.Unsure {
-						continue
-					}
-					asked++
-					report, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: truth.Room, Replicas: r.Replicas, Since: boundAt(r.Since), Until: boundAt(r.Until), Reducer: kv.Reducer{}})
-					if err == nil {
-						err = q.judge(report)
-					}
-					if err != nil {
-						t.Errorf("%v: %v", q.args, err)
-					}
-				}
+				askAboutRanges(t, truth, logs, kv.Reducer{}, seed, 40)
 			})
 		}
 	}
 }
 
-func sweptSource(t *testing.T, truth *sim.Truth, logs [][]history.Record) source.Source {
+func askAboutRanges(t *testing.T, truth *sim.Truth, logs [][]history.Record, through reducer.Reducer, seed uint64, count int) {
+	asker, src := newAsker(asWritten(t, truth), seed), sweptSource(t, truth, logs, through)
+	for asked := 0; asked < count; {
+		r := asker.drawRange()
+		q := asker.phrase(r)
+		if q.want.Unsure {
+			continue
+		}
+		asked++
+		report, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: truth.Room, Replicas: r.Replicas, Since: boundAt(r.Since), Until: boundAt(r.Until), Reducer: through})
+		if err == nil {
+			err = q.judge(report)
+		}
+		if err != nil {
+			t.Errorf("%v since %v until %v: %v", r.Replicas, r.Since, r.Until, err)
+		}
+	}
+}
+
+func sweptSource(t *testing.T, truth *sim.Truth, logs [][]history.Record, through reducer.Reducer) source.Source {
 	src := new(memory.Source)
 	for i, log := range logs {
 		if err := src.Append(truth.Room, truth.Replicas[i], log...); err != nil {
@@ -92,7 +98,7 @@ func sweptSource(t *testing.T, truth *sim.Truth, logs [][]history.Record) source
 		}
 		src.SetTail(truth.Room, truth.Replicas[i], source.Closed)
 	}
-	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	sweeper := verdict.NewSweeper(src, src, through)
 	for more := true; more; {
 		swept, err := sweeper.Sweep(t.Context(), truth.Room)
 		if more = swept.Behind; err != nil {

@@ -48,6 +48,9 @@ type Config struct {
 
 	CheckEvery uint64 // each replica checks its whole state after so many events; never
 	Listed     bool   // restores and checks list the state, besides its hash
+	OwnHash    bool   // each event carries the product's own hash of the real state
+	// KeyHash, if set, is a key's term in the state hash, for a caller that records kv's values in another form.
+	KeyHash func(key string, value []byte) history.StateHash
 
 	Partitions []Partition
 	Lives      []Life
@@ -95,6 +98,8 @@ type Life struct {
 	Replica int
 	Peer    int
 	Back    uint64
+	// Checked has a Restart log a check where its snapshot is taken, and name that place in its restore.
+	Checked bool
 }
 
 // Kind is a kind of fault, in the words of the report.
@@ -170,6 +175,9 @@ func (c Config) withDefaults() Config {
 	c.Room, c.Replicas, c.Events = cmp.Or(c.Room, "room"), cmp.Or(c.Replicas, 3), cmp.Or(c.Events, maxEvents)
 	c.Rate, c.Delay = cmp.Or(c.Rate, 4), cmp.Or(c.Delay, 40*time.Millisecond)
 	c.Keys, c.Skew, c.Sizes = cmp.Or(c.Keys, 1000), cmp.Or(c.Skew, 1.1), cmp.Or(c.Sizes, Small)
+	if c.OwnHash && c.KeyHash == nil {
+		c.KeyHash = history.KeyHash
+	}
 	if c.Start.IsZero() {
 		c.Start = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	}

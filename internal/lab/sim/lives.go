@@ -11,8 +11,10 @@ import (
 // which may run on another goroutine.
 type snapshot struct {
 	view
+	from  history.Place // zero unless the restore names it
 	ready chan struct{}
 	state state
+	hash  history.StateHash
 	cut   *history.Cut
 }
 
@@ -36,6 +38,9 @@ func (s *script) cueLife(life Life) {
 			p.online = false
 		case Restart:
 			saved = s.save(r)
+			if life.Checked {
+				saved.from = history.Place{Replica: replicaNames[r], Pos: s.record(step{replica: r, action: check, snapshot: saved})}
+			}
 		case Join, Resync:
 			saved = s.save(life.Peer)
 		case Rollback:
@@ -60,7 +65,7 @@ func (s *script) save(r int) *snapshot {
 }
 
 func (r *replica) save(to *snapshot) {
-	to.state, to.cut = r.state.clone(), r.cut.Clone()
+	to.state, to.hash, to.cut = r.state.clone(), r.hash, r.cut.Clone()
 	close(to.ready)
 }
 
@@ -68,7 +73,7 @@ func (r *replica) save(to *snapshot) {
 func (r *replica) restore(s *step) {
 	<-s.snapshot.ready
 	old := r.state
-	r.state, r.cut = s.snapshot.state, s.snapshot.cut
+	r.state, r.hash, r.cut = s.snapshot.state, s.snapshot.hash, s.snapshot.cut
 	for was := range old.all() {
 		if was.damage == nil {
 			continue
@@ -80,7 +85,8 @@ func (r *replica) restore(s *step) {
 			was.damage.settle(0, Healing{Clock: s.cut, Pos: s.pos})
 		}
 	}
-	r.describe(s, history.Restore).Cut = r.cut.Bytes()
+	extra := r.describe(s, history.Restore)
+	extra.Cut, extra.From = r.cut.Bytes(), s.snapshot.from
 }
 
 // describe makes the record a statement of the whole state.
@@ -95,6 +101,9 @@ func (r *replica) describe(s *step, kind history.Kind) *history.Extra {
 		if extra.Listed && len(c.value()) > 0 {
 			r.record.Changes = append(r.record.Changes, history.Change{Key: c.key(), After: c.value()})
 		}
+	}
+	if r.config.KeyHash != nil {
+		extra.State = r.hash
 	}
 	slices.SortFunc(r.record.Changes, byKey)
 	return extra

@@ -44,8 +44,9 @@ type replica struct {
 	truth  *Truth
 	start  int64
 	state  state
-	cut    *history.Cut // kept only if a restore may need it
-	warmed byte         // keeps the compiler from dropping warm's loads
+	hash   history.StateHash // of state; kept only with Config.KeyHash
+	cut    *history.Cut      // kept only if a restore may need it
+	warmed byte              // keeps the compiler from dropping warm's loads
 	*scratch
 	_ [64]byte // keeps two replicas out of one cache line
 }
@@ -70,7 +71,10 @@ func (r *replica) do(s *step, scratch *scratch, emit Emit) error {
 		r.restore(s)
 		return emit(r.index, &r.record)
 	case check:
-		r.describe(s, history.Check)
+		extra := r.describe(s, history.Check)
+		if s.snapshot != nil {
+			extra.Cut = r.cut.Bytes()
+		}
 		return emit(r.index, &r.record)
 	case apply, reapply, drift:
 	}
@@ -80,12 +84,25 @@ func (r *replica) do(s *step, scratch *scratch, emit Emit) error {
 	} else if s.action == apply {
 		r.reduce(r.writer.payload, r.record.Changes)
 	}
+	if r.config.KeyHash != nil {
+		r.rehash()
+	}
 	var err error
 	if s.pos > 0 {
 		err = emit(r.index, &r.record)
 	}
 	r.commit(s)
 	return err
+}
+
+// rehash follows the record's outcome, also that of a drift, which is never emitted.
+func (r *replica) rehash() {
+	for _, c := range r.record.Changes {
+		r.hash = r.hash.Sub(r.config.KeyHash(c.Key, c.Before)).Add(r.config.KeyHash(c.Key, c.After))
+	}
+	if r.config.OwnHash {
+		r.record.Extra = &history.Extra{OwnHash: fmt.Sprintf("%016x", mix(r.hash.Hi, r.hash.Lo))}
+	}
 }
 
 func (r *replica) begin(s *step, kind history.Kind) *history.Record {
