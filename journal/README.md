@@ -113,3 +113,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
 | [The documented limits](documented-limits.md) | Which of them let a default answer wrongly, lose data or leak it? |
 | [A second reading](second-reading.md) | Were the checks eased for the coarse rules, and did ordinary rooms pay for them? |
+| [One key's history](key-history.md) | How are logs lined up in bounded memory, and what counts as a first difference? |

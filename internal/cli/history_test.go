@@ -12,34 +12,36 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer/kv"
 )
 
 func TestHistoryMarksTheFirstDifference(t *testing.T) {
 	const none = "0 .*no row is marked"
 	for name, c := range map[string]struct{ room, args, want string }{
-		"a wrong outcome":         {"a: x1-9 \n b: x1-4 x5! x6-9", "", `0 \n> x:5 +5 {"count":5} +5 {"count":105} +<- first difference\n~ x:6 .*a and b have different values`},
-		"one after --since":       {"a: x1-9 \n b: x1-4 x5! x6-9", "--since a:5", `0 b\n> x:5 `},
-		"one before --since":      {"a: x1-9 \n b: x1-4 x5! x6-9", "--since a:7", `0 b\n~ x:7 .*no row is marked`},
-		"one on another replica":  {"a: x1-9 \n b: x1-4 x5! x6-9 \n c: x1-9", "c a", none},
-		"one on a joiner":         {"a: x1-9 \n b: from=a:3 x4! x5-9", "", `0 \n> x:4 `},
-		"one after a gap":         {"a: x1-9 \n b: x1-2 x3-4~ x5! x6-9", "", `3 missing +3-4 \(gap\).*\n> x:5 `},
-		"a drift at an event":     {"a: x1-4 \n b: x1-2 drift x3-4", "", `0 > drift +{"count":2} -> {"count":9} .*than position 2 of b left`},
-		"a drift at a check":      {"a: x1-2 check \n b: x1-2 drift check", "", `0 first difference at check \(position 3 of b\)`},
-		"a second drift":          {"a: x1-4 \n b: x1 drift x2 drift x3-4", "", `0 \n> drift .*\n! drift `},
-		"a drift of some key":     {"a: x1-2 hash \n b: x1-2 drift=y hash", "", `0 hash only, and not its records'.*no row is marked`},
-		"a bad restore":           {"a: x1-4 \n b: from=a:2! x3-4", "", `0 at restore \(position 1 of b\): b has another value than position 2 of a left`},
-		"a duplicate":             {"a: x1-4 \n b: x1-3 x2 x4", "", `0 \n> x:2 again `},
-		"a skip":                  {"a: x1-5 \n b: x1-2 x4-5", "", `0 \n> x:3 .*the saved log of b has events that follow`},
-		"a late parent":           {"a: x1-5 \n b: x1-2 x4-5 x3", "--until T4", none},
-		"a replica that's behind": {"a: x1-9 \n b: x1-4", "", none},
-		"a rollback":              {"a: x1-6 \n b: x1-5 from=b:2 x3-6", "", none},
-		"a late start":            {"a: x1-6 \n b: x1-3_ x4-6", "", none},
-		"an uncaptured member":    {"a: x1-2 members=a,z", "", `3 x:2 .*"z" lacks`},
-		"an unused key":           {"a: y1-2", "", `0 no record in the range has the key x`},
-		"an unknown replica":      {"a: x1-2", "z", `2 the captured ones are a`},
-		"two keys":                {"a: x1-2", "--key y", `2 give --key once`},
-		"reversed bounds":         {"a: x1-9", "--since a:7 --until a:2", `2 later than --until`},
+		"a wrong outcome":              {"a: x1-9 \n b: x1-4 x5! x6-9", "", `0 \n> x:5 +5 {"count":5} +5 {"count":105} +<- first difference\n~ x:6 .*a and b have different values`},
+		"one after --since":            {"a: x1-9 \n b: x1-4 x5! x6-9", "--since a:5", `0 b\n> x:5 `},
+		"one before --since":           {"a: x1-9 \n b: x1-4 x5! x6-9", "--since a:7", `0 b\n~ x:7 .*no row is marked`},
+		"one on another replica":       {"a: x1-9 \n b: x1-4 x5! x6-9 \n c: x1-9", "c a", none},
+		"one on a joiner":              {"a: x1-9 \n b: from=a:3 x4! x5-9", "", `0 \n> x:4 `},
+		"one after a gap":              {"a: x1-9 \n b: x1-2 x3-4~ x5! x6-9", "", `3 missing +3-4 \(gap\).*\n> x:5 `},
+		"a drift at an event":          {"a: x1-4 \n b: x1-2 drift x3-4", "", `0 > drift +{"count":2} -> {"count":9} .*than position 2 of b left`},
+		"a drift at a check":           {"a: x1-2 check \n b: x1-2 drift check", "", `0 first difference at check \(position 3 of b\)`},
+		"a second drift":               {"a: x1-4 \n b: x1 drift x2 drift x3-4", "", `0 \n> drift .*\n! drift `},
+		"a drift of some key":          {"a: x1-2 hash \n b: x1-2 drift=y hash", "", `0 hash only, and not its records'.*no row is marked`},
+		"a bad restore":                {"a: x1-4 \n b: from=a:2! x3-4", "", `0 at restore \(position 1 of b\): b has another value than position 2 of a left`},
+		"a duplicate":                  {"a: x1-4 \n b: x1-3 x2 x4", "", `0 \n> x:2 again `},
+		"a skip":                       {"a: x1-5 \n b: x1-2 x4-5", "", `0 \n> x:3 .*the saved log of b has events that follow`},
+		"a skip of a key's only write": {"a: y1-2 x1 \n b: y1-2 from=a:3/x:1", "", `0 \n> x:1 `},
+		"a late parent":                {"a: x1-5 \n b: x1-2 x4-5 x3", "--until T4", none},
+		"a replica that's behind":      {"a: x1-9 \n b: x1-4", "", none},
+		"a rollback":                   {"a: x1-6 \n b: x1-5 from=b:2 x3-6", "", none},
+		"a late start":                 {"a: x1-6 \n b: x1-3_ x4-6", "", none},
+		"an uncaptured member":         {"a: x1-2 members=a,z", "", `3 x:2 .*"z" lacks`},
+		"an unused key":                {"a: y1-2", "", `0 no record in the range has the key x`},
+		"an unknown replica":           {"a: x1-2", "z", `2 the captured ones are a`},
+		"two keys":                     {"a: x1-2", "--key y", `2 give --key once`},
+		"reversed bounds":              {"a: x1-9", "--since a:7 --until a:2", `2 later than --until`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			newShell(t, newCounters(c.room)).expect("history r --key x " + c.args + " => " + c.want)
@@ -99,6 +101,24 @@ func TestHistoryMarksNoDifferenceInAHealthyRoom(t *testing.T) {
 					r.t.Errorf("%v:\n%s%s", args, out, notes)
 				}
 			}
+		}
+	})
+}
+
+func TestHistoryMarksADifferenceInTheKeysOfAWitnessedSplit(t *testing.T) {
+	eachBoundedRoom(t, 1, func(r *boundedRoom) {
+		culprit := r.bisect(r.whole, verdict.Query{}).Culprit
+		if culprit == nil || !culprit.Witnessed || len(culprit.Keys) == 0 {
+			return
+		}
+		var all string
+		for _, key := range culprit.Keys {
+			_, out, _ := r.run(r.whole, "history", "r", "--key", key)
+			all += out
+		}
+		onlyHashed := culprit.Kind == "drift" && !r.Listed && strings.Contains(all, "not its records'") // no record need give such a value
+		if !onlyHashed && !strings.Contains(all, "<- first difference") {
+			r.t.Errorf("%s has no mark:\n%s", culpritGist(culprit), all)
 		}
 	})
 }

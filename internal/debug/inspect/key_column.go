@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -29,6 +31,7 @@ type keyColumn struct {
 	queue       []*KeyCell
 	queued      map[subject]int
 	queuedBytes int
+	owed        map[subject]*outcome // the queued events that an earlier row has shown, as they were there
 }
 
 var errUnwanted = errors.New("no more cells are wanted")
@@ -58,6 +61,9 @@ func (c *keyColumn) pop() *KeyCell {
 	if c.queued[cell.subject] == 0 {
 		delete(c.queued, cell.subject)
 	}
+	cell.earlier = c.owed[cell.subject]
+	delete(c.owed, cell.subject)
+	cell.behind = len(c.owed) > 0
 	return cell
 }
 
@@ -125,7 +131,7 @@ func (c *keyColumn) read(e *timeline.Entry) (_ *KeyCell, err error) {
 		return nil, err
 	}
 
-	cell := &KeyCell{Replica: c.log.Replica, Pos: e.Pos, Time: e.Time, gapped: c.progress.Gapped}
+	cell := &KeyCell{Replica: c.log.Replica, Pos: e.Pos, Time: e.Time}
 	cell.After, cell.Known = valueAfter(e, c.key)
 	switch e.Kind {
 	case history.Event:
@@ -135,13 +141,17 @@ func (c *keyColumn) read(e *timeline.Entry) (_ *KeyCell, err error) {
 		}
 		cell.Before, cell.Build = bytes.Clone(e.Change(c.key).Before), strings.Clone(e.Build())
 		cell.DriftedFrom = c.held.unlike(cell.Before)
+		cell.outcome = &outcome{
+			replica: cell.Replica, mayBeRepeat: c.progress.Gapped && !cell.changes(),
+			payload: xxh3.Hash128(e.Payload), before: xxh3.Hash128(cell.Before), after: xxh3.Hash128(cell.After),
+		}
 	case history.Check:
-		cell.subject = subject{kind: CheckRow, state: e.Extra.State}
+		cell.kind = CheckRow
 		if !cell.Known {
 			cell.Unexplained = !e.Whole() && !before.Blind && before.State != e.Extra.State
 			return cell, nil
 		}
-		cell.DriftedFrom = c.held.unlike(cell.After)
+		cell.state, cell.DriftedFrom = e.Extra.State, c.held.unlike(cell.After)
 	case history.Restore:
 		cell.subject = subject{kind: RestoreRow, state: e.Extra.State}
 		if c.progress.Cut.Size() > 0 {

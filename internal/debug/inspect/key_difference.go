@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -21,6 +23,8 @@ const (
 	Repeated DifferenceKind = "repeat"
 	// Parted is two replicas with different values, after the same events from equal values or from one cut.
 	Parted DifferenceKind = "values"
+	// Altered is an event that has two payloads, and left two values.
+	Altered DifferenceKind = "content"
 	// Omitted is an event that changed the key, and that a log ends without though it has what follows.
 	Omitted DifferenceKind = "lacked"
 )
@@ -46,6 +50,11 @@ type keySide struct {
 	// trail sums a starting point and the events since, in any order, so sides with one trail should have one value.
 	// Sides that are equal in a row take the same trail, which lets logs be compared wherever they began. Zero is unknown.
 	trail history.StateHash
+	fresh bool // the trail has only just begun, and is joined to no other
+
+	restoredCut history.StateHash // of the last restore that gave the key, or zero
+	restored    xxh3.Uint128      // the value that it gave
+
 	holes func() (*history.Cut, error)
 }
 
@@ -73,15 +82,19 @@ func (k *keyComparer) compare(row *KeyRow) (*KeyDifference, error) {
 		if cell.DriftedFrom != nil {
 			return &KeyDifference{Drifted, []string{cell.Replica}}, nil
 		}
-		if row.Kind == RepeatRow && !bytes.Equal(cell.Before, cell.After) {
+		if row.Kind == RepeatRow && cell.changes() {
 			return &KeyDifference{Repeated, []string{cell.Replica}}, nil
 		}
 	}
 	if row.Kind == EventRow {
+		if parted := unequalOutcomes(row); parted != nil {
+			return parted, nil
+		}
 		for _, cell := range row.Cells {
 			k.byReplica[cell.Replica].find(cell.Before)
 		}
 		k.joinEqual(row)
+		k.joinFresh(row)
 		if omitted, err := k.omission(row); omitted != nil || err != nil {
 			return omitted, err
 		}
@@ -92,8 +105,8 @@ func (k *keyComparer) compare(row *KeyRow) (*KeyDifference, error) {
 	for _, cell := range row.Cells {
 		side := k.byReplica[cell.Replica]
 		for _, other := range k.sides {
-			if side.isLevelWith(other) && !bytes.Equal(side.value, other.value) {
-				return &KeyDifference{Parted, []string{min(side.replica, other.replica), max(side.replica, other.replica)}}, nil
+			if side.contradicts(other) {
+				return differenceOf(Parted, side.replica, other.replica), nil
 			}
 		}
 	}
@@ -101,13 +114,18 @@ func (k *keyComparer) compare(row *KeyRow) (*KeyDifference, error) {
 	return nil, nil
 }
 
-// joinEqual gives one trail to those of a row's sides that hold one value.
+// joinEqual gives one trail to those of a row's sides that hold one value. It leaves out
+// a side that is behind, since an overwrite can make that equal before it has the same events.
 func (k *keyComparer) joinEqual(row *KeyRow) {
-	for i, cell := range row.Cells {
-		side := k.byReplica[cell.Replica]
-		for _, earlier := range row.Cells[:i] {
-			other := k.byReplica[earlier.Replica]
-			if side.isKnown() && other.isKnown() && bytes.Equal(side.value, other.value) {
+	var sides []*keySide
+	for _, cell := range row.Cells {
+		if side := k.byReplica[cell.Replica]; side.isKnown() && !cell.behind {
+			sides = append(sides, side)
+		}
+	}
+	for i, side := range sides {
+		for _, other := range sides[:i] {
+			if bytes.Equal(side.value, other.value) {
 				side.trail = other.trail
 				break
 			}
@@ -115,14 +133,62 @@ func (k *keyComparer) joinEqual(row *KeyRow) {
 	}
 }
 
-// omission looks for a side that stood where a row's event changed the key, and never applies it.
-func (k *keyComparer) omission(row *KeyRow) (*KeyDifference, error) {
+// joinFresh has a side that is about to begin take the trail of one that holds its value, since it may begin with another event.
+func (k *keyComparer) joinFresh(row *KeyRow) {
+	leader := k.byReplica[row.Cells[0].Replica]
 	for _, side := range k.sides {
-		isOwn := func(c *KeyCell) bool { return c.Replica == side.replica }
-		leavesBehind := func(c *KeyCell) bool {
-			return side.isLevelWith(k.byReplica[c.Replica]) && !bytes.Equal(c.Before, c.After)
+		if side.fresh && !row.Cells[0].behind && bytes.Equal(side.value, leader.value) {
+			side.trail, side.fresh = leader.trail, false
 		}
-		if slices.ContainsFunc(row.Cells, isOwn) || !slices.ContainsFunc(row.Cells, leavesBehind) {
+	}
+}
+
+// outcome is what is remembered of an event's record, to compare with other logs' records of it.
+type outcome struct {
+	replica                string
+	payload, before, after xxh3.Uint128
+	mayBeRepeat            bool // it changed nothing, and a gap may hide its first application
+}
+
+// unequalOutcomes looks for two records of a row's event that left two values, from one value or from two payloads.
+func unequalOutcomes(row *KeyRow) *KeyDifference {
+	for i, cell := range row.Cells {
+		if found := cell.outcome.contrast(cell.earlier); found != nil {
+			return found
+		}
+		for _, other := range row.Cells[:i] {
+			if found := cell.outcome.contrast(other.outcome); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+func (o *outcome) contrast(other *outcome) *KeyDifference {
+	switch {
+	case other == nil || o.after == other.after:
+		return nil
+	case o.payload != other.payload:
+		return differenceOf(Altered, o.replica, other.replica)
+	case o.before == other.before && !o.mayBeRepeat && !other.mayBeRepeat:
+		return differenceOf(Parted, o.replica, other.replica)
+	default:
+		return nil
+	}
+}
+
+func differenceOf(kind DifferenceKind, x, y string) *KeyDifference {
+	return &KeyDifference{kind, []string{min(x, y), max(x, y)}}
+}
+
+// omission looks for a log that ends with a hole for a row's event, if that changed the key.
+func (k *keyComparer) omission(row *KeyRow) (*KeyDifference, error) {
+	if !slices.ContainsFunc(row.Cells, (*KeyCell).changes) {
+		return nil, nil
+	}
+	for _, side := range k.sides {
+		if slices.ContainsFunc(row.Cells, func(c *KeyCell) bool { return c.Replica == side.replica }) {
 			continue
 		}
 		holes, err := side.holes()
@@ -138,28 +204,35 @@ func (k *keyComparer) omission(row *KeyRow) (*KeyDifference, error) {
 
 func (s *keySide) isKnown() bool { return s.trail != history.StateHash{} }
 
-func (s *keySide) isLevelWith(other *keySide) bool { return s.isKnown() && s.trail == other.trail }
+// contradicts reports whether two sides have two values for one trail, or last restored two for one cut.
+func (s *keySide) contradicts(other *keySide) bool {
+	if s.isKnown() && s.trail == other.trail && !bytes.Equal(s.value, other.value) {
+		return true
+	}
+	return s.restoredCut != history.StateHash{} && s.restoredCut == other.restoredCut && s.restored != other.restored
+}
 
 // find takes the value that a record found. One that the side wasn't known to hold starts a trail.
 func (s *keySide) find(value []byte) {
 	if !s.isKnown() || !bytes.Equal(s.value, value) {
 		s.value, s.trail = value, history.KeyHash("value", value).Add(history.StateHash{Lo: 1}) // an absent key hashes to zero
+		s.fresh = true
 	}
 }
 
 func (s *keySide) pass(cell *KeyCell) {
-	mayBeRepeat := cell.kind == EventRow && cell.gapped && bytes.Equal(cell.Before, cell.After)
-	if cell.kind == MissingRow || cell.kind == RestoreRow || mayBeRepeat {
-		s.trail = history.StateHash{}
-	}
 	switch {
-	case !cell.Known:
-	case cell.kind == EventRow && !mayBeRepeat:
-		s.value, s.trail = cell.After, s.trail.Add(history.KeyHash("event", []byte(cell.id.String())))
-	case cell.cut != history.StateHash{}:
-		s.value, s.trail = cell.After, cell.cut
-	default:
+	case cell.kind == EventRow && !cell.outcome.mayBeRepeat:
+		s.value, s.fresh = cell.After, false
+		s.trail = s.trail.Add(history.KeyHash("event", []byte(cell.id.String())))
+	case cell.kind != CheckRow && cell.kind != RepeatRow:
+		s.trail, s.fresh = history.StateHash{}, false
+	}
+	if cell.Known {
 		s.find(cell.After)
+	}
+	if cell.Known && cell.kind == RestoreRow {
+		s.restoredCut, s.restored = cell.cut, xxh3.Hash128(cell.After)
 	}
 }
 

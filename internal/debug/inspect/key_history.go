@@ -80,19 +80,23 @@ type KeyCell struct {
 	Unexplained bool
 
 	subject
-	cut    history.StateHash // stands for a restore's cut, unless that is empty
-	gapped bool              // the log's cut may lack events, so a repeat may pass for new
+	cut     history.StateHash // stands for a restore's cut, unless that is empty
+	behind  bool              // the log has yet to apply an event of an earlier row
+	outcome *outcome          // of an event or a repeat
+	earlier *outcome          // of the same event in an earlier row, or nil
 }
 
 // subject is what the cells of one row have in common.
 type subject struct {
 	kind  RowKind
 	id    history.ID
-	state history.StateHash // of a restore or a check
+	state history.StateHash // of a restore, or of a check that gives the key
 }
 
+func (c *KeyCell) changes() bool { return !bytes.Equal(c.Before, c.After) }
+
 func (c *KeyCell) weight() int {
-	const overhead = 384
+	const overhead = 512
 	weight := overhead + len(c.Before) + len(c.After) + len(c.id.Origin) + len(c.Build)
 	if c.DriftedFrom != nil {
 		weight += len(c.DriftedFrom.Value)
@@ -184,7 +188,7 @@ func (h *KeyHistory) Walk(visit func(*KeyRow) error) error {
 	var columns []*keyColumn
 	onRecord := h.recordCounter()
 	for _, listing := range h.listings {
-		c := &keyColumn{Listing: listing, key: h.query.Key, queued: map[subject]int{}}
+		c := &keyColumn{Listing: listing, key: h.query.Key, queued: map[subject]int{}, owed: map[subject]*outcome{}}
 		pull, stop := iter.Pull(c.cells(onRecord))
 		defer stop()
 		c.pull, columns = pull, append(columns, c)
@@ -232,10 +236,16 @@ func (h *KeyHistory) recordCounter() func() {
 func takeRow(columns []*keyColumn) *KeyRow {
 	next := nextColumn(columns).head().subject
 	row := &KeyRow{Kind: next.kind, ID: next.id}
+	var later []*keyColumn
 	for _, c := range columns {
 		if c.head().subject == next {
 			row.Cells = append(row.Cells, c.pop())
+		} else if next.kind == EventRow && c.queued[next] > 0 {
+			later = append(later, c)
 		}
+	}
+	for _, c := range later {
+		c.owed[next] = cmp.Or(c.owed[next], row.Cells[0].outcome)
 	}
 	return row
 }

@@ -151,6 +151,8 @@ func FirstDifference(row *inspect.KeyRow) string {
 		what = "it changed the key on " + who + ", whose cut already had it"
 	case inspect.Parted:
 		what = who + " have different values after the same events"
+	case inspect.Altered:
+		what = who + " have different payloads for it, and different values after it"
 	case inspect.Omitted:
 		what = "the saved log of " + who + " has events that follow it, but not this one"
 	}
