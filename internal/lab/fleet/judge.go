@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -85,7 +86,9 @@ func (j judge) covers(q question, report *verdict.Report) error {
 	}
 	for replica, had := range q.Had {
 		held := func(r *run) bool { return r.Replica == replica && r.held(j.period) }
-		if atCut, bounded := q.AtCut[replica]; bounded && slices.ContainsFunc(j.Runs, held) {
+		atCut, bounded := q.AtCut[replica]
+		holdsTheBound := strings.HasPrefix(q.Until, replica+":") // a bound past what is flushed must be refused
+		if bounded && !holdsTheBound && slices.ContainsFunc(j.Runs, held) {
 			had.End = atCut // under --until, a silent log that has all the cut's events ends at its last saved record
 		}
 		reaches := func(log verdict.Log) bool { return log.Replica == replica && log.To >= had.End }
