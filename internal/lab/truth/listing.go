@@ -51,8 +51,12 @@ func (h *hearing) driftsSeen(l *lineage) map[string]bool {
 		} else if s.Fault == sim.Drift {
 			seen[s.Wrong[0]] = false
 		}
+		if s.Record == nil {
+			continue
+		}
+		hashed := !h.kept(s) || !isEvent(s.Moment) || h.room.OwnHash
 		for key := range seen {
-			if s.Record != nil && (!h.kept(s) || !isEvent(s.Moment) || s.Record.Change(key) != nil) {
+			if hashed || s.Record.Change(key) != nil {
 				seen[key] = true
 			}
 		}

@@ -37,8 +37,8 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
-	if len(faults) == 0 && c.Kind == verdict.Skipped && h.ignoredBeforeItsLog(c.Replica, e) {
-		return []split{{}}, nil
+	if len(faults) == 0 && c.Kind == verdict.Skipped {
+		faults = h.faults(func(f *fault) bool { return f.event == e && h.ignoredBeforeItsLog(f) })
 	}
 	if len(faults) == 0 {
 		return nil, mistake("a false "+string(c.Kind), "%s had no such fault", c.ID)
@@ -107,11 +107,10 @@ func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 }
 
 // ignoredBeforeItsLog reports whether a replica wrongly ignored an event before its log began with no restore. Those are the records of a skip.
-func (h *hearing) ignoredBeforeItsLog(replica string, e int) bool {
-	return h.Unplaced && slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool {
-		ignored := m.Fault == sim.Misapplied && !m.Record.Changed()
-		return ignored && m.Replica == replica && !h.kept(step{m, e})
-	})
+func (h *hearing) ignoredBeforeItsLog(f *fault) bool {
+	ignored := f.kind == verdict.Misapplied && !f.planted.Record.Changed()
+	hasEffect := slices.ContainsFunc(h.events[f.event].moments, func(m *sim.Moment) bool { return m.Record.Changed() })
+	return h.Unplaced && ignored && hasEffect && !h.kept(step{f.planted, f.event})
 }
 
 // loadsUnsent reports whether a moment restores a state whose source has yet to send it. A hole in that is the loader's, as in loadedAnUnsentHole.
@@ -433,17 +432,21 @@ func loadsUnchecked(restore *sim.Moment) bool {
 	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isHashless(taken))
 }
 
-// mayBeItsSourcesDrift reports whether a drift names the loader of an unchecked snapshot, and gives both readings.
+// mayBeItsSourcesDrift reports whether a drift names the loader of an unchecked snapshot that had just drifted, and gives both readings.
 // Another must have loaded that very record's state. A drift between the two snapshots leaves the records of a spoiled one.
 func (h *hearing) mayBeItsSourcesDrift(c *verdict.Culprit) bool {
-	if !slices.Contains(c.Readings, verdict.OrSourceDrift) {
+	if !slices.Contains(c.Readings, verdict.OrSourceDrift) || c.Between == nil {
 		return false
 	}
 	return slices.ContainsFunc(h.room.Moments[c.Replica], func(load *sim.Moment) bool {
 		sound := func(m *sim.Moment) bool {
 			return m != load && isRestore(m) && m.Fault == "" && m.Prev == lastRecord(load.Prev)
 		}
-		return isRestore(load) && loadsUnchecked(load) &&
+		if !isRestore(load) || !loadsUnchecked(load) || load.Prev.Fault != sim.Drift {
+			return false
+		}
+		isNamed := c.Between[0] <= load.Record.Pos && load.Record.Pos <= c.Between[1]
+		return isNamed &&
 			slices.ContainsFunc(h.room.Replicas, func(replica string) bool { return slices.ContainsFunc(h.room.Moments[replica], sound) })
 	})
 }

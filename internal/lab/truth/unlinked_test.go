@@ -100,6 +100,6 @@ func TestAnEventThatWasIgnoredBeforeALogBeganHasTheRecordsOfASkip(t *testing.T) 
 	}
 	expect.Equal(t, "the records", string(capturedLines(enact(ignored(x1)), view)), string(capturedLines(enact(check), view)))
 	expect.Equal(t, "either past", judged(check, "b")+judged(ignored(x1), "b"), "")
-	expect.Equal(t, "on the other replica", judged(ignored(x1), "a"), "a false skipped")
+	expect.Equal(t, "on the other replica", judged(ignored(x1), "a"), "an innocent replica for skipped")
 	expect.Equal(t, "if it was applied", judged(x1, "b"), "a false skipped")
 }
