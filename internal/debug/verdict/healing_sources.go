@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -43,10 +44,27 @@ func (f *findings) mayBeMislinked(life *lineage.Life) bool {
 		return false
 	case life.Restarts() && !life.Sure: // one that fits its log's running hash isn't worked out
 		return true
-	case slices.ContainsFunc(f.extent.Lives, startsBlind): // that lineage may have held the state too, with no hash to show it
+	case slices.ContainsFunc(f.extent.Lives, func(root *lineage.Life) bool { return f.mayHaveHeldUnseen(root, life) }):
 		return true
 	}
 	return f.mayBeAMerge(life)
+}
+
+// mayHaveHeldUnseen reports whether a root's lineage may have held a life's first state, with no hash to show it.
+// A log that opens by listing its state, at an earlier cut, shows as much as one that began empty.
+func (f *findings) mayHaveHeldUnseen(root, life *lineage.Life) bool {
+	if !startsBlind(root) {
+		return false
+	} else if !root.Restored() || root.Base != 1 || root.Size >= life.Size {
+		return true
+	}
+	opening, unread := f.extent.Entry(root.Begins)
+	opened, failed := root.First()
+	loaded, err := life.First()
+	if cmp.Or(unread, failed, err) != nil { // nothing unread is a proof
+		return true
+	}
+	return !opening.Extra.Listed || !loaded.Cut.Contains(opened.Cut)
 }
 
 func startsBlind(life *lineage.Life) bool { return life.Source == nil && life.Blind() }

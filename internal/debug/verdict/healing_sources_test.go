@@ -1,0 +1,27 @@
+package verdict_test
+
+import (
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+func TestASplitLastsThroughADeployOfLogsThatOpenedInARunningRoom(t *testing.T) {
+	for bothFromA, want := range map[bool]verdict.Healing{false: verdict.Unhealed, true: verdict.Healed} {
+		p, a, b := runningRoom()
+		a.log("restore", "state")
+		b.log("restore", "state")
+		b.botch(a.make("n+1"), "n+2")
+		run(2, "n+1", a, b)
+		c, d := p.cast("c"), p.cast("d")
+		if bothFromA {
+			b.restores(a, "", "state", false)
+		}
+		c.restores(a, "", "state", false)
+		d.restores(b, "", "state", false)
+		run(2, "n+1", c, d)
+		report, _ := p.askEveryWay(t, p.capture())
+		Equal(t, "healed", report.Culprit.Healed, want)
+	}
+}
