@@ -37,7 +37,7 @@ func TestAnEventIgnoredBeforeALogBeganIsASkipOnlyIfItSplits(t *testing.T) {
 	}
 	expect.Equal(t, "the truth", passes(x1, verdict.Culprit{}), true)
 	expect.Equal(t, "as healed", passes(x1, verdict.Culprit{Healed: verdict.Healed}), false)
-	expect.Equal(t, "if both ignored it", passes(ignored(x1), verdict.Culprit{}), false)
+	expect.Equal(t, "if both ignored it", passes(ignored(x1), verdict.Culprit{Healed: verdict.Healed}), false)
 }
 
 func TestOwnHashesShowThatASecondDriftEndedADifference(t *testing.T) {
