@@ -56,3 +56,35 @@ I first tried that last rule for all rooms. It failed the contract's case `own-h
 ## What is left
 
 A constant still decides two answers. Plain logs that both find an unwritten value are refused if that is in their first 4,096 records, and agree if it comes later. And a voter's drift is sought only within 4,096 records of the vote, past which the name stands with the reading `shared_fault`.
+
+## The changes since c04cedad
+
+These were read the same way, through b0e9eb9e. The forgeries are in `truth/forged_twins_test.go` and `fleet/judge_until_test.go`. Each one under a ruling of "loose" passed before, and is rejected.
+
+| Change | Ruling |
+| --- | --- |
+| A loader may be named with the reading `source_drift` | **Loose.** One of two sound loaders could be named, and so could any place. The load must carry the drift, and lie in `between`. |
+| An event ignored before its log began is a skip | **Loose.** It could be called healed though it lasted, or though all had ignored it. It gets the checks of the fault behind it. |
+| Only an unseen drift made them equal | **Loose.** Replicas with equal own hashes could be said to differ. |
+| The fleet's judge ends a silent log at the cut | The contract's point 17 asks for it. But it was **loose** for the log that holds the bound, which must be refused if that isn't flushed. |
+| A skip that only a left-out log links is lag | Stands. `agree` over a further order or ignored event is still rejected. |
+| A joiner has no vote; a migration shows a second drift | Stand, by reading |
+| A log that ends in a hashless resync may be refused | Stands, by reading. It excuses only a refusal. Its twin has two puts, and events that commute would need a faulty merge, which nothing plays. |
+| Six new specimens are filed as missed, and an old one as unproved | Allowed, since a wrong answer still fails. Three of the seven get the full answer, and are held to it again. |
+| The test of the search's limit went with that limit | Stands. Its successor demands more. |
+| The row "such a value puts a skip in doubt" was swapped for another | **Fitted to the code**, and still out. See below. |
+| The tests of kept incidents and of zones | As exact |
+
+Marks of cfadaba aren't taken to have the index of keys. On a cluster that it had swept, a plain room with an unwritten value at record 9,000 of 20,000 is refused and a sound one agrees, before and after the new sweeper runs. Neither program uses the other's marks, and each reads the logs instead.
+
+### Ordinary rooms again
+
+At 9d7f99d5 the 500 rooms kept every outcome and culprit, but eight lost `healed: false` to `null`. Four had a drift and then a restart. Four had opened in a running room and then deployed with no `from`: any blind start put every worked-out source in doubt, since that lineage might have held the state with no hash to show it. A log that opens by listing its state at an earlier cut has those hashes, so it casts no doubt. With that and b5c1059a, all eight are back. 2,211 new rooms of `late_with_restores` had no wrong answer and no miss.
+
+The swept cluster lists all 696 faults, and answers as the folder does. Six skips in plain logs have the reading `late_start`, which 45510d70 didn't give. Of the small histories, five lose that reading, and healthy plain logs that find an unwritten value past record 4,096 are refused, which closes the first item above.
+
+### Still open
+
+- A distance decides an answer, against the contract's point 11. If both plain logs find an unwritten value after 3 events, a skip is refused. After 4,200 it is named, with the reading `late_start`.
+- `source_drift` names a replica that may be innocent. Point 14 allows two readings where the event is sure, and a drift has no event, so `replica: null` would be the stricter answer.
+- A deploy with no `from`, of logs that opened in a running room with only a hash, stays under the coarse rule.
