@@ -108,6 +108,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The fleet's day](the-fleets-day.md) | How many pages get their answer through deploys and sick servers, and why do the rest miss? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
+| [Honest questions](honest-questions.md) | Which questions and rooms does the verdict benchmark need, and where do their answers come from? |
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
 | [Installing](installing.md) | What shapes the image and the chart, and how are they checked with no containers? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
