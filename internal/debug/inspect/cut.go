@@ -278,7 +278,7 @@ func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *l
 	if err != nil {
 		return nil, err
 	}
-	if p.AtCut, err = r.HashAlong(start.Log, from, forest.Between(start.Place(from.Pos), life.Place(end)), last.Cut, cut); err != nil {
+	if p.AtCut, err = r.StateAlong(start.Log, from, forest.Between(start.Place(from.Pos), life.Place(end)), last.Cut, cut); err != nil {
 		return nil, err
 	}
 	p.life = forest.At(p.Place)

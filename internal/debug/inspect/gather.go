@@ -20,6 +20,9 @@ var ErrLateStart = errors.New("capture began in a running room")
 // ErrDisproved is the refusal for a state of which a check's hash has shown that the records don't give it.
 var ErrDisproved = errors.New("some key has changed outside the reducer")
 
+// ErrOtherKeys is the refusal for a cut at which an event needs keys that its record doesn't list.
+var ErrOtherKeys = errors.New("an event would touch other keys there than it recorded")
+
 // longestStride is the most records that a gatherer asks for at once.
 const longestStride = 1 << 16
 
@@ -45,6 +48,9 @@ type gatherer struct {
 }
 
 func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
+	if p.Strayed {
+		return nil, fmt.Errorf("the state of replica %q at this cut is unknown, since it never held just these events, and %w; try --at with another position", p.Replica, ErrOtherKeys)
+	}
 	if err := p.forest.ProbeStart(p.life.Root()); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,9 @@ type Projection struct {
 	replayer *Replayer
 	// Keys holds the keys whose value at the cut is not the recorded one.
 	Keys map[string]*Projected
+
+	wary    bool // look for events that need keys which they don't list
+	strayed bool // one was found
 }
 
 // Projected is one key of a Projection.
@@ -21,6 +24,8 @@ type Projected struct {
 	Value
 	recorded []byte // after the last entry fed
 	drifted  bool
+	// departedWith holds the keys of the event at which this one last left its recorded value.
+	departedWith []history.Change
 }
 
 // Project starts a projection.
@@ -32,8 +37,11 @@ func (p *Projection) LeaveOut(e *timeline.Entry) {
 		return
 	}
 	for i := range e.Changes {
-		if p.follow(&e.Changes[i]) == nil {
+		key := p.follow(&e.Changes[i])
+		if key == nil {
 			p.depart(e, i, BeforeKey(e, i))
+		} else if bytes.Equal(key.Seen, e.Changes[i].Before) {
+			key.departedWith = e.Changes
 		}
 	}
 }
@@ -95,7 +103,11 @@ func (p *Projection) outcome(e *timeline.Entry, before []Value) ([]Value, error)
 			before[i] = key.Value
 		}
 	}
-	return p.replayer.Apply(e, before)
+	after, err := p.replayer.Apply(e, before)
+	if err == nil && p.wary && !p.strayed {
+		p.strayed, err = p.strays(e, before, after)
+	}
+	return after, err
 }
 
 // follow notes a key's next recorded value.
@@ -111,5 +123,5 @@ func (p *Projection) depart(e *timeline.Entry, i int, value Value) {
 	if p.Keys == nil {
 		p.Keys = map[string]*Projected{}
 	}
-	p.Keys[e.Changes[i].Key] = &Projected{Value: value, recorded: e.Changes[i].After}
+	p.Keys[e.Changes[i].Key] = &Projected{Value: value, recorded: e.Changes[i].After, departedWith: e.Changes}
 }

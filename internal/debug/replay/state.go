@@ -14,6 +14,8 @@ type AtCut struct {
 	Sure          bool // whether Hash can be compared
 	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
 	Keys map[string]*Projected
+	// Strayed says that an event needs keys at the cut which it doesn't list, so that any key may be wrong. Only StateAlong sets it.
+	Strayed bool
 }
 
 // Rebase makes the hash of a whole state depend on the product's alone. A log's running
@@ -56,8 +58,18 @@ func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Po
 
 // HashAlong is HashAt, from a log's progress and over the records of a lineage that goes on from there and ends with some events.
 func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut) (AtCut, error) {
+	return r.Project().along(log, from, records, last, cut)
+}
+
+// StateAlong is HashAlong for a state that is shown as a fact. It spends a further reducer call on a replayed event, to set Strayed.
+func (r *Replayer) StateAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut) (AtCut, error) {
+	p := &Projection{replayer: r, wary: true}
+	return p.along(log, from, records, last, cut)
+}
+
+func (p *Projection) along(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut) (AtCut, error) {
 	at := AtCut{Place: history.Place{Replica: log.Replica, Pos: from.Pos}, Hash: from.State, Sure: !from.Blind && cut.Contains(from.Cut)}
-	applied, projection := from.Cut.Clone(), r.Project()
+	applied := from.Cut.Clone()
 	lacking, departed := cut.Intersect(last).CountOutside(applied), false
 	if lacking == 0 {
 		return at, nil
@@ -74,13 +86,13 @@ func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records 
 		}
 		if at.Hash = at.Hash.After(e.Record); !cut.Has(e.Dot) {
 			departed = true
-			projection.LeaveOut(e)
+			p.LeaveOut(e)
 		} else if applied.Add(e.Dot) {
-			lacking, err = lacking-1, projection.Keep(e)
+			lacking, err = lacking-1, p.Keep(e)
 		} else if e.Changed() {
-			err = projection.Keep(e)
+			err = p.Keep(e)
 		} else {
-			projection.Pass(e)
+			p.Pass(e)
 		}
 		if err != nil {
 			return AtCut{}, err
@@ -88,9 +100,10 @@ func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records 
 			break
 		}
 	}
-	at.Keys, at.Sure = projection.Keys, at.Sure && lacking == 0
-	for key, p := range at.Keys {
-		at.Hash, at.Sure = at.Hash.Replace(key, p.recorded, p.Seen), at.Sure && p.Status == Sure && !p.drifted
+	at.Keys, at.Strayed = p.Keys, p.strayed
+	at.Sure = at.Sure && lacking == 0 && !p.strayed
+	for name, key := range at.Keys {
+		at.Hash, at.Sure = at.Hash.Replace(name, key.recorded, key.Seen), at.Sure && key.Status == Sure && !key.drifted
 	}
 	return at, nil
 }
