@@ -37,7 +37,7 @@ func UnknownReplica(err error) bool { return errors.Is(err, timeline.ErrNoReplic
 
 // Read runs work on a room that may change meanwhile, and returns its last outcome. Work begins again:
 //
-//   - at once, if its records have moved or expired since its head, up to mostTries in all;
+//   - at once, if its records have moved, expired or gone unsaved since its head, up to mostTries in all;
 //   - after a pause, if it returns ErrPremature, until Grace has passed, counting what its question has waited before;
 //   - after a roll call, if Request.MayBeUnheard picks its failure, or View.RuleOut has brought a run.
 //
