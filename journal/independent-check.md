@@ -298,11 +298,13 @@ Each ended by reading everything back with a zone dead. In a fourth run ten reco
 | A recorder that called again while logs were being sealed was written off all the same, until its next call. | Reading | The excuse spares those heard since they were listed. | `TestARecorderThatCallsDuringItsSealIsStillWaitedFor` |
 | A log silent for 20 s was listed for a seal as silent for over a minute, on the word of a node that was cut off. | Reading | The last vouch that any node remembers bounds the silence. | `TestANodeThatWasCutOffLengthensNoSilence` |
 
-After these fixes the first, second and fourth runs were repeated once, unchanged. The first and fourth passed. **The second failed once, and that is not fixed.** A `bisect` under way while an unsaved tail went with its zone refused with `lacks positions 61-70 (unflushed)`. Those were indeed unsaved throughout, but so was all that followed, and the judge demands the open range. The likely cause is that of `cat`: `succession.Plan` names only the range that the failed read had asked for.
+After these fixes the first, second and fourth runs were repeated once, unchanged. The first and fourth passed. **The second failed once.** A `bisect` under way while an unsaved tail went with its zone refused with `lacks positions 61-70 (unflushed)`. Those were indeed unsaved throughout, but so was all that followed, and the judge demands the open range. Another model [fixed that](bugs/vanished-tail-is-named-in-part.md), and itself ran the second once more, unchanged, at a load average of 30 to 70. It passed, with 1,298 verdicts and 2,091 reads. The race is rare, so it is the test that shows the fix, not that run.
 
 The fault simulation's audit, changed for four copies, demands the same as before with two or three. Its last loss is stricter, and the moved test of one zone keeps its assertions.
 
-Only read, with nothing found: the backup rule of a cluster of two, and the repeated call, which the restarts above may have used. Not run: uneven zones, more than 16 seals, and the refusals that a seal's trace causes. Suspected and not tried: nodes hold only an old recorder's packs to two zones, so its close, or a tail that it inherits, may count as saved in one.
+Only read, with nothing found: the backup rule of a cluster of two, and the repeated call, which the restarts above may have used. Not run: uneven zones, more than 16 seals, and the refusals that a seal's trace causes.
+
+One suspicion proved wrong: that a cfadaba recorder's close, or a tail that it inherits, may count as saved in one zone after `admin upgrade`. That recorder counts copies only for packs. A close is a `Declare` and a tail comes from an `Open`, and the node that coordinates either [counts zones](zones.md#the-rule), whoever calls. `TestAnOldRecorderClosesNoLogInOneZoneAlone` shows the first with cfadaba's own program. The second rests on reading its source, and on `TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold`, which tests the coordinator's side.
 
 ## Not checked
 

@@ -14,7 +14,7 @@ So sweepers run the team's image, with the program copied in. The chart refuses 
 
 ## A node's folder
 
-A node rewrites `node.json`, a Secret is read-only, and the image has no `cp`. `node --from FILE` writes the file once and durably, and refuses a volume that another cluster or node has left. A lost volume thus comes back as the node's oldest backup, which it already knows how to refill. The test wipes all three in turn under a live recorder, and counts the events.
+A node rewrites `node.json`, a Secret is read-only, and the image has no `cp`. `node --from FILE` writes the file once and durably, and refuses a volume that another cluster or node has left. A lost volume thus comes back as the node's oldest backup, which it already knows how to refill. The test wipes all three in turn under a live recorder, and counts the events. The Secret keeps the first map, so `TestNewVolumesRefillFromTheFirstNodeFilesUnderALaterMap` starts a zone from cfadaba's files after `admin upgrade`, and another after a node's removal.
 
 ## The chart
 
