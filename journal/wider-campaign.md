@@ -127,43 +127,32 @@ What failed: doubting a log's first records only if some parent came 10 seconds 
 | 12bc9898, in four aspects | 4,020 | 95000000 | 9 | 32 |
 | 3599a50f | 20,100 | 90000000 | 30 | 199 |
 | 7cb8d98a | 20,100 | 97000000 | 35 | 238 |
+| 1a1985ca | 20,100 | 120000000 | 3 | 386 |
 
-Between the last two, about twenty small rules mended most of those 30 seeds, and the rate on new seeds didn't fall. Of the seeds below, 34 were wrong before those rules too, so the rest is a long tail. Mending seed by seed won't reach the goal.
+Between 3599a50f and 7cb8d98a, about twenty small rules mended most of those 30 seeds, and the rate on new seeds didn't fall. Mending seed by seed doesn't reach the goal.
 
-Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. None of these has been traced, so some may be the judge's mistakes. A listing that lacks the culprit is only a miss.
+What lowered it was to take one kind at a time, and make each claim wait for a proof: [healing](proofs-of-healing.md), [later splits](later-splits.md), [short cuts](short-cuts.md) and [a log's start](proving-a-start.md). Meanwhile the campaign ran without a pause on the newest commit. It found 30 wrong answers in its first 16,000 rooms, 34 in the next 41,500 and 14 in the last 42,000. [Short rooms](short-rooms.md) found further kinds faster.
+
+The last two rows don't have the same judge. Some of the earlier answers were its mistakes, and [each change to it was read again](second-reading.md). Four of its checks were tightened just after 1a1985ca, and the run wasn't repeated. The price of the rules is in the misses, of which three in four are a needless `healed: null`.
+
+Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. These haven't been traced, so some may be the judge's mistakes.
 
 | Aspect | What the judge says | Scenario and seed |
 | --- | --- | --- |
-| `late_with_none` | A false drift | `healthy_in_any_order_at_all` 97000134 |
-| `late_with_none` | A false order | `many_faults` 97000040 |
-| `late_with_none` | Agree on a late log with no hash | `one_fault_ragged` 97000211 |
-| `late_with_none` | Agree, though they end unequal | `state_that_only_own_hashes_cover` 97000243 |
-| `late_with_none` | Another answer unswept | `each_migrates_in_its_own_time` 97000292, `gaps_among_lives` 97000065 |
-| `late_with_none` | Listing: a false skipped | `healthy_in_any_order_at_all` 97000276 |
-| `late_with_none` | Listing: healed, though never equal again | `three_faults_on_one_key` 97000031 |
-| `late_with_restores` | Another answer unswept | `a_fault_among_restarts` 97000177, `a_fault_in_a_whole_board` 97000090 |
-| `late_with_restores` | Listing: healed, though never equal again | `a_run_of_skipped_events` 97000102 |
-| `listed` | Early listing: a false drift | `a_fleet_that_deploys` 97000271 |
-| `listed` | Listing: a drift in another place | `each_migrates_in_its_own_time` 97000281, `each_migrates_in_its_own_time_one_of_them_wrongly` 97000016 |
-| `listed` | Listing: a sound loader is named for an odd one | `each_migrates_in_its_own_time_one_of_them_wrongly` 97000249 |
-| `listed` | Listing: healed, though never equal again | `a_run_of_skipped_events` 97000065 |
-| `listed` | Listing: it lacks the culprit | `one_bug_many_times` 97000206 |
-| `listed` | Listing: not healed, though equal again | `many_faults` 97000092 |
-| `merged` | Another answer swept | `state_that_only_own_hashes_cover` 97000235 |
-| `merged` | Another answer unswept | `gaps_among_lives` 97000158, `one_bug_many_times` 97000086, `one_fault_ragged` 97000047, `one_key_drifts_on_most_replicas` 97000046 |
-| `merged` | Healed, though never equal again | `a_fault_in_a_whole_board` 97000004 |
-| `merged` | Listing: a false drift | `a_fault_among_lives` 97000245, `a_fault_on_a_board` 97000287 |
-| `merged` | Listing: healed, though never equal again | `one_bug_many_times` 97000097, `three_faults_on_one_key` 97000090, `two_builds` 97000214 |
-| `merged` | Listing: it lacks the culprit | `a_run_of_skipped_events` 97000030, `one_bug_many_times` 97000206 |
-| `merged` | Listing: not healed, though equal again | `one_bug_many_times` 97000299 |
-| `merged` | Listing: wrong keys for drift | `a_fleet_that_deploys` 97000285 |
-| `whole` | A drift in another place | `each_migrates_in_its_own_time` 97000281 |
-| `whole` | Agree on a late log with no hash | `one_fault_ragged` 97000077 |
-| `whole` | Another answer swept as the logs grew | `a_run_of_skipped_events` 97000216 |
-| `whole` | Not the earliest, after a skipped fault | `many_faults` 97000263 |
+| `whole` | Agree on a late log with no hash | `a_fleet_that_deploys` 120000254 |
+| `whole` | All healed, though they end unequal | `a_cascade_that_stops_short` 120000065 |
+| `listed` | Listing: healed, though never equal again | `a_bug_that_comes_back_after_restores` 120000088 |
+| `merged` | Listing: healed, though never equal again | `a_fault_in_a_whole_board` 110000790 |
 
-These older seeds still fail too:
+Seven shrunk rooms still fail too: three on `healed`, three with a false split and one with a false suspect. From `internal/lab/truth`, `go test -run TestSpecimens -specimens ../../../experiments/short-rooms/wrong` plays them. `generator.patch` beside them makes the campaign's rooms short.
 
-- Another answer than the oracle's: [96000013 and 1103](bugs/answers-that-depend-on-the-way-of-asking.md).
-- Probably the judge's mistakes, with no twin test to show it: [90000018, 90000254, 87600012, 90000107, 90000109, 90000053 and 95000059](bugs/split-of-a-source-or-a-late-start-is-named.md).
-- A miss, where the sweeper doesn't list a lasting skip: `late_with_restores/a_run_of_skipped_events` 87500008 and 91000001.
+## What the rules cost in time
+
+`bench --events 2000000 --rooms 6000 --senders 40 --rate 200000 --duration 5s --queries 80`, alternately, three runs each on an idle machine of 32 cores:
+
+| | cfadaba | 62b9b90e |
+| --- | --- | --- |
+| The question with the most replays, an `--until` | 759 to 834 ms | 1,146 to 1,291 ms |
+| `agree` in a small room, median | 31 to 35 ms | 38 to 41 ms |
+| ... the slowest of nine | 1,320 to 1,341 ms | 156 to 188 ms |
+| Nodes' CPU-s per million records | 10.6 to 12.1 | 11.2 to 11.8 |
