@@ -106,9 +106,14 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold(t *testing.T) {
 		Must(protocol.Fetch.Call(r.soon(), r.client(r.hosts[zone[0]].config).Wire().Peer(zone[1]), protocol.FetchRequest{From: zone[0], Parts: []protocol.Part{tail}}))
 		Equal(t, "what the spare holds", r.holds(zone[1], "r"), 15)
 
+		// Any two zones make a whole poll, and the other two know nothing of that tail. Without one of them it must be seen.
+		homes := r.order("r")[:3]
+		r.cut("reader", homes[slices.IndexFunc(homes, func(home string) bool { return home != zone[0] })])
 		opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
 		opened := Must(r.client(r.hosts[zone[0]].config).Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
 		Equal(t, "what the opening calls saved", int(opened.Tail.Pos), 15)
+		r.kill(zone...) // before the cut ends, so that nothing more can leave it
+		r.heal()
 		r.loseZone(zone)
 		r.expect("r", "x1-15 silent")
 	})
