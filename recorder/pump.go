@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -45,14 +44,11 @@ type pump struct {
 	barriers  []*barrier
 	recovery  recovery
 	past      past
-	pace      pace
 
-	shippingBytes, calls int                 // in progress
-	callSize             int                 // the most logs in one of those calls
-	streams              atomic.Int64        // in progress; they read it too
-	streamed             atomic.Int64        // the bytes of the runs that they have made, and that aren't saved yet
-	largeBytes           *semaphore.Weighted // for the entries that are larger than a stream's share
-	largeTurns           atomic.Int64        // how often some of that was given back
+	calls      int                 // in progress
+	callSize   int                 // the most logs in one of those calls
+	largeBytes *semaphore.Weighted // for the entries that are larger than a stream's share
+	largeTurns atomic.Int64        // how often some of that was given back
 
 	mu      sync.Mutex
 	errs    []*Error // that Flush has not returned
@@ -64,7 +60,7 @@ func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, syncSpool: r.spool.Sync, link: uplink.New(r.options.Destination, r.options.Now()),
 		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
-		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch, largeBytes: semaphore.NewWeighted(streamBytes),
+		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch, largeBytes: semaphore.NewWeighted(largeBytes),
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}
@@ -158,7 +154,7 @@ func (p *pump) run() {
 
 // rest is how long the next round has yet to wait.
 func (p *pump) rest() time.Duration {
-	return time.Until(p.pace.next(cmp.Or(p.recorder.options.FlushInterval, p.link.Interval())))
+	return time.Until(p.link.Flow.NextRound(p.recorder.options.FlushInterval))
 }
 
 // gather takes the logs that the host has touched.

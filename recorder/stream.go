@@ -5,14 +5,13 @@ import (
 	"context"
 	"time"
 
+	"example.com/splitpoint/internal/send/flow"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
 const (
-	// streamBytes is shared by the runs that all streams have under way. Their large entries have as much again.
-	streamBytes = 16 << 20
-	minRunBytes = 64 << 10 // so that logs whose nodes are down can't stop the others
-	maxRunBytes = 6 << 20  // even of the smallest records, fewer than pack.MaxRecords
+	// largeBytes is shared by the large entries that all streams have under way.
+	largeBytes = flow.StreamBytes
 	// streamTurn is how many runs or comparisons a stream makes before other
 	// logs get a chance at its place.
 	streamTurn = 64
@@ -23,16 +22,15 @@ const (
 // startStream gives a log a goroutine of its own, for work that would hold up
 // the others: a large backlog or record, many gaps, or positions that have to be compared.
 func (p *pump) startStream(w *writer) bool {
-	if p.streams.Load() == maxStreams {
+	if !p.link.Flow.BeginStream() {
 		return false
 	}
-	p.streams.Add(1)
 	w.busy = true
 	s := stream{pump: p, writer: w}
 	p.running.Go(func() {
 		failure := s.run()
 		p.post(func() {
-			p.streams.Add(-1)
+			p.link.Flow.EndStream()
 			p.hurry = true
 			if failure != nil {
 				p.fail(w, failure)
@@ -77,7 +75,7 @@ func (s *stream) run() *Error {
 		} else if failure := s.compare(); failure != nil {
 			return failure
 		}
-		if s.oldest.wait() != nil || (!w.halted() && !s.pump.hot(w, w.log.backlog(w.unread), time.Now())) {
+		if s.oldest.wait() != nil || (!w.halted() && !s.pump.link.Flow.Hot(w.backlog(), time.Now())) {
 			break
 		}
 	}
@@ -90,25 +88,25 @@ func (s *stream) run() *Error {
 func (s *stream) ship() {
 	p, w, b := s.pump, s.writer, newBatch()
 	var added bool
-	unread, backlog := w.unread, w.log.backlog(w.unread)
-	share := int(max(min(streamBytes/p.streams.Load(), streamBytes-p.streamed.Load(), maxRunBytes), minRunBytes))
+	unread, backlog := w.unread, w.backlog()
+	share := p.link.Flow.StreamShare()
 	done := s.read(share, func(r *reader) {
-		p.streamed.Add(int64(share))
+		p.link.Flow.Streamed(share)
 		added = b.add(r, w, share)
-		p.streamed.Add(int64(b.bytes - share))
+		p.link.Flow.Streamed(b.bytes - share)
 	})
 	if !added {
 		done()
 		return
 	}
-	w.sent(w.unread-unread, backlog, time.Now())
+	w.waiting = backlog.After(w.unread-unread, time.Now())
 	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
 	s.oldest, s.previous, s.latest = s.previous, before, f
 	p.running.Go(func() {
 		defer close(f.over)
 		defer b.release()
 		defer done()
-		defer p.streamed.Add(-int64(b.bytes))
+		defer p.link.Flow.Streamed(-b.bytes)
 		if before != nil {
 			<-before.chained
 		}
@@ -136,7 +134,7 @@ func (s *stream) read(bytes int, use func(*reader)) (done func()) {
 		allowance = max(size, bytes)
 	}
 	s.writer.large = false
-	room := int64(min(allowance, streamBytes))
+	room := int64(min(allowance, largeBytes))
 	if room > 0 && !s.awaitRoom(room) {
 		room = 0
 	}

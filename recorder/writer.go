@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/flow"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -152,11 +153,10 @@ func (l *Log) view(offset uint64) (spool.View, uint64) {
 	return l.queue.From(offset), l.last
 }
 
-// backlog is the size of the entries from an offset on.
-func (l *Log) backlog(offset uint64) uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.queue.End() - max(offset, l.queue.Start())
+// backlog is the entries that are unread.
+func (w *writer) backlog() flow.Backlog {
+	view, _ := w.log.view(w.unread)
+	return flow.Backlog{Bytes: view.Size(), Since: w.waiting}
 }
 
 func (l *Log) recall(word int) uint64 {

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/flow"
 )
 
 // Result is one log's answer, or why it can never have one.
@@ -148,7 +149,9 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 		case <-time.After(minPatience / 3):
 			next = time.Since(asked) >= l.patience()*time.Duration(len(waiting))
 			if next {
-				l.doubt(waiting)
+				for node := range waiting {
+					l.Flow.Missed(node)
+				}
 			}
 			if next && len(waiting)+len(failed) >= len(l.coordinators(room)) {
 				clear(failed) // they may be back before a paused one is
@@ -156,15 +159,6 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 		case <-ctx.Done():
 			return last.reply, ctx.Err()
 		}
-	}
-}
-
-// doubt notes that some nodes have not answered in time.
-func (l *Link) doubt(nodes map[string]bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for node := range nodes {
-		l.health(node).answering = false
 	}
 }
 
@@ -185,7 +179,7 @@ func (l *Link) coordinators(room string) []string {
 	var good, doubtful []string
 	for i := range candidates {
 		node := candidates[(i+l.turn)%len(candidates)].Name
-		if l.health(node).responsive(time.Now()) {
+		if l.Flow.Condition(node, time.Now()) == flow.Prompt {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)

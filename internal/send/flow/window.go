@@ -1,0 +1,61 @@
+package flow
+
+import "sync/atomic"
+
+// What a recorder has under way at once. These bound its memory, and are how a
+// slow cluster pushes back: the rest waits in the spool.
+const (
+	maxBatchBytes   = 4 << 20
+	maxBatchedBytes = 8 << 20 // of all batches
+
+	maxStreams = 32
+	// StreamBytes is shared by the runs that all streams have under way.
+	StreamBytes = 16 << 20
+	minRunBytes = 64 << 10 // so that logs whose nodes are down can't stop the others
+	maxRunBytes = 6 << 20  // even of the smallest records, fewer than pack.MaxRecords
+)
+
+// window counts what has left the spool and has no outcome yet. It changes with every run, and so needs no lock.
+type window struct {
+	batched, streamed atomic.Int64 // bytes
+	streams           atomic.Int64
+}
+
+// Batched counts bytes that have joined a batch or, if negative, have their outcome.
+func (f *Flow) Batched(bytes int) { f.window.batched.Add(int64(bytes)) }
+
+// Full reports whether batches may take no more for now.
+func (f *Flow) Full() bool { return f.window.batched.Load() >= maxBatchedBytes }
+
+// EndsBatch reports whether a batch of some size should leave before its round is over. A round's slices stay together.
+func (f *Flow) EndsBatch(bytes int) bool {
+	if bytes < maxBatchBytes {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.rounds.sliced
+}
+
+// BeginStream takes a stream's place until EndStream, and reports false if there is none.
+func (f *Flow) BeginStream() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.window.streams.Load() == maxStreams {
+		return false
+	}
+	f.window.streams.Add(1)
+	return true
+}
+
+// EndStream gives a stream's place back.
+func (f *Flow) EndStream() { f.window.streams.Add(-1) }
+
+// Streamed counts bytes that a stream has taken or, if negative, is done with.
+func (f *Flow) Streamed(bytes int) { f.window.streamed.Add(int64(bytes)) }
+
+// StreamShare is how large the next run may be, of a stream that has begun.
+func (f *Flow) StreamShare() int {
+	even, free := StreamBytes/f.window.streams.Load(), StreamBytes-f.window.streamed.Load()
+	return int(max(min(even, free, maxRunBytes), minRunBytes))
+}
