@@ -301,6 +301,9 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 		return nil, nil
 	}
 	for _, copied := range e.life.Copies { // a snapshot has a hash too
+		if !copied.Needed { // nothing has been held against that hash
+			continue
+		}
 		if sure, err := surelyFromRoot(copied); sure || err != nil {
 			return nil, err
 		}
