@@ -110,12 +110,21 @@ func (p *peer) connect(preferred int) (jetstream.JetStream, error) {
 }
 
 func (p *peer) NewSender() (bench.Sender, error) {
+	s, err := p.addSender()
+	if err != nil {
+		return nil, err
+	}
+	s.start()
+	return s, nil
+}
+
+func (p *peer) addSender() (*sender, error) {
 	number := len(p.senders)
 	js, err := p.connect(number % p.streams)
 	if err != nil {
 		return nil, err
 	}
-	p.senders = append(p.senders, startSender(p, number, js))
+	p.senders = append(p.senders, &sender{peer: p, number: number, js: js, stamps: map[uint64]int64{}})
 	return p.senders[number], nil
 }
 

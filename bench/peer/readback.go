@@ -20,6 +20,7 @@ import (
 // reading is what has been read back of one sender's messages.
 type reading struct {
 	mu      sync.Mutex
+	oldest  uint64          // the serial from which on every message is retained
 	seen    map[uint64]bool // serials: a message may lie on two streams
 	tallies map[bench.LogName]*bench.Tally
 }
@@ -42,14 +43,15 @@ func (p *peer) ReadBack(ctx context.Context, _ []string) (map[bench.LogName]*ben
 	defer decoder.Close()
 	readings := make([]reading, len(p.senders))
 	for i, s := range p.senders {
-		readings[i].seen, readings[i].tallies = map[uint64]bool{}, s.talliesFrom(retained)
+		oldest := s.firstStampedFrom(retained)
+		readings[i] = reading{oldest: oldest, seen: map[uint64]bool{}, tallies: s.talliesFrom(oldest)}
 	}
 	var streams, unpacking errgroup.Group
 	unpacking.SetLimit(runtime.GOMAXPROCS(0))
 	for stream := range p.streams {
 		streams.Go(func() error {
 			return p.readStream(ctx, stream, func(message []byte) {
-				unpacking.Go(func() error { return unpack(decoder, message, retained, readings) })
+				unpacking.Go(func() error { return unpack(decoder, message, readings) })
 			})
 		})
 	}
@@ -80,12 +82,22 @@ func (p *peer) stopExpiry(ctx context.Context, js jetstream.JetStream) (retained
 	return time.Now().Add(lag - p.retention).UnixMilli(), nil
 }
 
+// firstStampedFrom returns the serial from which on no message has an earlier stamp than the one given.
+func (s *sender) firstStampedFrom(retained int64) (first uint64) {
+	for serial, stamp := range s.stamps {
+		if stamp < retained {
+			first = max(first, serial+1)
+		}
+	}
+	return first
+}
+
 // talliesFrom starts a tally for each log, with all of it expired if its last message is.
-func (s *sender) talliesFrom(retained int64) map[bench.LogName]*bench.Tally {
+func (s *sender) talliesFrom(oldest uint64) map[bench.LogName]*bench.Tally {
 	tallies := map[bench.LogName]*bench.Tally{}
 	for _, l := range s.logs {
 		tallies[l.name] = new(bench.Tally)
-		if l.stamp < retained {
+		if l.serial < oldest {
 			tallies[l.name].Expired = l.packed
 		}
 	}
@@ -144,20 +156,20 @@ func (p *peer) consumerOnLeader(ctx context.Context, js jetstream.JetStream, num
 }
 
 // unpack adds a message's records to its sender's tallies.
-func unpack(decoder *zstd.Decoder, message []byte, retained int64, readings []reading) error {
+func unpack(decoder *zstd.Decoder, message []byte, readings []reading) error {
 	plain, err := decoder.DecodeAll(message, nil)
 	if err != nil {
 		return err
 	}
 	in := field.NewReader(plain)
-	sender, serial, stamp := in.Uint(), in.Uint(), int64(in.Uint())
+	sender, serial := in.Uint(), in.Uint()
 	if sender >= uint64(len(readings)) {
 		return history.ErrMalformed
 	}
 	r := &readings[sender]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.seen[serial] || stamp < retained {
+	if r.seen[serial] || serial < r.oldest {
 		return nil
 	}
 	r.seen[serial] = true
@@ -166,7 +178,7 @@ func unpack(decoder *zstd.Decoder, message []byte, retained int64, readings []re
 		if tally == nil {
 			return history.ErrMalformed
 		}
-		if retained > 0 && (tally.Records == 0 || first <= tally.Expired) {
+		if r.oldest > 0 && (tally.Records == 0 || first <= tally.Expired) {
 			tally.Expired = first - 1
 		}
 		for i := range history.Pos(in.Count()) {

@@ -20,7 +20,7 @@ const packsInFlight = 4
 
 // sender gathers its logs' records into one message at each tick. Before zstd, a message is
 //
-//	sender serial stamp    stamp in Unix milliseconds
+//	sender serial
 //	for each log: room replica firstPos count, then each record's content
 type sender struct {
 	peer   *peer
@@ -33,6 +33,7 @@ type sender struct {
 	mu          sync.Mutex
 	logs, dirty []*log
 	content     []byte
+	stamps      map[uint64]int64 // by serial, in Unix milliseconds: a moment before the message was published
 }
 
 type log struct {
@@ -42,7 +43,7 @@ type log struct {
 
 	records      []byte // these under sender.mu
 	packed, last history.Pos
-	stamp        int64 // of its last message
+	serial       uint64 // of its last message
 }
 
 // flight is a message on its way, with the position that it saves of each log.
@@ -56,13 +57,12 @@ type end struct {
 	pos history.Pos
 }
 
-func startSender(p *peer, number int, js jetstream.JetStream) *sender {
+func (s *sender) start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &sender{peer: p, number: number, js: js, cancel: cancel, stop: make(chan struct{}), done: make(chan struct{})}
+	s.cancel, s.stop, s.done = cancel, make(chan struct{}), make(chan struct{})
 	flights := make(chan flight, packsInFlight)
 	go s.send(ctx, flights)
 	go s.acknowledge(flights)
-	return s
 }
 
 func (s *sender) Log(name bench.LogName, _ []string) (bench.Log, error) {
@@ -120,15 +120,23 @@ func (s *sender) send(ctx context.Context, flights chan<- flight) {
 func (s *sender) pack(b []byte, serial uint64) ([]byte, []end) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ends, stamp := make([]end, len(s.dirty)), time.Now().UnixMilli()
-	b = field.Uints(b, uint64(s.number), serial, uint64(stamp))
+	ends := make([]end, len(s.dirty))
+	s.stamps[serial] = time.Now().UnixMilli()
+	b = s.appendHead(b, serial)
 	for i, l := range s.dirty {
-		b = field.Text(field.Text(b, l.name.Room), l.name.Replica)
-		b = append(field.Uints(b, uint64(l.packed+1), uint64(l.last-l.packed)), l.records...)
-		l.records, l.packed, l.stamp, ends[i] = l.records[:0], l.last, stamp, end{l, l.last}
+		b = append(l.appendHead(b, l.packed+1, int(l.last-l.packed)), l.records...)
+		l.records, l.packed, l.serial, ends[i] = l.records[:0], l.last, serial, end{l, l.last}
 	}
 	s.dirty = s.dirty[:0]
 	return b, ends
+}
+
+func (s *sender) appendHead(b []byte, serial uint64) []byte {
+	return field.Uints(b, uint64(s.number), serial)
+}
+
+func (l *log) appendHead(b []byte, first history.Pos, count int) []byte {
+	return field.Uints(field.Text(field.Text(b, l.name.Room), l.name.Replica), uint64(first), uint64(count))
 }
 
 // publish tries the sender's own stream, and then the others in turn.

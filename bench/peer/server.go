@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/launch"
 )
 
@@ -57,6 +58,12 @@ func runServer(ctx context.Context, dir, listen string, index int, servers, rout
 	if !s.ReadyForConnections(time.Minute) {
 		return fmt.Errorf("%s did not start on %s and %s", serverName(index), servers[index], routes[index])
 	}
+	for wait.For(ctx, 50*time.Millisecond) == nil {
+		if s.Healthz(nil).StatusCode == http.StatusOK { // it has a leader, and its streams have caught up
+			fmt.Println("ready")
+			break
+		}
+	}
 	<-ctx.Done()
 	return nil
 }
@@ -70,8 +77,9 @@ func splitAddress(address string) (string, int, error) {
 	return host, port, err
 }
 
-// startServers runs each server in a process of its own, on free loopback ports.
-func startServers(dir string, count int) (servers []string, stop func(), err error) {
+// startServers runs each server in a process of its own, on free loopback ports, and on its cores if
+// any are given. The caller must kill the processes, also after an error.
+func startServers(dir string, count int, cores []string) (servers []string, running []*launch.Process, err error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, nil, err
@@ -81,22 +89,13 @@ func startServers(dir string, count int) (servers []string, stop func(), err err
 		return nil, nil, err
 	}
 	servers, routes := addresses[:count], addresses[count:]
-	var running []*exec.Cmd
-	stop = func() {
-		for _, cmd := range running {
-			_ = cmd.Process.Kill() // their data is of no further use
-			_ = cmd.Wait()
-		}
-	}
 	for index := range count {
-		cmd := exec.Command(program, "server", "--dir", dir, "--index", strconv.Itoa(index),
+		p := launch.NewProcess(filepath.Join(dir, serverName(index)), program, "server", "--dir", dir, "--index", strconv.Itoa(index),
 			"--servers", strings.Join(servers, ","), "--routes", strings.Join(routes, ","))
-		cmd.Stderr = os.Stderr
-		if err := cmd.Start(); err != nil {
-			stop()
-			return nil, nil, err
+		if cores != nil {
+			p.Cores = cores[index]
 		}
-		running = append(running, cmd)
+		running, err = append(running, p), cmp.Or(err, p.Start())
 	}
-	return servers, stop, nil
+	return servers, running, err
 }

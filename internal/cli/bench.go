@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/objects"
+	"example.com/splitpoint/internal/lab/typing"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer"
 )
@@ -48,7 +49,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 	}
 	cmd.AddCommand(newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
 		newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
-		newBenchProgram(app, bench.Documents, "big room"))
+		newBenchProgram(app, bench.Documents, "big room"), newBenchProgram(app, typing.Reducer, "typed load"))
 	return cmd
 }
 
@@ -161,21 +162,31 @@ func newBenchLoad(app *App) *cobra.Command {
 		Use:   "load",
 		Short: "Offer many rooms' traffic through real recorders, and read it back",
 		Example: `  splitpoint bench load --rate 1250000 --duration 10m
+  splitpoint bench load --rate 1250000 --scale 0.1 --payloads json --ahead 40s --fault kill
   splitpoint bench load --cluster cluster.json --rate 1250000 --shards 4 --shard 0`,
 		Args: cobra.NoArgs,
 	}
-	var traffic bench.Traffic
-	traffic.AddFlags(cmd.Flags())
+	var trial bench.Trial
+	trial.AddFlags(cmd.Flags())
 	setup := addBenchSetupFlags(cmd)
 	// The environment's cluster is likely a real one, so it is no default here.
 	file := cmd.Flags().String("cluster", "", "load the running cluster that `FILE` describes, not a temporary one")
-	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention"} {
+	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention", "node-cores", "fault"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", flag)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run := func(cluster *bench.Cluster) error {
-			_, err := bench.Load(cmd.Context(), app.benchOutput(), traffic, cluster, cluster.Meter())
+		var err error
+		setup.NodeCores, err = trial.Prepare(setup.Nodes)
+		if err != nil {
+			return usageError{err}
+		}
+		setup.Program, err = programWith(trial.Reducer())
+		if err != nil {
 			return err
+		}
+		run := func(cluster *bench.Cluster) error {
+			cluster.AsProduct = trial.Reducer() != ""
+			return trial.Run(cmd.Context(), app.benchOutput(), cluster, cluster.Meter(), cluster.Nodes)
 		}
 		if *file != "" {
 			return withBenchCluster(cmd.Context(), *file, setup.recorders, run)

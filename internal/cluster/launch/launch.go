@@ -38,6 +38,8 @@ type Options struct {
 	SweeperArgs []string // further arguments of `splitpoint sweeper`
 
 	Program []string // the splitpoint program, after any wrapper; by default this one
+	// NodeCores pins the first nodes, each to a list of cores as taskset takes it.
+	NodeCores []string
 	// Webhook is where the sweepers post splits. They never inherit one, or a benchmark's planted faults would page someone.
 	Webhook string
 	Outlive bool // the processes keep running if this one is killed
@@ -91,8 +93,11 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := options.check(config.Map); err != nil {
 		return nil, err
 	}
-	for _, node := range config.Map.Nodes {
+	for i, node := range config.Map.Nodes {
 		c.Nodes = append(c.Nodes, c.Node(node.Name))
+		if i < len(options.NodeCores) {
+			c.Nodes[i].Cores = options.NodeCores[i]
+		}
 	}
 	for i := range options.Sweepers {
 		sweeper := c.process(fmt.Sprint("sweeper-", i+1), "sweeper", "--cluster", filepath.Join(options.Dir, clusterdir.SweeperFile))

@@ -20,14 +20,20 @@ const stopGrace = 10 * time.Second
 
 // Process is a node or a sweeper, through all its restarts. It is safe for concurrent use.
 type Process struct {
-	Name string
-	Dir  string // its log is the file "log" in here
+	Name  string
+	Dir   string // its log is the file "log" in here
+	Cores string // if set before it starts, taskset keeps it on these
 
 	args    []string
 	options *Options
 
 	mu   sync.Mutex
 	life *life // the latest
+}
+
+// NewProcess returns one that runs any command which prints "ready", in no cluster. It is not yet started.
+func NewProcess(dir string, command ...string) *Process {
+	return &Process{Name: filepath.Base(dir), Dir: dir, options: &Options{Program: command}}
 }
 
 // life is one run of a Process.
@@ -55,6 +61,9 @@ func (p *Process) Start() error {
 	defer log.Close()
 
 	argv := slices.Concat(p.options.Program, p.args)
+	if p.Cores != "" {
+		argv = append([]string{"taskset", "--cpu-list", p.Cores}, argv...)
+	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), WebhookVariable+"="+p.options.Webhook)
 	cmd.Stderr = log

@@ -2,7 +2,8 @@ package bench
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -21,7 +22,7 @@ const (
 // sample is a record whose acknowledgement is timed. It stands for those sent
 // since the sample before it. Its times count from the start of the load.
 type sample struct {
-	log     Log
+	log     interface{ Saved() history.Pos }
 	pos     history.Pos
 	records int64
 	// A wait runs from due, when the schedule wanted the record sent, so that
@@ -29,12 +30,32 @@ type sample struct {
 	due, sent, saved time.Duration
 }
 
+// sampler picks the records to time. They are a random number apart, so that they don't keep to one replica.
+type sampler struct{ every, gap, left int64 }
+
+func newSampler(t Traffic) sampler {
+	const samplesPerSecond = 5000
+	return sampler{every: 1 + int64(t.simulatedRate()*t.speed())/int64(t.Shards)/samplesPerSecond, gap: 1, left: 1}
+}
+
+// count passes a record. If that is a sample, it returns how many it stands for.
+func (s *sampler) count() (records int64) {
+	s.left--
+	if s.left > 0 {
+		return 0
+	}
+	records, s.gap = s.gap, 1+rand.Int64N(2*s.every-1)
+	s.left = s.gap
+	return records
+}
+
 // ackTimer times the acknowledgements of sampled records.
 type ackTimer struct {
-	start   time.Time
-	unsaved atomic.Int64 // records
-	through atomic.Int64 // the moment up to which every sample is saved
-	held    atomic.Int64 // nanoseconds, summed over players that waited for unsaved to fall
+	traffic  *Traffic
+	patience time.Duration // for one acknowledgement
+	start    time.Time
+	unsaved  atomic.Int64 // records
+	through  atomic.Int64 // the moment up to which every sample is saved
 
 	adding sync.Mutex // apart from mu, so that players never wait for a poll
 	added  []sample
@@ -46,6 +67,16 @@ type ackTimer struct {
 
 func (t *ackTimer) now() time.Duration { return time.Since(t.start) }
 
+// due returns when to send what happens at some time by the rooms' clock. Flat out, that is now.
+func (t *ackTimer) due(simulated time.Duration) time.Duration {
+	if t.traffic.Rate == 0 {
+		return t.now()
+	}
+	speed := t.traffic.speed()
+	inSurge := min(max(0, float64(simulated-t.traffic.WarmUp)), float64(t.traffic.Duration)*speed)
+	return simulated - time.Duration(inSurge-inSurge/speed)
+}
+
 func (t *ackTimer) add(s sample) {
 	t.unsaved.Add(s.records)
 	t.adding.Lock()
@@ -56,14 +87,14 @@ func (t *ackTimer) add(s sample) {
 
 // watch notes acknowledgements until the context ends.
 func (t *ackTimer) watch(ctx context.Context) error {
-	for waited := time.Duration(0); waited < patience; waited = t.now() - time.Duration(t.through.Load()) {
+	for waited := time.Duration(0); waited < t.patience; waited = t.now() - time.Duration(t.through.Load()) {
 		// Long waits mean many samples to poll, and need less precision.
 		if err := wait.For(ctx, min(max(pollEvery, waited/100), 50*pollEvery)); err != nil {
 			return err
 		}
 		t.through.Store(int64(t.poll()))
 	}
-	return errors.New("a record has waited two minutes for its acknowledgement")
+	return fmt.Errorf("a record has waited %v for its acknowledgement", t.patience)
 }
 
 // poll returns the moment up to which every sample is saved.

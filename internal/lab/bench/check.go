@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/lab/sim"
 )
 
 // check reads everything back after stop, and returns the number of records retained.
@@ -33,7 +32,7 @@ func (l *load) check(ctx context.Context, out Output) (records uint64, err error
 	group.SetLimit(l.Workers)
 	for _, t := range l.tracks {
 		group.Go(func() error {
-			differences := t.compare(read)
+			differences := t.compare(read, l.newRoom)
 			mu.Lock()
 			defer mu.Unlock()
 			wrong = append(wrong, differences...)
@@ -57,16 +56,16 @@ func (l *load) check(ctx context.Context, out Output) (records uint64, err error
 }
 
 // compare holds what was read of a room against what was sent and has not expired.
-func (t *track) compare(read map[LogName]*Tally) (wrong []error) {
+func (t *track) compare(read map[LogName]*Tally, newRoom roomMaker) (wrong []error) {
 	replicas := t.room.Replicas()
 	got, want := make([]Tally, len(replicas)), make([]Tally, len(replicas))
-	for r, replica := range replicas {
-		if tally := read[LogName{Room: t.config.Room, Replica: replica}]; tally != nil {
+	for r := range replicas {
+		if tally := read[t.logName(r)]; tally != nil {
 			got[r] = *tally
 		}
 		want[r] = t.logs[r].tally
 	}
-	t.expire(want, got)
+	t.expire(want, got, newRoom)
 	for r, replica := range replicas {
 		if got[r] != want[r] {
 			wrong = append(wrong, fmt.Errorf("replica %s of room %s: sent %+v, read %+v", replica, t.config.Room, want[r], got[r]))
@@ -77,7 +76,7 @@ func (t *track) compare(read map[LogName]*Tally) (wrong []error) {
 
 // expire takes out of what was sent the records that have expired from what was
 // read. They weren't kept, so it generates them again.
-func (t *track) expire(sent, read []Tally) {
+func (t *track) expire(sent, read []Tally, newRoom roomMaker) {
 	left := make([]history.Pos, len(sent))
 	for r := range left {
 		left[r] = min(read[r].Expired, history.Pos(sent[r].Records))
@@ -86,7 +85,7 @@ func (t *track) expire(sent, read []Tally) {
 		return
 	}
 	var content []byte
-	room, _ := sim.NewLean(t.config) // as it was made before
+	room, _ := newRoom(t.config) // as it was made before
 	room.Generate(func(r int, record *history.Record) bool {
 		if left[r] > 0 {
 			content = record.AppendContent(content[:0])

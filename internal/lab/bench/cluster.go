@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ type Cluster struct {
 	Recorders recorder.Options
 	Source    source.Source
 	Nodes     []*launch.Process // if the benchmark started them
+	// AsProduct gives events to Log.Append, after which the recorder has to make their JSON canonical.
+	AsProduct bool
 	config    *cluster.Config
 	dir       string
 	copies    int
@@ -60,13 +63,29 @@ func (c *Cluster) NewSender() (Sender, error) {
 	options := c.Recorders
 	options.Destination = uplink.Cluster(c.config, nil)
 	r, err := recorder.Open(options)
-	return recorderSender{r}, err
+	return recorderSender{r, c.AsProduct}, err
 }
 
-type recorderSender struct{ *recorder.Recorder }
+type recorderSender struct {
+	*recorder.Recorder
+	asProduct bool
+}
 
 func (s recorderSender) Log(name LogName, members []string) (Log, error) {
-	return s.Recorder.Log(name.Room, name.Replica, members...)
+	log, err := s.Recorder.Log(name.Room, name.Replica, members...)
+	if s.asProduct {
+		return productLog{log}, err
+	}
+	return log, err
+}
+
+type productLog struct{ *recorder.Log }
+
+func (l productLog) AppendRecord(r *history.Record) error {
+	if r.Kind != history.Event {
+		return l.Log.AppendRecord(r)
+	}
+	return l.Append(&recorder.Event{Pos: r.Pos, ID: r.ID, Parents: r.Parents, Payload: r.Payload, Changes: r.Changes, Time: time.Unix(0, r.Time)})
 }
 
 // ReadBack implements Target.

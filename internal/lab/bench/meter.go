@@ -19,9 +19,18 @@ import (
 // Usage is what the operating system says that a group of processes has used.
 type Usage struct {
 	Processes  int
+	Cores      int           // that they may run on, summed
 	CPU        time.Duration // user and system
 	Written    int64         // bytes sent to the disk
 	PeakMemory int64         // the largest process's highest resident size
+}
+
+func (u *Usage) add(other Usage) {
+	u.Processes += other.Processes
+	u.Cores += other.Cores
+	u.CPU += other.CPU
+	u.Written += other.Written
+	u.PeakMemory = max(u.PeakMemory, other.PeakMemory)
 }
 
 // since returns what was used after an earlier reading.
@@ -117,9 +126,7 @@ func usageOf(pids []int) Usage {
 		if statErr != nil || statusErr != nil {
 			continue
 		}
-		usage.Processes++
-		usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
-		usage.PeakMemory = max(usage.PeakMemory, int64(status.VmHWM))
+		usage.add(Usage{Processes: 1, Cores: len(status.CpusAllowedList), CPU: time.Duration(stat.CPUTime() * float64(time.Second)), PeakMemory: int64(status.VmHWM)})
 		if io, err := process.IO(); err == nil { // some kernels don't count it
 			usage.Written += int64(io.WriteBytes)
 		}

@@ -73,7 +73,8 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	out.heading("Room %s (%s): %d events on %d replicas, a state of %s MB, %d faults",
 		big.Name, strings.Join(append([]string{big.Shape}, big.With...), ", "), big.Events, big.Replicas, megabytes(facts.StateBytes), len(facts.Splits))
 	capture.print(out)
-	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(facts)); err != nil {
+	_, err = printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies())
+	if err := errors.Join(err, saved(facts)); err != nil {
 		return err
 	}
 	return r.runLive(ctx)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -63,4 +64,38 @@ func (t *Tally) expire(pos history.Pos, content []byte) {
 	var gone Tally
 	gone.Add(pos, content)
 	t.Expired, t.Records, t.Digest = pos, t.Records-1, t.Digest-gone.Digest
+}
+
+// PackedTarget is a Target that also takes shipments which are made ahead of their time.
+// Sending those costs next to nothing, so one machine can offer more than its recorders could.
+type PackedTarget interface {
+	// Pace says how far apart a sender's shipments are, and how many may be under way.
+	Pace() (interval time.Duration, window int)
+	// NewShipper stands for one server of the product, which has these logs.
+	NewShipper(logs []PackedLog) (Shipper, error)
+}
+
+// Shipper makes and sends one server's shipments.
+type Shipper interface {
+	Open(context.Context) error
+	// Pack makes the next shipment, while earlier ones may be under way. It keeps nothing of the runs.
+	Pack([]PackedRun) (Shipment, error)
+	// Close takes the last position that was sent of each log.
+	Close(ctx context.Context, ends []history.Pos) error
+}
+
+// Shipment sends some runs, and returns once they are saved. It reports whether no node was passed over.
+type Shipment func(context.Context) (toAll bool, err error)
+
+// PackedLog is one of a Shipper's logs.
+type PackedLog struct {
+	LogName
+	Members []string
+}
+
+// PackedRun is a log's next records, as history.Record.AppendContent writes them.
+type PackedRun struct {
+	Log      int // its place among the Shipper's
+	First    history.Pos
+	Contents [][]byte
 }

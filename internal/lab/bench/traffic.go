@@ -28,12 +28,22 @@ type Traffic struct {
 	Small    bool    // payloads of about 48 bytes, not 20-200 with a tail to 1 MB
 	Seed     uint64
 
+	Payloads string        // by default the generator's
+	Trace    string        // the file that keystrokes come from
+	Surge    float64       // unless zero, the rate during Duration
+	Ahead    time.Duration // unless zero, so much is packed before the start, and no recorders are used
+
 	// This process offers one of so many equal shares, counted from 0.
 	Shard, Shards int
 	Workers       int // goroutines that generate it
 
 	WarmUp, Duration time.Duration
+
+	flatOutRate float64 // takes the place of peakRate in a load that is scaled
 }
+
+// peakRate is today's peak, in records a second.
+const peakRate = 1_250_000
 
 // AddFlags sets the defaults, which are today's peak but for the rate, and lets flags change them.
 func (t *Traffic) AddFlags(flags *pflag.FlagSet) {
@@ -60,13 +70,25 @@ func (t *Traffic) validate() error {
 		return errors.New("each shard needs a sender and a room")
 	case t.Workers < 1 || len(t.Replicas) == 0 || !(t.Rate >= 0) || t.Duration <= 0:
 		return errors.New("the workers, replicas, rate and duration must be positive")
+	case t.Ahead < 0 || t.Ahead > time.Hour:
+		return errors.New("--ahead must lie between 0 and an hour")
+	case t.Surge != 0 && !(t.Rate > 0 && t.Surge > t.Rate):
+		return errors.New("--surge needs a lower --rate to go back to")
 	}
 	return nil
 }
 
 // simulatedRate is the rate by the rooms' clock, which decides how concurrent
 // their events are. A load that runs flat out is today's peak, sped up.
-func (t *Traffic) simulatedRate() float64 { return cmp.Or(t.Rate, 1_250_000) }
+func (t *Traffic) simulatedRate() float64 { return cmp.Or(t.Rate, t.flatOutRate, peakRate) }
+
+// speed is how much faster the rooms' clock runs during Duration.
+func (t *Traffic) speed() float64 {
+	if t.Surge == 0 {
+		return 1
+	}
+	return t.Surge / t.Rate
+}
 
 // rooms returns this shard's rooms, busiest first.
 func (t *Traffic) rooms(start time.Time) []sim.Config {
