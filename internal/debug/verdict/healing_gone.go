@@ -103,12 +103,29 @@ func (f *findings) clearByDescent(e *end, found *finding) bool {
 		return false
 	}
 	return f.placed(e, found) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		if !s.incident.Healed() {
+		if f.mayHaveCopiedUnseen(e, s) {
+			return true
+		} else if !s.incident.Healed() {
 			return f.endsDamaged(e, found, s) || f.stillOpposed(e, found, s)
 		}
 		wasWrong := func(side int) bool { return s.side != 1-side && f.holds(e, s.incident, side) }
 		return (wasWrong(0) || wasWrong(1)) && f.matchMayDeceive(s)
 	})
+}
+
+// mayHaveCopiedUnseen reports whether a lineage may hold a drift without the record that showed it:
+// it forks off between the key's two records, and one of its hashes shows a change with no key.
+func (f *findings) mayHaveCopiedUnseen(e *end, s sighting) bool {
+	if s.Kind != judge.Drift || len(s.Keys) == 0 || len(f.hidden) == 0 || e.life.Through(e.pos, s.Shown()) {
+		return false
+	}
+	for life := e.life; life.Source != nil; life = life.Source {
+		if f.leadsTo(life.From, s.Shown()) {
+			inherited := func(check *finding) bool { return e.life.Through(e.pos, check.Shown()) }
+			return !f.leadsTo(life.From, s.Left) && slices.ContainsFunc(f.hidden, inherited)
+		}
+	}
+	return false
 }
 
 // stillOpposed reports whether a lineage on a sighting's wrong side still differs by it from one in use that has the same events.
@@ -173,6 +190,9 @@ func (f *findings) clearByState(e *end, found *finding) bool {
 	if slices.ContainsFunc(others, func(other *end) bool { return f.mayDifferBy(keys, e, other) }) {
 		return false
 	}
+	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.mayHaveCopiedUnseen(e, s) }) { // its records of the key may be stale
+		return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !f.endEqual(e, other) })
+	}
 	unseen := func(key string) bool { return !f.ownValue(e, key).Known }
 	uncompared := func(s sighting) bool {
 		if len(s.Keys) == 0 && f.unhashed(e) { // only a hash could show it
@@ -219,9 +239,15 @@ func (f *findings) endEqual(x, y *end) bool {
 		if f.equalEnds == nil {
 			f.equalEnds = map[[2]*end]bool{}
 		}
-		f.equalEnds[pair] = !f.parted(x, y) && f.hashesCompared(x, y) && f.hashesEndEqual(pair)
+		f.equalEnds[pair] = !f.parted(x, y) && f.hashesCompared(x, y) && f.hashesEndEqual(pair) && f.lastWordsAgree(x, y)
 	}
 	return f.equalEnds[pair]
+}
+
+// lastWordsAgree reports whether two lineages' own last records bear out the judge's silence.
+func (f *findings) lastWordsAgree(x, y *end) bool {
+	difference, err := f.lastDifference(x, y)
+	return err == nil && difference == "" // nothing unread heals
 }
 
 // level reports whether two lineages, whose cuts are known, end with the same events.

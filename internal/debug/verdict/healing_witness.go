@@ -43,16 +43,57 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case f.damageIsAssumed(s):
+	case f.damageIsAssumed(s), f.lastsOnlyByALink(found, s):
 		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
 		return true
-	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident):
+	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident), f.hashesMayMissADrift(s):
 		return true
 	}
 	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
+}
+
+// lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.
+// That replica may have come to the same state by itself, once the damage was overwritten.
+func (f *findings) lastsOnlyByALink(found *finding, s sighting) bool {
+	linked := func(side int) bool {
+		origin := f.extent.At(s.At[side])
+		for life := f.extent.At(s.incident.Sides[side]); life != nil && life != origin; life = life.Source {
+			if life.Inferred && life.Source != nil && !life.Restarts() {
+				return true
+			}
+		}
+		return false
+	}
+	healed := func(other sighting) bool { return other.incident.Healed() }
+	if !slices.ContainsFunc(s.unhealedSides(), linked) || !slices.ContainsFunc(found.sightings, healed) {
+		return false
+	}
+	isAnother := func(split *judge.Split) bool { return f.bySplit[split] != found }
+	hasAnother := func(i *judge.Incident) bool {
+		return i.Sides == s.incident.Sides && slices.ContainsFunc(i.Splits, isAnother)
+	}
+	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(f.damagers(key), hasAnother) })
+}
+
+// hashesMayMissADrift reports whether running hashes may stay apart though the states are equal. Past a snapshot
+// of unknown source they take the value that an event first finds for the snapshot's, though it may have drifted since.
+func (f *findings) hashesMayMissADrift(s sighting) bool {
+	switch s.Kind {
+	case judge.UnequalStart: // the keys that were found don't add up to the difference
+		return slices.ContainsFunc(s.incident.Splits, func(part *judge.Split) bool { return len(part.Keys) > 0 })
+	case judge.Drift: // the other side may have drifted alike, and found the same
+		start := unknownStart(f.extent.At(s.Shown()))
+		if start == nil || !start.Restored() || start.Source != nil {
+			return false
+		}
+		other := s.incident.Sides[1-s.Side]
+		return !f.extent.At(other).Through(other.Pos, start.Begins)
+	default:
+		return false
+	}
 }
 
 // damageIsAssumed reports whether two records of an event differ only on keys that one side has never given since a snapshot of unknown source.
