@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -72,7 +73,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, form := range []string{"event", "record"} {
 		for _, count := range []int{1, 750} {
 			b.Run(fmt.Sprintf("%s/logs=%d", form, count), func(b *testing.B) {
-				rec, logs := openLogs(b, recorder.Options{Destination: uplink.Single("sink", new(sink))}, count)
+				rec, logs := openLogs(b, uplink.Single("sink", new(sink)), count)
 				records, start, cpu := samples(), time.Now(), cpuTime()
 				b.ReportAllocs()
 				for n := 0; b.Loop(); n++ {
@@ -104,9 +105,8 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-func openLogs(b testing.TB, options recorder.Options, count int) (*recorder.Recorder, []*recorder.Log) {
-	options.Spool = b.TempDir()
-	rec, err := recorder.Open(options)
+func openLogs(b testing.TB, to uplink.Destination, count int) (*recorder.Recorder, []*recorder.Log) {
+	rec, err := hook.Open(to, recorder.Options{Spool: b.TempDir()})
 	logs := make([]*recorder.Log, count)
 	for i := 0; i < count && err == nil; i++ {
 		logs[i], err = rec.Log(fmt.Sprint("room-", i), "a")

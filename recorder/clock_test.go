@@ -9,6 +9,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -26,7 +27,7 @@ func TestTheSpoolKeepsWhatARecorderHasLearntOfItsClock(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		began, slow := time.Now(), func() time.Time { return time.Now().Add(-time.Hour) }
 		w.set(down, w.Map().Nodes...)
-		rec := Must(recorder.Open(recorder.Options{Destination: timekeepers{w.model}, Spool: w.spool, Now: slow}))
+		rec := Must(hook.Open(timekeepers{w.model}, recorder.Options{Spool: w.spool, Now: slow}))
 		w.must(errors.Join(w.write(rec, "r", 1, 1).Close(), w.write(rec, "r", 2, 2).Close()))
 		time.Sleep(time.Second)
 		w.set(healthy, w.Map().Nodes...)

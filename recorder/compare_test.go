@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/recorder"
 )
 
@@ -100,7 +101,7 @@ func TestLiveInputGoesOnAtTheRestoreAfterAConflict(t *testing.T) {
 		for killAfter := range 5 { // the last is no kill
 			t.Run(fmt.Sprint(pause, killAfter), func(t *testing.T) {
 				inWorld(t, 3, func(w *world) {
-					rec := w.start(recorder.Options{Input: hook.Live})
+					rec := w.startFor(pump.Live, recorder.Options{})
 					w.must(w.write(rec, "r", 1, 5).Close())
 					log := w.open(rec, "r")
 					w.must(errors.Join(log.Append(changed(5)), log.Append(event(6))))
@@ -138,7 +139,7 @@ func (s strict) Call(ctx context.Context, node string, method wire.Method, body 
 func TestManyLongNumbersCanBeGivenAgain(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		for range 2 {
-			rec := Must(recorder.Open(recorder.Options{Destination: strict{model: w.model}, Spool: w.spool}))
+			rec := Must(hook.Open(strict{model: w.model}, recorder.Options{Spool: w.spool}))
 			log := w.open(rec, "r")
 			for n := 1; n <= protocol.MaxDigests; n++ {
 				w.must(log.Append(&recorder.Event{Pos: history.Pos(n), ID: event(n).ID, Payload: []byte("18446744073709551615")}))
@@ -150,10 +151,10 @@ func TestManyLongNumbersCanBeGivenAgain(t *testing.T) {
 
 func TestCallsThatAreTooLargeAreHalved(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		rec := Must(recorder.Open(recorder.Options{Spool: w.spool, Destination: strict{w.model, func(method wire.Method, body []byte) bool {
+		rec := Must(hook.Open(strict{w.model, func(method wire.Method, body []byte) bool {
 			var request protocol.OpenRequest
 			return method != protocol.Open.Method || protocol.Decode(body, &request) == nil && len(request.Logs) <= 3 && !holdsRoom(request, "huge")
-		}}}))
+		}}, recorder.Options{Spool: w.spool}))
 		for n := range 20 {
 			w.write(rec, fmt.Sprint(n), 1, 1)
 		}

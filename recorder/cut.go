@@ -1,6 +1,9 @@
 package recorder
 
-import "example.com/splitpoint/history"
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/send/pump"
+)
 
 // Hole is some of an origin's events, from First to Last inclusive, that a state lacks.
 type Hole struct {
@@ -20,11 +23,11 @@ func (s *State) encodeCut() ([]byte, error) {
 		return cut.Bytes(), nil
 	}
 	if s.Cut == nil {
-		return nil, invalid("its Except needs a Cut")
+		return nil, pump.Invalid("its Except needs a Cut")
 	}
 	for _, h := range s.Except {
-		if h.First < 1 || h.First > h.Last || !validID(history.ID{Origin: h.Origin, Seq: h.Last}) {
-			return nil, invalid("its Except has %.80q from %d to %d: want an origin in UTF-8, and 1 <= First <= Last", h.Origin, h.First, h.Last)
+		if h.First < 1 || h.First > h.Last || !pump.ValidID(history.ID{Origin: h.Origin, Seq: h.Last}) {
+			return nil, pump.Invalid("its Except has %.80q from %d to %d: want an origin in UTF-8, and 1 <= First <= Last", h.Origin, h.First, h.Last)
 		}
 	}
 	return cut.Without(unite(cut.Origins(), s.Except)).Bytes(), nil

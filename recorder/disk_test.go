@@ -12,6 +12,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -21,7 +22,7 @@ var mounts = flag.Bool("mounts", false, "also test on file systems of the test's
 // recordThrough records while its spool's disk is harmed, and collects garbage, which
 // waits for any thread that is stuck in a page fault. It must save every record.
 func recordThrough(t *testing.T, dir string, harm func()) {
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single("sink", new(sink)), Spool: dir}))
+	rec := Must(hook.Open(uplink.Single("sink", new(sink)), recorder.Options{Spool: dir}))
 	log := Must(rec.Log("before", "a"))
 	Check(log.Append(event(1)))
 	Check(rec.Flush(t.Context()))
@@ -97,7 +98,7 @@ func TestTheHostDoesNotWaitForAFrozenDisk(t *testing.T) {
 
 func TestTheHostClosesItsRecorderOnAFrozenDisk(t *testing.T) {
 	dir := mountBtrfs(t)
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single("sink", new(sink)), Spool: dir}))
+	rec := Must(hook.Open(uplink.Single("sink", new(sink)), recorder.Options{Spool: dir}))
 	log := Must(rec.Log("r", "a"))
 	thaw := freeze(t, dir)
 	Check(log.Append(event(1)))
@@ -116,7 +117,7 @@ func TestTheHostClosesItsRecorderOnAFrozenDisk(t *testing.T) {
 func TestTheHostStartsAndIsKilledOnAFrozenDisk(t *testing.T) {
 	const variable = "SPLITPOINT_TEST_SPOOL"
 	if dir := os.Getenv(variable); dir != "" {
-		log := Must(Must(recorder.Open(recorder.Options{Destination: newModel(3), Spool: dir})).Log("r", "a"))
+		log := Must(Must(hook.Open(newModel(3), recorder.Options{Spool: dir})).Log("r", "a"))
 		for n := 1; n <= 20_000; n++ {
 			Check(log.Append(event(n)))
 		}
@@ -132,7 +133,7 @@ func TestTheHostStartsAndIsKilledOnAFrozenDisk(t *testing.T) {
 	Must(appended.Read(make([]byte, 1)))
 	Check(server.Process.Kill())
 	nodes := newModel(3)
-	rec := Must(recorder.Open(recorder.Options{Destination: nodes, Spool: dir + "/spool"}))
+	rec := Must(hook.Open(nodes, recorder.Options{Spool: dir + "/spool"}))
 	for range 100 {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		Equal(t, "a flush tells of its deadline", errors.Is(rec.Flush(ctx), context.DeadlineExceeded), true)
@@ -146,11 +147,11 @@ func TestTheHostStartsAndIsKilledOnAFrozenDisk(t *testing.T) {
 
 func TestTheHostSavesWhileItsDiskIsFrozenFromTheStart(t *testing.T) {
 	dir, nodes := mountBtrfs(t), newModel(3)
-	dead := Must(recorder.Open(recorder.Options{Destination: frozen{nodes, nil}, Spool: dir}))
+	dead := Must(hook.Open(frozen{nodes, nil}, recorder.Options{Spool: dir}))
 	Check(Must(dead.Log("r", "a")).Append(event(1)))
 	crash(dead)
 	thaw := freeze(t, dir)
-	rec := Must(recorder.Open(recorder.Options{Destination: nodes, Spool: dir}))
+	rec := Must(hook.Open(nodes, recorder.Options{Spool: dir}))
 	log := Must(rec.Log("r", "a"))
 	for Check(log.Append(event(2))); log.Saved() < 2; {
 		time.Sleep(10 * time.Millisecond)

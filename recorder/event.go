@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/send/pump"
 )
 
 // Event is an event that a replica has applied. JSON may have any spelling.
@@ -65,8 +66,8 @@ type WholeState struct {
 func HashState(values iter.Seq2[string, []byte]) (hash history.StateHash, err error) {
 	var canonical []byte
 	for key, value := range values {
-		if canonical, err = appendValue(canonical[:0], value, canon.Append); err != nil {
-			return hash, invalid("the value of %.80q: %v", key, err)
+		if canonical, err = pump.AppendValue(canonical[:0], value, canon.Append); err != nil {
+			return hash, pump.Invalid("the value of %.80q: %v", key, err)
 		}
 		hash = hash.Add(history.KeyHash(key, canonical))
 	}

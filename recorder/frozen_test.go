@@ -9,6 +9,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -26,7 +27,7 @@ func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC))) // the day after
 		packed := Must(os.ReadFile("testdata/cfadaba.spool.gz"))
 		w.must(os.WriteFile(w.spool+"/old.spool", Must(io.ReadAll(Must(gzip.NewReader(bytes.NewReader(packed))))), 0o600))
-		rec := Must(recorder.Open(recorder.Options{Spool: w.spool, Destination: namedModel{w.model, "cd74e43edc8adba9eddd3624bf4bf8a169e05a22"}}))
+		rec := Must(hook.Open(namedModel{w.model, "cd74e43edc8adba9eddd3624bf4bf8a169e05a22"}, recorder.Options{Spool: w.spool}))
 		w.must(rec.Close(w.soon()))
 		time.Sleep(time.Minute)
 

@@ -19,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -77,7 +78,7 @@ func TestLargeRecordsWaitInTheSpool(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	synctest.Test(t, func(t *testing.T) {
 		nodes := &slowNodes{m: newModel(3).Map(), delay: func(string) time.Duration { return time.Minute }}
-		rec, logs := openLogs(t, recorder.Options{Destination: nodes}, 24)
+		rec, logs := openLogs(t, nodes, 24)
 		payload := []byte(`"` + strings.Repeat("x", 8<<20) + `"`)
 		runtime.GC()
 		before := liveHeap()
@@ -180,7 +181,7 @@ func (f far) Call(ctx context.Context, node string, method wire.Method, body []b
 func TestADrainingNodeGetsRecordsOnlyWhenHomesFail(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.m.Nodes[3].State = cluster.Draining
-		rec := Must(recorder.Open(recorder.Options{Destination: far{w.model, w.m.Nodes[:2]}, Spool: w.spool}))
+		rec := Must(hook.Open(far{w.model, w.m.Nodes[:2]}, recorder.Options{Spool: w.spool}))
 		defer crash(rec)
 		w.longestWait(rec, "room", 0)
 		Equal(w.T, "strays", w.strays(), 0)

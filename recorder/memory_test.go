@@ -74,7 +74,7 @@ func TestMemoryIsBounded(t *testing.T) {
 				}}
 				runtime.GC() // the second collection empties the pools
 				before, peak := liveHeap(), 0
-				rec, logs := openLogs(t, recorder.Options{Destination: nodes}, 750)
+				rec, logs := openLogs(t, nodes, 750)
 				serve(t, logs, func(second int) {
 					nodes.cut.Store(c.cut && second >= 2 && second < 50)
 					peak = max(peak, liveHeap()-before)

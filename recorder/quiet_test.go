@@ -14,7 +14,7 @@ func BenchmarkQuietLogs(b *testing.B) {
 	const servers, logsEach, perTick, tick = 40, 750, 1000, 10 * time.Millisecond
 	var logs []*recorder.Log
 	for range servers {
-		rec, opened := openLogs(b, recorder.Options{Destination: compressing{uplink.Single("sink", new(sink))}}, logsEach)
+		rec, opened := openLogs(b, compressing{uplink.Single("sink", new(sink))}, logsEach)
 		b.Cleanup(func() { crash(rec) })
 		if logs = append(logs, opened...); rec.Flush(b.Context()) != nil {
 			b.Fatal("the logs didn't open")

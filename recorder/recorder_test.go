@@ -24,6 +24,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/recorder"
 )
 
@@ -46,7 +47,12 @@ func inWorld(t *testing.T, nodes int, test func(*world)) {
 
 func (w *world) start(options recorder.Options) *recorder.Recorder {
 	w.Helper()
-	if options.Destination = w.model; options.Spool == "" {
+	return w.startFor(pump.Host, options)
+}
+
+func (w *world) startFor(input pump.Input, options recorder.Options) *recorder.Recorder {
+	w.Helper()
+	if options.Spool == "" {
 		options.Spool = w.spool
 	}
 	if options.OnWarning == nil {
@@ -59,13 +65,13 @@ func (w *world) start(options recorder.Options) *recorder.Recorder {
 		r := w.logs[protocol.LogID{Room: l.Room(), Replica: l.Replica()}].records[pos]
 		w.require(r != nil && len(r.holders) >= 2, "%s: %d was acknowledged too soon", l.Room(), pos)
 	}
-	rec, err := recorder.Open(options)
+	rec, err := hook.OpenFor(input, w.model, options)
 	w.must(err)
 	w.Cleanup(func() { crash(rec) })
 	return rec
 }
 
-func crash(rec *recorder.Recorder) { _ = rec.Stop(hook.Killed) }
+func crash(rec *recorder.Recorder) { hook.Kill(rec) }
 
 func (w *world) must(err error) {
 	w.Helper()
@@ -186,7 +192,7 @@ func TestPositionsGivenAgain(t *testing.T) {
 		other := event(7)
 		other.Payload = []byte("0")
 		for want, e := range map[error]*recorder.Event{recorder.ErrConflict: other, recorder.ErrInGap: event(15)} {
-			rec = w.start(recorder.Options{Input: hook.Complete})
+			rec = w.startFor(pump.Complete, recorder.Options{})
 			log := w.write(rec, "r", 5, 6)
 			w.must(errors.Join(log.Append(e), log.Append(event(23))))
 			var failure *recorder.Error
@@ -311,7 +317,7 @@ func TestARecorderFrozenInRecoveryHoldsUpNobody(t *testing.T) {
 			w.set(healthy, w.Map().Nodes...)
 
 			thaw := make(chan struct{})
-			adopter, err := recorder.Open(recorder.Options{Destination: frozen{w.model, thaw}, Spool: w.spool})
+			adopter, err := hook.Open(frozen{w.model, thaw}, recorder.Options{Spool: w.spool})
 			w.must(err)
 			defer crash(adopter)
 			synctest.Wait()
@@ -346,7 +352,7 @@ func TestABorrowerThatDiesLosesNothing(t *testing.T) {
 			crash(rec)
 			w.set(healthy, w.Map().Nodes...)
 			thaw := make(chan struct{})
-			lender, err := recorder.Open(recorder.Options{Destination: frozen{w.model, thaw}, Spool: w.spool})
+			lender, err := hook.Open(frozen{w.model, thaw}, recorder.Options{Spool: w.spool})
 			w.must(err)
 			synctest.Wait()
 
@@ -558,7 +564,7 @@ func TestManyOpensAtOnceAreNotAskedOfEveryNode(t *testing.T) {
 		to, logs := laborious{w.model, new(atomic.Int64)}, 3*protocol.MaxBatch
 		release := make(chan struct{})
 		// The pump is held in a callback, so that its next round has all the logs.
-		rec, err := recorder.Open(recorder.Options{Destination: to, Spool: w.spool, OnSaved: func(*recorder.Log, history.Pos) { <-release }})
+		rec, err := hook.Open(to, recorder.Options{Spool: w.spool, OnSaved: func(*recorder.Log, history.Pos) { <-release }})
 		w.must(err)
 		w.write(rec, "first", 1, 1)
 		time.Sleep(10 * time.Second)

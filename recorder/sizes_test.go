@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/recorder"
 )
 
@@ -18,7 +18,7 @@ func TestRecordsOfAnySizeAreWrittenComparedAndDropped(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, 3, func(w *world) {
 				random, sizes := rand.New(rand.NewPCG(seed, 0)), map[int]int{}
-				rec := w.start(recorder.Options{Input: hook.Live})
+				rec := w.startFor(pump.Live, recorder.Options{})
 				give := func(from, to int) *recorder.Log {
 					log := w.open(rec, "r")
 					for n := from; n <= to; n++ {

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -130,7 +131,7 @@ func (q *queueing) Call(ctx context.Context, node string, method wire.Method, bo
 func TestTheSlowestNodeIsSparedUntilItIsNeeded(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		nodes := &queueing{model: w.model, turn: make(chan struct{}, 1)}
-		rec, err := recorder.Open(recorder.Options{Destination: nodes, Spool: w.spool})
+		rec, err := hook.Open(nodes, recorder.Options{Spool: w.spool})
 		w.must(err)
 		defer crash(rec)
 		for round := range 20 {
@@ -196,7 +197,7 @@ func (c *counting) Call(ctx context.Context, node string, method wire.Method, bo
 
 func (w *world) startCounting() (*recorder.Recorder, *counting) {
 	nodes := &counting{model: w.model}
-	rec, err := recorder.Open(recorder.Options{Destination: nodes, Spool: w.spool})
+	rec, err := hook.Open(nodes, recorder.Options{Spool: w.spool})
 	w.must(err)
 	return rec, nodes
 }

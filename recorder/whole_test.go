@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -130,7 +131,7 @@ func TestRunsThatWereTakenOverOutliveFurtherKills(t *testing.T) {
 
 func TestASpoolWhoseOwnerIsStillDyingIsSent(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		dying := Must(recorder.Open(recorder.Options{Destination: frozen{w.model, make(chan struct{})}, Spool: w.spool}))
+		dying := Must(hook.Open(frozen{w.model, make(chan struct{})}, recorder.Options{Spool: w.spool}))
 		w.must(errors.Join(w.open(dying, "r").Append(counted(1)), w.open(dying, "r").Append(counted(2))))
 		time.Sleep(time.Second)
 		rec := w.start(recorder.Options{})
@@ -183,7 +184,7 @@ func (r *reborn) Call(ctx context.Context, node string, method wire.Method, body
 func TestLogsThatAllNodesHaveLostPartOfAreNotWhole(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		nodes := &reborn{model: w.model}
-		rec := Must(recorder.Open(recorder.Options{Destination: nodes, Spool: w.spool}))
+		rec := Must(hook.Open(nodes, recorder.Options{Spool: w.spool}))
 		defer crash(rec)
 		rooms, backup := []string{"idle", "grown", "closed since"}, map[*modelRun]modelRun{}
 		for _, room := range rooms {

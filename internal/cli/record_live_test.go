@@ -12,6 +12,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/folder"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -26,7 +27,7 @@ func (c capture) pipe(input string) string {
 
 func TestARepeatDoesNotClearADoubt(t *testing.T) {
 	writer := Must(folder.OpenWriter(t.Context(), t.TempDir()))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single(writer.ID(), writer), Spool: t.TempDir()}))
+	rec := Must(hook.Open(uplink.Single(writer.ID(), writer), recorder.Options{Spool: t.TempDir()}))
 	defer rec.Close(t.Context())
 	f := &feeder{live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
 	f.in = newInput(io.MultiReader(strings.NewReader(likes(1, 5)+"{\n"), readerFunc(func() {

@@ -12,6 +12,8 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -75,8 +77,8 @@ func (s *simulation) record(ctx context.Context, to *sourceFlags, spool string) 
 	return recordTo(ctx, to, recorder.Options{Spool: spool, WaitWhenFull: true}, s.recordWith)
 }
 
-func (s *simulation) recordWith(ctx context.Context, options recorder.Options) error {
-	rec, err := recorder.Open(options)
+func (s *simulation) recordWith(ctx context.Context, to uplink.Destination, options recorder.Options) error {
+	rec, err := hook.Open(to, options)
 	if err != nil {
 		return err
 	}

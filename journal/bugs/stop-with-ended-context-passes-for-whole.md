@@ -6,7 +6,7 @@
 
 **Cause:** The tests used that call as their kill, so it left the spool as one does.
 
-**Fix:** The spool states each run's ending. Tests kill with `hook.Killed`. A recorder that is stopping also vouches for nothing more.
+**Fix:** The spool states each run's ending. Tests kill with `hook.Kill`. A recorder that is stopping also vouches for nothing more.
 
 **Test:** `TestStopWithAnEndedContextLeavesLogsUnclosed` in `recorder`. `TestAStoppingRecorderVouchesForNothing` has the vouches.
 

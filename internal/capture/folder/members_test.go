@@ -5,6 +5,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/folder"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -12,7 +13,7 @@ import (
 func TestALaterListOfMembersReplacesTheEarlier(t *testing.T) {
 	dir, ctx := t.TempDir(), t.Context()
 	w := Must(folder.OpenWriter(ctx, dir))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single(w.ID(), w), Spool: t.TempDir()}))
+	rec := Must(hook.Open(uplink.Single(w.ID(), w), recorder.Options{Spool: t.TempDir()}))
 	for _, members := range [][]string{{"a", "b", "c"}, {"a", "b"}, {"a", "d"}} {
 		Must(rec.Log("r", "a", members...))
 		Check(rec.Flush(ctx))

@@ -38,7 +38,7 @@ func TestALateTailTakesItsPlaceInAFolder(t *testing.T) {
 		dir, oldSpool, ctx := t.TempDir(), t.TempDir(), t.Context()
 		start := func(takes context.Context, spool string) *recorder.Recorder {
 			w := Must(folder.OpenWriter(ctx, dir))
-			return Must(recorder.Open(recorder.Options{Destination: uplink.Single(w.ID(), stuck{w, takes}), Spool: spool}))
+			return Must(hook.Open(uplink.Single(w.ID(), stuck{w, takes}), recorder.Options{Spool: spool}))
 		}
 		give := func(rec *recorder.Recorder, origin string, first uint64, pos history.Pos) {
 			for i := range uint64(2) {
@@ -55,7 +55,7 @@ func TestALateTailTakesItsPlaceInAFolder(t *testing.T) {
 		Check(old.Flush(ctx))
 		die()
 		give(old, "x", 3, 3)
-		_ = old.Stop(hook.Killed)
+		hook.Kill(old)
 
 		next := start(ctx, t.TempDir())
 		Must(next.Log("r", "a", "a", "b"))

@@ -9,6 +9,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/folder"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -24,7 +25,7 @@ func firstRelease(t *testing.T) (dir string) {
 
 func recordIn(t *testing.T, dir, spool string, give func(*recorder.Recorder)) {
 	w := Must(folder.OpenWriter(t.Context(), dir))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single("upgrade", w), Spool: spool}))
+	rec := Must(hook.Open(uplink.Single("upgrade", w), recorder.Options{Spool: spool}))
 	give(rec)
 	Check(rec.Close(t.Context()))
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -31,7 +32,7 @@ func (r *rig) behindProxy() (next *recorder.Recorder, drop func(nodes ...string)
 		return conn, err
 	}
 	config := Must(r.admin.Authority.Issue("next", cluster.RoleRecorder, r.admin.Map))
-	next = Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, proxy), Spool: r.TempDir()}))
+	next = Must(hook.Open(uplink.Cluster(config, proxy), recorder.Options{Spool: r.TempDir()}))
 	r.Cleanup(func() { crash(next) })
 	return next, func(nodes ...string) {
 		r.cut("next", nodes...)
@@ -254,7 +255,7 @@ func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 				}
 				return conn, err
 			}
-			next := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, dial), Spool: r.TempDir()}))
+			next := Must(hook.Open(uplink.Cluster(config, dial), recorder.Options{Spool: r.TempDir()}))
 			r.Cleanup(func() { crash(next) })
 			r.unload("a", "b")
 			time.Sleep(time.Second)

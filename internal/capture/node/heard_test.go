@@ -21,6 +21,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -106,7 +107,7 @@ func TestALateParentMayBeAppliedOnARecorderThatIsCutOff(t *testing.T) {
 				r.retain(time.Hour)
 				tracking := func(name string) *recorder.Recorder {
 					config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-					rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), TrackCuts: true}))
+					rec := Must(hook.Open(uplink.Cluster(config, r.dialer(name)), recorder.Options{Spool: r.TempDir(), TrackCuts: true}))
 					r.Cleanup(func() { crash(rec) })
 					return rec
 				}

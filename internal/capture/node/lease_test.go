@@ -9,7 +9,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
-	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -23,7 +23,7 @@ func (r *rig) scoped(src source.Source) string {
 func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 	for name, fall := range map[string]func(r *rig){
 		"it is cut off":      func(r *rig) { r.recorder("next"); r.cut("next", "*") },
-		"its queue is stuck": func(r *rig) { r.queueing(hook.Host) },
+		"its queue is stuck": func(r *rig) { r.queueing(pump.Host) },
 		"it ends in an outage": func(r *rig) {
 			idle := r.recorder("idle")
 			time.Sleep(time.Second)

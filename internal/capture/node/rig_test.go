@@ -212,13 +212,13 @@ func (r *rig) recorder(name string) *recorder.Recorder { return r.recorderOn(nam
 func (r *rig) recorderOn(name, spool string) *recorder.Recorder {
 	now := func() time.Time { return time.Now().Add(r.wrongClocks[name]) }
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: spool, Now: now, CheckpointInterval: 16}))
+	rec := Must(hook.Open(uplink.Cluster(config, r.dialer(name)), recorder.Options{Spool: spool, Now: now, CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
 	synctest.Wait() // for its first vouches, or a reader at this same moment might find its logs silent
 	return rec
 }
 
-func crash(rec *recorder.Recorder) { _ = rec.Stop(hook.Killed) }
+func crash(rec *recorder.Recorder) { hook.Kill(rec) }
 
 // give appends events to replica a's log. Their payload is the writer's letter.
 func give(rec *recorder.Recorder, room string, from, to int, letter string) {

@@ -19,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -154,7 +155,7 @@ func TestRestartsWhileASpoolIsSentLeaveNoGap(t *testing.T) {
 						r.cut(name, "*")
 					}
 					config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-					heir := Must(recorder.Open(recorder.Options{Destination: slowCalls{uplink.Cluster(config, r.dialer(name))}, Spool: dir}))
+					heir := Must(hook.Open(slowCalls{uplink.Cluster(config, r.dialer(name))}, recorder.Options{Spool: dir}))
 					time.Sleep(time.Duration(35+10*(life/2%7)) * time.Millisecond)
 					crash(heir)
 				}

@@ -7,6 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -119,7 +120,7 @@ func TestAReplicaThatLoadsAnUnheardFaultIsNotBlamed(t *testing.T) {
 		withCluster(t, 3, func(r *rig) {
 			servers := r.threeHeardOfFive()
 			config := Must(r.admin.Authority.Issue("t", cluster.RoleRecorder, r.admin.Map))
-			servers['t'] = Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer("t")), Spool: r.TempDir(), TrackCuts: true}))
+			servers['t'] = Must(hook.Open(uplink.Cluster(config, r.dialer("t")), recorder.Options{Spool: r.TempDir(), TrackCuts: true}))
 			defer crash(servers['t'])
 			time.Sleep(time.Second)
 			r.cut("t", "*")

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -42,8 +43,8 @@ func (r *rig) farRecorder(name string, clockError time.Duration) *recorder.Recor
 		return far{conn}, err
 	}
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := Must(recorder.Open(recorder.Options{
-		Destination: uplink.Cluster(config, dial), Spool: r.TempDir(), Now: func() time.Time { return time.Now().Add(clockError) },
+	rec := Must(hook.Open(uplink.Cluster(config, dial), recorder.Options{
+		Spool: r.TempDir(), Now: func() time.Time { return time.Now().Add(clockError) },
 	}))
 	r.Cleanup(func() { crash(rec) })
 	return rec

@@ -24,7 +24,7 @@ import (
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
-	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -228,7 +228,7 @@ func TestARecorderThatIsKilledAsItCallsHasHungUp(t *testing.T) {
 func TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold(t *testing.T) {
 	for name, past := range map[string]func(r *rig){
 		"a proxy has closed its connections": func(r *rig) { r.loadBehindClosedConnections(r.names()...) },
-		"it has half a line":                 func(r *rig) { r.queueing(hook.Live); r.unload("a", "b"); time.Sleep(time.Minute) },
+		"it has half a line":                 func(r *rig) { r.queueing(pump.Live); r.unload("a", "b"); time.Sleep(time.Minute) },
 	} {
 		withCluster(t, 3, func(r *rig) {
 			past(r)

@@ -11,7 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
-	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -41,7 +41,7 @@ func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
 	var known []string
 	for room, afterwards := range map[string]string{"other": "agree ", "r": "misapplied on a"} {
 		withCluster(t, 3, func(r *rig) {
-			waiting, finishLine := r.queueing(hook.Live)
+			waiting, finishLine := r.queueing(pump.Live)
 			r.unload("a", "b")
 			time.Sleep(time.Minute)
 			known = append(known, r.allKnown())

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -25,7 +26,7 @@ func retainAWeek(m *cluster.Map) { m.Retention = cluster.DefaultRetention }
 // server returns a recorder that goes by its name, tracks cuts, and has vouched.
 func (r *rig) server(name, spool string) *recorder.Recorder {
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Name: name, Spool: spool, TrackCuts: true}))
+	rec := Must(hook.Open(uplink.Cluster(config, r.dialer(name)), recorder.Options{Name: name, Spool: spool, TrackCuts: true}))
 	r.Cleanup(func() { crash(rec) })
 	time.Sleep(time.Second)
 	return rec

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -134,7 +135,7 @@ func TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts(t *testing.T) {
 	withCluster(t, 5, func(r *rig) {
 		config := Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
 		to := detour{uplink.Cluster(config, r.dialer("recorder")), map[string]time.Duration{"stuck": time.Minute, "slow": time.Second}}
-		rec := Must(recorder.Open(recorder.Options{Destination: to, Spool: r.TempDir()}))
+		rec := Must(hook.Open(to, recorder.Options{Spool: r.TempDir()}))
 		defer crash(rec)
 		give(rec, "stuck", 1, 5, "x")
 		time.Sleep(2 * protocol.MaxLag)

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -60,9 +61,7 @@ func (c *Cluster) Copies() int { return c.copies }
 // NewSender opens a recorder. All share one reading of the cluster file, whose
 // placement of the rooms takes megabytes in a large cluster.
 func (c *Cluster) NewSender() (Sender, error) {
-	options := c.Recorders
-	options.Destination = uplink.Cluster(c.config, nil)
-	r, err := recorder.Open(options)
+	r, err := hook.Open(uplink.Cluster(c.config, nil), c.Recorders)
 	return recorderSender{r, c.AsProduct}, err
 }
 

@@ -136,7 +136,7 @@ func (f *fleet) operate(ctx context.Context) error {
 		}
 	}
 	if f.servers[i] = nil; !deploying {
-		_ = old.recorder.Stop(hook.Killed) // it fails as a crash does
+		hook.Kill(old.recorder)
 		old.killed.Store(true)
 	} else if err := f.stop(ctx, old); err != nil {
 		return err

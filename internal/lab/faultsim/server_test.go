@@ -62,9 +62,8 @@ func (s *server) start() {
 			f()
 		}
 	}
-	s.recorder = Must(recorder.Open(recorder.Options{
-		Destination: s.sabotage.destination(s.destination(p)),
-		Spool:       s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
+	s.recorder = Must(hook.Open(s.sabotage.destination(s.destination(p)), recorder.Options{
+		Spool: s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
 		OnSaved: func(log *recorder.Log, pos history.Pos) {
 			alive(func() {
 				p.noteSaved()
@@ -129,7 +128,7 @@ func (s *server) kill() bool {
 	}
 	s.mu.Unlock()
 	if dying != nil {
-		_ = dying.Stop(hook.Killed) // it says that the context has ended
+		hook.Kill(dying)
 	}
 	return dying != nil
 }

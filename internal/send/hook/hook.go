@@ -1,23 +1,27 @@
 // Package hook has what only splitpoint's own commands and tests may ask of a recorder.
 package hook
 
-import "context"
-
-// Input says where a recorder's records come from, which decides what becomes of a log that fails.
-type Input uint8
-
-const (
-	// Host is a server that embeds the recorder. The log ends unclosed, and the host opens it anew.
-	Host Input = iota
-	// Live is a writer that can't be told. The log drops its records up to the next restore, and goes on there.
-	Live
-	// Complete is an input that will be given again. The log ends, and is as it was found if nothing was added.
-	Complete
+import (
+	"example.com/splitpoint/internal/send/hook/slot"
+	"example.com/splitpoint/internal/send/pump"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
 )
 
-// Killed has ended. With it, Recorder.Stop leaves the spool as a killed process does.
-var Killed = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}()
+var (
+	open  = slot.Open.(func(pump.Input, uplink.Destination, recorder.Options) (*recorder.Recorder, error))
+	inner = slot.Inner.(func(*recorder.Recorder) *pump.Recorder)
+)
+
+// Open is recorder.Open with a destination, which the recorder closes. Nil stands for Options.Cluster.
+func Open(to uplink.Destination, options recorder.Options) (*recorder.Recorder, error) {
+	return open(pump.Host, to, options)
+}
+
+// OpenFor is Open for any kind of input.
+func OpenFor(input pump.Input, to uplink.Destination, options recorder.Options) (*recorder.Recorder, error) {
+	return open(input, to, options)
+}
+
+// Kill stops a recorder at once, and leaves its spool as a killed process does.
+func Kill(r *recorder.Recorder) { inner(r).Kill() }

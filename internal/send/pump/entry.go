@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"encoding/binary"
@@ -45,8 +45,8 @@ const givenShift, givenGrain = 8, 100 * time.Millisecond
 
 // An entry's flags.
 const (
-	entryCanonical = 1 << iota // the content needs no canonicalising
-	entryIfFirst               // its cut holds only if no records come before the run's
+	EntryCanonical = 1 << iota // the content needs no canonicalising
+	EntryIfFirst               // its cut holds only if no records come before the run's
 	entryCounted               // as flagCounted, since a power cut may keep an entry and lose that; older spools lack it
 )
 

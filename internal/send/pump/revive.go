@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"fmt"
@@ -91,7 +91,8 @@ func numberOf(entry []byte) uint64 {
 
 // restoreLog returns the log that a queue describes, given its newest entry if it has one.
 func restoreLog(r *Recorder, id protocol.LogID, q *spool.Queue, members []string, newest []byte) *Log {
-	l, flags := newLog(r, id, q), q.Word(wordFlags)
+	l, flags := new(Log), q.Word(wordFlags)
+	l.attach(r, id, q)
 	l.passed = q.Word(wordPassed)
 	l.intake = intake{
 		last: max(l.passed, numberOf(newest)), counted: flags&flagCounted != 0, concludes: flags&flagConcludes != 0,

@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"slices"
@@ -13,23 +13,24 @@ import (
 func checkShape(r *history.Record, size int) error {
 	switch {
 	case size > history.MaxRecordBytes:
-		return invalid("its %d bytes are past the limit of %d", size, history.MaxRecordBytes)
+		return Invalid("its %d bytes are past the limit of %d", size, history.MaxRecordBytes)
 	case r.Kind > history.Check || (r.Kind != history.Event && r.Extra == nil):
-		return invalid("it is of no known kind")
-	case r.Kind == history.Event && !validID(r.ID):
-		return invalid("its id needs an origin in UTF-8, and a number from 1")
+		return Invalid("it is of no known kind")
+	case r.Kind == history.Event && !ValidID(r.ID):
+		return Invalid("its id needs an origin in UTF-8, and a number from 1")
 	case r.Extra != nil && (!utf8.ValidString(r.Extra.Build) || !utf8.ValidString(r.Extra.OwnHash)):
-		return invalid("its build or its own hash is not UTF-8")
+		return Invalid("its build or its own hash is not UTF-8")
 	}
 	for _, parent := range r.Parents {
-		if !validID(parent) {
-			return invalid("each parent needs an origin in UTF-8, and a number from 1")
+		if !ValidID(parent) {
+			return Invalid("each parent needs an origin in UTF-8, and a number from 1")
 		}
 	}
 	return nil
 }
 
-func validID(id history.ID) bool {
+// ValidID reports whether a record may have the id.
+func ValidID(id history.ID) bool {
 	return validName(id.Origin) && id.Seq >= 1 && id.Seq <= history.MaxPos
 }
 
@@ -56,7 +57,7 @@ func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
 	for i := range r.Changes {
 		change := &r.Changes[i]
 		if !utf8.ValidString(change.Key) || (i > 0 && change.Key == r.Changes[i-1].Key) {
-			return invalid("the key %.80q is listed twice, or is not UTF-8", change.Key)
+			return Invalid("the key %.80q is listed twice, or is not UTF-8", change.Key)
 		}
 		change.Before, change.After = c.value(change.Key, change.Before), c.value(change.Key, change.After)
 	}
@@ -94,8 +95,8 @@ var null = []byte("null")
 func (c *canonicaliser) value(name string, src []byte) []byte {
 	start := len(c.values)
 	var err error
-	if c.values, err = appendValue(c.values, src, c.append); err != nil {
-		c.err = invalid("the JSON of %.80q: %v", name, err)
+	if c.values, err = AppendValue(c.values, src, c.append); err != nil {
+		c.err = Invalid("the JSON of %.80q: %v", name, err)
 	}
 	if len(c.values) == start {
 		return nil
@@ -103,8 +104,8 @@ func (c *canonicaliser) value(name string, src []byte) []byte {
 	return c.values[start:]
 }
 
-// appendValue adds nothing for null, or for nothing.
-func appendValue(dst, src []byte, appendCanonical func(dst, src []byte) ([]byte, error)) ([]byte, error) {
+// AppendValue adds nothing for null, or for nothing.
+func AppendValue(dst, src []byte, appendCanonical func(dst, src []byte) ([]byte, error)) ([]byte, error) {
 	if len(src) == 0 {
 		return dst, nil
 	}

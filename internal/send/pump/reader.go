@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"fmt"
@@ -103,10 +103,10 @@ func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 	content, err := r.canonical(pos, e, w.epoch)
 	if err == nil && r.record.Kind == history.Event && pos > w.progress.Pos {
 		if full := w.progress.Cut.CheckLimits(); full != nil {
-			err = invalid("%v", full)
+			err = Invalid("%v", full)
 		}
 	}
-	if e.flags&entryIfFirst != 0 && w.after > 0 {
+	if e.flags&EntryIfFirst != 0 && w.after > 0 {
 		err = fmt.Errorf("%w: %w", ErrInvalid, ErrNoCut) // the gap keeps a verdict from resting on the snapshot
 	}
 	if err != nil {
@@ -121,20 +121,20 @@ func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []b
 	record := &r.record
 	record.Pos, record.Time = pos, e.stamp*int64(time.Millisecond)
 	if record.ReadContent(e.content) != nil {
-		return nil, invalid("it is malformed")
+		return nil, Invalid("it is malformed")
 	}
 	if record.Kind != history.Event {
 		cut, err := history.ReadCut(new(history.Origins), record.Extra.Cut)
 		if err != nil {
-			return nil, invalid("its cut is malformed")
+			return nil, Invalid("its cut is malformed")
 		}
 		for top := range cut.Tops() {
-			if id := cut.Origins().ID(top); !validID(id) {
-				return nil, invalid("its cut has the origin %.80q, which is not a name in UTF-8", id.Origin)
+			if id := cut.Origins().ID(top); !ValidID(id) {
+				return nil, Invalid("its cut has the origin %.80q, which is not a name in UTF-8", id.Origin)
 			}
 		}
 	}
-	if e.flags&entryCanonical != 0 {
+	if e.flags&EntryCanonical != 0 {
 		return e.content, nil
 	}
 	if err := r.canon.rewrite(record, epoch); err != nil {

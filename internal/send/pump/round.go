@@ -1,11 +1,10 @@
-package recorder
+package pump
 
 import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/flow"
-	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
@@ -75,7 +74,7 @@ func (r *round) step(w *writer) bool {
 	if reach > w.found { // it will be declared, if it isn't saved
 		r.recorder.doubts.clear(w.log)
 	}
-	if n.ending != going && (w.log.doubted.Load() || w.adrift && r.recorder.options.Input != hook.Complete) {
+	if n.ending != going && (w.log.doubted.Load() || w.adrift && r.recorder.options.Input != Complete) {
 		n.ending = stopped
 	}
 	switch {

@@ -1,15 +1,10 @@
-package recorder
+package pump
 
 import (
-	"errors"
 	"log/slog"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/send/hook"
 )
-
-// ErrNoRestore is a warning, which a recorder gives once: see Options.OnWarning.
-var ErrNoRestore = errors.New("the log was opened again and given no Restore, so a fault near that place may get no verdict: call Log.Restore whenever a replica is loaded")
 
 func (l *Log) warn(cause error) {
 	err := &Error{Room: l.id.Room, Replica: l.id.Replica, Err: cause}
@@ -27,7 +22,7 @@ func (w *writer) warnOfSeam(e *entry, kind history.Kind) {
 		return
 	}
 	r := w.log.recorder
-	byOurHost := !w.recovered && r.options.Input == hook.Host
+	byOurHost := !w.recovered && r.options.Input == Host
 	if byOurHost && !r.warnedOfSeam.Swap(true) {
 		w.log.warn(ErrNoRestore)
 	}

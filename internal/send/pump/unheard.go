@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"slices"
@@ -38,3 +38,6 @@ func (r *Recorder) noteNewRun(w *writer) {
 		r.opened <- struct{}{}
 	}
 }
+
+// SyncWith has f called in place of syncing the spool, so that a test can see what a power cut would leave.
+func (r *Recorder) SyncWith(f func()) { r.pump.post(func() { r.pump.syncSpool = f }) }

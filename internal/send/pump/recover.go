@@ -1,13 +1,9 @@
-package recorder
+package pump
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -25,13 +21,6 @@ const diskPatience = 2 * time.Second
 // A killed process keeps its spool's lock until its memory is freed, which may take seconds. So
 // spools that had an owner at our start are looked at again, ever more seldom, for dyingPatience.
 const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
-
-// spoolID tells a spool folder from those of other host names and paths.
-func spoolID(folder string) uint64 {
-	host, _ := os.Hostname()
-	path, _ := filepath.Abs(folder)
-	return xxh3.HashString(host + "\x00" + path)
-}
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Each run goes on under its own epoch, so two recorders that send it send the same.

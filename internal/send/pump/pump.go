@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"context"
@@ -33,7 +33,7 @@ type pump struct {
 	wakeups  chan struct{}
 	results  chan func()
 
-	syncSpool func() // tests count its calls
+	syncSpool func() // the spool's Sync, but for SyncWith
 
 	first     map[line]*writer   // the run whose turn it is
 	suspects  map[*writer]*Error // see suspect

@@ -1,4 +1,4 @@
-package recorder
+package pump
 
 import (
 	"errors"
@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -32,7 +31,7 @@ func (p *pump) fail(w *writer, err *Error) {
 	case inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0:
 		w.fate, w.rejoin = misplaced, err.Pos
 		return
-	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == hook.Live):
+	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == Live):
 		l.mu.Lock()
 		l.setFlag(flagDropping, true)
 		l.mu.Unlock()
@@ -55,7 +54,7 @@ func (p *pump) fail(w *writer, err *Error) {
 
 // windUp is step for a run that writes no more.
 func (r *round) windUp(w *writer, n *news) bool {
-	asFound := w.fate == failed && r.recorder.options.Input == hook.Complete && w.addedNothing()
+	asFound := w.fate == failed && r.recorder.options.Input == Complete && w.addedNothing()
 	switch {
 	case w.fate == misplaced || asFound && !w.recovered:
 		return r.declare(w, n, protocol.Claim{Closed: true})
@@ -144,7 +143,7 @@ func (p *pump) suspect(w *writer, err *Error, last history.Pos) {
 	if w.adrift = last < w.found; known {
 		return
 	}
-	if p.suspects[w] = err; p.recorder.options.Input == hook.Complete {
+	if p.suspects[w] = err; p.recorder.options.Input == Complete {
 		return
 	}
 	p.running.Go(func() {

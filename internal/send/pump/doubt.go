@@ -1,11 +1,10 @@
-package recorder
+package pump
 
 import (
 	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/hook"
 )
 
 // doubts carries a doubt from one run of a log to the next. The record that may have
@@ -68,7 +67,7 @@ func (d *doubts) clear(l *Log) {
 // bequeath is for a run that has finished. One whose last lines of live input were dropped leaves a doubt too.
 func (d *doubts) bequeath(w *writer) {
 	l := w.log
-	dropped := (w.fate == dropping || w.adrift) && !w.recovered && l.recorder.options.Input == hook.Live
+	dropped := (w.fate == dropping || w.adrift) && !w.recovered && l.recorder.options.Input == Live
 	if !dropped && !l.doubted.Load() {
 		return
 	}
