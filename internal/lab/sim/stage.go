@@ -188,7 +188,7 @@ func (a *actor) do(act Act) bool {
 }
 
 func (a *actor) apply(act Act) {
-	if bug := a.bugs[act.ID]; bug != nil && a.build != "" && act.Slip == 0 {
+	if bug := a.bugs[act.ID]; bug != nil && a.build != "" && (act.Slip == 0 || act.Slip == Corrupt) {
 		act.Slip, act.Other = bug.Slip, bug.Other
 	}
 	m := &Moment{Writes: a.outcome(act)}
