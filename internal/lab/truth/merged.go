@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // No log holds the state of a merged snapshot, so its restore is held against another lineage at that cut, if any passed through it.
@@ -27,11 +28,8 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 	if !h.fitsDamage(c, h.cut(restore)) {
 		return false
 	}
-	// With no "from", a replica that loads the merged state may as well have spoiled its own, and passed that on.
-	if pos, named := c.Positions[c.Replica]; named && pos > 0 && c.Replica != merge.Replica && !h.flawless() {
-		if shown := h.room.At(history.Place{Replica: c.Replica, Pos: pos}); isRestore(shown) && lastRecord(shown.Prev) == restore && h.mayRestart(shown) != nil {
-			return true
-		}
+	if c.Replica == "" && !h.flawless() && h.showsAtACopyOf(restore, c) {
+		return true
 	}
 	if c.Between == nil || c.Between[0] > merge.To || c.Positions[merge.Replica] < merge.To || h.flawless() {
 		return false
@@ -53,6 +51,37 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 		return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment == restore })
 	})
 	return c.Replica == merge.Replica && (skipped || len(wrong) >= 2)
+}
+
+// showsAtACopyOf reports whether a drift shows where a replica loads the merged state at its own cut, with no "from".
+// It may as well have spoiled its own snapshot, and passed that on, so neither can be named.
+func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *verdict.Culprit) bool {
+	for replica, pos := range c.Positions {
+		if pos == 0 || c.Between == nil || pos != c.Between[1] {
+			continue
+		}
+		shown := h.room.At(history.Place{Replica: replica, Pos: pos})
+		if isRestore(shown) && lastRecord(shown.Prev) == merged && h.mayRestart(shown) != nil {
+			return replica != merged.Replica
+		}
+	}
+	return false
+}
+
+// mergePassesForALoadWithout reports whether a replica's merge left just the state that another held at that cut, while that one lacked an event.
+// Its restore is then also the record of loading that one's snapshot, hole and all.
+func (h *hearing) mergePassesForALoadWithout(replica string, e int) bool {
+	if !h.Merged || replica != h.Gaps[0].Replica {
+		return false
+	}
+	merged := h.newLineage(h.room.At(history.Place{Replica: replica, Pos: h.Gaps[0].To}))
+	lends := func(m *sim.Moment) bool {
+		lender := h.newLineage(m)
+		return !lender.held.has(e) && lender.counted.equal(merged.counted) && lender.state.Equal(merged.state)
+	}
+	return merged.counted.has(e) && slices.ContainsFunc(h.room.Replicas, func(other string) bool {
+		return other != replica && slices.ContainsFunc(h.room.Moments[other], lends)
+	})
 }
 
 // behindTheMerge reports whether a lineage lacks some of the merged snapshot's events. No record says what the state was without those.

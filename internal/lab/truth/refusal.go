@@ -150,7 +150,8 @@ func (h *hearing) checkSuspect() *Mistake {
 	fits := true
 	switch c.Kind {
 	case verdict.Skipped:
-		fits = h.endsEarly() || slices.ContainsFunc(h.compared, func(l *lineage) bool { return !slices.ContainsFunc(h.linked(l), recorded) })
+		lacked := slices.ContainsFunc(h.compared, func(l *lineage) bool { return !slices.ContainsFunc(h.linked(l), recorded) })
+		fits = h.endsEarly() || lacked || h.mergePassesForALoadWithout(c.Replica, e)
 	case verdict.Duplicate:
 		fits = slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == c.Replica && m.Record.Changed() })
 	default:
