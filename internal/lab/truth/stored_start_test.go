@@ -1,0 +1,36 @@
+package truth_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// Replica a begins empty and drifts, or both begin from a stored state that only a's check shows.
+func TestAStoredStateThatOnlyAFirstHashShowsIsADriftWithBothReadings(t *testing.T) {
+	x, use, check := write(id("x", 1), "add", "j"), write(id("y", 1), "add", "k"), sim.Act{Kind: sim.Inspect}
+	empty, stored, stray := sim.Act{Kind: sim.Open}, sim.Act{Kind: sim.Open, Payload: use.Payload}, sim.Act{Kind: sim.Mutate, Payload: use.Payload}
+	view := begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
+	enact := func(a []sim.Act, b ...sim.Act) *sim.Reality { return twoReplicas(sim.Style{Listed: true}, a, b) }
+	drifts, healthy := enact([]sim.Act{empty, x, stray, check}, empty, x), enact([]sim.Act{stored, x, check}, stored, x)
+	expect.Equal(t, "the records", string(capturedLines(healthy, view)), string(capturedLines(drifts, view)))
+
+	passes := func(room *sim.Reality, key, replica string, readings ...verdict.Reading) bool {
+		report := driftIn(key, replica, 0, 3, map[string]history.Pos{"a": 3})
+		report.Culprit.Readings = readings
+		return isNotWrong(t, truth.NewJudge(room).Check(&report, view))
+	}
+	const both = verdict.OrLateStart
+	expect.Equal(t, "where a drifts", passes(drifts, "k", "a", both), true)
+	expect.Equal(t, "where both had it", passes(healthy, "k", "a", both), true)
+	expect.Equal(t, "with one reading", passes(healthy, "k", "a"), false)
+	expect.Equal(t, "another key", passes(healthy, "j", "a", both), false)
+	expect.Equal(t, "another replica", passes(healthy, "k", "b", both), false)
+	expect.Equal(t, "if both began empty", passes(enact([]sim.Act{empty, x, check}, empty, x), "k", "a", both), false)
+	expect.Equal(t, "if both check", passes(enact([]sim.Act{stored, x, check}, stored, x, check), "k", "a", both), false)
+	expect.Equal(t, "if both find the value", passes(enact([]sim.Act{stored, x, check, use}, stored, x, use), "k", "a", both), false)
+}
