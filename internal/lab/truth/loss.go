@@ -71,6 +71,51 @@ func (h *hearing) loadsUncaptured(m *sim.Moment) bool {
 	return isRestore(m) && h.kept(step{m, none}) && taken != nil && !h.kept(step{taken, none})
 }
 
+// standsForEvents reports whether a moment is recorded as a restore of a state that no log holds: a merge, a late opening, or a load from before that.
+func (h *hearing) standsForEvents(m *sim.Moment) bool {
+	switch {
+	case m == nil || m.Record == nil:
+		return false
+	case h.Merged:
+		return m.Replica == h.Gaps[0].Replica && m.Record.Pos == h.Gaps[0].To
+	case h.Late && !h.Unplaced && m.Record.Pos == h.Expired[m.Replica]:
+		return true
+	}
+	return h.Late && h.loadsUncaptured(m)
+}
+
+// passesForALoadWithout reports whether such a restore has an event, and just the state that another replica recorded at that cut without it.
+// It is then also the record of loading that one's snapshot, hole and all.
+func (h *hearing) passesForALoadWithout(restore *sim.Moment, e int) bool {
+	if !h.standsForEvents(restore) {
+		return false
+	}
+	loaded := h.newLineage(restore)
+	lends := func(m *sim.Moment) bool {
+		if !h.kept(step{m, none}) {
+			return false
+		}
+		lender := h.newLineage(m)
+		return !lender.held.has(e) && lender.counted.equal(loaded.counted) && lender.state.Equal(loaded.state)
+	}
+	return loaded.held.has(e) && slices.ContainsFunc(h.room.Replicas, func(other string) bool {
+		return other != restore.Replica && slices.ContainsFunc(h.room.Moments[other], lends)
+	})
+}
+
+// surelyHeld returns some of a lineage's events, without those that it lacks in another past with the same records.
+func (h *hearing) surelyHeld(l *lineage, some *events) *events {
+	held := new(events)
+	for _, e := range some.list() {
+		skippedElsewhere := slices.ContainsFunc(h.lineages, func(other *lineage) bool { return other.counted.has(e) && !other.held.has(e) })
+		mayLackIt := func(s step) bool { return h.passesForALoadWithout(s.Moment, e) }
+		if !skippedElsewhere || !slices.ContainsFunc(l.steps, mayLackIt) {
+			held.add(e)
+		}
+	}
+	return held
+}
+
 // twinIsLost reports whether a hash shows a drift that no kept record puts a key to, and only lost records showed another lineage's like it.
 func (h *hearing) twinIsLost(f *fault) bool {
 	before := f.lineage.steps[:f.step]

@@ -68,22 +68,6 @@ func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *verdict.Culprit) bool {
 	return false
 }
 
-// mergePassesForALoadWithout reports whether a replica's merge left just the state that another held at that cut, while that one lacked an event.
-// Its restore is then also the record of loading that one's snapshot, hole and all.
-func (h *hearing) mergePassesForALoadWithout(replica string, e int) bool {
-	if !h.Merged || replica != h.Gaps[0].Replica {
-		return false
-	}
-	merged := h.newLineage(h.room.At(history.Place{Replica: replica, Pos: h.Gaps[0].To}))
-	lends := func(m *sim.Moment) bool {
-		lender := h.newLineage(m)
-		return !lender.held.has(e) && lender.counted.equal(merged.counted) && lender.state.Equal(merged.state)
-	}
-	return merged.counted.has(e) && slices.ContainsFunc(h.room.Replicas, func(other string) bool {
-		return other != replica && slices.ContainsFunc(h.room.Moments[other], lends)
-	})
-}
-
 // behindTheMerge reports whether a lineage lacks some of the merged snapshot's events. No record says what the state was without those.
 func (h *hearing) behindTheMerge() bool {
 	merged := h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To})

@@ -56,3 +56,25 @@ func TestAMergeThatEqualsAStateWithAHoleMayBeSuspectedOfIt(t *testing.T) {
 	unequal := sim.Enact(storyOf([][]sim.Act{{x2, kept}, {kept, x2}}), style)
 	expect.Equal(t, "with another state", passes(unequal, mergedAt(2), kept, "b"), false)
 }
+
+// Replica a skips x2, which x3 overwrites. Then b opens with that state, as a's copy or with all three events, so c lacks one or two.
+func TestAnEventThatOnlyAnOpeningClaimsMayBeHeldByNobody(t *testing.T) {
+	x1, x2, x3 := write(id("x", 1), "set", "k"), write(id("x", 2), "set", "k"), write(id("x", 3), "set", "k")
+	check, view := sim.Act{Kind: sim.Inspect}, begunAfter(map[string]history.Pos{"b": 3}, false)
+	enact := func(b ...sim.Act) *sim.Reality {
+		return sim.Enact(storyOf([][]sim.Act{{x1, x3, {Kind: sim.Save}}, b, {x1}}), sim.Style{Unaware: true, Members: true})
+	}
+	copied, applied := enact(check, check, sim.Act{Kind: sim.Load}), enact(x1, x2, x3)
+	expect.Equal(t, "the records", string(capturedLines(applied, view)), string(capturedLines(copied, view)))
+
+	passes := func(room *sim.Reality, behind verdict.Behind) bool {
+		behind.Replica = "c"
+		return isNotWrong(t, truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{behind}}, view))
+	}
+	one := verdict.Behind{First: x3.ID, Events: 1}
+	expect.Equal(t, "where b is a copy", passes(copied, one), true)
+	expect.Equal(t, "where b applied it", passes(applied, one), true)
+	expect.Equal(t, "too many", passes(applied, verdict.Behind{First: x2.ID, Events: 3}), false)
+	view.Replicas = []string{"b", "c"}
+	expect.Equal(t, "if it left a mark on b", passes(enact(x1, write(id("x", 2), "set", "j"), x3), one), false)
+}
