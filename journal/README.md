@@ -27,6 +27,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Unknown healing](unknown-healing.md) | What does a report say where no record proves a healing? |
 | [Short cuts](short-cuts.md) | When does an answer from marks and rounds stand, and when is the whole history examined? |
 | [Short rooms](short-rooms.md) | What did the campaign's rarest wrong answers assume? |
+| [The last false splits](last-false-splits.md) | Which were the verdict's mistakes, and which the judge's? |
 | [Proofs of healing](proofs-of-healing.md) | Which few proofs may make `healed` true or false? |
 | [Naming an incident](naming-an-incident.md) | How does an alert point at a split that isn't its room's earliest, and when does it resolve? |
 | [Incidents that outlive their records](kept-incidents.md) | Where do past incidents lie, what is kept of them, and what goes first? |
