@@ -24,6 +24,7 @@ type settings struct {
 	flushEvery time.Duration
 	spillAfter time.Duration
 	retention  time.Duration
+	wary       bool // a sender leaves a server that is silent for two spillAfter
 }
 
 // peer is a JetStream cluster as a bench.Target.
@@ -102,7 +103,11 @@ func (p *peer) connect(preferred int) (jetstream.JetStream, error) {
 	for i := range urls {
 		urls[i] = p.servers[(preferred+i)%len(urls)]
 	}
-	conn, err := nats.Connect(strings.Join(urls, ","), nats.DontRandomize(), nats.MaxReconnects(-1), nats.ReconnectWait(100*time.Millisecond))
+	options := []nats.Option{nats.DontRandomize(), nats.MaxReconnects(-1), nats.ReconnectWait(100 * time.Millisecond)}
+	if p.wary { // or else a paused server holds its senders for a minute
+		options = append(options, nats.PingInterval(p.spillAfter), nats.FlusherTimeout(2*p.spillAfter), nats.Timeout(2*p.spillAfter))
+	}
+	conn, err := nats.Connect(strings.Join(urls, ","), options...)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"net/http"
 	"runtime"
 	"sync"
 	"time"
@@ -27,6 +29,24 @@ type reading struct {
 
 // ReadBack reads all of this run's messages, since a stream can't find one room.
 func (p *peer) ReadBack(ctx context.Context, _ []string) (map[bench.LogName]*bench.Tally, error) {
+	p.wary = false // a reader's pings wait behind its messages
+	// After a fault the servers may still be electing their leaders.
+	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		tallies, err := p.readAll(ctx)
+		if !isElection(err) || time.Now().After(giveUp) {
+			return tallies, err
+		}
+	}
+}
+
+func isElection(err error) bool {
+	if refusal, ok := errors.AsType[*jetstream.APIError](err); ok {
+		return refusal.Code == http.StatusServiceUnavailable
+	}
+	return errors.Is(err, context.DeadlineExceeded) // nobody answers for a stream that has no leader
+}
+
+func (p *peer) readAll(ctx context.Context) (map[bench.LogName]*bench.Tally, error) {
 	js, err := p.connect(0)
 	if err != nil {
 		return nil, err

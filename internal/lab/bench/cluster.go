@@ -157,6 +157,7 @@ func (c *Cluster) readRoom(ctx context.Context, room string) (map[string]*logRea
 		if len(ranges) == 0 {
 			return logs, nil
 		}
+		slices.SortFunc(ranges, func(a, b source.Range) int { return cmp.Compare(a.From, b.From) })
 		spans, err := c.Source.Read(ctx, room, ranges)
 		if err != nil {
 			return nil, err
@@ -171,10 +172,9 @@ func (c *Cluster) readRoom(ctx context.Context, room string) (map[string]*logRea
 				}
 			}
 		}
-		for _, r := range ranges {
-			if logs[r.Replica].next <= r.To {
-				return nil, fmt.Errorf("a read of replica %s left out position %d and gave no error", r.Replica, logs[r.Replica].next)
-			}
+		// A read of large records may stop short, but not before the first.
+		if first := ranges[0]; logs[first.Replica].next == first.From {
+			return nil, fmt.Errorf("a read of replica %s left out position %d and gave no error", first.Replica, first.From)
 		}
 	}
 }

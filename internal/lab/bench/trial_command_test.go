@@ -1,6 +1,9 @@
 package bench_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestPacksMadeAheadAreSavedThroughAFault(t *testing.T) {
 	for _, fault := range []string{"kill", "pause", "restart"} {
@@ -13,4 +16,12 @@ func TestPacksMadeAheadAreSavedThroughAFault(t *testing.T) {
 
 func TestRecordersSaveTheFleetsValuesAsSent(t *testing.T) {
 	runBench(t, []string{"load", "--payloads", "json", "--json"}, "all as sent", `"BytesAtRest":`)
+}
+
+func TestARoomLargerThanOneReadIsReadBack(t *testing.T) {
+	output := program(t, "bench", "load", "--payloads", "json", "--rooms", "1", "--senders", "4", "--rate", "4000", "--ahead", "1s",
+		"--warm-up", "0s", "--duration", "3s", "--sweepers", "0", "--dir", t.TempDir())
+	if !strings.Contains(output, "all as sent") {
+		t.Error(output)
+	}
 }
