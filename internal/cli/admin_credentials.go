@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,13 +23,27 @@ import (
 
 func newAdminIssue(app *App) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "issue FILE --role ROLE",
-		Short:   "Write a cluster file with a new credential",
-		Long:    "Issue writes a file for --cluster whose credential can be revoked by itself. The credential is named after the file.",
-		Example: "  splitpoint admin issue alice.json --role reader --cluster ./prod/admin.json",
-		Args:    cobra.ExactArgs(1),
+		Use:   "issue FILE --role ROLE [--prefix PREFIX] [--expires TIME]",
+		Short: "Write a cluster file with a new credential",
+		Long:  "Issue writes a file for --cluster whose credential can be revoked by itself. The credential is named after the file.",
+		Example: `  splitpoint admin issue alice.json --role reader --cluster ./prod/admin.json
+  splitpoint admin issue bob.json --role reader --prefix acme/ --expires 8h --cluster ./prod/admin.json`,
+		Args: cobra.ExactArgs(1),
 	}
 	roles := cmd.Flags().StringSlice("role", nil, "`ROLES` among recorder, reader, sweeper and operator")
+	var limits cluster.Limits
+	cmd.Flags().Func("prefix", "limit it to the rooms whose names start with `PREFIX`", func(text string) error {
+		if text == "" || limits.Prefix != "" { // a script's unset variable must not open every room
+			return errors.New("want one prefix, and not an empty one")
+		}
+		limits.Prefix = cluster.Prefix(text)
+		return nil
+	})
+	cmd.Flags().Func("expires", "end a reader's credential after `TIME`, such as 8h or 30d", func(text string) error {
+		life, err := parseDays(text)
+		limits.Expires = time.Now().Add(life)
+		return err
+	})
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
 		role, err := cluster.ParseRole(*roles...)
 		if err != nil || role == 0 || role&(cluster.RoleNode|cluster.RoleAdmin) != 0 {
@@ -40,7 +56,7 @@ func newAdminIssue(app *App) *cobra.Command {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return errors.Join(fmt.Errorf("won't write over %s", path), err)
 		}
-		config, err := a.config.Authority.Issue(strings.TrimSuffix(filepath.Base(path), ".json"), role, a.newest())
+		config, err := a.config.Authority.IssueLimited(strings.TrimSuffix(filepath.Base(path), ".json"), role, limits, a.newest())
 		if err != nil {
 			return err
 		}
@@ -54,7 +70,7 @@ func newAdminIssue(app *App) *cobra.Command {
 		} else if err != nil { // a map that lists it is decided, and the file works before the nodes have that
 			fmt.Fprintln(a.Stderr, render.Line(err.Error()))
 		}
-		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), role)
+		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), config.Credential().Grant())
 		return nil
 	})
 }
@@ -69,13 +85,19 @@ of issue is older than the cluster's list, and is shown only if its file lies be
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each")
 	return adminCommand(app, cmd, func(a *admin, _ []string) error {
-		rows := newRows(a.Stdout, *asJSON, "NAME", "ROLES", "ISSUED", "ID")
+		rows := newRows(a.Stdout, *asJSON, "NAME", "ROLES", "ISSUED", "ID", "EXPIRES", "PREFIX")
 		for _, c := range a.credentials() {
-			issued := "-"
+			issued, expires, prefix := "-", "-", "-"
 			if !c.Issued.IsZero() {
 				issued = clock(c.Issued)
 			}
-			if err := rows.add(c, render.Name(c.Name), strings.Join(c.Roles, ","), issued, c.ID); err != nil {
+			if !c.Expires.IsZero() {
+				expires = clock(c.Expires)
+			}
+			if c.Prefix != "" {
+				prefix = strconv.Quote(string(c.Prefix))
+			}
+			if err := rows.add(c, render.Name(c.Name), strings.Join(c.Roles, ","), issued, c.ID, expires, prefix); err != nil {
 				return err
 			}
 		}

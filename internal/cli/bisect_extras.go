@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // addExtras does what was asked for beside the verdict.
@@ -33,12 +34,13 @@ func (b *bisectCall) writeCase(ctx context.Context, asker *ask.Asker, v *render.
 	case err != nil:
 		return err
 	default:
+		noteExport(ctx, asker.Source, v.Room)
 		b.sayCaseWritten(uint64(size))
 	}
 	return nil
 }
 
-func (b *bisectCall) writeKeptCase(ctx context.Context, annals *sweep.Annals, kept *sweep.Kept) error {
+func (b *bisectCall) writeKeptCase(ctx context.Context, src source.Source, annals *sweep.Annals, kept *sweep.Kept) error {
 	if b.casePath == "" {
 		return nil
 	}
@@ -49,6 +51,7 @@ func (b *bisectCall) writeKeptCase(ctx context.Context, annals *sweep.Annals, ke
 	if err := disk.WriteFile(b.casePath, content); err != nil {
 		return fmt.Errorf("writing the case: %w", err)
 	}
+	noteExport(ctx, src, b.question.Room)
 	b.sayCaseWritten(uint64(len(content)))
 	return nil
 }

@@ -60,7 +60,7 @@ func Create(first *Map) (admin *Config, nodes []*Config, err error) {
 }
 
 // template is valid for all time: a wrong clock must not stop capture.
-// Credentials end by revocation instead.
+// Credentials end by revocation instead, or by their Limits.
 func template(name string) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:   pkix.Name{CommonName: name},
@@ -92,6 +92,14 @@ func certify(t, parent *x509.Certificate, subject ed25519.PublicKey, signer ed25
 
 // Issue makes a credential, and returns it in a Config that starts from m.
 func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
+	return a.IssueLimited(name, role, Limits{}, m)
+}
+
+// IssueLimited is Issue for a credential with limits.
+func (a *Authority) IssueLimited(name string, role Role, limits Limits, m *Map) (*Config, error) {
+	if err := limits.check(role, m); err != nil {
+		return nil, err
+	}
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -100,7 +108,7 @@ func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
 	if role&RoleAdmin == 0 { // which no map lists
 		t.SerialNumber = newSerial(m.Version)
 	}
-	t.Subject.OrganizationalUnit = role.Names()
+	t.Subject.OrganizationalUnit = unitsOf(role, limits)
 	t.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if role&RoleNode != 0 {
 		t.ExtKeyUsage = append(t.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -17,12 +17,13 @@ type Identity struct {
 	ID   string // unique to the credential
 	Name string
 	Role Role
+	Limits
 }
 
 // IdentityOf reads a certificate that has been verified.
 func IdentityOf(cert *x509.Certificate) Identity {
-	role, _ := ParseRole(cert.Subject.OrganizationalUnit...) // a role unknown to this build grants nothing
-	return Identity{ID: cert.SerialNumber.Text(16), Name: cert.Subject.CommonName, Role: role}
+	role, limits := parseUnits(cert.Subject.OrganizationalUnit)
+	return Identity{ID: cert.SerialNumber.Text(16), Name: cert.Subject.CommonName, Role: role, Limits: limits}
 }
 
 // Config is all that a program needs to reach a cluster: cluster.json and its like.
@@ -35,11 +36,12 @@ type Config struct {
 	key        ed25519.PrivateKey
 }
 
-// configFile is a Config as JSON. Roles and Nodes are there for people to read:
+// configFile is a Config as JSON. Roles, Limits and Nodes are there for people to read:
 // what counts is in the certificate and the signed map.
 type configFile struct {
 	Format       int      `json:"format"`
 	Roles        []string `json:"roles"`
+	Limits       Limits   `json:"limits,omitzero"`
 	Nodes        []Node   `json:"nodes"`
 	Map          []byte   `json:"map"`
 	Root         []byte   `json:"root"`                    // DER
@@ -118,7 +120,7 @@ func keyFor(cert *x509.Certificate, seed []byte) (ed25519.PrivateKey, error) {
 // Marshal returns c as a file's content. It holds secrets.
 func (c *Config) Marshal() []byte {
 	f := configFile{
-		Format: configFormat, Roles: c.Role.Names(), Nodes: c.Map.Nodes, Map: c.Map.signed,
+		Format: configFormat, Roles: c.Role.Names(), Limits: c.Limits, Nodes: c.Map.Nodes, Map: c.Map.signed,
 		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(),
 	}
 	if c.Authority != nil {

@@ -20,15 +20,17 @@ type Credential struct {
 	Name   string    `json:"name"`
 	Roles  []string  `json:"roles"`
 	Issued time.Time `json:"issued,omitzero"`
+	Limits
 }
 
 // Credential describes c's.
 func (c *Config) Credential() Credential {
-	return Credential{ID: c.ID, Name: c.Name, Roles: c.Role.Names()}
+	return Credential{ID: c.ID, Name: c.Name, Roles: c.Role.Names(), Limits: c.Limits}
 }
 
 // Enrol notes a credential that has just been issued, in a map that isn't in force yet.
 func (m *Map) Enrol(c Credential) error {
+	m.revokeLongExpired()
 	if slices.ContainsFunc(m.Credentials, func(other Credential) bool { return other.ID == c.ID }) {
 		return nil
 	} else if len(c.Name) > maxNameLen {
@@ -39,6 +41,15 @@ func (m *Map) Enrol(c Credential) error {
 	c.Issued = time.Now().UTC().Truncate(time.Second)
 	m.Credentials = append(m.Credentials, c)
 	return nil
+}
+
+// revokeLongExpired keeps expired credentials from filling the list. It leaves them a day, in case this clock is wrong.
+func (m *Map) revokeLongExpired() {
+	for _, c := range slices.Clone(m.Credentials) {
+		if c.Expired() && time.Since(c.Expires) > 24*time.Hour {
+			m.Revoke(c.ID)
+		}
+	}
 }
 
 // An ID says under which map its credential was issued, so that a map can revoke old ones by not listing them.

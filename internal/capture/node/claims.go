@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/store"
@@ -36,6 +37,11 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 	}
 	if err := n.checkMembers(claims); err != nil {
 		return nil, err
+	}
+	for _, c := range claims {
+		if c.Claim.Sealed {
+			from.NoteChange(trail.Seal, "room", c.Log.Room, "replica", c.Log.Replica)
+		}
 	}
 	n.roll.NoteOpenings(claims)
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })

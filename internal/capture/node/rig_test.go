@@ -210,8 +210,12 @@ func (r *rig) soon() context.Context {
 func (r *rig) recorder(name string) *recorder.Recorder { return r.recorderOn(name, r.TempDir()) }
 
 func (r *rig) recorderOn(name, spool string) *recorder.Recorder {
+	return r.recorderWith(Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map)), spool)
+}
+
+func (r *rig) recorderWith(config *cluster.Config, spool string) *recorder.Recorder {
+	name := config.Name
 	now := func() time.Time { return time.Now().Add(r.wrongClocks[name]) }
-	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
 	rec := Must(hook.Open(uplink.Cluster(config, r.dialer(name)), recorder.Options{Spool: spool, Now: now, CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
 	synctest.Wait() // for its first vouches, or a reader at this same moment might find its logs silent

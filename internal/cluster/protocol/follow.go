@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/field"
@@ -22,7 +23,7 @@ import (
 //	  blocks   each as text
 //
 // A twin is the number, from 1, of an earlier content of the room. Times are arbitrary.
-var Follow = wire.Method{ID: 29, Name: "follow", Roles: cluster.RoleReader, MaxRequest: maxBatchBytes}
+var Follow = wire.Method{ID: 29, Name: "follow", Roles: cluster.RoleReader, MaxRequest: maxBatchBytes, KeepsToPrefix: true}
 
 // FollowRequest names all of a room's logs, in order of replica.
 type FollowRequest struct {
@@ -41,9 +42,12 @@ type Bookmark struct {
 
 // HandleFollow has the server answer Follow.
 func HandleFollow(server *wire.Server, answer func(context.Context, []FollowRequest, *FollowWriter) error) {
-	server.HandleInto(Follow, func(ctx context.Context, body, memory []byte) ([]byte, error) {
+	server.HandleInto(Follow, func(ctx context.Context, from *wire.Session, body, memory []byte) ([]byte, error) {
 		var requests []FollowRequest
 		if err := decode(requestDecoder, body, &requests); err != nil {
+			return nil, err
+		}
+		if err := admit(from, trail.Read, RoomsOf(requests, func(r FollowRequest) string { return r.Room })); err != nil {
 			return nil, err
 		}
 		w := &FollowWriter{Body: memory}

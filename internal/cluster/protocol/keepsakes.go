@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -21,12 +22,12 @@ const KeepsakeLevel cluster.Level = 1
 // The calls about keepsakes.
 var (
 	// Keep returns once a keepsake, or a newer one with its ID, is fsynced or is past the limits.
-	Keep = method[Keepsake, None](70, "keep", cluster.RoleSweeper, MaxKeepsakeBytes+1<<20)
+	Keep = method[Keepsake, None](70, "keep", cluster.RoleSweeper, MaxKeepsakeBytes+1<<20).About(Unlogged, Keepsake.rooms)
 	// DigestKeepsakes takes the Total of the digests that the caller has.
-	DigestKeepsakes = method[uint64, DigestsReply](71, "digest keepsakes", readers, 256)
-	ListKeepsakes   = method[KeepsakesRequest, KeepsakesReply](72, "list keepsakes", readers, 0)
+	DigestKeepsakes = method[uint64, DigestsReply](71, "digest keepsakes", readers, 256).Roomless()
+	ListKeepsakes   = method[KeepsakesRequest, KeepsakesReply](72, "list keepsakes", readers, 0).Guarded(guardKeepsakes)
 	// GetKeepsake returns the zero Keepsake if the node has none with that ID.
-	GetKeepsake = method[KeepsakeID, Keepsake](73, "get keepsake", readers, 0)
+	GetKeepsake = method[KeepsakeID, Keepsake](73, "get keepsake", readers, 0).About(trail.Read, KeepsakeID.rooms)
 )
 
 // The limits on keepsakes.

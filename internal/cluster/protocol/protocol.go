@@ -93,10 +93,13 @@ func Candidates(m *cluster.Map, p cluster.Partition) []cluster.Node {
 }
 
 // Method is a call with the types of its request and its reply.
-type Method[Request, Reply any] struct{ wire.Method }
+type Method[Request, Reply any] struct {
+	wire.Method
+	guard Guard[Request, Reply] // or nil
+}
 
 func method[Request, Reply any](id uint8, name string, roles cluster.Role, maxRequest int) Method[Request, Reply] {
-	return Method[Request, Reply]{wire.Method{ID: id, Name: name, Roles: roles, MaxRequest: maxRequest}}
+	return Method[Request, Reply]{Method: wire.Method{ID: id, Name: name, Roles: roles, MaxRequest: maxRequest}}
 }
 
 // Call makes the call.
@@ -115,12 +118,20 @@ func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.
 		if err := decode(requestDecoder, body, &request); err != nil {
 			return nil, err
 		}
-		reply, err := answer(ctx, from, request)
+		reply, err := m.pass(from, request, func(request Request) (Reply, error) { return answer(ctx, from, request) })
 		if err != nil {
 			return nil, err
 		}
 		return Encode(reply), nil
 	})
+}
+
+// pass takes a call through the method's guard.
+func (m Method[Request, Reply]) pass(from *wire.Session, request Request, answer func(Request) (Reply, error)) (Reply, error) {
+	if m.guard == nil {
+		return answer(request)
+	}
+	return m.guard(from, request, answer)
 }
 
 // None is a request or a reply that says nothing.

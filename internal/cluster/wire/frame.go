@@ -43,6 +43,8 @@ type Method struct {
 	Name       string
 	Roles      cluster.Role // a caller needs one of these
 	MaxRequest int          // bytes, at most MaxMessage; zero means DefaultMaxRequest
+	// KeepsToPrefix says that the server checks every room of a call against the caller's prefix. If not, no caller may have one.
+	KeepsToPrefix bool
 }
 
 func (m Method) checkSize(size int) error {
@@ -56,9 +58,12 @@ func (m Method) checkSize(size int) error {
 	return nil
 }
 
-func (m Method) checkRole(role cluster.Role) error {
-	if role&m.Roles == 0 {
-		return fmt.Errorf("%w: %s needs a credential with one of the roles [%s], and this one has [%s]", ErrDenied, m.Name, m.Roles, role)
+func (m Method) checkCaller(caller cluster.Identity) error {
+	if caller.Role&m.Roles == 0 {
+		return fmt.Errorf("%w: %s needs a credential with one of the roles [%s], and this one has [%s]", ErrDenied, m.Name, m.Roles, caller.Role)
+	}
+	if caller.Prefix != "" && !m.KeepsToPrefix {
+		return fmt.Errorf("%w: %s needs a credential for all rooms", ErrDenied, m.Name)
 	}
 	return nil
 }
@@ -107,6 +112,7 @@ const (
 	frameLongReply                      // 4 bytes: the length of a reply that follows in parts
 	framePart                           // the next bytes of a long reply
 	frameError                          // an error's text
+	frameExpired                        // empty, and the last: the receiver's credential has expired
 )
 
 const (

@@ -31,9 +31,9 @@ func (s *Server) HandleLent(m Method, h Handler) {
 }
 
 // HandleInto is Handle for bulky replies, which the handler appends to memory that is used again once they have left.
-func (s *Server) HandleInto(m Method, h func(ctx context.Context, request, memory []byte) (reply []byte, err error)) {
-	s.add(&route{Method: m, reusesReplies: true, concurrent: func(ctx context.Context, _ *Session, request []byte) ([]byte, error) {
-		return h(ctx, request, (*spentReplies.Get().(*[]byte))[:0])
+func (s *Server) HandleInto(m Method, h func(ctx context.Context, from *Session, request, memory []byte) (reply []byte, err error)) {
+	s.add(&route{Method: m, reusesReplies: true, concurrent: func(ctx context.Context, from *Session, request []byte) ([]byte, error) {
+		return h(ctx, from, request, (*spentReplies.Get().(*[]byte))[:0])
 	}})
 }
 

@@ -71,7 +71,9 @@ func TestAReplysMemoryIsNotUsedAgainBeforeItHasLeft(t *testing.T) {
 		reply := func(memory []byte, mark byte) []byte {
 			return append(memory, bytes.Repeat([]byte{mark}, int(mark)*partLen/8)...)
 		}
-		r.server.HandleInto(custom, func(_ context.Context, request, memory []byte) ([]byte, error) { return reply(memory, request[0]), nil })
+		r.server.HandleInto(custom, func(_ context.Context, _ *Session, request, memory []byte) ([]byte, error) {
+			return reply(memory, request[0]), nil
+		})
 		r.serve()
 		peer := r.peer(cluster.RoleRecorder)
 		var calls sync.WaitGroup

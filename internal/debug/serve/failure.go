@@ -64,6 +64,9 @@ func (s *Server) explain(err error) *failure {
 		return &failure{http.StatusBadRequest, "That can't be asked", text, ""}
 	case errors.Is(err, source.ErrErased):
 		return &failure{http.StatusGone, "Erased", text, ""}
+	case errors.Is(err, wire.ErrDenied):
+		s.Log.Warn("the nodes denied a request", "error", err)
+		return &failure{http.StatusForbidden, "Not allowed", text, "The credential is that of splitpoint serve. Ask whoever runs it."}
 	case errors.Is(err, source.ErrUnavailable):
 		return &failure{http.StatusServiceUnavailable, "The nodes can't be reached", text, "Ask again when they are back: splitpoint status says which are down."}
 	case inspect.IsRefusal(err):
@@ -72,7 +75,7 @@ func (s *Server) explain(err error) *failure {
 		return &failure{http.StatusNotFound, "Not captured", text, "Check the name, which must be exact."}
 	case errors.Is(err, context.Canceled):
 		return &failure{http.StatusServiceUnavailable, "Interrupted", "the server is stopping", "Ask again in a few seconds."}
-	case errors.As(err, new(*private.Error)) || errors.As(err, new(*fs.PathError)) || errors.Is(err, wire.ErrDenied):
+	case errors.As(err, new(*private.Error)) || errors.As(err, new(*fs.PathError)):
 		s.Log.Warn("a request failed", "error", err)
 		return &failure{http.StatusInternalServerError, "The server failed", text, "Tell whoever runs splitpoint serve: its reducer, source or credential needs mending."}
 	}

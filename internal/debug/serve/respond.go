@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/debug/render"
 )
 
@@ -52,8 +53,9 @@ type frame struct {
 	Masked bool
 }
 
-func (s *Server) answerWith(read reading) http.Handler {
+func (s *Server) answerWith(action trail.Action, read reading) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.trail.Note(r.Context().Value(visitorKey{}).(trail.Visitor), action, r.URL.Query().Get("room"))
 		found, err := read(r)
 		if err != nil {
 			s.fail(w, r, err)

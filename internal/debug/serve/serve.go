@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/porch"
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/sweep"
 )
@@ -44,6 +45,7 @@ type Server struct {
 	Options
 	routes *http.ServeMux
 	keeper *keeper
+	trail  *trail.Trail
 }
 
 // reading answers one kind of request.
@@ -59,16 +61,16 @@ type drawable interface {
 
 // New returns a Server that is yet to Serve.
 func New(options Options) *Server {
-	s := &Server{Options: options, routes: http.NewServeMux(), keeper: newKeeper(options.List)}
+	s := &Server{Options: options, routes: http.NewServeMux(), keeper: newKeeper(options.List), trail: trail.New(options.Log)}
 	// The list has turns of its own, so that it opens while slow questions hold all of theirs.
 	questions, listings := newTurns(options.AtOnce), newTurns(options.AtOnce)
 	for name, read := range map[string]reading{"bisect": s.bisect, "show": s.show, "diff": s.diff, "replicas": s.replicas} {
-		s.routes.Handle("GET /"+name, s.answerWith(questions.limit(read)))
-		s.routes.Handle("GET "+apiRoot+name, s.answerWith(questions.limit(read)))
+		s.routes.Handle("GET /"+name, s.answerWith(trail.Read, questions.limit(read)))
+		s.routes.Handle("GET "+apiRoot+name, s.answerWith(trail.Read, questions.limit(read)))
 	}
-	s.routes.Handle("GET /{$}", s.answerWith(listings.limit(s.incidents)))
-	s.routes.Handle("GET "+apiRoot+"incidents", s.answerWith(listings.limit(s.incidents)))
-	s.routes.Handle("GET /case", s.answerWith(questions.limit(s.caseFile)))
+	s.routes.Handle("GET /{$}", s.answerWith(trail.List, listings.limit(s.incidents)))
+	s.routes.Handle("GET "+apiRoot+"incidents", s.answerWith(trail.List, listings.limit(s.incidents)))
+	s.routes.Handle("GET /case", s.answerWith(trail.Export, questions.limit(s.caseFile)))
 	s.routes.HandleFunc("GET /ask", s.askForm)
 	s.routes.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { s.fail(w, r, errNoPage) })
 	return s
@@ -123,6 +125,9 @@ func shutDown(server *http.Server) error {
 // onAdmissionKey leads to the func() that a connection's context has for when its caller has proved who they are.
 type onAdmissionKey struct{}
 
+// visitorKey leads to the trail.Visitor of a request that has been let in.
+type visitorKey struct{}
+
 var safetyHeaders = map[string]string{
 	"Content-Security-Policy":      "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'",
 	"Cache-Control":                "no-store",
@@ -142,13 +147,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if onAdmission, has := r.Context().Value(onAdmissionKey{}).(func()); has {
 		onAdmission()
 	}
-	params, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil { // URL.Query would drop the broken part, and so ask another question
+	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // URL.Query would drop the broken part, and so ask another question
 		s.fail(w, r, ask.WrongCallf("the address is malformed: %w", err))
 		return
 	}
-	s.Log.Info("request", "who", who, "from", r.RemoteAddr, "path", r.URL.Path, "room", params.Get("room"))
-	ctx, cancel := context.WithTimeoutCause(r.Context(), s.Timeout, tooSlow(s.Timeout))
+	ctx := context.WithValue(r.Context(), visitorKey{}, trail.Visitor{Name: who, Addr: r.RemoteAddr})
+	ctx, cancel := context.WithTimeoutCause(ctx, s.Timeout, tooSlow(s.Timeout))
 	defer cancel()
 	s.routes.ServeHTTP(w, r.WithContext(ctx))
 }

@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -18,10 +19,16 @@ type Board struct {
 	view *cluster.View
 
 	mu       sync.Mutex
-	sweepers map[string]heard[Status]
+	sweepers map[member]heard[Status]
 	notices  [cluster.Partitions]map[string]heard[notice] // by room
-	tidied   time.Time
+	tidied   map[cluster.Prefix]time.Time
 	erased   int // the tombstones that it has obeyed
+}
+
+// member is a sweeper, with its credential's prefix.
+type member struct {
+	prefix cluster.Prefix
+	name   string
 }
 
 type heard[T any] struct {
@@ -31,7 +38,7 @@ type heard[T any] struct {
 
 // NewBoard returns an empty Board.
 func NewBoard(view *cluster.View) *Board {
-	return &Board{view: view, life: rand.Uint64(), sweepers: map[string]heard[Status]{}}
+	return &Board{view: view, life: rand.Uint64(), sweepers: map[member]heard[Status]{}, tidied: map[cluster.Prefix]time.Time{}}
 }
 
 // Feed is a node's news of its rooms.
@@ -52,13 +59,13 @@ func (b *Board) Register(server *wire.Server, feed Feed) {
 	surveyMethod.Handle(server, b.survey)
 }
 
-func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, error) {
+func (b *Board) checkIn(_ context.Context, from *wire.Session, c checkIn) (roster, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
-	b.sweepers[c.Status.Name] = heard[Status]{c.Status, now}
+	now, caller := time.Now(), member{from.Prefix, c.Status.Name}
+	b.sweepers[caller] = heard[Status]{c.Status, now}
 	if c.Leaving {
-		delete(b.sweepers, c.Status.Name)
+		delete(b.sweepers, caller)
 	}
 	erased := b.forgetErased()
 	for _, n := range c.Notices {
@@ -71,16 +78,18 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 		}
 		b.notices[part][n.Room] = heard[notice]{n, now}
 	}
-	// Notices age only here, so they stay listed while no sweeper runs.
-	if now.Sub(b.tidied) > time.Minute && !c.Status.Starting {
-		b.tidied = now
+	// Notices age only here, so they stay listed while no sweeper of their rooms runs.
+	if now.Sub(b.tidied[from.Prefix]) > time.Minute && !c.Status.Starting {
+		b.tidied[from.Prefix] = now
 		for _, notices := range &b.notices {
-			maps.DeleteFunc(notices, func(_ string, n heard[notice]) bool { return now.Sub(n.at) > reportTTL })
+			maps.DeleteFunc(notices, func(room string, n heard[notice]) bool { return from.Prefix.Covers(room) && now.Sub(n.at) > reportTTL })
 		}
 	}
 	sweepers := reaches{}
-	for name, sweeper := range b.live() {
-		sweepers[name] = sweeper.value.Unreached
+	for other, sweeper := range b.live() {
+		if other.prefix == from.Prefix {
+			sweepers[other.name] = sweeper.value.Unreached
+		}
 	}
 	return roster{b.life, sweepers}, nil
 }
@@ -98,8 +107,8 @@ func (b *Board) forgetErased() cluster.Tombstones {
 }
 
 // live needs b.mu.
-func (b *Board) live() map[string]heard[Status] {
-	maps.DeleteFunc(b.sweepers, func(_ string, s heard[Status]) bool { return time.Since(s.at) > rosterTTL })
+func (b *Board) live() map[member]heard[Status] {
+	maps.DeleteFunc(b.sweepers, func(_ member, s heard[Status]) bool { return time.Since(s.at) > rosterTTL })
 	return b.sweepers
 }
 
@@ -110,12 +119,16 @@ func (b *Board) Sweepers() int {
 	return len(b.live())
 }
 
-func (b *Board) survey(_ context.Context, _ *wire.Session, request surveyRequest) (p page, _ error) {
+func (b *Board) survey(_ context.Context, from *wire.Session, request surveyRequest) (p page, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.forgetErased()
-	for _, sweeper := range b.live() {
-		p.Sweepers = append(p.Sweepers, sweeper.value)
+	// The list is only as whole as the sweepers that see all the rooms asked about.
+	asked := cmp.Or(request.Room, string(from.Prefix))
+	for who, sweeper := range b.live() {
+		if who.prefix.Covers(asked) {
+			p.Sweepers = append(p.Sweepers, sweeper.value)
+		}
 	}
 	if request.Room != "" {
 		if n, found := b.notices[cluster.PartitionOf(request.Room)][request.Room]; found {

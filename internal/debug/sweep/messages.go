@@ -6,6 +6,7 @@
 // a second, and the node's [Board] answers with those that have done so lately.
 // Rendezvous hashing gives each partition to one of those that reach its homes. Two
 // sweepers that disagree on it for a moment do some work twice, which is harmless.
+// Sweepers share rooms only with those whose credentials have the same prefix.
 //
 // Check-ins also carry a report on each room in which something is amiss, for
 // [Survey] to list. A Board keeps them only in memory: sweepers send them again,
@@ -21,9 +22,9 @@ import (
 )
 
 var (
-	changesMethod = protocol.Method[protocol.Cursor, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}
-	checkInMethod = protocol.Method[checkIn, roster]{Method: wire.Method{ID: 204, Name: "check in", Roles: cluster.RoleSweeper, MaxRequest: wire.MaxMessage}}
-	surveyMethod  = protocol.Method[surveyRequest, page]{Method: wire.Method{ID: 205, Name: "splits", Roles: cluster.RoleReader | cluster.RoleSweeper}}
+	changesMethod = protocol.Method[protocol.Cursor, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}.Guarded(guardChanges)
+	checkInMethod = protocol.Method[checkIn, roster]{Method: wire.Method{ID: 204, Name: "check in", Roles: cluster.RoleSweeper, MaxRequest: wire.MaxMessage}}.About(protocol.Unlogged, checkIn.rooms)
+	surveyMethod  = protocol.Method[surveyRequest, page]{Method: wire.Method{ID: 205, Name: "splits", Roles: cluster.RoleReader | cluster.RoleSweeper}}.Guarded(guardSurvey)
 )
 
 const (

@@ -82,6 +82,16 @@ func Measure(pack []byte) (size int, err error) {
 	return e.size()
 }
 
+// Rooms returns the room of each of a pack's runs. It expands the pack, but checks no record.
+func Rooms(pack []byte) ([]string, error) {
+	runs, err := new(Decoder).open(pack)
+	rooms := make([]string, len(runs))
+	for i := range runs {
+		rooms[i] = runs[i].Room
+	}
+	return rooms, err
+}
+
 func (e envelope) size() (size int, err error) {
 	switch e.codec {
 	case plain:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/cluster"
@@ -86,7 +87,10 @@ func (r *Roll) listRoll(_ context.Context, _ *wire.Session, only []protocol.Sess
 	return r.list(only), nil
 }
 
-func (r *Roll) excuse(ctx context.Context, _ *wire.Session, roll []protocol.Enrolled) (protocol.None, error) {
+func (r *Roll) excuse(ctx context.Context, from *wire.Session, roll []protocol.Enrolled) (protocol.None, error) {
+	for _, e := range roll {
+		from.NoteChange(trail.WriteOff, "recorder", e.Recorder().Label())
+	}
 	r.mu.Lock()
 	for i, e := range roll {
 		if s := r.session(e.Session); e.Turn.Excused() && e.Turn > s.turn {

@@ -1,0 +1,30 @@
+package sweep
+
+import (
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// These keep the Board's calls to a credential's prefix: see protocol.Guard.
+
+func guardChanges(from *wire.Session, since protocol.Cursor, answer func(protocol.Cursor) (changes, error)) (changes, error) {
+	c, err := answer(since)
+	return changes{
+		Rooms: protocol.NamesWithin(from.Prefix, c.Rooms),
+		Busy:  protocol.NamesWithin(from.Prefix, c.Busy),
+		Next:  c.Next.Within(from.Prefix),
+	}, err
+}
+
+func guardSurvey(from *wire.Session, request surveyRequest, answer func(surveyRequest) (page, error)) (page, error) {
+	if err := protocol.AdmitListing(from, request.Room); err != nil {
+		return page{}, err
+	}
+	p, err := answer(request)
+	p.Notices = protocol.Within(from.Prefix, p.Notices, notice.room)
+	return p, err
+}
+
+func (c checkIn) rooms() []string { return protocol.RoomsOf(c.Notices, notice.room) }
+
+func (n notice) room() string { return n.Room }

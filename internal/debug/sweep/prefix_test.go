@@ -1,0 +1,52 @@
+package sweep
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+func (w *world) connectFor(prefix cluster.Prefix) *wire.Client {
+	config := Must(w.admin.Authority.IssueLimited("tenant", cluster.RoleReader|cluster.RoleSweeper, cluster.Limits{Prefix: prefix}, w.admin.Map))
+	connection := wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: w.network.Dial})
+	w.t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func TestEachPrefixHasSweepersOfItsOwn(t *testing.T) {
+	withWorld(t, func(w *world) {
+		for i := range 20 {
+			for _, prefix := range []string{"a/", "b/", "c/"} {
+				w.split(fmt.Sprint(prefix, i))
+			}
+		}
+		w.startOn(w.connectFor("a/"))
+		w.startOn(w.connectFor("b/"))
+		time.Sleep(time.Minute)
+		for prefix, want := range map[cluster.Prefix][]int{"a/": {20, 1}, "b/1": {11, 1}, "c/": {0, 0}, "": {40, 0}} {
+			summary := Must(Survey(w.t.Context(), w.connectFor(prefix), ""))
+			Equal(w.t, "splits and sweepers of "+string(prefix), []int{len(summary.Splits), len(summary.Sweepers)}, want)
+		}
+		_, err := Survey(w.t.Context(), w.connectFor("a/"), "b/1")
+		Equal(w.t, "another's list is denied", errors.Is(err, wire.ErrDenied), true)
+		_, err = checkInMethod.Call(w.t.Context(), w.connectFor("a/").Peer("n0"), checkIn{Notices: []notice{{Room: "b/1"}}})
+		Equal(w.t, "a notice of another's room is denied", errors.Is(err, wire.ErrDenied), true)
+	})
+}
+
+func TestAFeedNamesNoRoomOutsideThePrefix(t *testing.T) {
+	from, rooms := new(wire.Session), []string{"a/1", "b/1", "c/1"}
+	from.Prefix = "b/"
+	for next, want := range map[string]string{"": "", "a/2": "b/", "b/2": "b/2", "c/2": ""} {
+		got := Must(guardChanges(from, protocol.Cursor{}, func(protocol.Cursor) (changes, error) {
+			return changes{rooms, rooms, protocol.Cursor{Serial: 7, From: next}}, nil
+		}))
+		Equal(t, "a page that goes on at "+next, got, changes{rooms[1:2], rooms[1:2], protocol.Cursor{Serial: 7, From: want}})
+	}
+}
