@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"strings"
 
@@ -57,19 +58,12 @@ func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool
 	}
 	later := last.Cut.Clone()
 	for i := 0; i < len(f.Lives) && events.Size() > 0; i++ {
-		held, from, err := f.Lives[i].holding(events)
-		if err != nil {
-			return nil, err
-		} else if held.Size() == 0 {
-			continue
-		}
-		taken, left := history.NewCut(events.Origins()), held.Size()
-		for e, err := range f.Lives[i].Log.Scan(from, f.Lives[i].End) {
+		taken := history.NewCut(events.Origins())
+		for e, err := range f.Lives[i].RecordsOf(events) {
 			if err != nil {
 				return nil, err
-			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
-				continue
 			}
+			taken.Add(e.Dot)
 			if slices.ContainsFunc(e.ParentDots, later.Has) || e.Dot.Seq > 1 && later.Has(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}) {
 				later.Add(e.Dot)
 			}
@@ -78,13 +72,37 @@ func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool
 					keys[strings.Clone(c.Key)] = true
 				}
 			}
-			if left--; left == 0 {
-				break
-			}
 		}
 		events = events.Without(taken)
 	}
 	return keys, nil
+}
+
+// RecordsOf yields the life's first record of each of some events, in order.
+func (life *Life) RecordsOf(events *history.Cut) iter.Seq2[*timeline.Entry, error] {
+	return func(yield func(*timeline.Entry, error) bool) {
+		held, from, err := life.holding(events)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		taken, left := history.NewCut(events.Origins()), held.Size()
+		if left == 0 {
+			return
+		}
+		for e, err := range life.Log.Scan(from, life.End) {
+			if err != nil {
+				yield(nil, err)
+				return
+			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
+				continue
+			}
+			left--
+			if !yield(e, nil) || left == 0 {
+				return
+			}
+		}
+	}
 }
 
 // holding returns those of some events that the life has records of, and a position that is past none of those.

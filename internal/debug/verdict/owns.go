@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -143,6 +144,11 @@ func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
 		if voter.Replica == found.blamed.Replica {
 			continue
 		}
+		if sound, err := f.checkedAcross(side.Agreed[side.index], voter); err != nil {
+			return nil, err
+		} else if sound {
+			continue
+		}
 		shown, err := f.driftAcross(voter)
 		if err != nil {
 			return nil, err
@@ -154,18 +160,56 @@ func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// driftAcross returns the first record shortly after a place that doesn't find a key as it had been left there, or nil.
+// checkedAcross reports whether a life's checks rule out a drift between two places:
+// each has the hash that the records lead to, through the first that isn't before the second place.
+func (f *findings) checkedAcross(since, at history.Place) (bool, error) {
+	life := f.extent.At(at)
+	if life == nil {
+		return false, nil
+	}
+	from := life.Base
+	if f.extent.At(since) == life {
+		from = max(from, since.Pos)
+	}
+	start, err := life.Log.ProgressAt(from)
+	if err != nil {
+		return false, err
+	}
+	running := start.State
+	for e, err := range life.Log.Scan(from+1, life.Stop) {
+		switch {
+		case err != nil || e.Whole():
+			return false, err
+		case e.Kind == history.Event:
+			running = running.After(e.Record)
+		case e.Extra.State != running:
+			return false, nil
+		case e.Pos >= at.Pos:
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// driftAcross returns the first record after a place that doesn't find a key as it had been left there, or nil.
 func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
 	life := f.extent.At(at)
 	if life == nil {
 		return nil, nil
 	}
 	state, givenSince := lineage.State{Values: map[string]uint64{}}, map[string]bool{}
-	from := max(life.FirstRecord(), at.Pos-min(at.Pos, firstRecords))
+	here, err := f.retained(at)
+	if err != nil {
+		return nil, err
+	}
+	from, whole := life.FirstRecord(), here != nil && here.Whole() && len(here.Changes) > 0
+	if whole { // its record gives the only key
+		from = at.Pos
+	}
 	if life.Source == nil && from == life.FirstRecord() { // then a key that no record has given may be known to be absent
 		state = *f.extent.Beginning(at)
 	}
-	for e, err := range life.Log.Scan(from, min(life.Stop, at.Pos+firstRecords)) {
+	for e, err := range life.Log.Scan(from, life.Stop) {
 		if err != nil {
 			return nil, err
 		}
@@ -178,8 +222,12 @@ func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error
 			break
 		}
 		for _, c := range e.Changes {
-			givenSince[c.Key] = e.Pos > at.Pos
-			state.Values[c.Key] = lineage.Hash(c.Key, c.After) // Take passes over a whole state's restore
+			key := strings.Clone(c.Key)
+			givenSince[key] = e.Pos > at.Pos
+			state.Values[key] = lineage.Hash(key, c.After) // Take passes over a whole state's restore
+		}
+		if whole && givenSince[history.WholeKey] {
+			break
 		}
 	}
 	return shown, nil

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"math"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -110,7 +109,7 @@ func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
 	if proved, err := s.hashShowsEmptyStart(drift); proved || err != nil {
 		return nil, err
 	}
-	held, err := s.roomHadAState(firstRecords) // with a later sign only, the report gives both readings
+	held, err := s.roomHadAState()
 	if err != nil {
 		return nil, err
 	} else if held || drift.Kind == judge.UnequalStart { // one of the two didn't begin empty
@@ -178,11 +177,9 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	if found.Kind == judge.Order && e.Whole() && !s.root.Attached { // the reducer does nothing there either
 		return false, nil
 	}
-	opening, err := s.captureAfterOpening()
-	if err != nil {
+	if err := s.captureAfterOpening(); err != nil {
 		return false, err
 	}
-	s.captured = s.captured.Without(opening.mayBeRepeats())
 	if follows, err := s.descends(e); follows || err != nil {
 		return false, err
 	}
@@ -191,7 +188,7 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 		return false, err
 	}
 	if e.Changed() && !marked { // with no sign of an earlier state, the log began empty
-		if had, err := s.roomHadAState(math.MaxUint64); !had || err != nil {
+		if had, err := s.roomHadAState(); !had || err != nil {
 			return false, err
 		}
 	}
@@ -344,11 +341,7 @@ func (f *findings) doubtBehind(e *end) (*refusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	opening, err := s.readOpening()
-	if err != nil {
-		return nil, err
-	}
-	s.captured = last.Cut.Without(opening.mayBeRepeats())
+	s.capture(last.Cut, s.mayBeIgnoredRepeat)
 	for _, first := range slices.SortedFunc(lacked.Firsts(), func(x, y history.Dot) int { return f.origins.ID(x).Compare(f.origins.ID(y)) }) {
 		if follows, err := s.followsStart(first); !follows || err != nil {
 			return s.refuseFor(f.origins.ID(first)), err

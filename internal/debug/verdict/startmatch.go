@@ -2,7 +2,11 @@ package verdict
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -47,65 +51,100 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 		return false, err
 	}
 	theirs, err := s.spanAround(at, cut)
-	if err != nil || !own.Sure || !theirs.Sure {
-		return false, err
-	}
-	erasers, err := s.erasers(own.records, event, skip.Keys)
 	if err != nil {
 		return false, err
+	} else if !own.Sure || !theirs.Sure {
+		s.noteSpans(own, theirs)
+		return false, nil
 	}
-	if erasers.Size() > 0 { // then an ancestor proves nothing either, if its record may be a duplicate
-		opening, err := s.readOpening()
-		if err != nil {
-			return false, err
-		}
-		for _, e := range opening.again {
-			erasers.Add(e.Dot)
-		}
-	}
-	s.captured, s.follows = last.Cut.Without(erasers), nil
-	if follows, err := s.descends(event); !follows || err != nil {
-		return false, err
-	}
-	// With one of these at its start, a side may have come to the same value by chance.
-	unplaced := slices.Concat(own.mayPrecede(theirs, event.Dot), theirs.mayPrecede(own, event.Dot))
+	var equal []string
 	for _, key := range skip.Keys {
 		if c := event.Change(key); c == nil || bytes.Equal(c.Before, c.After) { // a later event hides its mark
 			continue
 		}
 		ours, known := own.value(key)
 		other, alsoKnown := theirs.value(key)
-		if known && alsoKnown && ours == other && !slices.Contains(keysOf(unplaced), key) {
-			return true, nil
+		if known && alsoKnown && ours == other {
+			equal = append(equal, key)
 		}
 	}
-	return own.hashed() && own.Hash == theirs.Hash && !overlap(keysOf(unplaced), skip.Keys), nil
+	equalHashes := own.hashed() && own.Hash == theirs.Hash
+	if len(equal) == 0 && !equalHashes {
+		s.noteSpans(own, theirs)
+		return false, nil
+	}
+	erased, err := s.mayHaveErased(own.life, event, skip.Keys)
+	if err != nil {
+		return false, err
+	}
+	s.capture(last.Cut, erased)
+	if follows, err := s.descends(event); !follows || err != nil {
+		return false, err
+	}
+	// With an event on one of these keys at its start, a side may have come to the same value by chance.
+	unplaced := map[string]bool{}
+	if err := errors.Join(own.noteUnplaced(unplaced, theirs, event.Dot), theirs.noteUnplaced(unplaced, own, event.Dot)); err != nil {
+		return false, err
+	}
+	isUnplaced := func(key string) bool { return unplaced[key] }
+	return len(slices.DeleteFunc(equal, isUnplaced)) > 0 || equalHashes && !slices.ContainsFunc(skip.Keys, isUnplaced), nil
 }
 
-// erasers returns the events that would have left the same in one of some keys, had a skipped event come just before.
-// If the log began with a value there, such a record may be a repeat that erased what its descendant had left.
-func (s *startSearch) erasers(records []*timeline.Entry, skipped *timeline.Entry, keys []string) (*history.Cut, error) {
-	events := history.NewCut(s.origins)
-	if held, err := s.beganWith(keys, history.Place{}); !held || err != nil || skipped.Whole() {
-		return events, err
+// noteSpans has a refusal name the spans' limit, if they prove nothing and longer ones might.
+func (s *startSearch) noteSpans(own, theirs *span) {
+	if own.cutShort || theirs.cutShort {
+		s.limit = fmt.Sprintf(", as far as the %d records on each side of the skip show", spanRecords)
 	}
-	for _, e := range records {
-		for i, c := range e.Changes {
-			if e.Kind != history.Event || !slices.Contains(keys, c.Key) || bytes.Equal(c.Before, c.After) {
-				continue
-			}
-			before := replay.Before(e)
-			before[i] = replay.Value{Seen: bytes.Clone(lineage.After(skipped, c.Key))}
-			after, err := s.replayer.Apply(e, before)
+}
+
+// mayHaveErased returns the test for the ancestors of a skipped event that prove nothing. If the log began with a value
+// in one of its keys, an ancestor's record may be a repeat that erased what the skipped event had left.
+// Where any record of the life may have done that, one that may be a duplicate proves nothing either.
+func (s *startSearch) mayHaveErased(life *lineage.Life, skipped *timeline.Entry, keys []string) (repeatTest, error) {
+	held, err := s.beganWith(keys, history.Place{})
+	anyErases := sync.OnceValues(func() (bool, error) {
+		for e, err := range life.Log.Scan(life.FirstRecord(), life.End) {
 			if err != nil {
-				return nil, err
-			} else if bytes.Equal(after[i].Seen, c.After) {
-				events.Add(e.Dot)
+				return false, err
+			}
+			if erases, err := s.erases(e, skipped, keys); erases || err != nil {
+				return erases, err
 			}
 		}
-	}
-	return events, nil
+		return false, nil
+	})
+	return func(e *timeline.Entry) (bool, error) {
+		if !held || skipped.Whole() {
+			return false, nil
+		}
+		if erases, err := s.erases(e, skipped, keys); erases || err != nil {
+			return erases, err
+		}
+		if again, err := s.mayBeDuplicate(e); !again || err != nil {
+			return false, err
+		}
+		return anyErases()
+	}, err
 }
+
+// erases reports whether a record would have left the same in one of some keys, had a skipped event come just before.
+func (s *startSearch) erases(e, skipped *timeline.Entry, keys []string) (bool, error) {
+	for i, c := range e.Changes {
+		if e.Kind != history.Event || !slices.Contains(keys, c.Key) || bytes.Equal(c.Before, c.After) {
+			continue
+		}
+		before := replay.Before(e)
+		before[i] = replay.Value{Seen: bytes.Clone(lineage.After(skipped, c.Key))}
+		after, err := s.replayer.Apply(e, before)
+		if err != nil || bytes.Equal(after[i].Seen, c.After) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// spanRecords is how far a span reaches on each side of a place. It bounds only the search for a proof, never one for a doubt.
+const spanRecords = 1 << 12
 
 // span is a run of one life's records, and the state that they give at some cut.
 type span struct {
@@ -113,11 +152,12 @@ type span struct {
 	life         *lineage.Life
 	records      []*timeline.Entry
 	cut, applied *history.Cut // the second is the life's last
+	cutShort     bool         // the life has other records
 }
 
 func (f *findings) spanAround(at history.Place, cut *history.Cut) (*span, error) {
 	life := f.extent.At(at)
-	start, err := life.Log.ProgressAt(max(life.Base, at.Pos-min(at.Pos, firstRecords)))
+	start, err := life.Log.ProgressAt(max(life.Base, at.Pos-min(at.Pos, spanRecords)))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +165,8 @@ func (f *findings) spanAround(at history.Place, cut *history.Cut) (*span, error)
 	if err != nil {
 		return nil, err
 	}
-	s, through := &span{life: life, cut: cut, applied: last.Cut}, min(life.End, at.Pos+firstRecords)
+	s, through := &span{life: life, cut: cut, applied: last.Cut}, min(life.End, at.Pos+spanRecords)
+	s.cutShort = start.Pos > life.Base || through < life.End
 	if start.Pos == through {
 		return s, nil
 	}
@@ -166,16 +207,21 @@ func (s *span) hashed() bool {
 	return s.life.Restored()
 }
 
-// mayPrecede returns the span's events past the cut that another's replica may have begun with.
+// noteUnplaced notes the keys of the life's events past the cut that another's replica may have begun with.
 // That never applies them, and either has heard of them or applies no parent of theirs past the cut.
-func (s *span) mayPrecede(other *span, except history.Dot) []*timeline.Entry {
-	later, heard := other.applied.Without(s.cut), other.applied.Filled()
-	return slices.DeleteFunc(slices.Clone(s.records), func(e *timeline.Entry) bool {
-		if e.Kind != history.Event || e.Dot == except || s.cut.Has(e.Dot) {
-			return true
+func (s *span) noteUnplaced(keys map[string]bool, other *span, except history.Dot) error {
+	later, heard, placed := other.applied.Without(s.cut), other.applied.Filled(), other.applied.Union(s.cut)
+	placed.Add(except)
+	for e, err := range s.life.RecordsOf(s.applied.Without(placed)) {
+		if err != nil {
+			return err
 		} else if !heard.Has(e.Dot) && slices.ContainsFunc(parentsOf(e), later.Has) {
 			later.Add(e.Dot)
+			continue
 		}
-		return later.Has(e.Dot)
-	})
+		for _, c := range e.Changes {
+			keys[strings.Clone(c.Key)] = true
+		}
+	}
+	return nil
 }

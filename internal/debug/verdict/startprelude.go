@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -38,9 +39,6 @@ func (in *inquiry) settle(l *timeline.Log, wanted func(timeline.Find) bool) erro
 
 // readPrelude reads a root's prelude through a position. Records that are missing past the range only end the search.
 func (f *findings) readPrelude(root *lineage.Life, through history.Pos) error {
-	if f.windowed {
-		through = min(through, firstRecords)
-	}
 	p := f.prelude(root.Log)
 	if err := p.Extend(root.Log, min(through, root.Stop)); err != nil {
 		return err
@@ -108,42 +106,98 @@ func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, e
 
 func anyFind(timeline.Find) bool { return true }
 
-// firstUses returns the first of a life's records to give each of some keys. Past the first records, it has only those that find an unwritten value.
+// firstRecords is how many of a life's records are searched for a key before anything costlier is. That finds a busy one.
+const firstRecords = 1 << 12
+
+// firstValues returns the root's first record of each of some keys in which it began with a value.
+// One that it finds only after a hash has shown an empty start is a drift.
+func (s *startSearch) firstValues(keys []string) (map[string]*timeline.Entry, error) {
+	uses := map[string]*timeline.Entry{}
+	if err := noteUses(uses, keys, s.root.Log, s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords)); err != nil {
+		return nil, err
+	}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return uses[key] != nil && hashFound(uses[key], key) == 0 })
+	values, complete, err := s.preludeValues(keys)
+	if complete || err != nil {
+		return values, err
+	}
+	uses, err = s.firstUses(s.root, slices.DeleteFunc(keys, func(key string) bool { return values[key] != nil }))
+	maps.DeleteFunc(uses, func(key string, e *timeline.Entry) bool { return hashFound(e, key) == 0 })
+	maps.Copy(values, uses)
+	return values, err
+}
+
+// preludeValues is firstValues as far as the root's prelude tells, and reports whether there can be no others.
+func (s *startSearch) preludeValues(keys []string) (values map[string]*timeline.Entry, complete bool, err error) {
+	values = map[string]*timeline.Entry{}
+	if s.root.Start != timeline.Born {
+		return values, false, nil
+	}
+	for _, key := range keys {
+		finds, err := s.unwrittenValues(s.root, s.root.End, func(find timeline.Find) bool { return find.In(key) })
+		if len(finds) > 0 {
+			values[key], err = s.root.Log.At(finds[0].Pos)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	if len(values) == len(keys) {
+		return values, true, nil
+	}
+	if p := s.prelude(s.root.Log); !p.Ended || p.Through > s.root.End {
+		return values, true, nil
+	}
+	complete, err = s.hashShowsEmptyStart(nil)
+	return values, complete, err
+}
+
+// firstUses returns the first of a life's records to give each of some keys. It leaves out those that none gives.
 func (f *findings) firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
-	uses, err := earlyUses(life, keys)
-	if err != nil || life.Start != timeline.Born {
+	uses, near := map[string]*timeline.Entry{}, min(life.End, life.Base+firstRecords)
+	if err := noteUses(uses, keys, life.Log, life.FirstRecord(), near); err != nil || near == life.End {
 		return uses, err
 	}
+	var given []string
 	for _, key := range keys {
 		if uses[key] != nil {
 			continue
 		}
-		finds, err := f.unwrittenValues(life, life.End, func(find timeline.Find) bool { return find.In(key) })
-		if len(finds) > 0 {
-			uses[key], err = life.Log.At(finds[0].Pos)
-		}
+		last, err := f.extent.Left(key, life.Place(life.End)) // the marks may know that of a key that is long unused
 		if err != nil {
 			return nil, err
+		} else if last.At.Replica == life.Log.Replica && last.At.Pos > near {
+			given = append(given, key)
 		}
 	}
-	return uses, nil
+	return uses, noteUses(uses, given, life.Log, near+1, life.End)
 }
 
-// earlyUses is firstUses for a life's first records.
-func earlyUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
-	uses := map[string]*timeline.Entry{}
-	for e, err := range life.Log.Scan(life.FirstRecord(), min(life.End, life.Base+firstRecords)) {
-		if err != nil || len(uses) == len(keys) {
-			return uses, err
+// noteUses notes the first record in a range that gives each of some keys.
+func noteUses(uses map[string]*timeline.Entry, keys []string, l *timeline.Log, from, to history.Pos) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	sought := map[string]bool{}
+	for _, key := range keys {
+		sought[key] = true
+	}
+	for e, err := range l.Scan(from, to) {
+		if err != nil {
+			return err
 		}
 		listsAll := e.Kind != history.Event && e.Extra.Listed
-		for _, key := range keys {
-			if uses[key] == nil && (listsAll || e.Change(key) != nil) {
+		for key := range sought {
+			if listsAll || e.Change(key) != nil {
 				uses[key] = e
+				delete(sought, key)
 			}
 		}
+		if len(sought) == 0 {
+			break
+		}
 	}
-	return uses, nil
+	return nil
 }
 
 // duePreludes returns the roots whose preludes the sweeper is to store.

@@ -25,6 +25,11 @@ func TestNoDistanceHidesHowALogBegan(t *testing.T) {
 			after:  func(a, b *actor) { run(1, "x+1", a, b); checkAll(a, b) },
 			want:   "agree",
 		},
+		"such a value puts a skip in doubt": {
+			before: func(a, b *actor) { a.secretly("x+1"); b.secretly("x+1"); run(1, "n+1", a, b); a.make("cold=1") },
+			after:  func(a, b *actor) { run(1, "x+1", a, b) },
+			want:   "earlier; suspect skipped a:1 on b [cold]",
+		},
 		"an event from before the log is no skip": {
 			before: func(a, b *actor) { b.apply(a.make("n+1")); a.make("x+1"); b.secretly("x+1") },
 			after:  func(_, b *actor) { b.make("x+1") },

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 
@@ -11,18 +10,14 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// A search gives up after so much reading.
-const (
-	firstRecords    = 1 << 12 // of a life, in search of a sign that it began late
-	ancestorLookups = 1 << 10 // events, in search of an ancestor that the lineage has applied
-)
-
 // startSearch looks for what the records prove about the start of a lineage with no opening restore.
 type startSearch struct {
 	*findings
 	root, life *lineage.Life // where the lineage begins, and where it shows a split, or the last restart of that
 
-	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began
+	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began, unless they are repeats
+	repeats  repeatTest           // tells those
+	fresh    *history.Cut         // the captured events that have passed that test
 	early    *history.Cut         // the events within a hole's grace of the first record, by the log's own clock
 	follows  map[history.Dot]bool // the answers of followsStart so far
 	limit    string               // that the search has run into
@@ -83,21 +78,17 @@ func (s *startSearch) cameLater(skip *finding) (bool, error) {
 	if hinted, err := s.hintsAtLateStart(skip); hinted || err != nil {
 		return false, err
 	}
-	opening, err := s.readOpening()
-	if err != nil {
-		return false, err
-	}
 	last, err := s.extent.At(skip.Shown()).Last()
 	if err != nil {
 		return false, err
 	}
-	s.captured, s.early, s.follows = last.Cut.Without(opening.mayBeRepeats()), nil, nil
+	s.capture(last.Cut, s.mayBeIgnoredRepeat)
 	return s.descends(event)
 }
 
 // hintsAtLateStart reports whether some record doesn't fit a lineage that began empty.
 func (s *startSearch) hintsAtLateStart(skip *finding) (bool, error) {
-	if held, err := s.roomHadAState(firstRecords); held || err != nil {
+	if held, err := s.roomHadAState(); held || err != nil {
 		return held, err
 	}
 	for _, found := range s.all { // a value that no earlier event could have left is a drift, and no hint
@@ -140,15 +131,15 @@ func (s *startSearch) opensAfterAnUnprovedSkip() (bool, error) {
 	return false, nil
 }
 
-// beganWith reports whether the root's first records find a value in one of some keys, which another record's lineage didn't begin with.
+// beganWith reports whether the root began with a value in one of some keys, which another record's lineage didn't begin with.
 func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error) {
-	own, err := s.firstUses(s.root, keys)
-	if err != nil {
+	own, err := s.firstValues(keys)
+	if len(own) == 0 || err != nil {
 		return false, err
 	}
 	var theirs map[string]*timeline.Entry
-	if root := s.unstarted(other); root != nil && root != s.root {
-		if theirs, err = s.firstUses(root, keys); err != nil {
+	if peer := s.searchStart(other); peer != nil && peer.root != s.root {
+		if theirs, err = peer.firstValues(keys); err != nil {
 			return false, err
 		}
 	}
@@ -319,25 +310,25 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 	return false, nil
 }
 
-// roomHadAState reports whether some log's records, through a position, show a state from before them. Then any log with no opening restore may have had one.
-func (f *findings) roomHadAState(through history.Pos) (bool, error) {
+// roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
+func (f *findings) roomHadAState() (bool, error) {
 	for _, life := range f.extent.Lives {
 		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
 		}
-		if held, err := f.showsAState(life, through); held || err != nil {
+		if held, err := f.showsAState(life); held || err != nil {
 			return held, err
 		}
 	}
 	return false, nil
 }
 
-func (f *findings) showsAState(root *lineage.Life, through history.Pos) (bool, error) {
+func (f *findings) showsAState(root *lineage.Life) (bool, error) {
 	switch {
 	case root.Attached:
 		return true, nil
 	case root.Start == timeline.Born:
-		return f.findsAValue(root, min(root.End, through))
+		return f.findsAValue(root, root.End)
 	case root.Start != timeline.Restored || root.Base > 1 && root.Restored():
 		return false, nil
 	}
@@ -359,116 +350,6 @@ func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error
 		pastThePage := slices.ContainsFunc(f.States, func(state history.Place) bool { return state.Replica == other.Log.Replica && state.Pos < other.Pos })
 		if !pastThePage && other.Change(key) != nil && hashFound(other, key) == 0 {
 			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// opening is what a root's first records show.
-type opening struct {
-	early *history.Cut      // the events within a hole's grace of the first record, by the log's own clock
-	idle  []*timeline.Entry // the records that changed nothing in a key that the log began with, as a redelivery does
-	again []*timeline.Entry // those that changed such a key, and follow no record of the log, as a duplicate of an earlier event does
-}
-
-// mayBeRepeats returns the idle records' events. They may be from before the log, and so may their descendants.
-func (o opening) mayBeRepeats() *history.Cut {
-	events := history.NewCut(o.early.Origins())
-	for _, e := range o.idle {
-		events.Add(e.Dot)
-	}
-	return events
-}
-
-func (s *startSearch) readOpening() (opening, error) {
-	o, applied, beganWith := opening{early: history.NewCut(s.origins)}, history.NewCut(s.origins), map[string]bool{}
-	records, err := s.root.Log.Range(s.root.FirstRecord(), min(s.root.End, s.root.Base+firstRecords))
-	for _, e := range records {
-		inherited := false
-		for _, c := range e.Changes {
-			if _, used := beganWith[c.Key]; !used {
-				beganWith[c.Key] = hashFound(e, c.Key) != 0
-			}
-			inherited = inherited || beganWith[c.Key]
-		}
-		if e.Kind != history.Event || !applied.Add(e.Dot) {
-			continue
-		}
-		if timeOf(e).Sub(timeOf(records[0])) < holeGrace {
-			o.early.Add(e.Dot)
-		}
-		if inherited && !e.Changed() {
-			o.idle = append(o.idle, e)
-		} else if inherited && !slices.ContainsFunc(parentsOf(e), applied.Has) {
-			o.again = append(o.again, e)
-		}
-	}
-	return o, err
-}
-
-// captureAfterOpening takes for captured all that the life applies but its early events.
-func (s *startSearch) captureAfterOpening() (opening, error) {
-	o, err := s.readOpening()
-	if err != nil {
-		return o, err
-	}
-	last, err := s.life.Last()
-	if err == nil {
-		s.captured, s.early, s.follows = last.Cut.Without(o.early), o.early, nil
-	}
-	return o, err
-}
-
-// parentsOf lists an event's parents, with its origin's previous event.
-func parentsOf(e *timeline.Entry) []history.Dot {
-	if e.Dot.Seq == 1 {
-		return e.ParentDots
-	}
-	return append(slices.Clone(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
-}
-
-// followsStart reports whether an event descends from a captured one.
-func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
-	if s.early != nil && s.early.Has(dot) { // its ancestors are no later, and may be thousands
-		return false, nil
-	}
-	if dot.Seq > 1 && s.captured.Has(history.Dot{Origin: dot.Origin, Seq: dot.Seq - 1}) { // that is a parent, and needs no lookup
-		return true, nil
-	}
-	if follows, known := s.follows[dot]; known {
-		return follows, nil
-	} else if s.follows == nil {
-		s.follows = map[history.Dot]bool{}
-	} else if len(s.follows) == ancestorLookups {
-		s.limit = fmt.Sprintf(", as far as the %d ancestors that are looked up show", ancestorLookups)
-		return false, nil
-	}
-	s.follows[dot] = false // so that parents which name each other can't hold it up
-	event, err := s.recordOf(dot)
-	if event == nil {
-		return false, err
-	}
-	follows, err := s.descends(event)
-	s.follows[dot] = follows
-	return follows, err
-}
-
-// descends is followsStart for an event whose record is at hand.
-func (s *startSearch) descends(event *timeline.Entry) (bool, error) {
-	if s.captured.Size() == 0 {
-		return false, nil
-	}
-	parents := parentsOf(event)
-	ancestors := history.NewCut(s.origins) // an origin's earlier events are ancestors too, which saves walking through them
-	for _, parent := range parents {
-		ancestors.AddThrough(parent)
-	}
-	if ancestors.Intersect(s.captured).Size() > 0 {
-		return true, nil
-	}
-	for _, parent := range parents {
-		if follows, err := s.followsStart(parent); follows || err != nil {
-			return follows, err
 		}
 	}
 	return false, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -19,7 +20,7 @@ const startStates = 1 << 10
 
 // mayHaveHad returns an event that would help explain a drift, had the replica applied it before its log began, or nothing.
 func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
-	events, unread, err := s.mayPrecede()
+	events, unread, err := s.mayPrecede(drift)
 	if unread.Seq != 0 || err != nil {
 		return unread, err
 	}
@@ -51,21 +52,22 @@ func (s *startSearch) mayHaveHad(drift *finding) (history.ID, error) {
 
 // mayPrecede returns records of the events that may precede the log: they have no captured ancestor, and either never
 // come, or may be repeats when they do. It gives up at one that can't be read, and returns that as unread.
-func (s *startSearch) mayPrecede() (events []*timeline.Entry, unread history.ID, _ error) {
-	opening, err := s.captureAfterOpening()
+func (s *startSearch) mayPrecede(drift *finding) (events []*timeline.Entry, unread history.ID, _ error) {
+	if err := s.captureAfterOpening(); err != nil {
+		return nil, unread, err
+	}
+	captured, applied := s.captured, s.captured.Union(s.early)
+	events, err := s.possibleRepeats(drift)
 	if err != nil {
 		return nil, unread, err
 	}
-	events = slices.DeleteFunc(opening.idle, func(e *timeline.Entry) bool { return slices.ContainsFunc(parentsOf(e), s.captured.Has) })
-	events = append(events, opening.again...)
-	applied := s.captured.Union(opening.early)
 	firsts, heard, err := s.firstLacked(applied)
 	if err != nil {
 		return nil, unread, err
 	}
 	for _, first := range firsts {
-		for dot := s.origins.Dot(first); !s.captured.Has(dot); dot.Seq++ {
-			if opening.early.Has(dot) { // it may have come late, after its origin's next
+		for dot := s.origins.Dot(first); !captured.Has(dot); dot.Seq++ {
+			if s.early.Has(dot) { // it may have come late, after its origin's next
 				continue
 			}
 			follows, err := s.followsStart(dot)
@@ -84,6 +86,83 @@ func (s *startSearch) mayPrecede() (events []*timeline.Entry, unread history.ID,
 		}
 	}
 	return events, unread, nil
+}
+
+// possibleRepeats returns the root's records that have no captured ancestor, and look like a redelivery or a duplicate
+// on a key that the log first finds written. For a drift with keys, only those keys count.
+func (s *startSearch) possibleRepeats(drift *finding) (events []*timeline.Entry, _ error) {
+	from, to, err := s.usesOf(drift)
+	if err != nil || from > to {
+		return nil, err
+	}
+	before, err := s.root.Log.ProgressAt(from - 1)
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.root.Last()
+	if err != nil {
+		return nil, err
+	}
+	applied, written := before.Cut.Clone(), map[string]bool{}
+	// Each captured event descends from its origin's first. So if none of those is a repeat, no later record matters.
+	awaited := map[history.Dot]bool{}
+	for first := range last.Cut.Without(applied).Without(s.early).Firsts() {
+		awaited[first] = true
+	}
+	early := s.early.CountOutside(applied)
+	for e, err := range s.root.Log.Scan(from, to) {
+		if err != nil || early == 0 && len(awaited) == 0 {
+			return events, err
+		}
+		inherited := false
+		for _, c := range e.Changes {
+			if _, used := written[c.Key]; !used && (len(drift.Keys) == 0 || slices.Contains(drift.Keys, c.Key)) {
+				written[strings.Clone(c.Key)] = hashFound(e, c.Key) != 0
+			}
+			inherited = inherited || written[c.Key]
+		}
+		if e.Kind != history.Event || !applied.Add(e.Dot) {
+			continue
+		}
+		if s.early.Has(e.Dot) {
+			early--
+		}
+		delete(awaited, e.Dot)
+		if !inherited || e.Changed() && slices.ContainsFunc(parentsOf(e), applied.Has) {
+			continue
+		}
+		if !s.early.Has(e.Dot) {
+			if follows, err := s.descends(e); err != nil {
+				return nil, err
+			} else if follows {
+				continue
+			}
+		}
+		events = append(events, e)
+		if next := (history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq + 1}); last.Cut.Reaches(next) && !applied.Has(next) {
+			awaited[next] = true
+		}
+	}
+	return events, nil
+}
+
+// usesOf returns the range of the root's records that give the keys of a drift from the empty state. With no keys that is all.
+func (s *startSearch) usesOf(drift *finding) (from, to history.Pos, _ error) {
+	if len(drift.Keys) == 0 {
+		return s.root.FirstRecord(), s.root.End, nil
+	}
+	from = s.root.FirstRecord()
+	if s.extent.At(drift.Shown()) == s.root {
+		from = drift.Shown().Pos
+	}
+	for _, key := range drift.Keys {
+		last, err := s.extent.Left(key, s.root.Place(s.root.End))
+		if err != nil {
+			return 0, 0, err
+		}
+		to = max(to, last.At.Pos)
+	}
+	return from, to, nil
 }
 
 // firstLacked lists each origin's first event that the life never applies, of those that were around by the life's end.
