@@ -52,12 +52,38 @@ The searches first read 4,096 records of a log, and that constant decided answer
 
 A query needs the keys only to settle the records past the sweeper's last version, which comes every 2,048. In that room (20 queries, one run) a split still reads 2.0 MB at the median and 4.0 at most. An `agree` at the end reads 5.0 MB, not 2.4. That grows by 8 bytes for each key of each log, so about 50 MB in the room of 400 million events, which wasn't run. One check on each replica ends it. If the marks are lost, a query reads the log. `TestNoDistanceHidesHowALogBegan` asks each room at both distances.
 
+## A search that stops proves nothing
+
+Five more searches ended at 4,096 records, and took that for no sign of a late start. Each named a split that the same room, made short, refused. The rule: a search for a doubt goes as far as the claim needs. Only a search for a proof may stop early, and then the answer is a refusal.
+
+| The search | How far it goes |
+| --- | --- |
+| Some log finds an unwritten value | To the first check, by the sweeper's index. |
+| A key's first use | To that use. The index tells whether a log began with a value, so a plain log isn't read for that. |
+| An event descends from one that the log delivers first | One ancestor that is no repeat proves it, so only that one's record is read, wherever it lies. A log's first 10 seconds are found by a seek. |
+| A repeat may have left a drift's value | Between the key's first and last use, until each origin's first event is seen to be no repeat. |
+| Two sides were equal by chance just before a skip | Over just the events that one has and the other never gets, and only once they are found equal. |
+| A voter drifted | To its next check, if the hashes fit. Otherwise over its whole life. |
+
+Refusing wherever a search was cut short wasn't tried: it would refuse each of those splits in any long room. Reading every log whole for its repeats would have cost each `agree` of a late room a scan. Bisection's own limit on the search is deleted.
+
+`TestNoDistanceHidesADoubt` asks six rooms at 3 events and at 4,200. Before the rule each failed at the second. In a swept room of 45,000 events with no restore, a cold key's skip reads 321,597 bytes against 321,258 before, and its drift from the empty state 129,355 against 130,171. Unswept, each reads 968,000.
+
 ## What is left
 
-Five searches still end at 4,096 records, and can name a split where a longer one would refuse:
+These cost a scan, also in a swept room:
 
-- A skip or a drift from the empty state is in doubt if some log finds an unwritten value in any key. With only a later one it is named, with the reading `late_start`. To look further would have such a query read all the keys.
-- A late log's lacked ancestors put a rank in doubt if it first finds their keys unlike another log. A key that it finds absent only later is passed over.
-- An event is taken to follow a log's start if it descends from one past its first 10 seconds or 4,096 records. A redelivery that comes later than that passes for a first delivery.
-- The proof that two sides were equal just before a skip looks that far for other events which one may have begun with.
-- So does the search for a drift of a replica that outvotes another by its own hash. The report gives both readings.
+- A replica is outvoted by own hashes alone, and a voter logs no later check. Only every key's value tells a drift that all find alike, and the sweeper stores none.
+- A key drifts from the empty state and stays in use, with no check, while new origins keep coming. The log is read from the drift on.
+
+The debugger's other limits were read for the same fault. None turns a doubt into a claim, but not all are free of effect:
+
+| Limit | Past it |
+| --- | --- |
+| 4,096 records around a skip, 1,024 ancestors, 1,024 states | A refusal that names it |
+| A late log's last check is sought among its last records | After a drift, a refusal that asks for a check, and doesn't name the limit |
+| 12 drifts that may add up to a check's change | The drift is named with no key |
+| 8 ranges or 100 gaps for a lead | The refusal has no lead |
+| The last records that are compared before an `agree` | That net misses a difference. The verdict is the pass's. |
+| 256 writes of a key before an export's range | It is taken to need no match, since the state hashes would show a difference |
+| The reducer's trial, and a hole's 10 seconds | They are the contract's |

@@ -66,4 +66,4 @@ In busy rooms the search for ancestors ran into its limit inside the log's first
 - With no opening restore and no sign of a late start, a skip or a drift gets both readings. [Proving a start](proving-a-start.md) has the rules that replace some of those above, and why it isn't refused.
 - Two replicas of one build can outvote a third's opening snapshot, which is then named for a drift (`late_with_restores/two_builds` 82000022).
 - In about 1 late room of 500, two ways of asking give different refusals.
-- No search reads more than 4,096 records of a log, 1,024 ancestors or 1,024 replayed states.
+- No search follows more than 1,024 ancestors or 1,024 replayed states. A limit of 4,096 records [gave wrong answers](proving-a-start.md#a-search-that-stops-proves-nothing).

@@ -107,8 +107,7 @@ func TestASweptRoomThatBeganEmptyIsNotReadWholeForSignsOfALateStart(t *testing.T
 		p.sweep(t, src)
 		swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 		Equal(t, "answer", doubts(swept), want)
-		t.Log(swept.BytesRead, unswept.BytesRead)
-		if swept.BytesRead > unswept.BytesRead/4 {
+		if swept.BytesRead > unswept.BytesRead/2 {
 			t.Errorf("for %s it read %d bytes, and %d unswept", want, swept.BytesRead, unswept.BytesRead)
 		}
 	}
