@@ -38,6 +38,7 @@ type extent struct {
 	// Either is nil where it isn't a replica's position that bounds the range.
 	since, until *history.Cut
 	early        wait.Memo[history.Place, *history.Cut] // cuts just before the range
+	splitsBefore func() ([]*finding, error)             // findSplitsBefore, asked once
 
 	missing []source.Missing
 	edges   []source.Missing // as in scope.Part

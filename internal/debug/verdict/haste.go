@@ -22,6 +22,9 @@ type frontier struct {
 
 // mayHasten reports whether the book is likely to hold the answer, for a pass that stands at some places.
 func (in *inquiry) mayHasten(places []history.Place) bool {
+	if in.needsEverySplit {
+		return false
+	}
 	early := func(at history.Place) bool { return at.Pos < in.lasting || in.extent.At(at) == nil }
 	return in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early)
 }

@@ -15,7 +15,7 @@ import (
 // decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
 // to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
 func (in *inquiry) decideAcrossSince(f *findings) error {
-	in.agreedBefore = false
+	in.judged, in.agreedBefore = f, false
 	err := in.decide(f)
 	refused, ok := errors.AsType[*refusal](err)
 	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
@@ -40,6 +40,14 @@ func (in *inquiry) agreesBefore() bool {
 	if len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
 		return false
 	}
+	before := in.rangeBefore()
+	err := in.judgeBefore(before)
+	refused, ok := errors.AsType[*refusal](err)
+	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
+}
+
+// rangeBefore returns the inquiry into the range that ends just before --since.
+func (in *inquiry) rangeBefore() *inquiry {
 	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace, Clocks: in.Clocks}
 	if q.Until.Replica == "" {
 		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
@@ -48,13 +56,17 @@ func (in *inquiry) agreesBefore() bool {
 	}
 	before := newInquiry(in.ctx, in.src, q)
 	before.replayer, before.asked, before.holesDue = in.replayer, in.asked, in.holesDue
+	return before
+}
+
+// judgeBefore gives the verdict on the range before, from the same head as this one's.
+func (in *inquiry) judgeBefore(before *inquiry) error {
 	_ = before.readBook(nil) // it can do without marks
-	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil {
-		return false
+	in.sat += before.sat
+	if err := before.measure(in.extent.Room.Head()); err != nil {
+		return err
 	}
-	err := before.judge()
-	refused, ok := errors.AsType[*refusal](err)
-	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
+	return before.judge()
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
@@ -82,8 +94,14 @@ func (f *findings) precedes(found *finding) (bool, error) {
 func (f *findings) shownBefore(s sighting) (bool, error) {
 	x := f.extent
 	ofEvent := s.ID.Seq != 0 && s.Kind != judge.Duplicate && !s.Again
-	if x.since != nil && slices.ContainsFunc([]history.ID{s.ID, s.With, s.Descendant}, func(id history.ID) bool { return id.Seq != 0 && !x.since.Has(f.origins.Dot(id)) }) {
+	pastTheCut := func(id history.ID) bool { return x.since != nil && id.Seq != 0 && !x.since.Has(f.origins.Dot(id)) }
+	if pastTheCut(s.ID) || pastTheCut(s.With) {
 		return false, nil
+	}
+	if s.Kind == judge.Skip && x.since != nil {
+		if shown, err := f.skipPrecedes(s); !shown || err != nil {
+			return false, err
+		}
 	}
 	for _, at := range slices.Concat(s.At[:], s.WithAt[:]) {
 		// By position an event's place on another log doesn't matter. On the bound's own it may come again, after a rollback.
@@ -149,9 +167,13 @@ func (f *findings) apartAtStart(s sighting) (bool, error) {
 		}
 		if before, err := f.beforeRange(by); err != nil {
 			return false, err
-		} else if !before {
-			return f.apartBeforeHealing(s)
+		} else if before {
+			continue
 		}
+		if healed, err := f.healedByTheCut(s.incident); healed || err != nil {
+			return false, err
+		}
+		return f.apartBeforeHealing(s)
 	}
 	return false, nil
 }

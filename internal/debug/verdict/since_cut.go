@@ -1,0 +1,102 @@
+package verdict
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A --since position stands for a cut. On the other logs, later events may have overtaken
+// some of the cut's, so no one position there parts the range from the range before it.
+
+// skipPrecedes reports whether a skip of one of the cut's events lies before the range. If the first record to
+// show it lies past the cut, only the range before can say: that reads other records, so it may try the event on another state.
+func (f *findings) skipPrecedes(s sighting) (bool, error) {
+	if s.Descendant.Seq != 0 && f.extent.since.Has(f.origins.Dot(s.Descendant)) {
+		return true, nil
+	}
+	if before, err := f.extent.bounds.Precedes(s.Shown()); before || err != nil {
+		return before, err
+	}
+	if f.extent.splitsBefore == nil {
+		f.extent.splitsBefore = sync.OnceValues(f.findSplitsBefore)
+	}
+	splits, err := f.extent.splitsBefore()
+	return slices.ContainsFunc(splits, func(other *finding) bool {
+		sameLineage := other.Shown() == s.Shown() || f.leadsTo(s.Shown(), other.Shown())
+		return other.Kind == judge.Skip && other.ID == s.ID && sameLineage
+	}), err
+}
+
+// findSplitsBefore returns all the splits of the range before --since, if its verdict is a split.
+func (in *inquiry) findSplitsBefore() ([]*finding, error) {
+	if len(in.States) > 0 {
+		return nil, nil
+	}
+	before := in.rangeBefore()
+	before.needsEverySplit = true
+	switch err := in.judgeBefore(before); {
+	case errors.As(err, new(*refusal)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
+		return nil, nil
+	case err != nil || before.report.Outcome != Split:
+		return nil, err
+	}
+	splits, _, err := before.judged.sortOut()
+	return splits, err
+}
+
+// healedByTheCut reports whether the events before a --since position healed an incident, although later ones had overtaken them.
+// A later one can have had a part in that only if both sides had applied it by then, and found other values.
+func (f *findings) healedByTheCut(incident *judge.Incident) (bool, error) {
+	x := f.extent
+	if x.since == nil {
+		return false, nil
+	}
+	overtakers := map[history.Dot][]history.Change{}
+	for _, by := range incident.By {
+		start, known, err := x.lastBefore(by)
+		if !known || err != nil {
+			return false, err
+		}
+		for e, err := range x.Between(start, by) {
+			if err != nil {
+				return false, err
+			}
+			overtakes := e.Kind == history.Event && !x.since.Has(e.Dot)
+			heals := e.Log.Replica == by.Replica && e.Pos == by.Pos
+			switch {
+			case e.Log.Replica == f.Since.Replica: // on the bound's own log, the position decides
+				return false, nil
+			case heals && (overtakes || e.Kind != history.Event):
+				return false, nil
+			case !overtakes:
+				continue
+			}
+			if theirs, both := overtakers[e.Dot]; both && !slices.EqualFunc(theirs, e.Changes, foundAlike) {
+				return false, nil
+			}
+			overtakers[e.Dot] = e.Changes
+		}
+	}
+	return true, nil
+}
+
+func foundAlike(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) }
+
+// lastBefore returns the last place before --since in a record's lineage, unless that begins inside the range.
+func (x *extent) lastBefore(at history.Place) (_ history.Place, known bool, _ error) {
+	for life, through := x.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
+		first, err := x.bounds.FirstIn(life)
+		if err != nil {
+			return history.Place{}, false, err
+		} else if first > life.Base {
+			return life.Place(min(first-1, through)), true, nil
+		}
+	}
+	return history.Place{}, false, nil
+}
