@@ -45,7 +45,22 @@ On new seeds, 65,360 views had no wrong `healed`. Then 22,946 late and merged vi
 
 `bench week --seed 8801`, on the first version: 730 of 730 pages right with stable names, and 728 with pod names, the other 2 refused for lost records.
 
+## Gaps that were found later
+
+Seven more rooms had a wrong `healed`. Each is a specimen in `internal/lab/truth/testdata`.
+
+| Seed | What was assumed | The rule |
+| --- | --- | --- |
+| 120000065 | Behind a cascade that may have missed a key, nothing else needs a look. | That holds only while its healing is unknown. `true` always goes on to seek a lasting difference. |
+| 120000088 | Only a lineage through the record that shows a drift has that drift. | One that forks off inside its interval, with a hash that is off, must end equal to all the others. |
+| 110000790 | Level ends are equal if the judge saw no difference. | Their own last records must agree too. |
+| 64001141, 72000843 | Running hashes that stay apart prove states that do. | Past an unknown snapshot they miss a drift before a key's first record. Null for a drift that only a check shows there, and for an unequal start whose keys don't add up. |
+| 110000987 | A newcomer with no `from` is a copy. | Null if the split was seen to heal, and another fault spoils the newcomer's key. |
+| 73100205, short | Own hashes that are named in place of their likely cause heal without it. | They heal only if it does. |
+
+With the first five rules, 9,305 short rooms of those five scenarios, in four aspects and from seed 73100000, had no wrong `healed` but the last of these, and 22 needless nulls. Before that last rule, `bench week --seed 8801` had 730 of 730 pages right under both kinds of names.
+
 ## Pasts that the proofs still assume away
 
 - The guessed source of an opening snapshot had the same drift unseen, in a room with no other drift: `false`. The contract's case `snapshot-spoiled-on-the-way` demands that answer.
-- A newcomer with no `from` came by itself to a state that the wrong side held after an overwrite: it passes for that side's copy.
+- A newcomer with no `from` came by itself to a state that the wrong side held after an overwrite: it passes for that side's copy, unless the split was seen to heal elsewhere.

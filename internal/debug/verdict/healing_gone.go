@@ -20,6 +20,9 @@ func (f *findings) mayLiveOn(found *finding) bool {
 	if slices.ContainsFunc(found.effects, f.mayLiveOn) || f.mayGoOnUnseen(found) || f.sideMayStay(found) {
 		return true
 	}
+	if f.causeMayLast(found) {
+		return true
+	}
 	if found.upheld() { // the loaders' poll has put what still differs down to the odd one
 		return false
 	}
@@ -40,6 +43,15 @@ func (f *findings) mayLiveOn(found *finding) bool {
 		}
 		return !slices.ContainsFunc(cleared, func(other *end) bool { return f.endEqual(e, other) })
 	})
+}
+
+// causeMayLast reports whether earliestSure has parted own hashes from their likely cause, and that isn't proved to have healed.
+func (f *findings) causeMayLast(found *finding) bool {
+	if found.Kind != judge.OwnDrift || found.cause != nil {
+		return false
+	}
+	original := f.bySplit[found.Split]
+	return original != nil && original.cause != nil && f.healing(original) != Healed
 }
 
 // mayGoOnUnseen reports whether a lineage that ended with a split's damage may only seem to be out of use.
