@@ -73,9 +73,9 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 // isPast reports whether the barrier need wait no longer for a run. A flush gets an error for one that is adrift, and its host knows of a doubt.
 func (b *barrier) isPast(w *awaited) bool {
 	if w.writer.recovered && !b.flush { // once the nodes know it, it keeps its own log from reading as whole
-		return w.writer.phase != unopened
+		return !w.writer.state.unplaced()
 	}
-	return w.writer.covers(&w.news) && (b.flush || !w.writer.unsure() || w.writer.phase == finished)
+	return w.writer.covers(&w.news) && (b.flush || !w.writer.unsure() || w.writer.state == finished)
 }
 
 // behind lists the partitions of the logs that the barrier still waits for.
@@ -131,7 +131,7 @@ func (p *pump) raise(b *barrier) {
 	p.gather()
 	b.waits = make([]awaited, 0, len(p.unsettled))
 	for _, w := range p.unsettled {
-		if b.flush || !w.recovered || w.phase == unopened && p.first[w.line()] == w && !w.based() {
+		if b.flush || !w.recovered || w.state.unplaced() && p.first[w.line()] == w && !w.based() {
 			b.waits = append(b.waits, awaited{w.partition, w, w.log.look()})
 		}
 	}

@@ -81,7 +81,7 @@ func (p *pump) refused(w *writer, err error) {
 	switch {
 	case w.herald != nil:
 		p.handBack(w)
-	case w.fate == failed:
+	case w.state.hasFailed():
 		p.finish(w)
 	default:
 		p.fail(w, w.errorAt(0, 0, err))
@@ -105,17 +105,6 @@ func (p *pump) resumeLater(writers []*writer) {
 // maxWaits is how often a run asks again while the one before it is open. In a
 // move that one is about to close, and records that needn't be moved are cheaper to read.
 const maxWaits = 3
-
-// hidesNext reports whether the run's end would make the log read as complete, while the nodes have yet to hear of the next
-// run. Our vouch for a drained one covers a run of our own host, but not another that a dead recorder has left.
-func (w *writer) hidesNext(how ending) bool {
-	if w.next == nil || w.next.claimed {
-		return false
-	} else if w.next.recovered {
-		return (how == closed || how == drained) && !w.next.based()
-	}
-	return how == closed
-}
 
 // handBack lets the run go first that has announced this one.
 func (p *pump) handBack(w *writer) {
@@ -269,7 +258,8 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if !w.recovered {
 		w.log.recorder.doubts.inherit(w.log)
 	}
-	if w.phase = writing; w.told.based {
+	w.state = w.state.placed()
+	if w.told.based {
 		w.rememberBase()
 	}
 	return true
@@ -313,7 +303,7 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 	if asked.told.rivalled && !w.told.rivalled {
 		p.report(w.errorAt(0, 0, ErrFenced))
 	}
-	if w.phase == writing {
+	if !w.state.unplaced() {
 		w.rememberBase()
 	}
 	w.told, w.end, w.closed = asked.told, max(w.end, asked.Claim.End), asked.Claim.Closed

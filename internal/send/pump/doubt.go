@@ -67,7 +67,7 @@ func (d *doubts) clear(l *Log) {
 // bequeath is for a run that has finished. One whose last lines of live input were dropped leaves a doubt too.
 func (d *doubts) bequeath(w *writer) {
 	l := w.log
-	dropped := (w.fate == dropping || w.adrift) && !w.recovered && l.recorder.options.Input == Live
+	dropped := (w.state == dropping || w.adrift) && !w.recovered && l.recorder.options.Input == Live
 	if !dropped && !l.doubted.Load() {
 		return
 	}

@@ -11,17 +11,6 @@ import (
 	"example.com/splitpoint/internal/send/spool"
 )
 
-// fate is what is left to do for a run that writes no more.
-type fate uint8
-
-const (
-	sound     fate = iota
-	failed         // it has dropped all its records, and only has to stop being vouched for
-	failing        // likewise, but its log goes on at the next restore, in a new run
-	dropping       // and the nodes have been told
-	misplaced      // it has written nothing, and has come to a gap that a run which begins there may fill
-)
-
 // fail ends a run that can't go on. After a conflict w.unread is past the record at fault.
 func (p *pump) fail(w *writer, err *Error) {
 	l := w.log
@@ -29,13 +18,13 @@ func (p *pump) fail(w *writer, err *Error) {
 	defer p.resume(w)
 	switch p.hurry = true; {
 	case inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0:
-		w.fate, w.rejoin = misplaced, err.Pos
+		w.state, w.rejoin = misplaced, err.Pos
 		return
 	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == Live):
 		l.mu.Lock()
 		l.setFlag(flagDropping, true)
 		l.mu.Unlock()
-		w.fate = failing
+		w.state = failing
 		w.release(w.unread, 0)
 	default:
 		p.recorder.forget(l)
@@ -46,21 +35,14 @@ func (p *pump) fail(w *writer, err *Error) {
 		l.err, l.intake = err, intake{ending: stopped}
 		l.mu.Unlock()
 		p.recorder.lost.Add(uint64(last - min(last, max(w.end, w.found, history.Pos(w.offset())))))
-		w.fate = failed
+		w.state = w.state.broken()
 		w.release(end, 0)
 	}
 	p.report(err)
 }
 
-// windUp is step for a run that writes no more.
-func (r *round) windUp(w *writer, n *news) bool {
-	asFound := w.fate == failed && r.recorder.options.Input == Complete && w.addedNothing()
-	switch {
-	case w.fate == misplaced || asFound && !w.recovered:
-		return r.declare(w, n, protocol.Claim{Closed: true})
-	case w.fate != dropping:
-		return r.declare(w, n, protocol.Claim{Abandoned: true})
-	}
+// drop passes over a failed run's entries, and has a new run begin at the first restore.
+func (r *round) drop(w *writer, n *news) bool {
 	var restore history.Pos
 	r.reader.allowance = spool.MaxEntry
 	r.reader.scan(w, func(pos history.Pos, e entry) bool {
@@ -90,11 +72,11 @@ func (r *round) windUp(w *writer, n *news) bool {
 
 // woundUp goes on with a run whose last word the nodes have heard.
 func (p *pump) woundUp(w *writer) {
-	switch w.fate {
+	switch w.state {
 	case misplaced:
 		p.renew(w, w.rejoin)
 	case failing:
-		w.fate = dropping
+		w.state = dropping
 		p.resume(w)
 	default:
 		p.finish(w)
@@ -119,18 +101,6 @@ func (p *pump) renew(w *writer, first history.Pos) {
 	l.mu.Unlock()
 	p.hurry = true
 	p.resume(w)
-}
-
-// dropErased ends a run of which no node will hear any more.
-func (p *pump) dropErased(w *writer) {
-	switch {
-	case w.herald != nil:
-		p.handBack(w)
-	case w.fate == failed || w.inherited:
-		p.finish(w)
-	default:
-		p.fail(w, w.errorAt(0, 0, ErrErased))
-	}
 }
 
 // proofPatience is how long a host that is still running may give expired positions before it is told.

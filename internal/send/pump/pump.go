@@ -173,7 +173,7 @@ func (p *pump) gather() {
 
 // admit lists a run that has news. A new one waits behind earlier runs of its log.
 func (p *pump) admit(w *writer, now time.Time) {
-	if w.phase == finished {
+	if w.state == finished {
 		return
 	}
 	if w.slot == 0 {
@@ -220,7 +220,7 @@ func (p *pump) finish(w *writer) {
 	if p.remember(w); w.next != nil {
 		w.next.follows = max(w.epoch, w.follows)
 	}
-	w.phase, w.tracker = finished, tracker{}
+	w.state, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)
 	if p.reportExpired(w); w.inherited {
 		if p.recovery.inherited[l.id] == w {

@@ -67,7 +67,7 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 			if e.end = next - after; skipped {
 				w.unread, skipped = next-uint64(len(read)), false
 				// After a power cut the host may give them again, and only a gap that a run begins with can be filled.
-				if r.noteLoss(w, pos-1) && w.recovered && w.told.numbered && w.fate == sound {
+				if r.noteLoss(w, pos-1) && w.recovered && w.told.numbered && w.state == writing {
 					w.rejoin = pos
 					return
 				}

@@ -111,10 +111,10 @@ func restoreLog(r *Recorder, id protocol.LogID, q *spool.Queue, members []string
 	}
 	w := &l.writer
 	if w.recovered = true; flags&flagDropping != 0 {
-		w.fate = failing
+		w.state = claimingVoid
 	}
 	if q.Start() == q.End() && w.based() { // it has nothing to send but its end
-		w.phase, w.after, w.told = writing, history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.first > 0}
+		w.state, w.after, w.told = w.state.placed(), history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.first > 0}
 	}
 	return l
 }

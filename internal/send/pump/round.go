@@ -39,62 +39,59 @@ func (p *pump) round() {
 	r.reader.close()
 }
 
-// step starts what a log needs next, and reports false if it has to wait for room.
+// step starts what a run needs next, and reports false if it has to wait for room.
 func (r *round) step(w *writer) bool {
 	n := w.log.look()
-	switch {
-	case w.sentByAnother() && w.herald != nil:
+	return r.act(w, &n)
+}
+
+func (r *round) act(w *writer, n *news) bool {
+	s := w.situation(n)
+	switch next(&s) {
+	case doOpen:
+		return r.open(w, n)
+	case doSend:
+		return r.write(w, n.end-max(w.unread, n.start))
+	case doTell:
+		return r.declare(w, n, protocol.Claim{})
+	case doEnd:
+		return r.declare(w, n, protocol.Claim{End: s.reach})
+	case doClose:
+		return r.declare(w, n, protocol.Claim{End: s.reach, Closed: true, Concludes: n.concludes})
+	case doDrain:
+		host, correction, set := r.link.Clock.Read()
+		return set && r.declare(w, n, protocol.Claim{End: s.reach, Drained: true, Session: r.session, Adopted: protocol.EpochAt(host.Add(correction))})
+	case doUndo:
+		return r.declare(w, n, protocol.Claim{Closed: true})
+	case doAbandon:
+		return r.declare(w, n, protocol.Claim{Abandoned: true})
+
+	case doKeepRun:
+		w.rejoin = 0
+		return r.act(w, n)
+	case doRelease:
+		w.release(n.end, n.last)
+		return r.act(w, n)
+	case doClearDoubt:
+		r.recorder.doubts.clear(w.log)
+		return r.act(w, n)
+
+	case doAnnounce:
+		r.announce(w)
+	case doHandBack:
 		r.handBack(w)
-		return true
-	case w.sentByAnother():
-		r.finish(w)
-		return true
-	case r.link.Erased(w.log.id.Room):
-		r.dropErased(w)
-		return true
-	case w.fate != sound && (w.phase == writing || w.fate == failed):
-		return r.windUp(w, &n)
-	case w.phase == unopened:
-		return r.open(w, &n)
-	case w.owes(&n):
-		return r.declare(w, &n, protocol.Claim{})
-	case w.rejoin > 0 && w.wrote:
+	case doRenew:
 		w.release(w.unread, 0)
 		r.renew(w, w.rejoin)
-		return true
-	}
-	w.rejoin = 0
-	if backlog := n.end - max(w.unread, n.start); backlog > 0 {
-		return r.write(w, backlog)
-	}
-	if w.released < n.end { // entries that were dropped as flawed, or were saved already
-		w.release(n.end, n.last)
-	}
-	reach := w.reach(&n)
-	if reach > w.found { // it will be declared, if it isn't saved
-		r.recorder.doubts.clear(w.log)
-	}
-	if n.ending != going && (w.log.doubted.Load() || w.adrift && r.recorder.options.Input != Complete) {
-		n.ending = stopped
-	}
-	switch {
-	case w.hidesNext(n.ending):
-		r.announce(w)
-	case n.ending == closed:
-		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})
-	case n.ending == drained:
-		host, correction, set := r.link.Clock.Read()
-		return set && r.declare(w, &n, protocol.Claim{End: reach, Drained: true, Session: r.session, Adopted: protocol.EpochAt(host.Add(correction))})
-	case reach > w.end:
-		return r.declare(w, &n, protocol.Claim{End: reach})
-	case n.ending == left && w.addedNothing():
-		return r.declare(w, &n, protocol.Claim{Closed: true})
-	case n.ending == stopped && !w.recovered:
-		return r.declare(w, &n, protocol.Claim{Abandoned: true})
-	case n.ending != going:
+	case doDrop:
+		return r.drop(w, n)
+	case doFailErased:
+		r.fail(w, w.errorAt(0, 0, ErrErased))
+	case doFinish:
 		r.finish(w)
-	case !w.unsure(): // or else it must hold back the vouches
+	case doRest:
 		r.unsettled.remove(w)
+	case doHold: // it stays among the unsettled
 	}
 	return true
 }

@@ -25,7 +25,7 @@ func (p *pump) keepUnheard() {
 		r.mu.Unlock()
 		_ = wait.For(p.ctx, unheardPatience)
 		p.post(func() {
-			if slices.ContainsFunc(runs, func(w *writer) bool { return w.phase == unopened && !w.claimed }) {
+			if slices.ContainsFunc(runs, func(w *writer) bool { return w.state.unplaced() && !w.claimed }) {
 				p.syncSpool()
 			}
 		})

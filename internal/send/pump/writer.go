@@ -10,15 +10,6 @@ import (
 	"example.com/splitpoint/internal/send/spool"
 )
 
-// phase is how far a run has got with claiming its log.
-type phase uint8
-
-const (
-	unopened phase = iota
-	writing
-	finished
-)
-
 // writer is one run of a log, as the pump sees it. It belongs to the pump's
 // goroutine, except that a stream borrows the fields from tracker down.
 type writer struct {
@@ -33,8 +24,7 @@ type writer struct {
 	closed    bool    // the nodes have heard of its close
 	waits     uint8   // how often it has waited for the run before it to end
 
-	fate     fate
-	phase    phase
+	state    state
 	tag      uint64
 	epoch    uint64
 	began    time.Time // when the host opened the log, unless it is recovered
@@ -207,9 +197,6 @@ func (w *writer) life() uint32 {
 	return w.log.recorder.pump.life
 }
 
-// addedNothing reports whether closing the run leaves its log as it was. If that had no records, it would pass for whole.
-func (w *writer) addedNothing() bool { return w.end == 0 && !w.wrote && w.found > 0 }
-
 // unsure reports whether the replica may have applied more, though the run has saved all that it was given.
 func (w *writer) unsure() bool { return w.adrift || w.log.doubted.Load() }
 
@@ -228,10 +215,42 @@ func (w *writer) release(offset, number uint64) {
 
 // covers reports whether all that the host had given at some moment is saved or declared.
 func (w *writer) covers(n *news) bool {
-	if w.phase != writing || n.ending != going {
-		return w.phase == finished || w.inherited && n.ending == drained && !w.busy && !w.listed
+	switch {
+	case w.state == finished:
+		return true
+	case n.ending == drained:
+		return w.inherited && !w.busy && !w.listed
+	case n.ending != going || w.released < n.end:
+		return false
+	case w.state == writing:
+		return !w.owes(n) && w.end >= w.reach(n)
 	}
-	return w.released >= n.end && (w.fate == dropping || w.fate == sound && !w.owes(n) && w.end >= w.reach(n))
+	return w.state == dropping
+}
+
+func (w *writer) situation(n *news) situation {
+	r := w.log.recorder
+	return situation{
+		state: w.state, ending: n.ending, input: r.options.Input,
+		recovered: w.recovered, inherited: w.inherited, sentByAnother: w.sentByAnother(),
+		erased: r.pump.link.Erased(w.log.id.Room), announced: w.herald != nil, follower: w.follower(n),
+		owesNews: w.owes(n), rejoins: w.rejoin > 0, unread: max(w.unread, n.start) < n.end, unreleased: w.released < n.end,
+		wrote: w.wrote, doubted: w.log.doubted.Load(), adrift: w.adrift,
+		found: w.found, end: w.end, reach: w.reach(n),
+	}
+}
+
+// follower may have to read a dead recorder's spool, so it looks only once the run has ended.
+func (w *writer) follower(n *news) follower {
+	switch {
+	case n.ending == going || w.next == nil || w.next.claimed:
+		return noFollower
+	case !w.next.recovered:
+		return ownFollower
+	case !w.next.based():
+		return recoveredFollower
+	}
+	return noFollower
 }
 
 func (w *writer) errorAt(pos history.Pos, tag uint64, err error) *Error {
