@@ -43,13 +43,15 @@ type canonicaliser struct {
 
 // rewrite rounds numbers in a run of the first release, which may have sent the same record already.
 func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
-	if c.values, c.err, c.append = c.values[:0], nil, canon.Append; history.RoundedIn(epoch) {
+	c.values, c.err, c.append = c.values[:0], nil, canon.Append
+	if history.RoundedIn(epoch) {
 		c.append = canon.AppendRounded
 	}
 	slices.SortFunc(r.Parents, history.ID.Compare)
 	r.Parents = slices.Compact(r.Parents)
 	if r.Kind == history.Event {
-		if r.Payload = c.value("payload", r.Payload); r.Payload == nil {
+		r.Payload = c.value("payload", r.Payload)
+		if r.Payload == nil {
 			r.Payload = null
 		}
 	}
@@ -70,7 +72,8 @@ func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
 func (c *canonicaliser) rewriteExtra(r *history.Record) {
 	x := r.Extra
 	if len(x.Snapshot) > 0 {
-		if x.Snapshot = c.value("state", x.Snapshot); x.Snapshot == nil {
+		x.Snapshot = c.value("state", x.Snapshot)
+		if x.Snapshot == nil {
 			x.Snapshot = null
 		}
 	}

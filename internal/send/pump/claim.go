@@ -5,101 +5,35 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
-// calls is what some logs ask in one Open or Declare.
-type calls[Request any] struct {
-	writers  []*writer
-	requests []Request
+// claimant is what a run asks for its place with.
+type claimant struct {
+	tag      uint64    // random, and its name before it has an epoch
+	epoch    uint64    // the one that it asks for, and then the one that it was granted
+	began    time.Time // when the host opened the log, unless it is recovered
+	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
+	follows  uint64    // the epoch of this recorder's run before it
+	herald   *writer   // that run, while it waits for this one to claim the log
+	claimed  bool      // it has done so
+	atEnd    bool      // that run has gone past all that it found
+	hostTime bool      // the epoch is by the host's clock, which has yet to be compared with the nodes'
+	asked    bool      // it has sent an opening
+	waits    uint8     // how often it has waited for the run before it to end
+	// overtaken asks the nodes to place it at its own epoch, even if later runs exist.
+	overtaken bool
 }
 
-// add reports false if the pump has no room for another call.
-func (c *calls[Request]) add(p *pump, w *writer, request Request, send func()) bool {
-	if len(c.writers) == 0 {
-		if p.calls == maxCalls {
-			return false
-		}
-		p.calls++
-	}
-	w.busy = true
-	if c.writers, c.requests = append(c.writers, w), append(c.requests, request); len(c.writers) >= p.callSize {
-		send()
-	}
-	return true
-}
-
-// sendCalls makes the call as a job, and has the pump take each answer. Logs
-// whose answer is to retry are listed again after a pause.
-// A request that can never succeed fails its log.
-func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Request) []uplink.Result[Answer], take func(*writer, *Request, *Answer) (retry bool)) {
-	writers, requests := c.writers, c.requests
-	if *c = (calls[Request]{}); len(writers) == 0 {
-		return
-	}
-	p.running.Go(func() {
-		began := time.Now()
-		answers := call(requests)
-		took := time.Since(began)
-		p.post(func() {
-			var again []*writer
-			for i, w := range writers {
-				switch err := answers[i].Err; {
-				case err != nil:
-					p.refused(w, err)
-				case take(w, &requests[i], &answers[i].Answer):
-					again = append(again, w)
-				}
-			}
-			p.calls, p.hurry = p.calls-1, true
-			p.sizeCalls(len(writers), len(again), took)
-			p.resumeLater(again)
-		})
-	})
-}
-
-const (
-	// slowCall is half of what a node allows its peers for their part in a call.
-	slowCall = 4 * time.Second
-	// leastCallSize keeps a few logs whose nodes are down from taking up all the calls.
-	leastCallSize = 64
-)
-
-// sizeCalls halves calls that time out for all their logs, since those may be too many, and doubles them once they are quick again.
-func (p *pump) sizeCalls(logs, failed int, took time.Duration) {
-	if failed == logs && took > slowCall && logs > leastCallSize {
-		p.callSize = min(p.callSize, max(logs/2, leastCallSize))
-	} else if failed < logs && took < slowCall/2 {
-		p.callSize = min(2*p.callSize, protocol.MaxBatch)
-	}
-}
-
-// refused fails a run that the nodes won't open or hear of, and gives up if they won't hear of that either.
-func (p *pump) refused(w *writer, err error) {
-	switch {
-	case w.herald != nil:
-		p.handBack(w)
-	case w.state.hasFailed():
-		p.finish(w)
-	default:
-		p.fail(w, w.errorAt(0, 0, err))
-	}
-}
-
-func (p *pump) resumeLater(writers []*writer) {
-	if len(writers) == 0 {
-		return
-	}
-	p.running.Go(func() {
-		_ = wait.For(p.ctx, 2*uplink.RetryDelay)
-		p.post(func() {
-			for _, w := range writers {
-				p.resume(w)
-			}
-		})
-	})
+// placing is where the nodes have put a run.
+type placing struct {
+	base     protocol.Base
+	after    history.Pos // its automatic positions follow this one
+	basedFor history.Pos // the first position that the nodes knew of when they gave it its base
+	found    history.Pos // where the earlier runs ended when it began
+	unended  bool        // and they might have had more
+	resumed  history.Pos // its last record that was saved before it was recovered
 }
 
 // maxWaits is how often a run asks again while the one before it is open. In a
@@ -129,7 +63,8 @@ func (p *pump) date(w *writer) bool {
 		w.ask(protocol.EpochPlus(w.epoch, correction))
 		w.hostTime = false
 	}
-	if w.opening = cmp.Or(w.opening, w.epoch); w.epoch <= w.follows {
+	w.opening = cmp.Or(w.opening, w.epoch)
+	if w.epoch <= w.follows {
 		w.ask(protocol.NextEpoch(w.follows))
 	}
 	return true
@@ -178,7 +113,8 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
-	if w.told.roster = n.roster; !w.asked { // a node may keep the first try's session, which only a declaration outranks
+	w.told.roster = n.roster
+	if !w.asked { // a node may keep the first try's session, which only a declaration outranks
 		w.asked, w.told.life = true, w.life()
 	}
 	unvouched := bit(w.recovered)
@@ -236,7 +172,8 @@ func (w *writer) overtakenBy(epoch uint64, clock *uplink.Clock) bool {
 func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	w.epoch, w.base, w.after, w.found, w.unended = opened.Epoch, opened.Base, opened.After, opened.End, opened.Unended
 	w.told.numbered, w.told.based = asked.First > 0, opened.After == 0 && opened.Base.Pos == 0
-	if w.basedFor = asked.First; asked.Based {
+	w.basedFor = asked.First
+	if asked.Based {
 		w.basedFor = 0 // nothing tells any more
 		w.after = history.Pos(w.log.recall(wordOffset) - 1)
 		passed := w.log.recall(wordPassed)
@@ -249,7 +186,8 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if w.resume(opened.Tail) != nil {
 		return false
 	}
-	if w.chain = opened.Tail.Chain; opened.Tail.Pos == 0 {
+	w.chain = opened.Tail.Chain
+	if opened.Tail.Pos == 0 {
 		w.chain = history.ChainStart(w.log.id.Room, w.log.id.Replica)
 	}
 	if opened.Tail.Pos > opened.Base.Pos {
@@ -263,57 +201,4 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 		w.rememberBase()
 	}
 	return true
-}
-
-// declaration is a claim, and what the nodes will have heard by it.
-type declaration struct {
-	protocol.LogClaim
-	told told
-}
-
-// declare tells the nodes all the news, and anything else that a claim says.
-func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
-	t := w.telling(n)
-	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
-	c.Numbered, c.Rivalled, c.Lasted, c.Late = t.numbered, t.rivalled, n.given, w.overtaken
-	if t.life > 0 { // the nodes may have lost all that they had of the run
-		c.Session, c.Adopted, c.Began, c.End = r.session, uint64(t.life), w.opening, max(c.End, w.end)
-	}
-	if len(n.members) > 0 && (t.roster > w.told.roster || t.life > w.told.life) {
-		c.Members, c.Revised = n.members, uint64(n.roster)
-	}
-	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
-}
-
-func (r *round) sendDeclarations() {
-	p := r.pump
-	sendCalls(p, &r.declarations, func(declarations []declaration) []uplink.Result[protocol.Outcome] {
-		var request protocol.DeclareRequest
-		for i := range declarations {
-			request.Logs = append(request.Logs, declarations[i].LogClaim)
-		}
-		return p.link.Declare(p.ctx, request)
-	}, p.declared)
-}
-
-func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome) (retry bool) {
-	if !answer.Done() {
-		return true
-	}
-	if asked.told.rivalled && !w.told.rivalled {
-		p.report(w.errorAt(0, 0, ErrFenced))
-	}
-	if !w.state.unplaced() {
-		w.rememberBase()
-	}
-	w.told, w.end, w.closed = asked.told, max(w.end, asked.Claim.End), asked.Claim.Closed
-	switch c := &asked.Claim; {
-	case c.Drained && c.Session == p.session:
-		p.inherit(w, c.End)
-	case c.Closed || c.Abandoned:
-		p.woundUp(w)
-	default:
-		p.resume(w)
-	}
-	return false
 }

@@ -49,22 +49,24 @@ func (r *reader) comparison(w *writer) (c comparison) {
 }
 
 // compare checks the next entries against what is saved. If one fails, w.unread is past it.
-func (s *stream) compare() *Error {
-	w, c := s.writer, comparison{}
+func (w *writer) compare(s *stream) error {
+	p, c := w.log.recorder.pump, comparison{}
 	done := s.read(maxComparedBytes, func(r *reader) { c = r.comparison(w) })
-	if done(); len(c.tags) == 0 {
+	done()
+	if len(c.tags) == 0 {
 		w.repeats = false
 		return nil
 	}
-	reply, err := s.pump.link.Compare(s.pump.ctx, c.CompareRequest)
-	if w.repeats = false; err != nil {
-		return w.errorAt(0, 0, err)
+	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
+	w.repeats = false
+	if err != nil {
+		return err
 	}
 	next := c.From + history.Pos(reply.Same)
 	if reply.Expired > 0 {
 		w.unread = max(w.unread, c.ends[reply.Expired-1])
-		suspected, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{writer: w, offset: c.ends[reply.Expired-1], repeat: true}
-		s.pump.post(func() { s.pump.suspect(w, suspected, c.From+history.Pos(reply.Expired)-1) })
+		suspected, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{offset: c.ends[reply.Expired-1], repeat: true}
+		p.post(func() { p.suspect(w, suspected, c.From+history.Pos(reply.Expired)-1) })
 		s.acknowledge(passed)
 	}
 	switch {
@@ -72,12 +74,13 @@ func (s *stream) compare() *Error {
 		w.compared = next - 1
 		return nil
 	case reply.Same > reply.Expired:
-		s.acknowledge(receipt{writer: w, pos: next - 1, offset: c.ends[reply.Same-1], repeat: true})
+		s.acknowledge(receipt{pos: next - 1, offset: c.ends[reply.Same-1], repeat: true})
 	}
 	if reply.Same == len(c.tags) {
 		return nil
 	}
-	if w.unread = c.ends[reply.Same]; reply.InGap {
+	w.unread = c.ends[reply.Same]
+	if reply.InGap {
 		return w.errorAt(next, c.tags[reply.Same], ErrInGap)
 	}
 	return w.errorAt(next, c.tags[reply.Same], ErrConflict)

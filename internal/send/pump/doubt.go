@@ -59,7 +59,8 @@ func (d *doubts) clear(l *Log) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if l.doubted.Store(false); d.last[l.id].run == l {
+	l.doubted.Store(false)
+	if d.last[l.id].run == l {
 		delete(d.last, l.id)
 	}
 }

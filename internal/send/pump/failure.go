@@ -16,7 +16,8 @@ func (p *pump) fail(w *writer, err *Error) {
 	l := w.log
 	inGap := errors.Is(err, ErrInGap)
 	defer p.resume(w)
-	switch p.hurry = true; {
+	p.hasten()
+	switch {
 	case inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0:
 		w.state, w.rejoin = misplaced, err.Pos
 		return
@@ -92,14 +93,18 @@ func (p *pump) renew(w *writer, first history.Pos) {
 		w.ask(p.epochAfter(w.epoch))
 	}
 	l.mu.Lock()
-	*w = writer{log: l, partition: w.partition, turn: w.turn, tag: newTag(), epoch: w.epoch, began: w.began, released: w.released, waiting: w.waiting}
+	*w = writer{
+		log: l, turn: w.turn, released: w.released,
+		claimant: claimant{tag: newTag(), epoch: w.epoch, began: w.began},
+		cursor:   cursor{partition: w.partition, waiting: w.waiting},
+	}
 	l.first = first
 	l.queue.SetWord(wordOffset, 0)
 	l.queue.SetWord(wordTag, w.tag)
 	l.queue.SetWord(wordEpoch, w.epoch)
 	l.setFlag(flagDropping|flagHostTime, false)
 	l.mu.Unlock()
-	p.hurry = true
+	p.hasten()
 	p.resume(w)
 }
 
@@ -110,10 +115,12 @@ const proofPatience = 5 * time.Second
 // later one proves equal to what is saved, and so shows that the input is only sent again.
 func (p *pump) suspect(w *writer, err *Error, last history.Pos) {
 	known := w.adrift || p.suspects[w] != nil
-	if w.adrift = last < w.found; known {
+	w.adrift = last < w.found
+	if known {
 		return
 	}
-	if p.suspects[w] = err; p.recorder.options.Input == Complete {
+	p.suspects[w] = err
+	if p.recorder.options.Input == Complete {
 		return
 	}
 	p.running.Go(func() {

@@ -38,11 +38,11 @@ type Log struct {
 	steps     uint64       // the events, restores and skips that the host has given
 	lastGiven uint64       // the number of the host's latest record, which a Report's is not
 	queue     *spool.Queue // removed once the pump has finished with the log
-	passed    uint64       // as wordPassed
+	passed    uint64       // the highest number whose entry is saved, or was not kept
 	succeeded bool         // a later run is known to have records
 	watch     *watch       // nil without Watch
-	prior     uint64       // as in its label
-	offset    uint64       // as wordOffset, also once the queue is removed
+	prior     uint64       // the tag of the run before it, until that has finished
+	offset    uint64       // what Offset returns
 
 	id       protocol.LogID
 	link     link
@@ -57,14 +57,15 @@ type Log struct {
 
 // intake is what the host has given a log.
 type intake struct {
-	first               history.Pos   // the position of the first record, if the host gave one
-	last                uint64        // the highest number accepted, whether its record was kept or lost
-	given               time.Duration // when the host gave it its last counted record, after writer.began
-	counted             bool          // numbers count this run's records; otherwise they are positions
-	ending              ending
-	concludes, rivalled bool   // as in protocol.Claim
-	roster              uint32 // counts the lists of members that were given
-	members             []string
+	first     history.Pos   // the position of the first record, if the host gave one
+	last      uint64        // the highest number accepted, whether its record was kept or lost
+	given     time.Duration // when the host gave it its last counted record, after writer.began
+	counted   bool          // numbers count this run's records; otherwise they are positions
+	ending    ending
+	concludes bool   // the host says that the earlier runs are over too
+	rivalled  bool   // it gave a record after a later run was known to have some
+	roster    uint32 // counts the lists of members that were given
+	members   []string
 }
 
 func newTag() uint64 { return rand.Uint64() | 1 }

@@ -84,7 +84,8 @@ func weight(members protocol.Members) int { return members.Bytes() + 16*len(memb
 
 // retell begins to declare the past runs, under a new session.
 func (p *pump) retell() {
-	if p.past.trim(p.link.Retention()); p.past.cancel != nil {
+	p.past.trim(p.link.Retention())
+	if p.past.cancel != nil {
 		p.past.cancel()
 	}
 	ctx, cancel := context.WithCancel(p.ctx)

@@ -29,7 +29,8 @@ func (l *Log) wouldBeMissed() bool {
 func (r *Recorder) releaseSuccessors(l *Log) {
 	r.mu.Lock()
 	waiting := slices.DeleteFunc(l.link.successors, func(next *Log) bool { return next.link.finished })
-	if l.link.finished, l.link.successors = true, nil; r.ending[l.id] == l {
+	l.link.finished, l.link.successors = true, nil
+	if r.ending[l.id] == l {
 		delete(r.ending, l.id)
 	}
 	r.mu.Unlock()

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
@@ -21,17 +18,15 @@ import (
 // declare its end. A log takes one step at a time, so that its records are saved
 // in order, and an idle log is never looked at.
 type pump struct {
+	jobs
+	sender   *sender
 	recorder *Recorder
 	link     *uplink.Link
 	session  protocol.Session // the link's, as the pump last heard
 	life     uint32           // counts the sessions before it
-	ctx      context.Context
-	stop     context.CancelFunc
-	stopped  chan struct{} // closed once its goroutine has ended
-	adopted  chan struct{} // closed once it has what dead recorders had left at its start
-	running  sync.WaitGroup
+	stopped  chan struct{}    // closed once its goroutine has ended
+	adopted  chan struct{}    // closed once it has what dead recorders had left at its start
 	wakeups  chan struct{}
-	results  chan func()
 
 	syncSpool func() // the spool's Sync, but for SyncWith
 
@@ -45,10 +40,8 @@ type pump struct {
 	recovery  recovery
 	past      past
 
-	calls      int                 // in progress
-	callSize   int                 // the most logs in one of those calls
-	largeBytes *semaphore.Weighted // for the entries that are larger than a stream's share
-	largeTurns atomic.Int64        // how often some of that was given back
+	calls    int // in progress
+	callSize int // the most logs in one of those calls
 
 	mu      sync.Mutex
 	errs    []*Error // that Flush has not returned
@@ -59,10 +52,11 @@ type pump struct {
 func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, syncSpool: r.spool.Sync, link: uplink.New(r.options.Destination, r.options.Now()),
-		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
-		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch, largeBytes: semaphore.NewWeighted(largeBytes),
+		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), jobs: jobs{results: make(chan func(), 64)},
+		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch,
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.sender = newSender(&p.jobs, p.link, p)
 	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}
 	return p
 }
@@ -74,7 +68,7 @@ func (p *pump) start() {
 		select {
 		case <-p.link.Clock.Set():
 			p.post(func() {
-				p.hurry = true
+				p.hasten()
 				for _, w := range p.unsettled {
 					p.keepDate(w)
 				}
@@ -104,18 +98,16 @@ func (p *pump) close() error {
 	return errors.Join(p.link.Close(), p.recovery.close())
 }
 
+// hasten has the next round begin at once.
+func (p *pump) hasten() { p.hurry = true }
+
+// freed wakes the appends that wait for room in the spool.
+func (p *pump) freed() { p.recorder.wakeWaiters() }
+
 func (p *pump) wake() {
 	select {
 	case p.wakeups <- struct{}{}:
 	default:
-	}
-}
-
-// post has the pump's goroutine run f, unless the pump stops first.
-func (p *pump) post(f func()) {
-	select {
-	case p.results <- f:
-	case <-p.ctx.Done():
 	}
 }
 
@@ -146,7 +138,8 @@ func (p *pump) run() {
 		if rest > 0 {
 			pause.Reset(rest)
 		}
-		if p.passBarriers(); p.hurry { // the round itself has freed a run
+		p.passBarriers()
+		if p.hurry { // the round itself has freed a run
 			p.wake()
 		}
 	}
@@ -217,18 +210,21 @@ func (p *pump) finish(w *writer) {
 	l.dirty = true
 	l.mu.Unlock()
 	p.recorder.doubts.bequeath(w)
-	if p.remember(w); w.next != nil {
+	p.remember(w)
+	if w.next != nil {
 		w.next.follows = max(w.epoch, w.follows)
 	}
 	w.state, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)
-	if p.reportExpired(w); w.inherited {
+	p.reportExpired(w)
+	if w.inherited {
 		if p.recovery.inherited[l.id] == w {
 			delete(p.recovery.inherited, l.id)
 		}
 		return
 	}
-	if delete(p.first, w.line()); w.next != nil {
+	delete(p.first, w.line())
+	if w.next != nil {
 		p.first[w.line()], p.hurry = w.next, true
 		p.resume(w.next)
 	}

@@ -64,7 +64,8 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 		for raw, after := range spool.Entries(read) {
 			e := readEntry(raw)
 			pos := w.position(e.number)
-			if e.end = next - after; skipped {
+			e.end = next - after
+			if skipped {
 				w.unread, skipped = next-uint64(len(read)), false
 				// After a power cut the host may give them again, and only a gap that a run begins with can be filled.
 				if r.noteLoss(w, pos-1) && w.recovered && w.told.numbered && w.state == writing {
@@ -80,7 +81,8 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 				w.lastTag = e.tag
 			}
 		}
-		if w.unread = next; skipped {
+		w.unread = next
+		if skipped {
 			r.noteLoss(w, w.position(last))
 		}
 		more = more && (len(read) > 0 || skipped)

@@ -121,7 +121,8 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 	l := allot()
 	l.attach(r, id, queue)
 	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now(), prior, l.writer.tag
-	if r.logs[id] = l; earlier != nil {
+	r.logs[id] = l
+	if earlier != nil {
 		earlier.link.successors = append(earlier.link.successors, l)
 	}
 	r.tell(l)
@@ -131,7 +132,8 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 
 // tell gives the pump a log to look at. It needs r.mu.
 func (r *Recorder) tell(l *Log) {
-	if r.dirty = append(r.dirty, &l.writer); len(r.dirty) == 1 {
+	r.dirty = append(r.dirty, &l.writer)
+	if len(r.dirty) == 1 {
 		r.pump.wake()
 	}
 }
@@ -144,7 +146,8 @@ func (r *Recorder) forget(l *Log) {
 	if r.logs[l.id] != l {
 		return
 	}
-	if delete(r.logs, l.id); missed && !l.link.finished {
+	delete(r.logs, l.id)
+	if missed && !l.link.finished {
 		r.ending[l.id] = l
 	}
 }

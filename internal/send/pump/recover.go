@@ -62,7 +62,8 @@ func (p *pump) recover() {
 	own.NoteClock(p.link.Clock.Host)
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
-		if r.turn, ours = spool.TryTurn(options.Spool); ours || wait.For(p.ctx, 2*time.Millisecond) != nil {
+		r.turn, ours = spool.TryTurn(options.Spool)
+		if ours || wait.For(p.ctx, 2*time.Millisecond) != nil {
 			break
 		}
 	}
@@ -116,7 +117,8 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 			p.borrow(orphan)
 			continue
 		}
-		if r.orphans = append(r.orphans, orphan); orphan.Damage() != nil {
+		r.orphans = append(r.orphans, orphan)
+		if orphan.Damage() != nil {
 			p.report(&Error{Recovered: true, Err: orphan.Damage()})
 		}
 		for _, queue := range orphan.Queues {
@@ -129,7 +131,8 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 // borrow also adopts the orphan once its lender lets go, who may have died, or have been unable to see its memory.
 func (p *pump) borrow(orphan spool.Orphan) {
 	r := &p.recovery
-	if r.borrowed = append(r.borrowed, orphan); r.lent == nil {
+	r.borrowed = append(r.borrowed, orphan)
+	if r.lent == nil {
 		r.lent = map[protocol.LogID][]spool.Leftover{}
 	}
 	for _, queue := range orphan.Queues {
@@ -185,7 +188,8 @@ func (p *pump) endRecovery() {
 		r.heritage.Sent = sent
 		r.heritage.Unsent = slices.DeleteFunc(slices.Clone(r.heritage.Unsent), func(id uint64) bool { return slices.Contains(sent, id) })
 	}
-	if p.link.Heritage.Store(new(r.heritage)); r.orphans == nil && r.turn == nil {
+	p.link.Heritage.Store(new(r.heritage))
+	if r.orphans == nil && r.turn == nil {
 		return
 	}
 	done := recovery{turn: r.turn, orphans: r.orphans}

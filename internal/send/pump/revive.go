@@ -51,7 +51,8 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 	if w := &l.writer; w.hostTime && !w.based() && !q.Void {
 		w.ask(protocol.EpochPlus(w.epoch, q.ClockStep(p.link.Clock.Host)))
 	}
-	if l.writer.late = late; q.Cut {
+	l.writer.late = late
+	if q.Cut {
 		report(fmt.Errorf("%w, and its last records of this log are lost", ErrSpoolDamaged))
 		p.recorder.lost.Add(l.last - max(l.passed, numberOf(q.Newest)))
 	}
@@ -110,7 +111,8 @@ func restoreLog(r *Recorder, id protocol.LogID, q *spool.Queue, members []string
 		}
 	}
 	w := &l.writer
-	if w.recovered = true; flags&flagDropping != 0 {
+	w.recovered = true
+	if flags&flagDropping != 0 {
 		w.state = claimingVoid
 	}
 	if q.Start() == q.End() && w.based() { // it has nothing to send but its end

@@ -4,20 +4,13 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/flow"
-	"example.com/splitpoint/internal/send/uplink"
 )
-
-// maxCalls is how many openings and declarations the pump has in progress at once.
-const maxCalls = 8
 
 // round gathers many logs' steps into few calls.
 type round struct {
 	*pump
 	now          time.Time
 	reader       *reader
-	batch        *batch
-	waited       time.Duration              // by the batch's runs, in all
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[declaration]
 }
@@ -27,12 +20,13 @@ func (p *pump) round() {
 	r, ready := round{pump: p, now: time.Now(), reader: newReader()}, p.ready
 	p.ready = p.spare
 	for _, w := range ready {
-		if w.listed = false; !r.step(w) {
+		w.listed = false
+		if !r.step(w) {
 			p.list(w)
 		}
 	}
 	p.spare = emptied(ready)
-	r.ship()
+	r.sender.ship()
 	r.sendOpenings(0)
 	r.sendOpenings(1)
 	r.sendDeclarations()
@@ -96,110 +90,16 @@ func (r *round) act(w *writer, n *news) bool {
 	return true
 }
 
-func (r *round) write(w *writer, backlog uint64) bool {
-	due := flow.Backlog{Bytes: backlog, Since: w.waiting}
-	if r.link.Flow.Hot(due, r.now) || w.halted() || w.late {
-		return r.startStream(w)
-	}
-	maxBytes, ok := r.link.Flow.Allow(due, r.now)
-	if !ok {
-		return false
-	}
-	if r.batch == nil {
-		r.batch = newBatch()
-	}
-	unread := w.unread
-	r.reader.allowance = 0
-	added := r.batch.add(r.reader, w, bytesOfRun+maxBytes)
-	if r.reportFlaws(r.reader.takeFlaws()); !added {
-		return r.step(w) // it has halted, or met only flawed entries
-	}
-	w.busy = true
-	r.waited += r.now.Sub(w.waiting)
-	w.waiting = due.After(w.unread-unread, r.now)
-	r.link.Flow.Batched(r.batch.receipts[len(r.batch.receipts)-1].bytes)
-	if r.link.Flow.EndsBatch(r.batch.bytes) {
-		r.ship()
-	}
-	return true
-}
-
-func (r *round) ship() {
-	p, b := r.pump, r.batch
-	if r.batch = nil; b == nil || len(b.runs) == 0 {
-		return
-	}
-	left := time.Now()
-	p.link.Flow.BatchLeft(r.waited/time.Duration(len(b.runs)), left)
-	r.waited = 0
-	p.running.Go(func() {
-		b.chain()
-		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
-			p.post(func() { p.landed(b, outcomes) })
-		})
-		if err == nil {
-			p.post(func() {
-				b.release()
-				p.link.Flow.BatchSaved(left)
-			})
-		}
-	})
-}
-
-// landed takes in the outcomes of some of a batch's runs.
-func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
-	// Logs that had to wait for room have waited long enough.
-	p.hurry = p.hurry || p.link.Flow.Full()
-	for _, outcome := range outcomes {
-		p.land(b.receipts[outcome.Run], outcome)
-	}
-	p.recorder.wakeWaiters()
-}
-
-func (p *pump) land(r receipt, outcome uplink.Outcome) {
-	w := r.writer
-	p.link.Flow.Batched(-r.bytes)
-	if outcome.Err != nil {
-		p.fail(w, w.errorAt(0, 0, outcome.Err))
-		return
-	}
-	p.hurry = p.hurry || w.next != nil || w.halted()
-	r.succeeded, r.lapsed = outcome.Succeeded, outcome.Lapsed
-	p.acknowledge(r)
-	if n := w.log.look(); w.covers(&n) && !w.log.doubted.Load() { // as most have, and the next round needn't visit them again
-		w.busy = false
-		p.unsettled.remove(w)
+func (r *round) write(w *writer, bytes uint64) bool {
+	var result uptake
+	if w.late { // our host's run of the log may be in the batch, which takes only one of each log
+		result = r.sender.offerAlone(w)
 	} else {
-		p.resume(w)
+		result = r.sender.offer(w, bytes, r.reader, r.now)
 	}
-}
-
-func (p *pump) acknowledge(r receipt) {
-	w, l := r.writer, r.writer.log
-	if !r.succeeded.IsZero() {
-		l.mu.Lock()
-		l.succeeded, l.rivalled = true, l.rivalled || (l.given > 0 && r.succeeded.Sub(l.writer.began) < l.given)
-		l.mu.Unlock()
+	if result == nothing {
+		return r.step(w)
 	}
-	if w.restored == 0 {
-		w.restored = r.restore
-	}
-	if w.adrift = w.adrift && r.pos == 0; !r.repeat {
-		w.end = max(w.end, r.pos)
-		p.reportExpired(w)
-	} else if r.pos > 0 {
-		delete(p.suspects, w)
-	}
-	if !r.repeat && r.lapsed >= r.first && r.lapsed > 0 {
-		p.recorder.lost.Add(uint64(min(r.lapsed, r.pos) - r.first + 1))
-		p.report(w.errorAt(r.first, 0, ErrExpired))
-	}
-	if w.release(r.offset, uint64(r.pos)-w.offset()); r.pos <= max(l.Saved(), r.lapsed) {
-		return
-	}
-	l.saved.Store(uint64(r.pos))
-	l.savedTag.Store(r.lastTag)
-	if notify := p.recorder.options.OnSaved; notify != nil && !w.recovered {
-		notify(l, r.pos)
-	}
+	w.busy = result == taken
+	return w.busy
 }

@@ -19,34 +19,30 @@ const (
 	roomPatience = 2 * time.Second
 )
 
-// startStream gives a log a goroutine of its own, for work that would hold up
-// the others: a large backlog or record, many gaps, or positions that have to be compared.
-func (p *pump) startStream(w *writer) bool {
-	if !p.link.Flow.BeginStream() {
-		return false
+// offerAlone gives an outbox a goroutine of its own, for work that would hold up
+// the others: a large backlog or record, many gaps, or entries that have to be compared.
+func (s *sender) offerAlone(o outbox) uptake {
+	if !s.flow.BeginStream() {
+		return noRoom
 	}
-	w.busy = true
-	s := stream{pump: p, writer: w}
-	p.running.Go(func() {
-		failure := s.run()
-		p.post(func() {
-			p.link.Flow.EndStream()
-			p.hurry = true
-			if failure != nil {
-				p.fail(w, failure)
-			} else {
-				p.resume(w)
-			}
+	alone := stream{sender: s, outbox: o, cursor: o.offsets()}
+	s.running.Go(func() {
+		err := alone.run()
+		s.post(func() {
+			s.flow.EndStream()
+			s.owner.hasten()
+			o.returned(err)
 		})
 	})
-	return true
+	return taken
 }
 
 // stream works on one log, as a pipeline: while one run is being saved, the
 // next is chained and compressed, and the one after that is read.
 type stream struct {
-	pump                     *pump
-	writer                   *writer
+	*sender
+	outbox                   outbox
+	cursor                   *cursor
 	oldest, previous, latest *flight
 }
 
@@ -65,62 +61,66 @@ func (f *flight) wait() error {
 	return f.err
 }
 
-func (s *stream) run() *Error {
-	w := s.writer
+func (s *stream) run() error {
 	for range streamTurn {
-		if !w.repeats {
-			s.ship()
+		if !s.cursor.repeats {
+			s.launch()
 		} else if s.latest.wait() != nil {
 			break
-		} else if failure := s.compare(); failure != nil {
-			return failure
+		} else if err := s.outbox.compare(s); err != nil {
+			return err
 		}
-		if s.oldest.wait() != nil || (!w.halted() && !s.pump.link.Flow.Hot(w.backlog(), time.Now())) {
+		if s.oldest.wait() != nil || !s.needed() {
 			break
 		}
 	}
-	if err := s.latest.wait(); err != nil {
-		return w.errorAt(0, 0, err)
-	}
-	return nil
+	return s.latest.wait()
 }
 
-func (s *stream) ship() {
-	p, w, b := s.pump, s.writer, newBatch()
+func (s *stream) needed() bool { return s.cursor.halted() || s.flow.Hot(s.backlog(), time.Now()) }
+
+func (s *stream) backlog() flow.Backlog {
+	return flow.Backlog{Bytes: s.outbox.unsent().Size(), Since: s.cursor.waiting}
+}
+
+// launch reads the next run, and hands it on.
+func (s *stream) launch() {
+	b, c := newBatch(), s.cursor
 	var added bool
-	unread, backlog := w.unread, w.backlog()
-	share := p.link.Flow.StreamShare()
+	unread, backlog := c.unread, s.backlog()
+	share := s.flow.StreamShare()
 	done := s.read(share, func(r *reader) {
-		p.link.Flow.Streamed(share)
-		added = b.add(r, w, share)
-		p.link.Flow.Streamed(b.bytes - share)
+		s.flow.Streamed(share)
+		added = s.outbox.fill(b, r, share)
+		s.flow.Streamed(b.bytes - share)
 	})
 	if !added {
 		done()
 		return
 	}
-	w.waiting = backlog.After(w.unread-unread, time.Now())
+	c.waiting = backlog.After(c.unread-unread, time.Now())
 	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
 	s.oldest, s.previous, s.latest = s.previous, before, f
-	p.running.Go(func() {
+	s.running.Go(func() {
 		defer close(f.over)
 		defer b.release()
 		defer done()
-		defer p.link.Flow.Streamed(-b.bytes)
+		defer s.flow.Streamed(-b.bytes)
 		if before != nil {
 			<-before.chained
 		}
 		b.chain()
 		close(f.chained)
-		shipment := p.link.Prepare(b.runs)
-		if f.err = before.wait(); f.err != nil {
+		shipment := s.link.Prepare(b.runs)
+		f.err = before.wait()
+		if f.err != nil {
 			return
 		}
 		var outcome uplink.Outcome
-		err := shipment.Save(p.ctx, func(outcomes []uplink.Outcome) { outcome = outcomes[0] })
-		if f.err = cmp.Or(err, outcome.Err); f.err == nil {
-			b.receipts[0].succeeded, b.receipts[0].lapsed = outcome.Succeeded, outcome.Lapsed
-			s.acknowledge(b.receipts[0])
+		err := shipment.Save(s.ctx, func(outcomes []uplink.Outcome) { outcome = outcomes[0] })
+		f.err = cmp.Or(err, outcome.Err)
+		if f.err == nil {
+			s.acknowledge(b.receiptFor(outcome))
 		}
 	})
 }
@@ -128,41 +128,42 @@ func (s *stream) ship() {
 // read lends a reader, and reports the flaws that it finds. If the next entry is large, it first
 // waits for room for that one, or for so many bytes of such entries, which is taken until done.
 func (s *stream) read(bytes int, use func(*reader)) (done func()) {
-	allowance, p := 0, s.pump
-	view, _ := s.writer.log.view(s.writer.unread)
-	if size := view.FirstSize(); size > largeEntry {
+	allowance := 0
+	if size := s.outbox.unsent().FirstSize(); size > largeEntry {
 		allowance = max(size, bytes)
 	}
-	s.writer.large = false
+	s.cursor.large = false
 	room := int64(min(allowance, largeBytes))
 	if room > 0 && !s.awaitRoom(room) {
 		room = 0
 	}
-	if p.ctx.Err() != nil {
+	if s.ctx.Err() != nil {
 		return func() {}
 	}
 	r := newReader()
 	r.allowance = allowance
 	use(r)
 	flaws := r.takeFlaws()
-	if r.close(); flaws != nil {
-		p.post(func() { p.reportFlaws(flaws) })
+	r.close()
+	if flaws != nil {
+		s.post(func() { s.owner.reportFlaws(flaws) })
 	}
 	return func() {
 		if room > 0 {
-			p.largeBytes.Release(room)
-			p.largeTurns.Add(1)
+			s.largeRoom.Release(room)
+			s.largeTurns.Add(1)
 		}
 	}
 }
 
 // awaitRoom reports false if it gives up, since logs whose nodes are down have all the room while this one's answer.
 func (s *stream) awaitRoom(bytes int64) bool {
-	for p := s.pump; p.ctx.Err() == nil; {
-		turns := p.largeTurns.Load()
-		ctx, cancel := context.WithTimeout(p.ctx, roomPatience)
-		err := p.largeBytes.Acquire(ctx, bytes)
-		if cancel(); err == nil || turns == p.largeTurns.Load() && p.link.Reaches(s.writer.partition) {
+	for s.ctx.Err() == nil {
+		turns := s.largeTurns.Load()
+		ctx, cancel := context.WithTimeout(s.ctx, roomPatience)
+		err := s.largeRoom.Acquire(ctx, bytes)
+		cancel()
+		if err == nil || turns == s.largeTurns.Load() && s.link.Reaches(s.cursor.partition) {
 			return err == nil
 		}
 	}
@@ -170,8 +171,8 @@ func (s *stream) awaitRoom(bytes int64) bool {
 }
 
 func (s *stream) acknowledge(r receipt) {
-	s.pump.post(func() {
-		s.pump.acknowledge(r)
-		s.pump.recorder.wakeWaiters()
+	s.post(func() {
+		s.outbox.acknowledge(r)
+		s.owner.freed()
 	})
 }

@@ -34,7 +34,8 @@ func (p *pump) keepUnheard() {
 
 // noteNewRun needs r.mu.
 func (r *Recorder) noteNewRun(w *writer) {
-	if r.newRuns = append(r.newRuns, w); len(r.newRuns) == 1 {
+	r.newRuns = append(r.newRuns, w)
+	if len(r.newRuns) == 1 {
 		r.opened <- struct{}{}
 	}
 }

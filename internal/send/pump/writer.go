@@ -1,63 +1,29 @@
 package pump
 
 import (
-	"time"
-
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/flow"
 	"example.com/splitpoint/internal/send/spool"
 )
 
-// writer is one run of a log, as the pump sees it. It belongs to the pump's
-// goroutine, except that a stream borrows the fields from tracker down.
+// writer is one run of a log, as the pump sees it. It belongs to the pump's goroutine,
+// except that the sender borrows its cursor and its encoder, and then reads its placing.
 type writer struct {
-	log       *Log
-	partition cluster.Partition
+	log   *Log
+	state state
 	turn
-	herald    *writer // the run before it, while that waits for this one to claim the log
-	claimed   bool    // it has done so
-	asked     bool    // it has sent an opening
-	overtaken bool    // as in protocol.Opening
-	adrift    bool    // its last record was dropped as expired, short of the log's end, so the replica may have started over
-	closed    bool    // the nodes have heard of its close
-	waits     uint8   // how often it has waited for the run before it to end
+	claimant
+	placing
 
-	state    state
-	tag      uint64
-	epoch    uint64
-	began    time.Time // when the host opened the log, unless it is recovered
-	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
-	hostTime bool      // as flagHostTime
-	follows  uint64    // the epoch of this recorder's run before it
-	atEnd    bool      // that one has gone past all that it found
-	base     protocol.Base
-	after    history.Pos // as in protocol.Claim
-	restored history.Pos // likewise
-	basedFor history.Pos // the first position that the nodes knew of when they gave it its base
 	told     told
-	found    history.Pos // where the earlier runs ended when it began
-	unended  bool        // and they might have had more
-	resumed  history.Pos // its last record that was saved before it was recovered
+	closed   bool        // the nodes have heard of its close
+	adrift   bool        // its last record was dropped as expired, short of the log's end, so the replica may have started over
+	restored history.Pos // its first restore that is saved
 	end      history.Pos // the last of its own positions that is saved or declared lost
 	released uint64      // the spool offset before which all is saved
 
-	tracker
-	chain   history.ChainHash
-	unread  uint64 // the spool offset of the next entry
-	large   bool   // that entry was left for being large
-	repeats bool   // it is at a position that the log may hold
-	jumps   bool   // it comes after a gap
-	wrote   bool
-
-	seen     history.Pos // the highest of the entries before it
-	lastTag  uint64      // what AppendTagged gave the last entry that was read, if its position is automatic
-	rejoin   history.Pos // unless zero, the next entry is at this position, and needs a new run
-	compared history.Pos // up to here the log holds nothing but what the run gives
-
-	checkpointed time.Time // when it last wrote one, or else its first record
-	waiting      time.Time // about when the oldest record that it hasn't sent came
+	cursor
+	encoder
 }
 
 // turn is a run's place in the pump's lists, and where it came from.
@@ -85,24 +51,7 @@ func (w *writer) line() line { return line{w.log.id, w.late} }
 type told struct {
 	based, numbered, rivalled, restored bool
 	roster                              uint32
-	life                                uint32 // as in pump
-}
-
-// tracker is a log's progress, in one piece with what that points to.
-type tracker struct {
-	progress history.Progress
-	cut      history.Cut
-	origins  history.Origins
-}
-
-func (t *tracker) resume(at history.Checkpoint) error {
-	*t = tracker{}
-	progress, err := history.Resume(&t.origins, at)
-	if err == nil {
-		t.progress, t.cut = *progress, *progress.Cut
-		t.progress.Cut = &t.cut
-	}
-	return err
+	life                                uint32 // how many of the pump's sessions came before the one that they know
 }
 
 // writerSet is a set in no order, which costs no memory access but its members' own.
@@ -141,12 +90,6 @@ func (l *Log) view(offset uint64) (spool.View, uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.queue.From(offset), l.last
-}
-
-// backlog is the entries that are unread.
-func (w *writer) backlog() flow.Backlog {
-	view, _ := w.log.view(w.unread)
-	return flow.Backlog{Bytes: view.Size(), Since: w.waiting}
 }
 
 func (l *Log) recall(word int) uint64 {

@@ -60,7 +60,8 @@ func (c *Clock) compare(node string, sent time.Time, reply *protocol.VouchReply,
 		proven = max(min(proven, time.Unix(0, reply.Received).Sub(sent)), time.Unix(0, reply.Answered).Sub(c.Host()))
 	}
 	c.errors[node] = proven
-	if c.error = consensus(slices.Collect(maps.Values(c.errors))); len(c.errors) >= enough {
+	c.error = consensus(slices.Collect(maps.Values(c.errors)))
+	if len(c.errors) >= enough {
 		c.settle()
 	}
 }

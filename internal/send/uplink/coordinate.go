@@ -132,7 +132,8 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	for next, asked := true, time.Now(); ; {
 		if next {
 			nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })
-			if asked = time.Now(); len(nodes) > 0 {
+			asked = time.Now()
+			if len(nodes) > 0 {
 				waiting[nodes[0]] = true
 				l.running.Go(func() { ask(nodes[0]) })
 			} else if len(waiting) == 0 {

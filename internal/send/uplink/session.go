@@ -49,7 +49,8 @@ func (s *session) begin() {
 	if s.replaced != (protocol.Session{}) {
 		s.earlier = append(s.earlier[max(len(s.earlier)+1-protocol.MaxEarlier, 0):], s.replaced)
 	}
-	if s.replaced = s.id; s.end != nil {
+	s.replaced = s.id
+	if s.end != nil {
 		s.end()
 	}
 	s.ctx, s.end = context.WithCancel(context.Background())
@@ -96,7 +97,8 @@ func (l *Link) noteLosses(from string, reply *protocol.VouchReply) (ended bool) 
 			lost++
 		}
 	}
-	if ended = s.noteDisk(from, reply) || lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost); ended {
+	ended = s.noteDisk(from, reply) || lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost)
+	if ended {
 		s.begin()
 	}
 	if ended || s.began == nil {
