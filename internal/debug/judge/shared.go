@@ -28,16 +28,8 @@ func (c *comparison) assess(s *stretch, v *verdicts, earlier []*Incident) (_ []*
 			}
 		}
 	}
-	claimed := map[string]bool{}
-	for _, split := range v.splits {
-		for _, key := range split.Keys {
-			claimed[key] = true
-		}
-	}
-	for _, k := range s.keys {
-		if c.novel(k) && !claimed[k.name] {
-			spread = append(spread, strings.Clone(k.name))
-		}
+	for _, k := range c.unclaimed(s, v) {
+		spread = append(spread, strings.Clone(k.name))
 	}
 	// A difference with no cause went on to this stretch. Its splits or earlier ones now answer for that, or its events out of range may.
 	answered := len(v.splits) > 0 || slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() })
@@ -54,6 +46,22 @@ func (c *comparison) assess(s *stretch, v *verdicts, earlier []*Incident) (_ []*
 		return true
 	})
 	return earlier, spread
+}
+
+// unclaimed returns the keys that have come to differ in a stretch, and that none of its splits names.
+func (c *comparison) unclaimed(s *stretch, v *verdicts) (keys []*key) {
+	claimed := map[string]bool{}
+	for _, split := range v.splits {
+		for _, key := range split.Keys {
+			claimed[key] = true
+		}
+	}
+	for _, k := range s.keys {
+		if c.novel(k) && !claimed[k.name] {
+			keys = append(keys, k)
+		}
+	}
+	return keys
 }
 
 // ragged reports whether a last stretch has steps beyond the events that both sides have.

@@ -40,15 +40,41 @@ func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
 	if c.judgeOn(s, unexplained, v); len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
 		c.judgeOn(s, s.keys, v)
 	}
+	if known > 0 {
+		c.judgeWithinReach(s, v)
+	}
 }
 
 // judgeOn judges a stretch's events again, as if their records had left some more keys unchanged.
 func (c *comparison) judgeOn(s *stretch, more []*key, v *verdicts) {
+	c.withKeys(s, more, func(e *event, _ []*key) bool {
+		known := len(v.splits)
+		c.judgeEvent(s, e, true, v)
+		return len(v.splits) > known
+	})
+}
+
+// judgeWithinReach tries the keys that a split may have spread to, since an event may have missed those all the same.
+// What an event did to its own keys has been judged.
+func (c *comparison) judgeWithinReach(s *stretch, v *verdicts) {
+	c.withKeys(s, c.unclaimed(s, v), func(e *event, own []*key) bool {
+		isAdded := func(name string) bool { return !slices.Contains(own, c.keys[name]) }
+		judged := func(split *Split) bool { return !slices.ContainsFunc(split.Keys, isAdded) }
+		var wider verdicts
+		c.judgeEvent(s, e, true, &wider)
+		missed := slices.DeleteFunc(wider.splits, judged)
+		v.splits, v.shared = append(v.splits, missed...), append(v.shared, slices.DeleteFunc(wider.shared, judged)...)
+		return len(missed) > 0
+	})
+}
+
+// withKeys gives each of a stretch's events some more keys, and calls splits with those that it had. It keeps them if that finds a split.
+func (c *comparison) withKeys(s *stretch, more []*key, splits func(e *event, own []*key) bool) {
 	for _, e := range s.events {
 		if len(more) == 0 || !e.applied(0) || !e.applied(1) {
 			continue
 		}
-		narrow, inputs, known := e.keys, e.inputs, len(v.splits)
+		narrow, inputs := e.keys, e.inputs
 		e.keys = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(narrow, more)), compareKeys))
 		for side, step := range e.steps {
 			e.inputs[side] = make([]value, len(e.keys))
@@ -60,10 +86,7 @@ func (c *comparison) judgeOn(s *stretch, more []*key, v *verdicts) {
 				}
 			}
 		}
-		if len(e.keys) > len(narrow) {
-			c.judgeEvent(s, e, true, v)
-		}
-		if len(v.splits) == known { // or the keys would seem tied
+		if len(e.keys) == len(narrow) || !splits(e, narrow) { // or the keys would seem tied
 			e.keys, e.inputs = narrow, inputs
 		}
 	}

@@ -225,6 +225,11 @@ func rejected(after []value) bool {
 	return len(after) > 0 && after[0].made != nil && after[0].made.Status == replay.Rejected
 }
 
+// wroteBeyond reports whether a replay wrote to a key that it wasn't given.
+func wroteBeyond(after []value) bool {
+	return len(after) > 0 && after[0].made != nil && after[0].made.Partial
+}
+
 // replayKeys returns the keys that an event is replayed on where its inputs are not the recorded ones. It may then
 // touch others, if its keys depend on the state. All of a stretch's cost it its events times its keys, so that waits for a sign.
 func (s *stretch) replayKeys(e *event) []*key {
@@ -465,7 +470,7 @@ func (c *comparison) confine(s *stretch, e *event, side int, input func(*key) va
 // nothing says what it would have read there, and so what it would have done to the others.
 func (c *comparison) suppose(s *stretch, step *Step, keys []*key, before []value) []value {
 	after := c.replay(step, keys, before)
-	if len(after) > 0 && after[0].made != nil && after[0].made.Partial {
+	if wroteBeyond(after) {
 		s.lacked = true
 		clear(after)
 	}

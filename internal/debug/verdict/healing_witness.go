@@ -43,7 +43,7 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case f.damageIsAssumed(s), f.lastsOnlyByALink(found, s):
+	case s.incident.MayHaveHealed(), f.damageIsAssumed(s), f.lastsOnlyByALink(found, s):
 		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
