@@ -71,20 +71,19 @@ func TestADriftThatNoRecordShowsDoesNotEndADifference(t *testing.T) {
 }
 
 // Replica a gives two snapshots at one position. Either it drifts between them, or c spoils the second.
-func TestALoaderThatASoundTwinConvictsTakesBothReadings(t *testing.T) {
+func TestASoundTwinConvictsNoLoader(t *testing.T) {
 	x, stray := write(id("x", 1), "add", "j"), sim.Act{Kind: sim.Mutate, Payload: write(id("d", 1), "add", "k").Payload}
 	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
 	enact := func(parts ...[]sim.Act) *sim.Reality { return sim.Enact(storyOf(parts), sim.Style{From: true}) }
 	spoiled := enact([]sim.Act{x, save}, []sim.Act{load}, []sim.Act{{Kind: sim.Load, Payload: stray.Payload}})
 	inherited := enact([]sim.Act{x, save, stray, {Kind: sim.Save, Snapshot: 1}}, []sim.Act{load}, []sim.Act{{Kind: sim.Load, Snapshot: 1}})
 	expect.Equal(t, "the records", string(capturedLines(inherited, truth.View{})), string(capturedLines(spoiled, truth.View{})))
-	judged := func(room *sim.Reality, replica string, readings ...verdict.Reading) string {
+	judged := func(room *sim.Reality, replica string) string {
 		report := drifted(replica, 0, 1)
-		report.Culprit.Readings = readings
 		return classOf(truth.NewJudge(room).Check(&report, truth.View{}))
 	}
 	const innocent = "an innocent replica for drift"
-	expect.Equal(t, "with both readings", judged(spoiled, "c", verdict.OrSourceDrift)+judged(inherited, "c", verdict.OrSourceDrift), "")
-	expect.Equal(t, "with one", judged(inherited, "c"), innocent)
-	expect.Equal(t, "on the sound loader", judged(inherited, "b", verdict.OrSourceDrift), innocent)
+	expect.Equal(t, "on no replica", judged(spoiled, "")+judged(inherited, ""), "")
+	expect.Equal(t, "on the faithful loader", judged(inherited, "c"), innocent)
+	expect.Equal(t, "on the sound loader", judged(inherited, "b"), innocent)
 }

@@ -14,15 +14,14 @@ import (
 // These are forged reports, each next to one that a twin past bears out.
 
 // Replicas b and d load a's snapshot before its drift, and c after.
-func TestASourcesDriftExcusesOnlyTheLoadThatCarriesIt(t *testing.T) {
+func TestASourcesDriftConvictsNoLoader(t *testing.T) {
 	load := sim.Act{Kind: sim.Load}
 	giver := []sim.Act{write(id("x", 1), "add", "j"), {Kind: sim.Save}, drift("d", "k"), {Kind: sim.Save, Snapshot: 1}}
 	room := sim.Enact(storyOf([][]sim.Act{giver, {load}, {{Kind: sim.Load, Snapshot: 1}}, {load}}), sim.Style{From: true})
 	passes := func(report verdict.Report) bool {
-		report.Culprit.Readings = []verdict.Reading{verdict.OrSourceDrift}
 		return isNotWrong(t, truth.NewJudge(room).Check(&report, truth.View{}))
 	}
-	expect.Equal(t, "its loader", passes(drifted("c", 0, 1)), true)
+	expect.Equal(t, "its loader", passes(drifted("c", 0, 1)), false)
 	expect.Equal(t, "one of two sound loaders", passes(drifted("b", 0, 1)), false)
 	expect.Equal(t, "another place", passes(drifted("c", 4, 5)), false)
 }

@@ -328,13 +328,6 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
 		return []split{{}}, nil
 	}
-	if h.mayBeItsSourcesDrift(c) {
-		unnamed := *c
-		unnamed.Replica = ""
-		if meant, m := h.recognizeDrift(&unnamed); m == nil {
-			return meant, nil
-		}
-	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })
 	const innocent = "an innocent replica for drift"
 	for _, sieve := range []struct {
@@ -430,25 +423,6 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 func loadsUnchecked(restore *sim.Moment) bool {
 	taken := lastRecord(restore.Prev)
 	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isHashless(taken))
-}
-
-// mayBeItsSourcesDrift reports whether a drift names the loader of an unchecked snapshot that had just drifted, and gives both readings.
-// Another must have loaded that very record's state. A drift between the two snapshots leaves the records of a spoiled one.
-func (h *hearing) mayBeItsSourcesDrift(c *verdict.Culprit) bool {
-	if !slices.Contains(c.Readings, verdict.OrSourceDrift) || c.Between == nil {
-		return false
-	}
-	return slices.ContainsFunc(h.room.Moments[c.Replica], func(load *sim.Moment) bool {
-		sound := func(m *sim.Moment) bool {
-			return m != load && isRestore(m) && m.Fault == "" && m.Prev == lastRecord(load.Prev)
-		}
-		if !isRestore(load) || !loadsUnchecked(load) || load.Prev.Fault != sim.Drift {
-			return false
-		}
-		isNamed := c.Between[0] <= load.Record.Pos && load.Record.Pos <= c.Between[1]
-		return isNamed &&
-			slices.ContainsFunc(h.room.Replicas, func(replica string) bool { return slices.ContainsFunc(h.room.Moments[replica], sound) })
-	})
 }
 
 // loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
