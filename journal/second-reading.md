@@ -63,7 +63,7 @@ These were read the same way, through b0e9eb9e. The forgeries are in `truth/forg
 
 | Change | Ruling |
 | --- | --- |
-| A loader may be named with the reading `source_drift` | **Loose.** One of two sound loaders could be named, and so could any place. The load must carry the drift, and lie in `between`. |
+| A loader may be named with the reading `source_drift` | **Loose.** One of two sound loaders could be named, and so could any place. The load must carry the drift, and lie in `between`. [Both have since gone.](bugs/a-sound-twin-convicts-a-loader.md) |
 | An event ignored before its log began is a skip | **Loose.** It could be called healed though it lasted, or though all had ignored it. It gets the checks of the fault behind it. |
 | Only an unseen drift made them equal | **Loose.** Replicas with equal own hashes could be said to differ. |
 | The fleet's judge ends a silent log at the cut | The contract's point 17 asks for it. But it was **loose** for the log that holds the bound, which must be refused if that isn't flushed. |
@@ -86,5 +86,4 @@ The swept cluster lists all 696 faults, and answers as the folder does. Six skip
 ### Still open
 
 - A distance decides an answer, against the contract's point 11. If both plain logs find an unwritten value after 3 events, a skip is refused. After 4,200 it is named, with the reading `late_start`.
-- `source_drift` names a replica that may be innocent. Point 14 allows two readings where the event is sure, and a drift has no event, so `replica: null` would be the stricter answer.
 - A deploy with no `from`, of logs that opened in a running room with only a hash, stays under the coarse rule.

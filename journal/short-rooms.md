@@ -18,7 +18,7 @@ I ran the campaign with shorter rooms, and shrank each failure at once. The chan
 | Assumption | Where it failed | Rule |
 | --- | --- | --- |
 | Hashes that add up have one key | A snapshot of unknown source lacked a hidden drift, and had a later key's change. | No key is put to a hidden drift across such a snapshot: `takeForUndoing`, `keepUndone`. |
-| One position has one state | The source drifted between two snapshots, or after a merge. | The reading `source_drift`. A merge is no check. |
+| One position has one state | The source drifted between two snapshots, or after a merge. | The reading `source_drift`, and [later no name](bugs/a-sound-twin-convicts-a-loader.md). A merge is no check. |
 | A faithful loader's next drift is its own | The snapshot's hash held it already. | No name after a check that the events don't explain: `mayBeInASnapshot`. |
 | A restore with no `from` comes from a captured place | It came from before another log began, or a first opening was taken for a copy of a later restore. | `noUncapturedStateGaveIt`, and no such link. |
 | A late log's records are of first deliveries, and each event leaves its mark | A repeat overwrote a descendant, or vouched for being behind by one. Both sides ignored an event. | Such records prove no ancestry, and values no lack of such an event. |

@@ -20,8 +20,6 @@ func Kind(kind verdict.Kind, readings []verdict.Reading) string {
 			words = append(words, "late start")
 		case verdict.OrSharedFault:
 			words = append(words, "others' fault")
-		case verdict.OrSourceDrift:
-			words = append(words, "source's drift")
 		default:
 			words = append(words, string(other))
 		}
@@ -60,10 +58,6 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Meaning = "No recorded event is to blame. If the others are right, " + driftCause(c)
 			s.Doubts = append(s.Doubts, fmt.Sprintf("Replica %s is named because all the others agree against it. "+
 				"If they share a wrong snapshot, migration or build, the records are the same, and it is the sound one.", Name(c.Replica)))
-		case verdict.OrSourceDrift:
-			s.Headline += ", or its source had drifted"
-			s.Doubts = append(s.Doubts, fmt.Sprintf("Replica %s is named because another snapshot from the same position was sound. "+
-				"If the source drifted between the two, the records are the same. A check at each snapshot decides it.", Name(c.Replica)))
 		}
 	}
 }

@@ -21,9 +21,6 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) erro
 		c.Replica = ""
 	}
 	l := found.load
-	if err := f.noteSourceDrift(l, c); err != nil {
-		return err
-	}
 	if l == nil || found.blamed != l.life.Begins {
 		return nil
 	}
@@ -151,24 +148,6 @@ func (f *findings) namesSource(life *lineage.Life) (bool, error) {
 
 // mayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.
 func (f *findings) mayBeTheSources(l *load) (bool, error) {
-	return f.nothingClearsTheSource(l, l.life.From.Pos)
-}
-
-// noteSourceDrift gives the other reading to a loader that only a sound snapshot from the same position convicts.
-// Its source may have drifted between the two.
-func (f *findings) noteSourceDrift(l *load, c *Culprit) error {
-	if c.Replica == "" || l == nil || l.standing != unopposed {
-		return nil
-	}
-	doubted, err := f.nothingClearsTheSource(l, l.life.From.Pos+1)
-	if doubted {
-		c.addReading(OrSourceDrift)
-	}
-	return err
-}
-
-// nothingClearsTheSource goes by the source's own records, and by its other snapshots from some position on.
-func (f *findings) nothingClearsTheSource(l *load, since history.Pos) (bool, error) {
 	source := l.life.Source
 	if source.Log == l.life.Log {
 		return false, nil
@@ -177,7 +156,8 @@ func (f *findings) nothingClearsTheSource(l *load, since history.Pos) (bool, err
 		return false, err
 	}
 	for _, next := range source.Copies {
-		if next == l.life || !next.Needed || next.From.Pos < since {
+		// It may have drifted between two snapshots at one position.
+		if !next.Needed || next.From.Pos <= l.life.From.Pos {
 			continue
 		}
 		named, err := f.namesSource(next)

@@ -149,8 +149,31 @@ func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 		p.wantEverywhere(t, "drift on b "+keys+" between [0 1]", a, b)
 		p, a, b = past("", "k=9", func(a, b, c *actor) { run(1, "k+1", a, b, c) })
 		p.wantEverywhere(t, "drift on b [k] between [0 1]", a, b)
-		p, _, _ = past("", "k=9", func(a, _, c *actor) { c.restores(a, "", form, true) })
+		p, _, _ = past("", "k=9", func(a, b, c *actor) {
+			run(1, "n+1", a, b, c)
+			c.restores(a, "", form, true)
+		})
 		p.want(t, "drift on b "+keys+" between [0 1]")
+	}
+}
+
+// Replica a gives two snapshots at one position. Either it drifts between them, or b spoils the second.
+func TestASoundSnapshotFromTheSamePositionConvictsNoLoader(t *testing.T) {
+	for form, keys := range map[string]string{"state": "[k]", "hash": "[]"} {
+		past := func(atSource, atLoader string) (*play, *actor, *actor) {
+			p, a, b := newPlay()
+			c := p.cast("c")
+			run(1, "k+1", a, c)
+			c.restores(a, "", form, true)
+			a.secretly(atSource)
+			b.restores(a, atLoader, form, true)
+			run(3, "n+1", a, b, c)
+			return p, b, c
+		}
+		inherited, _, _ := past("k=9", "")
+		spoiled, b, c := past("", "k=9")
+		Equal(t, "the records", inherited.logged(), spoiled.logged())
+		spoiled.wantEverywhere(t, "drift "+keys+" between [0 1]", b, c)
 	}
 }
 
