@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -69,4 +70,80 @@ func (f *findings) rolledBackToItsStart(found *finding) (*refusal, error) {
 		return nil, err
 	}
 	return earlier("replica %q may not have been empty when its log began: an opening restore settles it", life.From.Replica), nil
+}
+
+// driftedAlone is the premise of a drift with no key, past a snapshot of unknown source: some other side didn't make the same change.
+// If both next find one value in that key, the judge sees no drift there, and so holds the hash's against one side only.
+func (f *findings) driftedAlone(found *finding) (*refusal, error) {
+	if found.Kind != judge.Drift || len(found.Keys) > 0 || f.extent.expired(found.Shown()) {
+		return nil, nil
+	}
+	var alike []history.Place
+	for _, s := range found.sightings {
+		if s.Aside {
+			continue
+		} else if !f.hashesMayMissADrift(s) {
+			return nil, nil
+		}
+		at, err := f.unreportedDrift(s.incident.Sides[1-s.Side], found.Shown())
+		if at.Pos == 0 || err != nil {
+			return nil, err
+		}
+		alike = append(alike, at)
+	}
+	if len(alike) == 0 {
+		return nil, nil
+	}
+	other := slices.MinFunc(alike, judge.ComparePlaces)
+	return earlier("replica %q had drifted too by position %d, on a key whose earlier value on %q is unknown: a restore that lists the state settles it",
+		other.Replica, other.Pos, found.Shown().Replica), nil
+}
+
+// unreportedDrift returns the first record of a side's lineage that shows a drift which is no finding, on a key that a hash may hide. It is zero if none does.
+func (f *findings) unreportedDrift(side, hash history.Place) (history.Place, error) {
+	life := f.extent.At(side)
+	if life == nil {
+		return history.Place{}, nil
+	}
+	for life.Heir() != nil {
+		life = life.Heir()
+	}
+	state := f.extent.Beginning(side)
+	for e, err := range f.extent.Between(history.Place{}, life.Place(life.Stop)) {
+		if err != nil {
+			return history.Place{}, err
+		}
+		var drifted []string
+		state.Take(e, func(key string, _, _ uint64) { drifted = append(drifted, key) })
+		at := history.Place{Replica: e.Log.Replica, Pos: e.Pos}
+		reports := func(found *finding) bool { return found.Kind == judge.Drift && found.Shown() == at }
+		if len(drifted) == 0 || slices.ContainsFunc(f.all, reports) {
+			continue
+		}
+		for _, key := range drifted {
+			if left, err := f.extent.Left(key, hash); !left.Known || err != nil {
+				return at, err
+			}
+		}
+	}
+	return history.Place{}, nil
+}
+
+// signOfALateStart says what shows that a log with no opening restore had a state before it, or nothing.
+func (f *findings) signOfALateStart(e *end) (string, error) {
+	if occupied, err := f.findsAValue(e.life.Root(), e.pos); occupied || err != nil {
+		return "finds a value that its log didn't write", err
+	}
+	cut, err := f.cutOf(e)
+	if err != nil {
+		return "", err
+	}
+	unheld, err := f.extent.Unheld(cut)
+	if unheld.Seq == 0 || err != nil {
+		return "", err
+	}
+	if whole, err := e.life.Whole(); whole || err != nil { // each such record has a hash, so that state is known
+		return "", err
+	}
+	return fmt.Sprintf("has gone on from event %s, which no log holds", unheld), nil
 }

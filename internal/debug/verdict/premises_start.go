@@ -292,7 +292,7 @@ func (f *findings) doubtAttached(e *end) (*refusal, error) {
 		"a check on each replica settles it, once all have the events before those", e.life.Root().Begins.Replica), nil
 }
 
-// doubtOccupied is doubtEquality for a lineage in which only a value can show that: one that it finds, and hasn't written.
+// doubtOccupied is doubtEquality for a lineage that the pass takes to have begun empty.
 func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 	if e.life.Source != nil || f.lastChecks[e.place()] > 0 {
 		return nil, nil
@@ -306,13 +306,14 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 		}
 	}
 	s := f.searchStart(e.place())
-	if occupied, err := f.findsAValue(s.root, e.pos); !occupied || err != nil {
+	sign, err := f.signOfALateStart(e)
+	if sign == "" || err != nil {
 		return nil, err
 	}
 	if check, _, err := s.firstHash(); check != nil && check.Pos <= e.pos || err != nil {
 		return nil, err
 	}
-	return earlier("replica %q finds a value that its log didn't write, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica), nil
+	return earlier("replica %q %s, so it may have begun with any state: a check on each replica settles it", e.life.Begins.Replica, sign), nil
 }
 
 // doubtBehind returns the refusal to call a late lineage behind by an event that follows none of its own.
