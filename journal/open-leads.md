@@ -24,6 +24,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 
 ## Logs and nodes
 
+- Once, on a starved machine, in `bench load --rate 1250000 --scale 0.02 --ahead 5s --fault kill --retention 25s --duration 40s`: just after the node came back, a read failed as `expired`, and the next head didn't bear that out. Three more runs didn't show it. By reading, the read may have missed that node, which keeps its records longer, and the head heard it.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
 - By reading: `findSilent` doesn't know of a disk that hangs.
 - After all nodes were restored from a backup, `bisect` once agreed over a lost split, while a recorder that had started since was paused. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` shows the limit behind it. The paused recorder wasn't played again.

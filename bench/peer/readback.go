@@ -43,7 +43,7 @@ func isElection(err error) bool {
 	if refusal, ok := errors.AsType[*jetstream.APIError](err); ok {
 		return refusal.Code == http.StatusServiceUnavailable
 	}
-	return errors.Is(err, context.DeadlineExceeded) // nobody answers for a stream that has no leader
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, jetstream.ErrNoStreamResponse) // nobody answers for a stream that has no leader
 }
 
 func (p *peer) readAll(ctx context.Context) (map[bench.LogName]*bench.Tally, error) {
@@ -130,17 +130,21 @@ func (p *peer) readStream(ctx context.Context, stream int, take func([]byte)) er
 		return err
 	}
 	defer js.Conn().Close()
+	// An empty message marks the end. A server that was paused may still take itself for the leader, and tell an earlier one.
+	end, err := js.Publish(ctx, p.subject(stream), p.encoder.EncodeAll(p.senders[0].appendHead(nil, 0), nil))
+	if err != nil {
+		return err
+	}
 	consumer, err := p.consumerOnLeader(ctx, js, stream)
 	if err != nil {
 		return err
 	}
-	left := consumer.CachedInfo().NumPending
 	messages, err := consumer.Messages(jetstream.PullMaxBytes(maxMessageBytes))
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
-	for left > 0 {
+	for read := uint64(0); read < end.Sequence; {
 		message, err := messages.Next(jetstream.NextContext(ctx))
 		if err != nil {
 			return err
@@ -150,7 +154,7 @@ func (p *peer) readStream(ctx context.Context, stream int, take func([]byte)) er
 			return err
 		}
 		take(message.Data())
-		left = metadata.NumPending
+		read = metadata.Sequence.Stream
 	}
 	return nil
 }
