@@ -42,3 +42,28 @@ func TestAWriteToAKeyThatWasNotGivenIsNoError(t *testing.T) {
 		Equal(t, name+": beyond", beyond, c.beyond)
 	}
 }
+
+func TestACommandMayVouchThatItNeededNoOtherKey(t *testing.T) {
+	served := func(key string) string {
+		reads := reducer.Func("go", func(_ reducer.Event, state reducer.State) error {
+			state.Get(key)
+			return nil
+		})
+		var answer bytes.Buffer
+		Check(Serve(reads, strings.NewReader(`{"id":"a:1","payload":0,"before":{"k":null}}`+"\n"), &answer))
+		return strings.TrimSpace(answer.String())
+	}
+	for answer, want := range map[string]bool{
+		served("k"):                             true,
+		served("other"):                         false,
+		`{"after":{}}`:                          false,
+		`{"after":{},"confined":true}`:          true,
+		`{"after":{"other":1},"confined":true}`: false,
+	} {
+		var confined bool
+		r := New(t.Context(), Options{Command: answering(answer)})
+		Check(r.Apply(reducer.Event{ID: history.ID{Origin: "a", Seq: 1}, Payload: []byte("0"), Confined: &confined}, []history.Change{{Key: "k"}}))
+		Check(r.Close())
+		Equal(t, answer, confined, want)
+	}
+}

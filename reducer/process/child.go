@@ -68,10 +68,10 @@ func start(ctx context.Context, options Options) (*child, error) {
 }
 
 // apply has one request answered. After any error but a rejection the command is gone.
-func (c *child) apply(request []byte, keys []history.Change, beyond *bool, wait patience) error {
+func (c *child) apply(request []byte, keys []history.Change, asked reach, wait patience) error {
 	answer, err := c.ask(request, wait)
 	if err == nil {
-		err = c.readAnswer(answer, keys, beyond)
+		err = c.readAnswer(answer, keys, asked)
 	}
 	if err != nil && !errors.Is(err, reducer.ErrRejected) {
 		return c.abort(err)

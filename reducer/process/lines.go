@@ -40,8 +40,11 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// readAnswer sets After in each key that the answer names, as canonical JSON. It sets beyond as a reducer does an event's.
-func (c *child) readAnswer(line []byte, keys []history.Change, beyond *bool) error {
+// reach is an event's Beyond and Confined: what a caller asks about the keys that it didn't give.
+type reach struct{ beyond, confined *bool }
+
+// readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
+func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) error {
 	answer, err := canon.Append(nil, line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
@@ -51,8 +54,12 @@ func (c *child) readAnswer(line []byte, keys []history.Change, beyond *bool) err
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
-		if others := readAfter(after, keys); beyond != nil {
-			*beyond = others || string(canon.Member(answer, "beyond")) == "true"
+		beyond := readAfter(after, keys) || string(canon.Member(answer, "beyond")) == "true"
+		if asked.beyond != nil {
+			*asked.beyond = beyond
+		}
+		if asked.confined != nil {
+			*asked.confined = !beyond && string(canon.Member(answer, "confined")) == "true"
 		}
 		return nil
 	}

@@ -8,7 +8,8 @@
 //
 // null is an absent key, and a key left out of "after" is unchanged. A request
 // also has "build" where the replica named one. {"rejected":"why"} answers an
-// event that the command doesn't understand.
+// event that the command doesn't understand. "confined":true in an answer says
+// that no key outside "before" could have made a difference.
 //
 // An answer must follow from its request alone: requests come in any order,
 // and are shared among several copies of the command.
@@ -130,7 +131,7 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	if err != nil {
 		return err
 	}
-	err = r.ask(c, request(event, keys), keys, event.Beyond, wait, leaveSlot)
+	err = r.ask(c, request(event, keys), keys, reach{event.Beyond, event.Confined}, wait, leaveSlot)
 	if err == nil || errors.Is(err, reducer.ErrRejected) {
 		r.release(c, wait)
 	}

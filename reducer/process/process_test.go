@@ -227,11 +227,11 @@ func FuzzReadAnswer(f *testing.F) {
 	f.Add([]byte(`{"rejected":"no"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		first, second := []history.Change{{Key: "k"}}, []history.Change{{Key: "k"}}
-		if new(child).readAnswer(line, first, nil) != nil {
+		if new(child).readAnswer(line, first, reach{}) != nil {
 			return
 		}
 		again := fmt.Appendf(nil, `{"after":{"k":%s}}`, appendValue(nil, first[0].After))
-		if err := new(child).readAnswer(again, second, nil); err != nil || string(first[0].After) != string(second[0].After) {
+		if err := new(child).readAnswer(again, second, reach{}); err != nil || string(first[0].After) != string(second[0].After) {
 			t.Errorf("%s is not canonical: it becomes %s, %v", first[0].After, second[0].After, err)
 		}
 	})

@@ -30,12 +30,14 @@ func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		var beyond bool
-		after, err := s.answer(line[:len(line)-1], &beyond)
+		var beyond, confined bool
+		after, err := s.answer(line[:len(line)-1], reach{&beyond, &confined})
 		if errors.Is(err, reducer.ErrRejected) {
 			_, err = fmt.Fprintf(answers, `{"rejected":%s,"holds":%t}`+"\n", canon.AppendText(nil, strings.ToValidUTF8(err.Error(), "?")), holds)
 		} else if err == nil && beyond {
 			_, err = fmt.Fprintf(answers, `{"after":{%s},"beyond":true,"holds":%t}`+"\n", after, holds)
+		} else if err == nil && confined {
+			_, err = fmt.Fprintf(answers, `{"after":{%s},"confined":true,"holds":%t}`+"\n", after, holds)
 		} else if err == nil {
 			_, err = fmt.Fprintf(answers, `{"after":{%s},"holds":%t}`+"\n", after, holds)
 		}
@@ -51,7 +53,7 @@ type server struct {
 }
 
 // answer returns the members of "after".
-func (s server) answer(request []byte, beyond *bool) ([]byte, error) {
+func (s server) answer(request []byte, asked reach) ([]byte, error) {
 	build := cmp.Or(string(canon.Text(canon.Member(request, "build"))), history.DefaultBuild)
 	if handle, ok := canon.Int(canon.Member(request, "handle")); ok {
 		return s.answerHeld(handle, request, build)
@@ -62,7 +64,8 @@ func (s server) answer(request []byte, beyond *bool) ([]byte, error) {
 		value, failed := readValue(text)
 		keys, err = append(keys, history.Change{Key: string(name), Before: value, After: value}), cmp.Or(err, failed)
 	}
-	if event.Beyond = beyond; err == nil {
+	if err == nil {
+		event.Beyond, event.Confined = asked.beyond, asked.confined
 		err = s.reducer.Apply(event, keys)
 	}
 	var members [][]byte

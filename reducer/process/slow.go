@@ -18,10 +18,10 @@ const (
 )
 
 // ask has a copy answer one request. If that turns out slow in a shared Reducer, it calls giveWay, with r.mu held.
-func (r *Reducer) ask(c *child, request []byte, keys []history.Change, beyond *bool, wait patience, giveWay func()) error {
+func (r *Reducer) ask(c *child, request []byte, keys []history.Change, asked reach, wait patience, giveWay func()) error {
 	starting := !c.asked
 	wasCutOff := r.watch(c, giveWay)
-	err := c.apply(request, keys, beyond, wait)
+	err := c.apply(request, keys, asked, wait)
 	answered := err == nil || errors.Is(err, reducer.ErrRejected)
 	if wasCutOff() {
 		return c.abort(fmt.Errorf("it was cut off as the slowest of %d slow requests", maxSlow+1))

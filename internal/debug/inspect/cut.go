@@ -127,10 +127,10 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 	// After a gap a log's own records still say what it held at each of them, but not with which events.
 	if life := forest.At(history.Place{Replica: logs[0].Replica, Pos: ends[0]}); len(logs) == 1 && life != nil && life.FollowsGap() &&
 		!slices.ContainsFunc(within, func(b source.Bound) bool { return b.Replica != "" && b.Replica != logs[0].Replica }) {
-		p, err := along(forest, life, ends[0], life, cut, r)
+		p, err := along(forest, life, ends[0], life, cut, r, recallIn(forest))
 		return []*Point{p}, err
 	}
-	return bringAll(forest, logs, ends, cut, r)
+	return bringAll(forest, logs, ends, cut, r, recallIn(forest))
 }
 
 // endOf returns the position from which a log is brought to the cut, unless a missing range might move that.
@@ -165,11 +165,11 @@ func endOf(log *timeline.Log, ranges []*scope.Range) (history.Pos, error) {
 	return end, nil
 }
 
-func bringAll(forest *lineage.Forest, logs []*timeline.Log, ends []history.Pos, cut *history.Cut, r *replay.Replayer) ([]*Point, error) {
+func bringAll(forest *lineage.Forest, logs []*timeline.Log, ends []history.Pos, cut *history.Cut, r *replay.Replayer, recall replay.Recall) ([]*Point, error) {
 	points := make([]*Point, len(logs))
 	for i, log := range logs {
 		var err error
-		if points[i], err = bring(forest, log, ends[i], cut, r); err != nil {
+		if points[i], err = bring(forest, log, ends[i], cut, r, recall); err != nil {
 			return nil, err
 		}
 	}
@@ -184,7 +184,7 @@ func (e unreachableError) Error() string {
 }
 
 // bring finds a log's state at a cut, in the last of its lineages up to end that passes around it.
-func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *history.Cut, r *replay.Replayer) (*Point, error) {
+func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *history.Cut, r *replay.Replayer, recall replay.Recall) (*Point, error) {
 	if err := Lacking(log.Lacks(max(end, 1), end)); err != nil {
 		return nil, err
 	}
@@ -208,7 +208,7 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 			case start.FollowsGap():
 				return nil, Lacking(start.Log.Lacks(start.Base, start.Base))
 			default:
-				return along(forest, life, through, start, cut, r)
+				return along(forest, life, through, start, cut, r, recall)
 			}
 		}
 	}
@@ -244,7 +244,7 @@ func lostSource(forest *lineage.Forest, root *lineage.Life) error {
 }
 
 // along constructs a cut's state in the lineage of a position of a life, from one of its lives that begins inside the cut.
-func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *lineage.Life, cut *history.Cut, r *replay.Replayer) (*Point, error) {
+func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *lineage.Life, cut *history.Cut, r *replay.Replayer, recall replay.Recall) (*Point, error) {
 	through := end
 	for next := life; next != start; next = next.Source {
 		through = next.From.Pos
@@ -278,7 +278,7 @@ func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *l
 	if err != nil {
 		return nil, err
 	}
-	if p.AtCut, err = r.StateAlong(start.Log, from, forest.Between(start.Place(from.Pos), life.Place(end)), last.Cut, cut); err != nil {
+	if p.AtCut, err = r.StateAlong(start.Log, from, forest.Between(start.Place(from.Pos), life.Place(end)), last.Cut, cut, recall); err != nil {
 		return nil, err
 	}
 	p.life = forest.At(p.Place)

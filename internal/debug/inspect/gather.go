@@ -20,8 +20,8 @@ var ErrLateStart = errors.New("capture began in a running room")
 // ErrDisproved is the refusal for a state of which a check's hash has shown that the records don't give it.
 var ErrDisproved = errors.New("some key has changed outside the reducer")
 
-// ErrOtherKeys is the refusal for a cut at which an event needs keys that its record doesn't list.
-var ErrOtherKeys = errors.New("an event would touch other keys there than it recorded")
+// ErrOtherKeys is the refusal for a cut at which an event may need keys that its record doesn't list.
+var ErrOtherKeys = errors.New("an event may touch other keys there than it recorded")
 
 // longestStride is the most records that a gatherer asks for at once.
 const longestStride = 1 << 16
@@ -48,8 +48,8 @@ type gatherer struct {
 }
 
 func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
-	if p.Strayed {
-		return nil, fmt.Errorf("the state of replica %q at this cut is unknown, since it never held just these events, and %w; try --at with another position", p.Replica, ErrOtherKeys)
+	if p.Stray != "" {
+		return nil, fmt.Errorf("the state of replica %q at this cut is unknown, since it never held just these events, and %w: %s; try --at with another position", p.Replica, ErrOtherKeys, p.Stray)
 	}
 	if err := p.forest.ProbeStart(p.life.Root()); err != nil {
 		return nil, err
@@ -98,13 +98,21 @@ func (g *gatherer) get(key string) ([]byte, bool) {
 }
 
 func (g *gatherer) judge() {
-	life := g.life
 	if g.unsplit {
 		return // only a record of the product's own hash tells
 	}
-	g.complete = g.complete || g.next == 0 && !life.Blind() ||
+	g.complete = g.complete || g.atAnEmptyStart() ||
 		g.wanted != nil && len(g.values) == len(g.wanted) ||
 		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash
+}
+
+// atAnEmptyStart reports whether all of a log that began with no key has been read. A restore may hold keys, though it holds no event.
+func (g *gatherer) atAnEmptyStart() bool {
+	if g.next > 0 || g.life.Blind() {
+		return false
+	}
+	first, err := g.life.First()
+	return err == nil && first.State == history.StateHash{}
 }
 
 func (g *gatherer) done() bool { return g.complete || g.disproved || g.next < g.life.FirstRecord() }

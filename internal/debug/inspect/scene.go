@@ -77,7 +77,7 @@ func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene
 	if err != nil {
 		return nil, err
 	}
-	points, err := bringAll(forest, logs, ends, cut, r)
+	points, err := bringAll(forest, logs, ends, cut, r, nil) // only equal hashes are used, and they bear each other out
 	switch {
 	case err == nil && !slices.ContainsFunc(points, func(p *Point) bool { return !p.Sure || p.Hash != points[0].Hash }):
 		scene.Match = points[0]

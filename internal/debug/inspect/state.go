@@ -7,6 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // StateQuery says what is wanted of a state.
@@ -50,6 +55,26 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 		}
 	}
 	return values, g.shortfall()
+}
+
+// recallIn gathers the states that a room's replicas held before their records.
+func recallIn(forest *lineage.Forest) replay.Recall {
+	return func(e *timeline.Entry) (map[string][]byte, error) {
+		held, err := e.Log.ProgressAt(e.Pos - 1)
+		if err != nil {
+			return nil, err
+		}
+		p := &Point{forest: forest, life: forest.At(history.Place{Replica: e.Log.Replica, Pos: e.Pos})}
+		p.Place, p.Hash, p.Sure = p.life.Place(e.Pos-1), held.State, !held.Blind
+		g, err := newGatherer(p, nil)
+		for err == nil && !g.done() {
+			err = g.step(nil)
+		}
+		if err != nil || !g.complete || g.disproved {
+			return nil, err
+		}
+		return g.values, nil
+	}
 }
 
 // Diff returns the keys that differ between two points, in order. Where the

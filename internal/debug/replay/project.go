@@ -15,8 +15,7 @@ type Projection struct {
 	// Keys holds the keys whose value at the cut is not the recorded one.
 	Keys map[string]*Projected
 
-	wary    bool // look for events that need keys which they don't list
-	strayed bool // one was found
+	lookout *lookout // nil unless the state is to be shown as a fact
 }
 
 // Projected is one key of a Projection.
@@ -24,8 +23,6 @@ type Projected struct {
 	Value
 	recorded []byte // after the last entry fed
 	drifted  bool
-	// departedWith holds the keys of the event at which this one last left its recorded value.
-	departedWith []history.Change
 }
 
 // Project starts a projection.
@@ -37,11 +34,8 @@ func (p *Projection) LeaveOut(e *timeline.Entry) {
 		return
 	}
 	for i := range e.Changes {
-		key := p.follow(&e.Changes[i])
-		if key == nil {
+		if p.follow(&e.Changes[i]) == nil {
 			p.depart(e, i, BeforeKey(e, i))
-		} else if bytes.Equal(key.Seen, e.Changes[i].Before) {
-			key.departedWith = e.Changes
 		}
 	}
 }
@@ -72,6 +66,9 @@ func (p *Projection) Keep(e *timeline.Entry) error {
 		}
 	}
 	after, err := p.outcome(e, before)
+	if err == nil && p.lookout != nil {
+		err = p.lookout.check(e, after)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,11 +100,7 @@ func (p *Projection) outcome(e *timeline.Entry, before []Value) ([]Value, error)
 			before[i] = key.Value
 		}
 	}
-	after, err := p.replayer.Apply(e, before)
-	if err == nil && p.wary && !p.strayed {
-		p.strayed, err = p.strays(e, before, after)
-	}
-	return after, err
+	return p.replayer.Apply(e, before)
 }
 
 // follow notes a key's next recorded value.
@@ -123,5 +116,5 @@ func (p *Projection) depart(e *timeline.Entry, i int, value Value) {
 	if p.Keys == nil {
 		p.Keys = map[string]*Projected{}
 	}
-	p.Keys[e.Changes[i].Key] = &Projected{Value: value, recorded: e.Changes[i].After, departedWith: e.Changes}
+	p.Keys[e.Changes[i].Key] = &Projected{Value: value, recorded: e.Changes[i].After}
 }

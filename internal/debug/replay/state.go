@@ -14,8 +14,8 @@ type AtCut struct {
 	Sure          bool // whether Hash can be compared
 	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
 	Keys map[string]*Projected
-	// Strayed says that an event needs keys at the cut which it doesn't list, so that any key may be wrong. Only StateAlong sets it.
-	Strayed bool
+	// Stray is set if an event may need keys at the cut which it doesn't list, so that any key may be wrong. Only StateAlong sets it.
+	Stray Stray
 }
 
 // Rebase makes the hash of a whole state depend on the product's alone. A log's running
@@ -61,9 +61,12 @@ func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records 
 	return r.Project().along(log, from, records, last, cut)
 }
 
-// StateAlong is HashAlong for a state that is shown as a fact. It spends a further reducer call on a replayed event, to set Strayed.
-func (r *Replayer) StateAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut) (AtCut, error) {
-	p := &Projection{replayer: r, wary: true}
+// StateAlong is HashAlong for a state that is shown as a fact. It spends further reducer calls to set Stray, unless recall is nil.
+func (r *Replayer) StateAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut, recall Recall) (AtCut, error) {
+	p := r.Project()
+	if recall != nil {
+		p.lookout = &lookout{Projection: p, recall: recall}
+	}
 	return p.along(log, from, records, last, cut)
 }
 
@@ -82,6 +85,7 @@ func (p *Projection) along(log *timeline.Log, from *history.Progress, records it
 			if !departed { // or it may show a drift that came after the cut
 				at.Hash = at.Hash.After(e.Record)
 			}
+			p.lookout.take(e)
 			continue
 		}
 		if at.Hash = at.Hash.After(e.Record); !cut.Has(e.Dot) {
@@ -99,9 +103,12 @@ func (p *Projection) along(log *timeline.Log, from *history.Progress, records it
 		} else if lacking == 0 {
 			break
 		}
+		p.lookout.take(e)
 	}
-	at.Keys, at.Strayed = p.Keys, p.strayed
-	at.Sure = at.Sure && lacking == 0 && !p.strayed
+	if p.lookout != nil {
+		at.Stray = p.lookout.stray
+	}
+	at.Keys, at.Sure = p.Keys, at.Sure && lacking == 0 && at.Stray == ""
 	for name, key := range at.Keys {
 		at.Hash, at.Sure = at.Hash.Replace(name, key.recorded, key.Seen), at.Sure && key.Status == Sure && !key.drifted
 	}
