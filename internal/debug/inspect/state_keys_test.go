@@ -160,7 +160,7 @@ func TestACommandThatCannotBeGivenTheWholeStateIsNotTrusted(t *testing.T) {
 			}
 		}
 		Equal(t, "a command", Must(Match(f.logs(), replay.New(likeACommand{function})))[1].Stray, want)
-		Equal(t, "a reducer that vouches", Must(Match(f.logs(), replay.New(function)))[1].Stray, "")
+		Equal(t, "a reducer that vouches", Must(Match(f.logs(), replay.New(function)))[1].Stray, replay.Stray(""))
 	}
 }
 
