@@ -146,3 +146,29 @@ func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 	}
 	return nil, nil
 }
+
+// sourceGaveAHash is the premise of a drift with no key, at a snapshot of a log that opens blind: that log has stated some hash since.
+// Its running hash keeps the trace of a drift that was overwritten at once, and every other log may have begun as a copy from after that.
+func (f *findings) sourceGaveAHash(found *finding) (*refusal, error) {
+	if found.load == nil || len(found.Keys) > 0 {
+		return nil, nil
+	}
+	life := found.load.life
+	root := life.Root()
+	if life.Source != root || !root.Restored() {
+		return nil, nil
+	}
+	if convicted, err := f.convicts(found); convicted || err != nil {
+		return nil, err
+	}
+	for e, err := range root.Log.Scan(root.Base, root.Stop) {
+		if err != nil {
+			return nil, err
+		}
+		if e.Kind != history.Event && (e.Pos > root.Base || e.Extra.Listed) {
+			return nil, nil
+		}
+	}
+	return earlier("the snapshot at position %d of replica %q isn't what the records of %q lead to, but a drift that all share may be why: a check at each snapshot settles it",
+		life.Base, life.Begins.Replica, life.From.Replica), nil
+}
