@@ -87,6 +87,9 @@ func (s *startSearch) usesAFirstValue(e *timeline.Entry) (bool, error) {
 
 // anyCaptured reports whether one of some events, or an earlier one of their origins, is captured and no repeat.
 func (s *startSearch) anyCaptured(events ...history.Dot) (bool, error) {
+	if slices.ContainsFunc(events, s.fresh.Has) { // that spares a cut, which may have thousands of origins
+		return true, nil
+	}
 	ancestors := history.NewCut(s.origins)
 	for _, dot := range events {
 		ancestors.AddThrough(dot)

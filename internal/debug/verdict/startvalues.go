@@ -61,6 +61,13 @@ func (s *startSearch) mayPrecede(drift *finding) (events []*timeline.Entry, unre
 	if err != nil {
 		return nil, unread, err
 	}
+	// Those are all the repeats that matter. So no other captured event needs a test, which would read one for each lacked origin.
+	repeats := history.NewCut(s.origins)
+	for _, e := range events {
+		repeats.Add(e.Dot)
+	}
+	s.captured = captured.Without(repeats)
+	s.fresh, s.follows = s.captured, nil
 	firsts, heard, err := s.firstLacked(applied)
 	if err != nil {
 		return nil, unread, err
