@@ -69,6 +69,10 @@ Refusing wherever a search was cut short wasn't tried: it would refuse each of t
 
 `TestNoDistanceHidesADoubt` asks six rooms at 3 events and at 4,200. Before the rule each failed at the second. In a swept room of 45,000 events with no restore, a cold key's skip reads 321,597 bytes against 321,258 before, and its drift from the empty state 129,355 against 130,171. Unswept, each reads 968,000.
 
+In the benchmark's room of 500,000 events (20 queries, one run, a loaded machine) every answer is right. A split reads 3.0 MB at the median, not 1.3, and two that were timed took nearly three times the CPU. That room has a drift from the empty state, so its splits read the keys' index, which grows with the room.
+
+A first version tested the last event of each origin that a drifted replica lacks. It passed every test, and read 120 MB for one of those queries. The scan of the drift's keys had already found each repeat that matters.
+
 ## What is left
 
 These cost a scan, also in a swept room:
