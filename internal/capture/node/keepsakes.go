@@ -14,5 +14,5 @@ func (n *Node) startKeepsakes(ctx context.Context) {
 // hasItsKeepsakes goes by the node's standing, since each round of repair copies the keepsakes before the records.
 func (n *Node) hasItsKeepsakes() bool {
 	ready, mended := n.standing.Overall()
-	return ready && mended && n.standing.filled.Load()
+	return ready && mended && n.standing.filled.Load() && !n.wear.Behind()
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
@@ -43,6 +44,22 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 	}
 	defer s.calls.leave()
 	return s.read(room, wants, maxBytes)
+}
+
+// Newer narrows a want to what follows its first blocks, those whose periods had ended by some time. That may be nothing.
+func (s *Store) Newer(room string, w Want, since time.Time) (Want, error) {
+	if err := s.calls.enter(); err != nil {
+		return w, err
+	}
+	defer s.calls.leave()
+	err := s.entries(w.run(room), w.From, nil, func(e entry) bool {
+		if e.at.file.period > since.Unix() {
+			return false
+		}
+		w.From = e.To + 1
+		return w.From <= w.To
+	})
+	return w, err
 }
 
 func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {

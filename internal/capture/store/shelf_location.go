@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/splitpoint/internal/format/field"
@@ -16,6 +17,11 @@ type fileID struct {
 const fileNameFormat = "%d-%d.blocks"
 
 func (id fileID) String() string { return fmt.Sprintf(fileNameFormat, id.period, id.serial) }
+
+// compare orders files by age.
+func (id fileID) compare(other fileID) int {
+	return cmp.Or(cmp.Compare(id.period, other.period), cmp.Compare(id.serial, other.serial))
+}
 
 func parseFileID(name string) (id fileID, ok bool) {
 	_, err := fmt.Sscanf(name, fileNameFormat, &id.period, &id.serial)

@@ -73,7 +73,7 @@ func errGone(peer string, gone []protocol.Part) error {
 }
 
 // refill is copy over all the lanes at once.
-func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part) ([]protocol.Part, error) {
+func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part, maxAge time.Duration) ([]protocol.Part, error) {
 	var gone [lanes][]protocol.Part
 	streams, ctx := errgroup.WithContext(ctx)
 	for lane, share := range deal(parts) {
@@ -82,7 +82,7 @@ func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part)
 				return err
 			}
 			defer c.streams.Release(1)
-			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), share, false)
+			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), protocol.CopyRequest{Parts: share, MaxAge: maxAge})
 			return err
 		})
 	}
@@ -112,19 +112,23 @@ func deal(parts []protocol.Part) (shares [lanes][]protocol.Part) {
 	return shares
 }
 
-// copy reads the next blocks while it stores the last. It changes parts, and returns
+// copy reads the next blocks while it stores the last. It changes the parts, and returns
 // what the peer no longer has of them: records expire, rot and are handed off.
-func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, urgent bool) (gone []protocol.Part, err error) {
+func (c *copier) copy(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (gone []protocol.Part, err error) {
+	parts, urgent := request.Parts, request.Urgent
 	saver, ctx := errgroup.WithContext(ctx)
 	saver.SetLimit(1)
 	for count := leastPartsPerRead; len(parts) > 0; {
 		asked := parts[:min(len(parts), count)]
-		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent})
+		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent, MaxAge: request.MaxAge})
 		if err != nil {
 			return nil, errors.Join(saver.Wait(), err)
 		}
 		covered := holdings.CoverageOf(blocks)
 		rest := covered.Leaves(asked[answered:])
+		if request.MaxAge > 0 {
+			rest = withoutOlder(rest, covered)
+		}
 		if slices.Equal(rest, asked) {
 			return nil, errors.Join(saver.Wait(), errGone(peer.Name(), rest))
 		}

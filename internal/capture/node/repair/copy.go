@@ -12,14 +12,7 @@ import (
 
 // copy fetches what is listed. If that is the last of it, it reports each group as soon as it has that.
 func (r *round) copy(ctx context.Context, last bool) error {
-	r.standing.Update(r.peer.Name(), func(p *Progress) {
-		for g, parts := range r.parts {
-			p.Missing[g] = 0
-			for _, part := range parts {
-				p.Missing[g] += uint64(part.To-part.From) + 1
-			}
-		}
-	})
+	r.reportMissing()
 	return r.eachGroup(groupsPerPeer, &r.copier.copying, func(g int) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
@@ -38,6 +31,14 @@ func (r *round) copy(ctx context.Context, last bool) error {
 			}
 		})
 		return nil
+	})
+}
+
+func (r *round) reportMissing() {
+	r.standing.Update(r.peer.Name(), func(p *Progress) {
+		for g, parts := range r.parts {
+			p.Missing[g] = countRecords(parts)
+		}
 	})
 }
 
@@ -63,19 +64,25 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 	})
 }
 
-func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, err error) {
+// prepare takes a group's floors, and leaves listed only the records that are still lacking.
+func (r *round) prepare(ctx context.Context, g int) error {
 	if err := r.copyFloors(ctx, r.expired[g]); err != nil {
-		return nil, err
+		return err
 	}
-	if err := r.recheck(ctx, g); err != nil {
+	r.expired[g] = nil
+	return r.recheck(ctx, g)
+}
+
+func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, err error) {
+	if err := r.prepare(ctx, g); err != nil {
 		return nil, err
 	}
 	parts := r.parts[g]
-	r.parts[g], r.expired[g], r.copied[g] = nil, nil, append(r.copied[g], roomsOf(parts)...)
+	r.parts[g], r.copied[g] = nil, append(r.copied[g], roomsOf(parts)...)
 	if r.urgent {
-		return r.copier.refill(ctx, r.peer.Name(), parts)
+		return r.copier.refill(ctx, r.peer.Name(), parts, 0)
 	}
-	return r.copier.copy(ctx, r.peer, parts, time.Since(r.began) > longestLeisure)
+	return r.copier.copy(ctx, r.peer, protocol.CopyRequest{Parts: parts, Urgent: time.Since(r.began) > longestLeisure})
 }
 
 func roomsOf(parts []protocol.Part) (rooms []string) {

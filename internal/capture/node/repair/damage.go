@@ -115,7 +115,7 @@ func (d *damage) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (
 func (r *Repairer) Scrub(ctx context.Context) {
 	for pause := minScrubPause; wait.For(ctx, pause) == nil; {
 		began := time.Now()
-		scrubbed, err := r.store.Scrub(ctx, scrubRate)
+		scrubbed, err := r.store.ResumeScrub(ctx, scrubRate)
 		if ctx.Err() == nil && (err != nil || scrubbed.DamagedBlocks > 0) {
 			r.log.Warn("the scrubber met trouble", "damaged_blocks", scrubbed.DamagedBlocks, "error", err)
 		}

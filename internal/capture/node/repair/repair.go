@@ -133,7 +133,7 @@ func (r *Repairer) Fetch(ctx context.Context, peer string, parts []protocol.Part
 	if err != nil {
 		return err
 	}
-	gone, err := r.copier.copy(ctx, r.cluster.Wire().Peer(peer), parts, true)
+	gone, err := r.copier.copy(ctx, r.cluster.Wire().Peer(peer), protocol.CopyRequest{Parts: parts, Urgent: true})
 	if err == nil && len(gone) > 0 {
 		err = errGone(peer, gone)
 	}

@@ -195,12 +195,16 @@ func (r *round) run(ctx context.Context) error {
 	if r.listed.IsZero() && r.wear.Behind() {
 		return errLostPlace
 	}
+	from := r.cursor
 	rest, err := r.compare(ctx, true)
 	if err != nil {
 		return err
 	}
 	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Claims = r.term })
 	if err := r.copyKeepsakes(ctx, r.peer); err != nil {
+		return err
+	}
+	if rest, err = r.copyNewest(ctx, from, rest); err != nil {
 		return err
 	}
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {

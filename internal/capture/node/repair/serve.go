@@ -73,7 +73,7 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 	step := func() error {
 		size, began, now := 0, time.Now(), s.store.Now()
 		for room, wants := range holdings.WantsByRoom(request.Parts) {
-			blocks, err := s.store.Read(room, wants, copyBytes-size)
+			blocks, err := s.read(room, wants, request.MaxAge, copyBytes-size)
 			if err != nil {
 				return err
 			}
@@ -99,6 +99,23 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 		err = s.serving.Do(ctx, step)
 	}
 	return reply, err
+}
+
+func (s *server) read(room string, wants []store.Want, maxAge time.Duration, maxBytes int) ([]store.Block, error) {
+	if maxAge == 0 {
+		return s.store.Read(room, wants, maxBytes)
+	}
+	var newer []store.Want
+	for _, w := range wants {
+		w, err := s.store.Newer(room, w, s.store.Now().Add(-maxAge))
+		if err != nil {
+			return nil, err
+		}
+		if w.From <= w.To {
+			newer = append(newer, w)
+		}
+	}
+	return s.store.Read(room, newer, maxBytes)
 }
 
 // check is serveCopy that keeps the blocks to itself.

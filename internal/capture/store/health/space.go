@@ -98,6 +98,13 @@ func (s *Space) reserveOf(diskBytes uint64) int64 {
 	return int64(min(uint64(s.options.MaxReserve), diskBytes/10))
 }
 
+// Left returns the bytes that writes may still take. It reports false if the disk doesn't say.
+func (s *Space) Left() (bytes int64, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(s.left, 0), s.reserve > 0
+}
+
 // Crowded reports whether less than a quarter of the disk was free at the last measurement.
 func (s *Space) Crowded() bool { return s.crowded.Load() }
 
