@@ -114,6 +114,9 @@ func (f *findings) mayHaveShown(own sighting, side int, drift *finding) bool {
 // earliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
 // that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
 func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
+	// Where own hashes first meet depends on unrelated events, so the search doesn't start from a finding that only echoes a drift.
+	echoes := func(found *finding) int { return count(found.Kind == judge.OwnDrift && found.cause != nil) }
+	candidates = slices.SortedStableFunc(slices.Values(candidates), func(x, y *finding) int { return echoes(x) - echoes(y) })
 	own, err := f.earliest(candidates)
 	if own == nil || own.Kind != judge.OwnDrift || own.cause == nil {
 		return own, err

@@ -1,0 +1,11 @@
+package truth_test
+
+import "testing"
+
+func TestAHealedDriftBesideALaterStartGivesOneAnswer(t *testing.T) {
+	wantNoWrongAnswer(t, "one_key_drifts_on_most_replicas", 130000157, aspects["late_with_restores"])
+}
+
+func TestWhereOwnHashesMeetDoesNotChooseAmongConcurrentDrifts(t *testing.T) {
+	wantNoWrongAnswer(t, "each_migrates_in_its_own_time_one_of_them_wrongly", 130000188, aspects["whole"])
+}
