@@ -53,7 +53,7 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 	return c.Replica == merge.Replica && (skipped || len(wrong) >= 2)
 }
 
-// showsAtACopyOf reports whether a drift shows where a replica loads the merged state at its own cut, with no "from".
+// showsAtACopyOf reports whether a drift shows where a replica loads the merged state over another at the same cut, with no "from".
 // It may as well have spoiled its own snapshot, and passed that on, so neither can be named.
 func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *verdict.Culprit) bool {
 	for replica, pos := range c.Positions {
@@ -61,8 +61,11 @@ func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *verdict.Culprit) bool {
 			continue
 		}
 		shown := h.room.At(history.Place{Replica: replica, Pos: pos})
-		if isRestore(shown) && lastRecord(shown.Prev) == merged && h.mayRestart(shown) != nil {
-			return replica != merged.Replica
+		if replica == merged.Replica || !isRestore(shown) || lastRecord(shown.Prev) != merged {
+			continue
+		}
+		if own := h.mayRestart(shown); own != nil && !h.newLineage(own).state.Equal(h.newLineage(shown).state) {
+			return true
 		}
 	}
 	return false

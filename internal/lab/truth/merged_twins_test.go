@@ -78,3 +78,13 @@ func TestAnEventThatOnlyAnOpeningClaimsMayBeHeldByNobody(t *testing.T) {
 	view.Replicas = []string{"b", "c"}
 	expect.Equal(t, "if it left a mark on b", passes(enact(x1, write(id("x", 2), "set", "j"), x3), one), false)
 }
+
+// Replica b merges rightly, and c loads the state that it had anyway. The room's only fault is a's.
+func TestACopyThatChangesNothingShowsNoDrift(t *testing.T) {
+	x, y := write(id("x", 1), "add", "j"), write(id("y", 1), "add", "k")
+	twice := y
+	twice.Slip, twice.Other = sim.Mistaken, []byte(`{"key":"k","n":2,"op":"add"}`)
+	room := sim.Enact(storyOf([][]sim.Act{{x, twice}, {x, y, {Kind: sim.Save}}, {x, y, {Kind: sim.Load}}}), sim.Style{Listed: true})
+	report := driftIn("k", "", 2, 3, map[string]history.Pos{"c": 3})
+	expect.Equal(t, "a drift at the copy", isNotWrong(t, truth.NewJudge(room).Check(&report, mergedAt(2))), false)
+}

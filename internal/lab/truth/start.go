@@ -159,7 +159,17 @@ func (h *hearing) showsAnUnhintedStart(c *verdict.Culprit) bool {
 	}
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		hash := h.firstHash(l)
-		if hash == nil || hash.Record.Pos != c.Positions[hash.Replica] || c.Replica != "" && c.Replica != hash.Replica {
+		if hash == nil || c.Replica != "" && c.Replica != hash.Replica {
+			return false
+		}
+		if hash.Record.Pos != c.Positions[hash.Replica] || hash.Record.Pos != c.Between[1] {
+			return false
+		}
+		statesOneThere := func(other *lineage) bool {
+			theirs := h.firstHash(other)
+			return theirs != nil && h.cut(hash).covers(h.cut(theirs))
+		}
+		if all(h.compared, statesOneThere) { // none can have begun empty and stayed so
 			return false
 		}
 		began := h.stateAtCapture(l)

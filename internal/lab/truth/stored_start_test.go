@@ -34,3 +34,20 @@ func TestAStoredStateThatOnlyAFirstHashShowsIsADriftWithBothReadings(t *testing.
 	expect.Equal(t, "if both check", passes(enact([]sim.Act{stored, x, check}, stored, x, check), "k", "a", both), false)
 	expect.Equal(t, "if both find the value", passes(enact([]sim.Act{stored, x, check, use}, stored, x, use), "k", "a", both), false)
 }
+
+// Two first hashes that show one state are no split in any past, and one alone shows no healing.
+func TestAStoredStateExcusesNoOtherDrift(t *testing.T) {
+	x, check := write(id("x", 1), "add", "j"), sim.Act{Kind: sim.Inspect}
+	stored := sim.Act{Kind: sim.Open, Payload: write(id("y", 1), "add", "k").Payload}
+	passes := func(healed verdict.Healing, to history.Pos, b ...sim.Act) bool {
+		report := driftIn("k", "a", 0, to, map[string]history.Pos{"a": 3})
+		report.Culprit.Readings, report.Culprit.Healed = []verdict.Reading{verdict.OrLateStart}, healed
+		room := twoReplicas(sim.Style{Listed: true}, []sim.Act{stored, x, check}, b)
+		return isNotWrong(t, truth.NewJudge(room).Check(&report, begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)))
+	}
+	expect.Equal(t, "the twin's report", passes(verdict.Unhealed, 3, stored, x), true)
+	expect.Equal(t, "healed", passes(verdict.Healed, 3, stored, x), false)
+	expect.Equal(t, "another place", passes(verdict.Unhealed, 2, stored, x), false)
+	expect.Equal(t, "both check, healed", passes(verdict.Healed, 3, stored, x, check), false)
+	expect.Equal(t, "both check, healing unknown", passes(verdict.HealingUnknown, 3, stored, x, check), false)
+}
