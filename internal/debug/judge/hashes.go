@@ -27,9 +27,8 @@ func (c *comparison) compareHidden() {
 			}
 		}
 	}
-	// A log with no opening restore may show by a check that it began as the other's restore did.
-	if begun := c.pair.on(stateKey); len(begun) > 0 && len(begun[0].Splits) == 1 && begun[0].Residue == totals[1]-totals[0] {
-		c.pair.Incidents = slices.DeleteFunc(c.pair.Incidents, func(i *Incident) bool { return i == begun[0] })
+	if begun := c.disprovedStart(totals); begun != nil {
+		c.pair.Incidents = slices.DeleteFunc(c.pair.Incidents, func(i *Incident) bool { return i == begun })
 		return
 	}
 	c.hidden = totals
@@ -80,6 +79,21 @@ func (c *comparison) compareHidden() {
 			break
 		}
 	}
+}
+
+// disprovedStart returns the incident of unequal roots, if a log with no opening restore shows by
+// its checks' changes that it began as the other's restore did. Two restores say how both began.
+func (c *comparison) disprovedStart(changes [2]uint64) *Incident {
+	begun := c.pair.on(stateKey)
+	if len(begun) == 0 || len(begun[0].Splits) != 1 || begun[0].Residue != changes[1]-changes[0] {
+		return nil
+	}
+	for side, root := range begun[0].Splits[0].At {
+		if root.Pos == 0 && changes[side] != 0 {
+			return begun[0]
+		}
+	}
+	return nil
 }
 
 // agreedSince reports whether the own hashes were equal after a side's record.

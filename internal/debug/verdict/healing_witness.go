@@ -151,7 +151,38 @@ func (f *findings) hashesEndApart(incident *judge.Incident) bool {
 		return false
 	}
 	p, err := f.construct([2]*end{x, y}, allEvents, (*history.Cut).Filled)
-	return err == nil && p.sure() && !p.equal()
+	if err != nil || !p.sure() || p.equal() {
+		return false
+	}
+	return f.hashIsVouchedFor(x) && f.hashIsVouchedFor(y)
+}
+
+// hashIsVouchedFor reports whether a lineage's running hash takes in every value that its events have found.
+// A key's first record after a bare hash may find a drift, and only a later hash would tell.
+func (f *findings) hashIsVouchedFor(e *end) bool {
+	state, vouched := f.extent.Beginning(e.place()), true
+	var running history.StateHash
+	for r, err := range f.extent.Between(history.Place{}, e.place()) {
+		if err != nil { // nothing unread is a witness
+			return false
+		}
+		switch {
+		case r.Whole():
+			return true
+		case r.Kind == history.Event:
+			for _, c := range r.Changes {
+				left, given := state.Values[c.Key]
+				vouched = vouched && (given || state.Complete) && left == lineage.Hash(c.Key, c.Before)
+				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
+			}
+		case r.Kind == history.Restore:
+			running, vouched = r.Extra.State, true
+		default:
+			vouched = r.Extra.State == running
+		}
+		state.Take(r, nil)
+	}
+	return vouched
 }
 
 // sourceMayShare reports whether a snapshot drifts only from a guessed source, which may have had that change too with no record to show it yet.
