@@ -115,12 +115,21 @@ func TestHistoryMarksADifferenceInTheKeysOfAWitnessedSplit(t *testing.T) {
 		for _, key := range culprit.Keys {
 			_, out, _ := r.run(r.whole, "history", "r", "--key", key)
 			all += out
+			r.checkHistoryAgainstCat(r.whole, key, nil)
 		}
-		onlyHashed := culprit.Kind == "drift" && !r.Listed && strings.Contains(all, "not its records'") // no record need give such a value
+		onlyHashed := r.lacksAValueAround(culprit) && strings.Contains(all, "not its records'")
 		if !onlyHashed && !strings.Contains(all, "<- first difference") {
 			r.t.Errorf("%s has no mark:\n%s", culpritGist(culprit), all)
 		}
 	})
+}
+
+// lacksAValueAround reports whether a culprit is a drift that doesn't lie between two records which give its key.
+func (r *boundedRoom) lacksAValueAround(c *verdict.Culprit) bool {
+	if c.Kind != verdict.Drift || r.Listed || c.Replica == "" {
+		return false
+	}
+	return slices.ContainsFunc(c.Between[:], func(pos history.Pos) bool { return pos == 0 || r.logs[c.Replica][pos-1].Kind != history.Event })
 }
 
 func TestHistoryHasTheRecordsAndMissingRangesThatCatHas(t *testing.T) {
