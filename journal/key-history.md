@@ -25,7 +25,7 @@ The measure was generated rooms with at most one fault, where `bisect` names a w
 
 The wrong guess was that equal values mean the same events. An overwrite makes two replicas equal halfway through an order split, and joining them there hid 26 of those 41. A planted fault on a running cluster showed that, after the scripted tests had passed.
 
-The nine that are left are seeds 630, 777, 888, 1217 and 1493 (drifts), 605, 711 and 1040 (orders) and 533 (a skip). The drifts seem to precede the key's first record in a log or after a restore, and two of the orders span a restore that gives only a hash. 533 and 605 weren't diagnosed. Following lineages is `bisect`'s work, so `history` never says that replicas agree. None of 1,500 healthy rooms got a mark, with random bounds and withheld records too.
+The nine that are left are seeds 630, 777, 888, 1217 and 1493 (drifts), 605, 711 and 1040 (orders) and 533 (a skip). The drifts seem to precede the key's first record in a log or after a restore, and two of the orders span a restore that gives only a hash. 533 and 605 span a restore too. Following lineages is `bisect`'s work, so `history` never says that replicas agree. None of 1,500 healthy rooms got a mark, with random bounds and withheld records too.
 
 A comparison with `cat` found that one log in which a bound couldn't be placed hid all the others. Its missing range is named, and the rest are printed.
 

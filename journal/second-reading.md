@@ -87,3 +87,35 @@ The swept cluster lists all 696 faults, and answers as the folder does. Six skip
 
 - A distance decides an answer, against the contract's point 11. If both plain logs find an unwritten value after 3 events, a skip is refused. After 4,200 it is named, with the reading `late_start`.
 - A deploy with no `from`, of logs that opened in a running room with only a hash, stays under the coarse rule.
+
+## The changes since 7e8ed990
+
+Each old check was really mistaken. Two of the new ones let five forged reports pass, which `stored_start_test.go` and `merged_twins_test.go` reject.
+
+| Change | Ruling |
+| --- | --- |
+| A stored state that only a first hash shows is a drift with the reading `late_start` (a28d76fe) | The twin holds, and the contract's point 15 says that such a log began empty. It does name a healthy replica, which points 7 and 13 alone would forbid. **Loose:** it passed as healed, at another place, and where both logs check the same state, with `healed` true or null. |
+| A drift at a copy of a merge names nobody (d3ca118e) | Right, since the old check wanted the innocent loader. **Loose:** it passed where the copy changed nothing, given a fault elsewhere. |
+| A merge or an opening that equals a state with a hole (d3ca118e, 83138595) | Stand, by their twins. They excuse only a suspect, and that event under `behind`. |
+| The second build repeats its bug under another payload (ecf82c22) | Stands. Played on the old generator, 60002558 has a record that its own build's reducer doesn't give, so `misapplied` was true. |
+| No name on a loader that carries its source's drift (6d7929f5), and the row of `snapshots_test.go` that demanded one (263d79ef) | Stricter. The old row is a twin test. |
+| The tests of `diff` and of a live `record` | Only more rows, and a moved call |
+| The row "such a value puts a skip in doubt" | Back, which closes the first item under "Still open". |
+| `TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold` replaced an earlier test of that name (82b4da60) | As strict, by reading. The old one raced: two zones that never saw the unacknowledged tail make a whole poll. The new one cuts one off, demands the same tail, and kills its zone before the cut ends. |
+
+### The test of `history`
+
+It had been eased for any drift in a room whose checks are hashes. It excuses only one that doesn't lie between two records of its key.
+
+The same nine of 1,500 rooms fail it, from seed 533 on. They are misses, and no wrong answers: their rows are those of `cat`, and `history` says that only `bisect` can call replicas equal. Five splits span a restore (533, 605, 711, 1040, 1493), and four are drifts before a key's first record (630, 777, 888, 1217). The manual lists both.
+
+### Two wrong answers on an unequal start
+
+I played 315 small rooms whose openings differ only by their hashes, and in which a drift then makes the two equal. `TestADriftThatMakesUpForAnUnequalStart` keeps twenty.
+
+| Wrong answer | Cause | Rule |
+| --- | --- | --- |
+| `healed: false`, even where the last checks were equal | A running hash misses a drift before a key's first record. | It is a witness only if no event since the last stated hash has found a value that no record had left. |
+| `agree`, or `earlier` in a running room, once checks were equal | The excuse for a log with no opening restore was given to any log. | Only such a log's own check takes back an unequal start. |
+
+The price: a real unequal start in a cold key, known only by hashes, gets `healed: null` while some key's first record follows the last check. Finding that out reads both lineages whole. `bench week --seed 9301 --names stable` had 683 of 683 pages right.
