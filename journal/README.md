@@ -61,6 +61,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [What `record` may say about its input](record-input.md) | When is a pipe drained, and whose was a broken line? |
 | [The spool](spool.md) | How does an append take no system call, outlive a kill, and never wait for a full or frozen disk? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
+| [One flow controller](one-flow-controller.md) | What decides how much goes to which node, and what a run does next? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |
 | [Checks that the recorder asks for](periodic-checks.md) | How is a host's state hashed at intervals, and never at the wrong position? |
