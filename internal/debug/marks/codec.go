@@ -10,7 +10,7 @@ import (
 
 // formatVersion also covers the rules of the pass and the judge: marks made under
 // other rules are recomputed, not migrated.
-const formatVersion = 11
+const formatVersion = 12
 
 const maxBytes = 1 << 30 // of a mark, once expanded
 
