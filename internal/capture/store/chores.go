@@ -15,6 +15,11 @@ func (s *Store) startChores() {
 	s.every(loadInterval, s.admission.measureLoad)
 	s.every(time.Second, func() { s.admission.holes.check(s.rooms) })
 	s.every(evictEvery, s.journal.evict)
+	s.every(expireEvery, func() {
+		if err := s.lapseMarksIfDue(); err != nil && s.calls.closing.Err() == nil {
+			s.options.Logger.Error("can't delete the marks that are past retention", "error", err)
+		}
+	})
 	s.repeat(expireEvery, s.health.Fatal, func() {
 		if err := s.freeSpace(); err != nil && s.calls.closing.Err() == nil {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)

@@ -57,6 +57,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 	}
 	defer r.mu.Unlock()
 	defer s.floorNote.add(room)
+	s.feed.note(r) // so that a sweeper comes to redact its marks
 	held := new(RoomMemory).summarize(r.runs)
 	var spent [][]byte
 	var changes []func(index.Batch)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store/health"
@@ -23,6 +24,7 @@ type markTable struct {
 	writing [roomShards]sync.Mutex // by room
 	syncing wait.Turn
 	syncs   atomic.Uint64 // begun so far
+	lapsed  time.Time     // see lapseMarksIfDue, whose own it is
 }
 
 func markKey(room, key string) []byte { return append(roomPrefix(index.MarkKeys, room), key...) }

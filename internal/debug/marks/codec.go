@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/format/squeeze"
 )
 
@@ -23,7 +24,7 @@ func encode(value any) ([]byte, error) {
 }
 
 func decode(stored []byte, into any) error {
-	if len(stored) == 0 || stored[0] != formatVersion {
+	if len(stored) == 0 || stored[0]&^source.Lasting != formatVersion {
 		return errors.New("missing, or in another format")
 	}
 	plain, err := squeeze.Expand(nil, stored[1:], maxBytes)

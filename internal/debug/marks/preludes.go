@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	preludeKeys   = "k/"    // begins the keys of their entries, which hold only hashes
 	preludeStride = 1 << 11 // the fewest records between two stored versions of a prelude
 	fullList      = 1 << 17 // keys, from which a list is merged no more
 )
@@ -58,7 +59,7 @@ func (b *Book) Prelude(ctx context.Context, replica string) *timeline.Prelude {
 func (b *Book) readKeys(ctx context.Context, lists []List) ([][]uint64, error) {
 	keys := make([][]uint64, len(lists))
 	var group errgroup.Group
-	group.SetLimit(16)
+	group.SetLimit(readsAtOnce)
 	for i, list := range lists {
 		keys[i] = b.keys[list.Ref]
 		if keys[i] == nil {
@@ -85,7 +86,7 @@ func (b *Book) PreludeDue(replica string) history.Pos {
 
 // PutPrelude stores a settled prelude with the next Save.
 func (b *Book) PutPrelude(ctx context.Context, replica string, p *timeline.Prelude) error {
-	name, old := fmt.Sprintf("k/%x", xxh3.HashString(replica)), b.Preludes[replica]
+	name, old := fmt.Sprintf("%s%x", preludeKeys, xxh3.HashString(replica)), b.Preludes[replica]
 	stored := StoredPrelude{Through: p.Through, Ended: p.Ended, Keys: slices.Clone(old.Keys)}
 	if p.Older == nil || p.Ended { // it was read anew, or needs no keys
 		stored.Keys, stored.Retired = nil, old.Keys

@@ -241,9 +241,14 @@ func (stored *Stored) Incidents() []*judge.Incident {
 	return incidents
 }
 
+// IsWhole reports whether a state that has been decoded has all its parts.
+func (stored *Stored) IsWhole() bool {
+	return stored != nil && !slices.Contains(stored.Pairs, nil) && !slices.ContainsFunc(stored.Lanes, func(l storedLane) bool { return l.Lineage == nil })
+}
+
 // Load is the inverse of Store, and shares memory with the stored form.
 func (stored *Stored) Load(origins *history.Origins) (*State, error) {
-	if stored == nil || slices.Contains(stored.Pairs, nil) || slices.ContainsFunc(stored.Lanes, func(l storedLane) bool { return l.Lineage == nil }) {
+	if !stored.IsWhole() {
 		return nil, errors.New("a part of the state is missing")
 	}
 	s := NewState(origins)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,9 +59,6 @@ func NewArchivist(sweeper *Sweeper, nodes *client.Client, reducers map[string]re
 
 // Run works until ctx ends. It doesn't wait for a reducer that hangs.
 func (a *Archivist) Run(ctx context.Context) {
-	var forgetting sync.WaitGroup
-	defer forgetting.Wait()
-	forgetting.Go(func() { a.forgetExpired(ctx) })
 	errands := map[string]*errand{}
 	for rest := archiveEvery; wait.For(ctx, rest) == nil; {
 		began := time.Now()

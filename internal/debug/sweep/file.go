@@ -124,7 +124,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 // the room needs another even if nothing changes, or zero. It needs s.mu.
 func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
 	var lagging, listed []Laggard
-	revisit = min(refreshEvery, s.shareOfRetention()) // expiry is in no feed, and a finding's keys must go with its records
+	revisit = min(refreshEvery, s.shareOfRetention()) // a finding's keys must go with its records, also if a feed misses that
 	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
 		// Records may have no time, or that of a clock which is ahead.
 		l := Laggard{r.name, b.Replica, b.First.String(), b.Events, now.Truncate(time.Second)}

@@ -172,13 +172,19 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	return nil
 }
 
-// asStored leaves out of an alert what no repeat needs, since it may fire for longer than its records are kept.
+// asStored leaves out the content of findings, since a ledger outlives its room's records.
 func (e entry) asStored() entry {
-	if e.Alert != nil {
-		e.Alert = new(*e.Alert)
-		e.Alert.Keys, e.Alert.Payload = nil, ""
-	}
+	e.Alert, e.Owed = e.Alert.withoutContent(), e.Owed.withoutContent()
 	return e
+}
+
+func (f *Finding) withoutContent() *Finding {
+	if f == nil {
+		return nil
+	}
+	bare := *f
+	bare.Keys, bare.Payload = []string{}, ""
+	return &bare
 }
 
 // save waits for the nodes' disks if anything was posted, since no later sweep could find that out.
