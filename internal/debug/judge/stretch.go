@@ -8,6 +8,13 @@ import (
 	"example.com/splitpoint/history"
 )
 
+// An event's keys are those that either side recorded, and one that a side didn't list was left unchanged
+// there. If it is next found changed, that is a `drift`. A replay on other inputs than the recorded ones gets
+// the event's own keys, or all those of its stretch if they are seen to depend on the state. Any other key
+// reads as absent, and if the event writes to one, that end is unknown. An event may also depend on a key
+// that it doesn't list, so a match can be unequal with no cause. That is no split if the difference goes
+// away.
+
 // comparison is one call of the judge.
 type comparison struct {
 	*Judge

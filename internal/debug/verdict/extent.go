@@ -17,6 +17,29 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// Bounds are inclusive, and mean the same to every command. In the wrong order they are a wrong call. A
+// position that has expired, lies in a gap or is past its log's end is refused, and so are an `--until` or a
+// `--since` position before a compared log's first retained record, and a room of which nothing is retained.
+// A `--since` time before retention begins there, with a note.
+//
+// A gap or an open end lies inside the range unless a record, a close or a vouch proves it outside. By time
+// that takes a record on the far side of the bound. By another replica's position it takes a check with a cut
+// after the gap, or a restore of a snapshot taken there. A gap that begins at the very cut of `--until` rules
+// out `agree`, but not a split. A log that is silent from that cut on ends at its last saved record.
+//
+// A sealed log ends at an unknown point, and the report names it. If it lacks events that another has, and it
+// was named or fewer than two others remain, there is no `agree`: the refusal is `gap`, from its end on. The
+// report also names a sealed run from which a later one goes on with automatic positions, since no gap shows
+// what was lost there.
+//
+// Any missing position or broken chain in the range refuses, even after the culprit, if it lies on a compared
+// replica or in a lineage that one rests on, whether or not a check follows it. A value that differs where a
+// run with automatic positions begins with no restore is a `gap` too. The runbook has all the reasons.
+//
+// A log with no record has no state, and isn't compared. The refusal is `disjoint` if fewer than two others
+// remain, or if a replica has events and shares none with another. One that has only loaded the other's
+// snapshot is just behind. In a live room, `disjoint` and a member with no log wait up to 10 seconds.
+
 // cacheBytes bounds the records that a query keeps. It goes over most of them once.
 const cacheBytes = 192 << 20
 

@@ -15,6 +15,28 @@ import (
 // That says nothing of a lineage whose start is unknown or guessed, which may have come from either side.
 // So each answer takes a proof: healing_gone.go has those for true, and healing_witness.go those for false.
 // This file has what both rest on.
+//
+// A split's damage is the keys that it left different, and any that the difference spread to. In a stretch
+// with several faults, it spread to the keys that end otherwise when replayed without it.
+//
+// A report's healed is:
+//
+//   - `true`: each lineage in use never had the damage, or has been equal with the other side on those keys
+//     at a later match, or ends equal to the others in use. So an overwrite or a resync heals a split, and so
+//     does a wrong side that all have taken.
+//   - `false`: two lineages still differ by it at their last match. Both sides are in use, or the wrong one
+//     is and no other has come to be like it, or a snapshot of unknown source gives just the value that one
+//     side left.
+//   - `null`: no record proves either. Treat it as lasting.
+//
+// `null` mostly comes from a lineage in use whose start is unknown or guessed, so that it may be on either
+// side: a snapshot that may be a merge, a late log, or a replica with no retained record. It is also the
+// answer if a restore is wrong again on the same key, if a cascade may have missed a key that no record
+// gives, if replay can't say which fault a key's difference came from, or if only hashes show the split and
+// another drift or repeat has moved them.
+//
+// Replicas aren't wrong alike while a running one has yet to apply the culprit. A cluster's sweeper says that
+// a side has gone out of use only once every member has a record, and their recorders have vouched.
 
 // healing says what the records prove of a split's damage. Reports and listings both take it from here.
 func (f *findings) healing(found *finding) Healing {

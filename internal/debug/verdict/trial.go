@@ -12,6 +12,28 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// Once the checker has confirmed a culprit, this file checks the reducer.
+//
+// The reducer then has a trial, on up to 48 events that both sides recorded alike: those just before the
+// culprit and, if they are fewer, those after it. Three failures, or most, give the refusal `reducer`, and
+// one does if the culprit is unwitnessed. With no such events, it must reproduce some other change nearby, if
+// it fails on any. A whole state is lost to replay from the reducer's first failure until the next snapshot.
+// So if no replica had a `misapplied` event's inputs, and another side's record of it can't be replayed, the
+// reducer must reproduce the event at which it lost that side, on the suspect or on a third replica that
+// differs from the suspect and has no split of its own, or with no snapshot there, some record nearby. If
+// each side was lost before it had the other's event, it is enough that they really came to differ and that
+// the reducer passed its trial on three events.
+//
+// If nothing else explains a stretch that begins with equal hashes, a side that replay has lost is replayed
+// from the other's state.
+//
+// A whole state's snapshot may not hold all that its hash covers. So a record is not convicted on the
+// reducer's word alone if it is replayed from a snapshot that no replay has borne out, unless the reducer has
+// lost the other side too, which its trial decides. And if a loader's hash is exactly what replay gives from
+// a record of its source that the reducer doesn't reproduce, that record is the culprit, not the restore. If
+// such a record may have expired, since replay bears out none of the source's that are left, the refusal is
+// `expired`, unless a third replica came to the source's state by itself.
+
 const (
 	trialEvents = 48  // how many events the reducer is tried on
 	trialReach  = 192 // how far from the culprit they are sought
