@@ -41,6 +41,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
 | [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |
 | [The baseline](baseline.md) | What are later commits compared with? |
+| [Figures of earlier releases](earlier-figures.md) | What was measured at scale, run by run? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [From a bad deploy to one alert](alerts.md) | What stops a hung reducer from stalling every room, and how is each incident posted once, in its group? |
 | [Listing the splits after the first](later-splits.md) | Which later splits may be only the first one again, and what does leaving them out cost? |

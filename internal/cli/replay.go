@@ -13,6 +13,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// Replay starts again from the recorded values at a restore, at --since and at the start of retention. It
+// prints a null id for a restore or a check. It exits 3 at the first check that is left of a log which lacks
+// events, if its hash isn't the running one, since only the expired records tell a drift from a late start.
+
 func newReplay(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replay ROOM REPLICA",

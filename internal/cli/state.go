@@ -15,6 +15,21 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+// What state and diff share:
+//
+// Both read backwards until the keys that they have met add up to the state hash, so their time depends on
+// the oldest write that is still visible, and their memory on the state. Past a check whose hash alone shows
+// a drift, they may read the whole lineage. If that write is missing or past retention, they print the keys
+// that are known and exit 3. So they do for a log that began in a running room, and after a check whose hash
+// shows a drift that no event has found. If the key's earlier value isn't in the log, only `diff` can tell
+// that, by whether the differences add up to that of the hashes. They follow a restore that gave only a hash
+// to its source, and exit 2 if there is none, or that held another state.
+//
+// With `--at` they wait for a flush, and exit 3 if the cut may lie in what is missing. They also exit 3, and
+// print no key, at a cut that a replica never held if an event may need other keys there than it recorded.
+// Between a gap and the next restore or check with a cut, a replica has a state only at its own positions and
+// times.
+
 func newState(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "state ROOM REPLICA",

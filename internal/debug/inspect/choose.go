@@ -12,6 +12,19 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// A hash may recur, as after a resync. A pair of places on two replicas is preferred, and `REPLICA:POS=HASH`
+// means only that place. With `--around` the nearest is taken, by the records' own times. Without it the
+// order is:
+//
+//   - Two places with the same events, since those are what a product compares.
+//   - A state that the replica computed, before one that it loaded.
+//   - The newest, which also stands if the preferred pair has no split.
+//
+// If another pair leads to another event, the first lines say so, and `others` has it with its `command`. At
+// most six pairs are judged, and `unjudged` counts the rest. The search ends at least 1,024 records before
+// the older of the two hashes' newest places, and `sought_from` says where. Give `--around` for a page from
+// before that.
+
 // mostChoices is how many of its likeliest pairs a page is judged at, apart from its newest. The report counts the rest.
 const mostChoices = 6
 

@@ -12,6 +12,10 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// A key's first difference is no verdict. It uses no reducer, so an event that also reads other keys may be
+// marked in a healthy room. A split can go unmarked if it spans the start of the range, a gap or a restore,
+// if the replicas never catch up with each other, or if a key drifted before its first record.
+
 // DifferenceKind says what the records of a row show.
 type DifferenceKind string
 

@@ -15,6 +15,32 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// What a survey lists:
+//
+//   - Groups: splits of one kind, builds and shape of payload, largest first. A bad deploy is usually one
+//     row. The build at fault comes first, but a skip has only builds that applied the event. `SERVERS`
+//     counts the splits that blame each replica's name.
+//   - Splits: the first split of each incident, newest first. A room has at most 64: its earliest, its newest
+//     31, and of the others first those that last. The rest get no row and no post, and are counted as
+//     `unlisted`. `KIND` gives both readings where there are two, and `HEALED` may be `unknown`. An event
+//     that a live replica seems to have skipped is listed once it has been missing for 10 seconds, on its
+//     recorder's word. Names of keys and builds are cut at 256 bytes.
+//   - Replicas behind: those in use that have lacked an event for two minutes, at most 64 in a room. A lost
+//     message looks just like this. One that has left the room isn't listed, if its log is sealed, or is
+//     closed and ends with a `check` from before it had lacked the event for a minute.
+//   - Rooms with another reducer: the sweepers' reducer doesn't reproduce what their replicas agree on. Only
+//     splits that the records show are listed there.
+//   - Rooms that can't be swept: with the reason, usually the reducer. A room that its nodes have failed for
+//     30 seconds is here too. So is one whose replicas still differ, by a key or by hashes that they stated,
+//     though no split can be named, as when the culprit has expired or is only a suspect: a Prometheus rule
+//     pages for those, and the webhook only for a suspect. So is one with a replica that has had no restore,
+//     or check with a cut, since a gap: of its splits only `misapplied` can be seen, and a rule raises a
+//     ticket.
+//
+// A payload's shape is its fields and its operation: a word in the first of `op`, `operation`, `action`,
+// `cmd`, `command`, `method`, `type`, `_type`, `kind`, `event` and `t`. It is looked for two levels further
+// down if the top has none. Fields whose names look like ids are shown as `...`.
+
 // Survey waits for nodes that it can do without as long again as for the others, and stragglerWait more.
 const stragglerWait = 100 * time.Millisecond
 

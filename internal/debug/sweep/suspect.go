@@ -10,6 +10,16 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// A split is listed only if `bisect` could name it. One that follows another must also rest on no guess,
+// since it may be just that one again: a snapshot with no `from` may carry its damage, and a log with no
+// opening restore may have begun with it. Such a split, or a later `misapplied` that only the reducer shows,
+// is at most a suspect, until it lasts and all before it have healed.
+//
+// A room gets one such post while it goes on differing, and no second if the suspect is proved. There is none
+// if a split that lasts is listed. Nor is there one for a hole under 10 seconds old in a log whose later
+// records may be missing, since its parent may only be late, or for an event that changed nothing where it
+// was applied.
+
 // suspected is a suspect's kind in a post.
 const suspected verdict.Kind = "suspect"
 

@@ -26,6 +26,27 @@
 //
 // Version 2 had no twins, and checksums only in frames. Its pages began with stream(8) index(8),
 // and of a head's frames the last counted. Version 1 also had no segment, and its pages lay anywhere in the file.
+//
+// What becomes of a recorder's unsaved records:
+//
+//   - The power fails: any may be lost. Those that reached the disk with their log's name are sent. A run
+//     that is lost whole leaves a gap before the log's next. The file is fsynced only when a log's opening
+//     has reached no node in 0.5 to 1 s, so that the log doesn't then read as closed.
+//   - The disk is full, frozen or failing: recording and saving go on. Up to 256 MiB can wait in memory, and
+//     then the spool is full. `Close` waits for the disk until a second after its context ends. `Open` fails
+//     only if it can't make an empty file.
+//   - The disk is frozen as a recorder starts: `Open` waits a second. Records are then kept in memory, also
+//     through a kill, and saving begins two seconds later. A dead recorder's are sent once the disk answers,
+//     which `Flush` and `Close` wait for. On macOS `Open` waits for the disk.
+//   - A part of the file is damaged, or can't be read: the records in and next to those 512-byte pages become
+//     a gap, and `OnError` is told. What names a log is kept twice. If both copies are lost, so are its
+//     records, and the file stays under the ending `.damaged`.
+//
+// On Linux the memory is a System V segment (`ipcs -m`), so the size of `/dev/shm` doesn't matter. It ends
+// when its records are sent or in the file, and without a file it is sent by the next recorder on its folder.
+// One on another folder removes it once its file has been deleted for ten minutes. systemd's `PrivateIPC` and
+// `RemoveIPC` end it with the service. On macOS it is a POSIX one. Where the system gives none,
+// `SpoolTrouble` says so, and a kill loses what the file lacked.
 package spool
 
 import (
