@@ -58,7 +58,7 @@ func (p *Pass) trials(sides []judge.Side) (trials []trial) {
 			}
 			pair, both := p.pairs[id], [2]judge.Side{sides[i], sides[j]}
 			if pair == nil {
-				pair = &pairing{Lanes: id}
+				pair = p.newPair(i, j)
 			}
 			if pair.Lanes[0] != p.lanes[i].ID {
 				both = [2]judge.Side{sides[j], sides[i]}

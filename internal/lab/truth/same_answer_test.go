@@ -9,3 +9,7 @@ func TestAHealedDriftBesideALaterStartGivesOneAnswer(t *testing.T) {
 func TestWhereOwnHashesMeetDoesNotChooseAmongConcurrentDrifts(t *testing.T) {
 	wantNoWrongAnswer(t, "each_migrates_in_its_own_time_one_of_them_wrongly", 130000188, aspects["whole"])
 }
+
+func TestTheOrderInWhichLanesBeginDoesNotChangeTheAnswer(t *testing.T) {
+	wantNoWrongAnswer(t, "a_snapshot_that_is_spoiled_on_the_way", 130000321, aspects["merged"])
+}
