@@ -155,13 +155,13 @@ func (a *admin) lostNode(name string) (cluster.Node, error) {
 }
 
 func newAdminDrain(app *App) *cobra.Command {
-	return adminCommand(app, &cobra.Command{
+	return adminCommand(app, addOverflowFlag(&cobra.Command{
 		Use:     "drain NAME",
 		Short:   "Move a node's rooms to the others",
 		Long:    "Drain returns once the node holds no room. If it is interrupted the nodes carry on.",
 		Example: "  splitpoint admin drain a --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
-	}, func(a *admin, args []string) error {
+	}), func(a *admin, args []string) error {
 		if err := a.move(membership.SetState(args[0], cluster.Draining)); err != nil {
 			return err
 		}
@@ -198,6 +198,7 @@ node's process then ends by itself.`,
   splitpoint admin remove b --lost --cluster ./prod/admin.json`,
 		Args: cobra.ExactArgs(1),
 	}
+	addOverflowFlag(cmd)
 	lost := cmd.Flags().Bool("lost", false, "the node is down for good: don't wait for it to hand its rooms off")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
 		remove := a.removeDrained
@@ -217,7 +218,7 @@ func (a *admin) removeLost(name string) error {
 	if err != nil {
 		return err
 	}
-	return a.change(membership.RemoveLost(node))
+	return a.change(a.unlessOverflow(membership.RemoveLost(node)))
 }
 
 func (a *admin) removeDrained(name string) error {

@@ -30,10 +30,10 @@ func addSettingsFlags(cmd *cobra.Command) *clusterSettings {
 	return s
 }
 
-// addSealAfterFlag's value is zero for "off".
-func addSealAfterFlag(cmd *cobra.Command) *time.Duration {
+// addSilenceFlag's value is zero for "off".
+func addSilenceFlag(cmd *cobra.Command, name, usage string) *time.Duration {
 	after := new(time.Duration)
-	cmd.Flags().Func("seal-after", "have the nodes seal each recorder that has been silent for `TIME`, such as 15m, or off (off in a new cluster)", func(text string) (err error) {
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
 		if text == "off" {
 			*after = 0
 			return nil

@@ -29,7 +29,8 @@ every node up and no copy missing, and 3 if not.
 
 CAPTURE LAG is the age of the oldest vouch from a connected recorder. REPAIR LAG is
 how long ago the node last held all that its peers had for it. LEVEL is the highest
-that its program knows: see "admin upgrade".
+that its program knows: see "admin upgrade". FULL IN is when the disk will be full at
+the last day's traffic. A node that is ten times slower than the others is named.
 
 A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
 that it has left open. Their rooms refuse as "unflushed". Even with none open, one that
@@ -60,6 +61,7 @@ nodes, so it doesn't change the exit code.`,
 		if err := status.addSilent(cmd.Context(), c); err != nil {
 			return err
 		}
+		status.addHealing(cmd.Context(), c)
 		if asJSON {
 			err = render.JSON(app.Stdout, status)
 		} else {
@@ -79,6 +81,7 @@ type clusterStatus struct {
 	Silent     []*silentRecorder `json:"silent_recorders"`
 	SealAfter  time.Duration     `json:"seal_after_ns,omitempty"`
 	NotSealing string            `json:"not_sealing,omitempty"` // why, though SealAfter is set
+	healing
 }
 
 // addSilent takes the word of whichever nodes answer.
@@ -126,13 +129,13 @@ func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.
 
 func printHealth(w io.Writer, health clusterStatus) error {
 	table := render.Table(w)
-	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS\tLEVEL")
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS\tLEVEL\tFULL IN")
 	for _, node := range health.Nodes {
-		state, figures := "down", "-\t-\t-\t-\t-"
+		state, figures := "down", "-\t-\t-\t-\t-\t-"
 		if s := node.Status; s != nil {
 			const precision = 100 * time.Millisecond
 			state = string(node.State)
-			figures = fmt.Sprintf("%d\t%v\t%v\t%d\t%d", s.Recorders+s.Stalled, s.RecorderLag.Round(precision), s.Lag.Round(precision), s.Missing, s.Level)
+			figures = fmt.Sprintf("%d\t%v\t%v\t%d\t%d\t%s", s.Recorders+s.Stalled, s.RecorderLag.Round(precision), s.Lag.Round(precision), s.Missing, s.Level, fullIn(s.Disk))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", render.Name(node.Name), render.Line(node.Addr), render.Line(node.Zone), state, figures)
 	}
@@ -142,6 +145,9 @@ func printHealth(w io.Writer, health clusterStatus) error {
 	for _, node := range health.Nodes {
 		if node.Problem != "" {
 			fmt.Fprintf(w, "%s: %s\n", render.Name(node.Name), render.Line(node.Problem))
+		}
+		if node.Slow != "" {
+			fmt.Fprintf(w, "%s: is slow: it %s\n", render.Name(node.Name), node.Slow)
 		}
 		if node.Status != nil {
 			printDamage(w, node.Status.Damage)
@@ -153,6 +159,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))
 		}
 	}
+	health.printHealing(w)
 	printLevel(w, health.Health)
 	verdict := "whole"
 	if !health.Whole {
@@ -176,6 +183,23 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		fmt.Fprintf(w, "and %d more\n", more)
 	}
 	return err
+}
+
+func fullIn(disk *protocol.Disk) string {
+	const day = 24 * time.Hour
+	switch {
+	case disk == nil:
+		return "-"
+	case disk.Left == 0:
+		return "now"
+	case disk.FullIn == 0:
+		return "never"
+	case disk.FullIn >= 2*day:
+		return fmt.Sprintf("%dd", disk.FullIn/day)
+	case disk.FullIn >= 2*time.Hour:
+		return fmt.Sprintf("%dh", disk.FullIn/time.Hour)
+	}
+	return fmt.Sprintf("%dm", disk.FullIn/time.Minute)
 }
 
 func printDamage(w io.Writer, damage []protocol.Damage) {

@@ -49,7 +49,7 @@ func Create(first *Map) (admin *Config, nodes []*Config, err error) {
 		n.Credential = node.ID
 		nodes = append(nodes, node)
 	}
-	if err := authority.Sign(m); err != nil {
+	if err := authority.SignFirst(m, nodes); err != nil {
 		return nil, nil, err
 	}
 	if admin, err = authority.Issue("admin", AnyRole&^RoleNode, m); err != nil {
@@ -139,13 +139,30 @@ func (a *Authority) Sign(m *Map) error {
 	if err := m.Validate(); err != nil {
 		return err
 	}
-	body, err := json.Marshal(m)
+	message, err := m.message()
 	if err != nil {
 		return err
 	}
-	message := append(binary.BigEndian.AppendUint64([]byte{mapFormat}, m.Version), body...)
 	m.signed = append(message, ed25519.Sign(a.key, message)...)
 	return nil
+}
+
+// message returns a signed map without its signature.
+func (m *Map) message() ([]byte, error) {
+	body, err := json.Marshal(m)
+	return append(binary.BigEndian.AppendUint64([]byte{mapFormat}, m.Version), body...), err
+}
+
+// SignFirst signs a map that nobody has seen yet, and gives its nodes their permit.
+func (a *Authority) SignFirst(m *Map, nodes []*Config) error {
+	if err := a.Sign(m); err != nil {
+		return err
+	}
+	permit, err := a.Permit(m)
+	for _, node := range nodes {
+		node.Permit = permit
+	}
+	return err
 }
 
 // CheckSize refuses a map that no connection could pass on, and that would so cut off whoever has it.

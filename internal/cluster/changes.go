@@ -24,9 +24,13 @@ func (m *Map) statements() []string {
 	all := []string{
 		fmt.Sprint("copies ", m.Copies), fmt.Sprint("retention ", m.Retention), fmt.Sprint("level ", m.Level),
 		fmt.Sprint("seal-after ", m.SealAfter), fmt.Sprint("keep-cases ", m.KeepCases), fmt.Sprint("copies lost at map ", m.Lost),
+		fmt.Sprint("heal-after ", m.HealAfter),
 	}
 	for _, n := range m.Nodes {
 		all = append(all, fmt.Sprintf("node %s: %s at %s, zone %q, credential %s", n.Name, n.State, n.Addr, n.Zone, n.Credential))
+		if n.Absent {
+			all = append(all, fmt.Sprintf("node %s is absent", n.Name))
+		}
 	}
 	for _, c := range m.Credentials {
 		all = append(all, fmt.Sprintf("credential %s: %q, %s", c.ID, c.Name, c.Grant()))

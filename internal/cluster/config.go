@@ -31,6 +31,7 @@ type Config struct {
 	Identity
 	Map       *Map       // the newest when the file was written
 	Authority *Authority // nil except for an admin
+	Permit    *Permit    // of the first map; nil except for its nodes
 
 	root, cert *x509.Certificate
 	key        ed25519.PrivateKey
@@ -48,6 +49,7 @@ type configFile struct {
 	Certificate  []byte   `json:"certificate"`             // DER
 	Key          []byte   `json:"key"`                     // Ed25519 seed
 	AuthorityKey []byte   `json:"authority_key,omitempty"` // Ed25519 seed
+	Permit       *Permit  `json:"permit,omitempty"`
 }
 
 const (
@@ -104,7 +106,7 @@ func Parse(data []byte) (*Config, error) {
 			return nil, err
 		}
 	}
-	c.Identity = IdentityOf(c.cert)
+	c.Identity, c.Permit = IdentityOf(c.cert), f.Permit
 	return &c, nil
 }
 
@@ -121,7 +123,7 @@ func keyFor(cert *x509.Certificate, seed []byte) (ed25519.PrivateKey, error) {
 func (c *Config) Marshal() []byte {
 	f := configFile{
 		Format: configFormat, Roles: c.Role.Names(), Limits: c.Limits, Nodes: c.Map.Nodes, Map: c.Map.signed,
-		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(),
+		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(), Permit: c.Permit,
 	}
 	if c.Authority != nil {
 		f.AuthorityKey = c.Authority.key.Seed()

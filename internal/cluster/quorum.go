@@ -80,6 +80,29 @@ func (m *Map) MayBeAllHomes(nodes []Node) bool {
 	return len(nodes) >= m.HomeCount()
 }
 
+// MayMoveWithout reports whether rooms may move while some nodes are down: every room then still has most of its homes, in two zones.
+func (m *Map) MayMoveWithout(nodes []Node) bool {
+	if len(nodes) == 0 {
+		return true
+	}
+	if !m.CountsZones() || m.MayHoldAlone(nodes, m.Lost) {
+		return false
+	}
+	mostHomesInAZone := max(m.HomeCount()-2, 0) // the first three lie in three zones
+	return min(len(nodes), mostHomesInAZone) < m.Majority()
+}
+
+// MayHandOff reports whether a node may let go of a partition's room once the named homes have shown it. That takes them
+// all, but for a drained node whose place one of its own zone has taken. So no zone that is up loses its copy.
+func (m *Map) MayHandOff(from Node, p Partition, shown []string) bool {
+	unheard := Without(m.Homes(p), shown...)
+	if len(unheard) == 0 {
+		return true
+	}
+	succeeded := slices.ContainsFunc(Among(m.Homes(p), shown...), func(home Node) bool { return zoneOf(home) == zoneOf(from) })
+	return from.State != Active && succeeded && m.MayMoveWithout(unheard)
+}
+
 // IsQuorum reports whether some of the map's nodes speak for the cluster. Any two sets that do share a node.
 //
 // That takes most of the nodes. Where zones count, all but one zone will do however large it is, and so one zone alone never does.

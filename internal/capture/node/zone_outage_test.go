@@ -205,3 +205,24 @@ func TestTwoSmallZonesWitnessAKillAndExpireRecords(t *testing.T) {
 		r.expect("r", "expired1-100 closed")
 	})
 }
+
+func TestADrainedNodeHandsOffBesideADeadZoneOnlyToItsOwn(t *testing.T) {
+	for _, successorIsUp := range []bool{true, false} {
+		withNodesIn(t, "aabbcc", 3, func(r *rig) {
+			r.record("r", 1, 10, "x")
+			r.awaitWhole()
+			homes := r.reader.Map().Homes(cluster.PartitionOf("r"))
+			drained, want := homes[0].Name, 10
+			if successorIsUp {
+				r.kill(r.nodesIn(homes[1].Zone)...)
+				want = 0
+			} else {
+				r.kill(slices.DeleteFunc(r.nodesIn(homes[0].Zone), func(name string) bool { return name == drained })...)
+			}
+			r.editAsAdmin(membership.SetState(drained, cluster.Draining))
+			time.Sleep(time.Minute)
+			Equal(t, "records on the drained node", r.holds(drained, "r"), want)
+			r.expect("r", "x1-10 closed")
+		})
+	}
+}

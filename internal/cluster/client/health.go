@@ -31,6 +31,8 @@ type NodeHealth struct {
 	State cluster.State `json:"state"`
 	// Problem says why the node keeps the cluster from being whole, if it does.
 	Problem string `json:"problem,omitempty"`
+	// Slow says how the node is far slower than the others, if it is. That leaves the cluster whole.
+	Slow string `json:"slow,omitempty"`
 	// Status is nil if the node didn't answer.
 	Status *protocol.NodeStatus `json:"status"`
 }
@@ -82,9 +84,11 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration, d
 		clear(down) // a node may have another address
 		return c.health(ctx, maxLag, maxSilence, down)
 	}
+	slow := slowNodes(statuses)
 	health := Health{Map: m.Version, Level: m.Level, Whole: true}
 	for _, node := range m.Nodes {
 		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State, Status: statuses[node.Name]}
+		h.Slow = slow[node.Name]
 		if h.Status == nil {
 			h.Problem = down[node.Name].Error()
 		} else {
@@ -119,6 +123,8 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 		return "surveying its store"
 	case status.Lag >= maxLag || len(status.Lags) < len(m.Nodes)-1:
 		return "has yet to compare itself with a peer"
+	case node.Absent:
+		return "has returned, and is about to get its rooms back"
 	case node.State != cluster.Active && status.Strays != 0:
 		return "handing off rooms"
 	case len(unreached) > 0:

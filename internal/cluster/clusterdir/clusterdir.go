@@ -9,7 +9,7 @@
 //	NAME/           all that the node NAME needs, on whichever host it runs
 //	    node.json   its credential, and the newest map that it has seen
 //	    pending.json  that credential, while an admin has yet to see it in the map
-//	    vote.json   its part in choosing the next map
+//	    vote.json   its part in choosing the next map, and its permit to heal
 //	    *.spare     by which node.json and vote.json are replaced on a full disk
 //	    data/       what it has captured
 //	    data.wear   by which it notices that data/ was emptied or rolled back
@@ -73,6 +73,7 @@ func Create(dir string, first *cluster.Map) error {
 	if err != nil {
 		return err
 	}
+	admin.Map.HealAfter = cluster.DefaultHealAfter
 	clients := make([]*cluster.Config, len(clientFiles))
 	for i, f := range clientFiles {
 		if clients[i], err = admin.Authority.Issue(f.name, f.role, admin.Map); err != nil {
@@ -82,7 +83,7 @@ func Create(dir string, first *cluster.Map) error {
 			return err
 		}
 	}
-	if err := admin.Authority.Sign(admin.Map); err != nil { // again: nobody has seen it yet
+	if err := admin.Authority.SignFirst(admin.Map, nodes); err != nil { // again: nobody has seen it yet
 		return err
 	}
 	if err := checkUnused(dir); err != nil {
@@ -229,5 +230,7 @@ func followed(path string) string {
 // the node from revoking a credential or from shortening the retention.
 func Keep(nodeDir, name string, content []byte, m *cluster.Map) error {
 	const growth = 32 << 10
-	return disk.Spared{Path: followed(filepath.Join(nodeDir, name)), Room: 2*len(m.Signed()) + growth}.Write(content)
+	const bytesPerSignature = 100 // of a permit
+	room := 2*len(m.Signed()) + growth + int(m.Reserved())*bytesPerSignature
+	return disk.Spared{Path: followed(filepath.Join(nodeDir, name)), Room: room}.Write(content)
 }

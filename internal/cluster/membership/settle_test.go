@@ -18,9 +18,10 @@ import (
 
 // standIns are nodes that vote, and say of themselves what a test has them say.
 type standIns struct {
-	ctx   context.Context
-	admin *wire.Client
-	stop  map[string]func()
+	ctx     context.Context
+	admin   *wire.Client
+	stop    map[string]func()
+	healers map[string]*Healer // which don't run by themselves
 }
 
 func withStandIns(t *testing.T, count int, ail func(self cluster.Node, status *protocol.NodeStatus), test func(*standIns)) {
@@ -34,18 +35,23 @@ func withStandIns(t *testing.T, count int, ail func(self cluster.Node, status *p
 		var network wiretest.Network
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		s := &standIns{ctx, wire.NewClient(cluster.NewView(admin), wire.ClientOptions{Dial: network.Dial}), map[string]func(){}}
+		s := &standIns{ctx, wire.NewClient(cluster.NewView(admin), wire.ClientOptions{Dial: network.Dial}), map[string]func(){}, map[string]*Healer{}}
 		defer s.admin.Close()
 		for _, config := range nodes {
 			view := cluster.NewView(config)
 			server := wire.NewServer(view, nil)
-			Must(NewVoter(view, nil, func([]byte) error { return nil })).Register(server)
-			protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) {
-				status := protocol.NodeStatus{Map: view.Map().Version, Ready: true, Settled: true}
+			voter := Must(NewVoter(view, nil, func([]byte) error { return nil }))
+			voter.Register(server)
+			report := func() protocol.NodeStatus {
+				status := protocol.NodeStatus{Map: view.Map().Version, Ready: true, Settled: true, Votes: true}
 				self, _ := view.Map().Node(config.Name)
 				ail(self, &status)
-				return status, nil
-			})
+				return status
+			}
+			protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) { return report(), nil })
+			peers := wire.NewClient(view, wire.ClientOptions{Dial: network.Dial})
+			defer peers.Close()
+			s.healers[config.Name] = &Healer{Voter: voter, Nodes: peers, Status: report}
 			s.stop[config.Name] = network.Serve(t, config.Name+":1", server.Serve)
 		}
 		test(s)

@@ -29,16 +29,16 @@ func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err er
 		if next.Level == cluster.TopLevel {
 			return nil
 		}
-		if reasons := unsettled(ctx, client, client.View().Map(), unable); len(reasons) > 0 {
+		if reasons := unsettled(ctx, client, client.View().Map(), sparesNone, unable); len(reasons) > 0 {
 			return fmt.Errorf("%w: %s", ErrNotUpgradable, strings.Join(reasons, "; "))
 		}
-		next.Level = cluster.TopLevel
+		next.Level, next.HealAfter = cluster.TopLevel, cluster.DefaultHealAfter
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return unsettled(ctx, client, m, unable), nil
+	return unsettled(ctx, client, m, sparesNone, unable), nil
 }
 
 // AwaitSpread returns once the homes have all that one zone could save alone under earlier
@@ -52,7 +52,7 @@ func AwaitSpread(ctx context.Context, client *wire.Client, waiting func(reasons 
 		return ""
 	}
 	for {
-		settled, err := await(ctx, client, waiting, moot, fetching)
+		settled, err := await(ctx, client, waiting, sparesNone, moot, fetching)
 		if err != nil || moot(settled) {
 			return err
 		}

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +64,36 @@ func TestTheMapCallsOldFactsSpreadOnlyOnceEveryNodeHasSettled(t *testing.T) {
 			roomy.Store(true)
 			Check(finish(s))
 			Equal(t, "unspread, "+name, s.admin.View().Map().Unspread, false)
+		})
+	}
+}
+
+func TestAMoveDoesWithoutADeadZoneWhileEveryRoomKeepsTwo(t *testing.T) {
+	addIn := func(zone string) func(*standIns) Edit {
+		return func(*standIns) Edit {
+			return Add(cluster.Node{Name: "new", Addr: "new:1", Zone: zone, Credential: "x"})
+		}
+	}
+	for name, c := range map[string]struct {
+		edit  func(*standIns) Edit
+		waits bool
+	}{
+		"a drain":                        {func(*standIns) Edit { return SetState("n2", cluster.Draining) }, false},
+		"a removal":                      {func(s *standIns) Edit { return Remove(s.node("n2")) }, false},
+		"a fourth copy":                  {func(*standIns) Edit { return SetCopies(4) }, false},
+		"a new node in the dead zone":    {addIn("a"), false},
+		"a new node in another":          {addIn("b"), true},
+		"the drain of a zone's last":     {func(*standIns) Edit { return SetState("n4", cluster.Draining) }, true},
+		"two copies":                     {func(*standIns) Edit { return SetCopies(2) }, true},
+		"the removal of one of the dead": {func(s *standIns) Edit { return Remove(s.node("n0")) }, true},
+	} {
+		withStandIns(t, 5, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+			s.putInZones("aabbc")
+			Check(AwaitSpread(s.ctx, s.admin, func([]string) {}))
+			s.stop["n0"]()
+			s.stop["n1"]()
+			err := s.move(c.edit(s))
+			Equal(t, fmt.Sprint(name, ": ", err), []bool{errors.Is(err, context.DeadlineExceeded), err != nil}, []bool{c.waits, c.waits})
 		})
 	}
 }

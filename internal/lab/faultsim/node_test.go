@@ -111,6 +111,13 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 			}
 		}
 	})
+	if h.healAfter > 0 {
+		healer := membership.Healer{Voter: voter, Nodes: wire.NewClient(view, wire.ClientOptions{Dial: h.network.dialer(p)}), Status: n.Status, Logger: h.logger(p)}
+		h.background.Go(func() {
+			defer healer.Nodes.Close()
+			healer.Run(ctx)
+		})
+	}
 	if ctx.Err() == nil {
 		err = server.Serve(ctx, h.network.listen(p))
 	}

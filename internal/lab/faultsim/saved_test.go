@@ -55,8 +55,11 @@ type copyOf struct {
 // audit is the checker of promise 1. It cuts the power of a copy of every disk,
 // and returns a function that looks for each acknowledged record on so many of
 // them, in as many zones or in all. The victim is forgiven what it was given before its loss. It needs world.mu.
-func (w *world) audit(copies int) func() {
-	now, victim, lostAt, rotten, hosts := time.Now(), nodeName(w.victim), w.lostAt, w.rotten, w.members()
+func (w *world) audit(copies int) func() { return w.auditOf(w.members(), time.Now(), copies) }
+
+// auditOf is audit for some hosts' disks, and for what had been acknowledged by some time.
+func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
+	now, victim, lostAt, rotten := time.Now(), nodeName(w.victim), w.lostAt, w.rotten
 	var disks []*vfs.MemFS
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
@@ -85,7 +88,7 @@ func (w *world) audit(copies int) func() {
 					counted = append(slices.DeleteFunc(slices.Clone(held), func(name string) bool { return name == victim }), victim)
 				}
 				scarce := len(counted) < copies || w.countDomains(counted) < min(copies, zoneCount)
-				if before(e.acked, now.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
+				if before(e.acked, ackedBy.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
 					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d",
 						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies)
 					break

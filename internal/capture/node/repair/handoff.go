@@ -39,7 +39,7 @@ type receipt struct {
 	shared records
 	// checked is what the homes had just read from their disks, which is all that may go.
 	checked records
-	homes   int // that have answered
+	homes   []string // that have answered
 }
 
 // allows returns those of a room's records that the next receipt may let go: all, or the stretches that this one covers wholly.
@@ -99,6 +99,9 @@ func (s *survey) isStray(m *cluster.Map, held protocol.Summary) bool {
 
 // handOff lets go of whatever has had two receipts.
 func (s *survey) handOff(ctx context.Context, m *cluster.Map, strays strays) error {
+	if self, _ := m.Node(s.name); self.Absent { // it is about to get its rooms back
+		return nil
+	}
 	due := slices.DeleteFunc(slices.Sorted(maps.Keys(strays)), func(room string) bool {
 		return time.Since(strays[room].at) < keepAfterReceipts
 	})
@@ -128,14 +131,17 @@ func (s *survey) handOff(ctx context.Context, m *cluster.Map, strays strays) err
 // askHomes returns a receipt for each room, from those homes that have this map. They will keep what they show until
 // they get receipts in turn. They answer from their indexes, so they first read what the receipt before lets go.
 func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
+	self, _ := m.Node(s.name)
 	receipts, byHome := map[string]*receipt{}, map[string][]string{}
 	err := leisure.InSteps(ctx, s.tending, rooms, func(room string) error {
 		stored, err := s.store.Room(room)
 		held := recordsOf(room, stored)
 		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}
-		if homes := m.Homes(cluster.PartitionOf(room)); !slices.ContainsFunc(homes, func(h cluster.Node) bool { return failures[h.Name] != nil }) {
+		p := cluster.PartitionOf(room)
+		homes := slices.DeleteFunc(cluster.Names(m.Homes(p)), func(home string) bool { return failures[home] != nil })
+		if m.MayHandOff(self, p, homes) {
 			for _, home := range homes {
-				byHome[home.Name] = append(byHome[home.Name], room)
+				byHome[home] = append(byHome[home], room)
 			}
 		}
 		return err
@@ -153,7 +159,7 @@ func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, b
 		if err == nil {
 			err = eachHolding(ctx, peer, rooms, func(rooms []string, theirs []protocol.Holding) (err error) {
 				for i := 0; i < len(rooms) && err == nil; i++ {
-					err = s.addAnswer(m, rooms[i], receipts[rooms[i]], theirs[i])
+					err = s.addAnswer(m, rooms[i], receipts[rooms[i]], succession.Answer{Node: home, Holding: theirs[i]})
 				}
 				return err
 			})
@@ -162,8 +168,8 @@ func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, b
 			failures[home] = err
 		}
 	}
-	for _, r := range receipts {
-		if r.homes < m.HomeCount() || (!r.all && len(r.shared) == 0) {
+	for room, r := range receipts {
+		if !m.MayHandOff(self, cluster.PartitionOf(room), r.homes) || (!r.all && len(r.shared) == 0) {
 			*r = receipt{}
 		} else {
 			r.at = time.Now()
@@ -188,16 +194,16 @@ func haveChecked(ctx context.Context, peer *wire.Peer, parts []protocol.Part) er
 }
 
 // addAnswer narrows a receipt to what one home has.
-func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.Holding) error {
+func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home succession.Answer) error {
 	mine, err := s.rooms.Holding(room, nil)
 	if err != nil || home.Standing.Map != m.Version {
 		return err
 	}
-	lacks := lacking(room, home, mine)
-	r.homes++
+	lacks := lacking(room, home.Holding, mine)
+	r.homes = append(r.homes, home.Node)
 	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, s.name))
 	for id, set := range r.shared {
-		if r.shared[id] = set.Intersect(succession.Readable(holdings.FindRun(home, id.Replica, id.Epoch))); len(r.shared[id]) == 0 {
+		if r.shared[id] = set.Intersect(succession.Readable(holdings.FindRun(home.Holding, id.Replica, id.Epoch))); len(r.shared[id]) == 0 {
 			delete(r.shared, id)
 		}
 	}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+// fewHealings is the number from which status asks for a new permit.
+const fewHealings = 3
+
+// healing is what status says of the nodes' taking over a silent one's rooms.
+type healing struct {
+	HealAfter    time.Duration `json:"heal_after_ns,omitempty"` // zero if it is off, or there is no node to spare
+	HealingsLeft int           `json:"healings_left,omitempty"`
+	Absent       string        `json:"absent,omitempty"`      // the node whose rooms they have taken over
+	NotHealing   string        `json:"not_healing,omitempty"` // why, though a node has been silent for so long
+}
+
+func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
+	m := c.Map()
+	if m.Reserved() == 0 {
+		return
+	}
+	statuses, up := membership.Statuses{}, m.Nodes
+	for _, n := range s.Nodes {
+		if n.Status == nil {
+			up = cluster.Without(up, n.Name)
+		} else {
+			statuses[n.Name] = n.Status
+		}
+	}
+	absent, _ := m.AbsentNode()
+	s.healing = healing{HealAfter: m.HealAfter, HealingsLeft: membership.HealingsLeft(ctx, c.Wire(), up), Absent: absent.Name}
+	if _, err := membership.PlanHealing(m, statuses); err != nil {
+		s.NotHealing = err.Error()
+	}
+}
+
+func (s clusterStatus) printHealing(w io.Writer) {
+	if s.Absent != "" {
+		fmt.Fprintf(w, "%s: fell silent, so the others have its rooms until it returns. If it won't, run `admin replace` or `admin remove --lost`.\n", render.Name(s.Absent))
+	}
+	if s.NotHealing != "" {
+		fmt.Fprintln(w, render.Line(s.NotHealing))
+	}
+	answered := slices.ContainsFunc(s.Nodes, func(n client.NodeHealth) bool { return n.Status != nil })
+	if answered && s.HealAfter > 0 && s.HealingsLeft <= fewHealings {
+		fmt.Fprintf(w, "healings that the nodes' permit still allows: %d. `admin set` renews it.\n", s.HealingsLeft)
+	}
+}

@@ -1,0 +1,42 @@
+package membership
+
+import (
+	"context"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// Statuses has, by name, those of the nodes that have answered.
+type Statuses map[string]*protocol.NodeStatus
+
+// askStatuses also says why each of the other nodes hasn't.
+func askStatuses(ctx context.Context, client *wire.Client, m *cluster.Map) (statuses Statuses, failures []string) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	statuses = Statuses{}
+	answers := askAll(ctx, client, m.Nodes, protocol.Status.Method, protocol.Encode(protocol.None{}))
+	for range m.Nodes {
+		a, status := <-answers, new(protocol.NodeStatus)
+		if a.err == nil {
+			a.err = protocol.Decode(a.body, status)
+		}
+		if a.err == nil {
+			statuses[a.node] = status
+		} else {
+			failures = append(failures, a.err.Error())
+		}
+	}
+	return statuses, failures
+}
+
+// lacking returns those of a map's nodes that haven't answered.
+func (s Statuses) lacking(m *cluster.Map) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return s[n.Name] != nil })
+}
+
+func (s Statuses) quorumSays(m *cluster.Map, says func(*protocol.NodeStatus) bool) bool {
+	return m.IsQuorum(slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return s[n.Name] == nil || !says(s[n.Name]) }))
+}
