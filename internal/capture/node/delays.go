@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// keptDelays covers about ten seconds, so that one pause makes no node slow.
+// keptDelays covers five seconds or more, so that one pause makes no node slow.
 const keptDelays = 21
 
 // delays remembers how long the peers' last answers took.
@@ -22,15 +22,15 @@ func (d *delays) note(peer string, took time.Duration) {
 	d.byPeer[peer] = append(earlier[max(len(earlier)+1-keptDelays, 0):], took)
 }
 
-// medians leaves out the peers that have yet to answer often enough.
-func (d *delays) medians() map[string]time.Duration {
+// usual returns the times within which three answers in four came. It leaves out the peers that have yet to answer often enough.
+func (d *delays) usual() map[string]time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	medians := map[string]time.Duration{}
+	usual := map[string]time.Duration{}
 	for peer, times := range d.byPeer {
 		if len(times) == keptDelays {
-			medians[peer] = slices.Sorted(slices.Values(times))[keptDelays/2]
+			usual[peer] = slices.Sorted(slices.Values(times))[keptDelays*3/4]
 		}
 	}
-	return medians
+	return usual
 }

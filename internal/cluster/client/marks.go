@@ -23,6 +23,9 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 	var newest source.Mark
 	var failures []error
 	for r := range askAll(ctx, c, cluster.Names(unheard), quorumTimeout, ask) {
+		if c.Map().PlacedSince() != m.PlacedSince() { // an answer has brought a map with other homes
+			return c.Mark(ctx, room, key, atLeast)
+		}
 		if r.err != nil {
 			failures = append(failures, r.err)
 			continue

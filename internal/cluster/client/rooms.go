@@ -44,7 +44,7 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 	unheard, allSettled, mended := m.Nodes, true, m.Lost
 	mayMissRooms := func() bool {
 		if allSettled { // then so is a home of each room
-			return m.MaySave(unheard)
+			return m.MaySave(possibleCandidates(m, unheard))
 		}
 		return m.MayHoldAlone(unheard, mended)
 	}
@@ -81,4 +81,12 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 	}
 	slices.Sort(rooms)
 	return slices.DeleteFunc(slices.Compact(rooms), func(room string) bool { return more && room > reach }), more, nil
+}
+
+// possibleCandidates leaves out the nodes that are drained, where there are enough others for all homes and spares.
+func possibleCandidates(m *cluster.Map, nodes []cluster.Node) []cluster.Node {
+	if m.Count(cluster.Active) < len(protocol.Candidates(m, 0)) {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n.State != cluster.Active })
 }

@@ -77,7 +77,11 @@ func (s *spell) outlastSilence() {
 	if s.oneFaulty {
 		s.auditThirdCopies(others)
 	}
-	s.until(s.silence(s.hostElsewhere()))
+	undo := s.silence(s.hostElsewhere())
+	if s.oneFaulty {
+		s.checkLists("an absent node and another")
+	}
+	s.until(undo)
 	if s.chance() {
 		s.emptyDiskOf(s.host)()
 	}

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -123,8 +124,9 @@ func (f *follower) follow(ctx context.Context) {
 }
 
 // keepWitnessed keeps the peer's memory of this disk fresh, however long a round or a rest takes.
+// Its pauses vary, or it would fall in step with a peer that is throttled, and never find that slow.
 func (f *follower) keepWitnessed(ctx context.Context) {
-	for wait.For(ctx, minRoundPause) == nil {
+	for wait.For(ctx, minRoundPause-rand.N(minRoundPause/4)) == nil {
 		if f.showWear(ctx) != nil {
 			f.unheard.Store(true)
 		}
