@@ -75,6 +75,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Runs without fences](runs-without-fences.md) | Where does a late tail go, if the next run has taken its positions? |
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
 | [Restarts and refills at the full load](repair-under-load.md) | What may a restart skip, and what limits a refill? |
+| [Healing without an operator](healing.md) | Who may move a dead node's rooms while the authority is offline, and when may an emptied node vote? |
 | [Lost disks and changed maps](lost-disks.md) | When does an acknowledgement stop counting, whom must a wiped node hear, and when may a node expire records? |
 | [Silent recorders](silent-recorders.md) | How does a node show a recorder that it no longer hears? |
 | [Runs that no node knows](unheard-runs.md) | Which answers should a silent recorder refuse, and what joins two runs? |

@@ -45,7 +45,7 @@ Before `admin upgrade`, or before a third zone, a record may be saved on A1 and 
 
 ## What still waits
 
-`add`, `drain`, `remove` and `set --copies` wait for every node, as they do for one dead node. A drain couldn't end, since a hand-off needs all homes. A new node is down until it has started, which beside a dead zone would refuse its rooms. `erase` takes effect, and then waits for every disk.
+`add`, `drain`, `remove` and `set --copies` wait for every node, as they do for one dead node. A drain couldn't end, since a hand-off needs all homes. A new node is down until it has started, which beside a dead zone would refuse its rooms. `erase` takes effect, and then waits for every disk. [Most of those moves were later let through](healing.md#moves-beside-a-dead-zone).
 
 A paused zone gets half a second in a roll call, since [it alone may know a recorder](bugs/recorder-on-one-nodes-roll-is-not-waited-for.md).
 

@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -60,4 +63,17 @@ func TestNoPermitGivesUpAZoneOrACopy(t *testing.T) {
 	_, err := permittedNode("aabc").Map.WithAbsent("n2")
 	Equal(t, "error", fmt.Sprint(err), "it is the only node of its zone")
 	Equal(t, "the permit of three nodes", permittedNode("abc").Permit, (*Permit)(nil))
+}
+
+// A permit signs bytes, so a map that is encoded otherwise would void every one that nodes hold.
+func TestAStoredPermitStillSigns(t *testing.T) {
+	var stored struct {
+		Root, Map []byte
+		Permit    Permit
+	}
+	Check(json.Unmarshal(Must(os.ReadFile("testdata/permit-level-1.json")), &stored))
+	node := &Config{root: Must(x509.ParseCertificate(stored.Root))}
+	healed := Must(Must(verifyMap(node.root, stored.Map)).WithAbsent("n1"))
+	Check(stored.Permit.Sign(healed, node))
+	Check(stored.Permit.Sign(Must(healed.WithAbsent("")), node))
 }
