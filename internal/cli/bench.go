@@ -48,7 +48,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 		})
 	}
 	cmd.AddCommand(newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
-		newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
+		newBenchAged(app), newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
 		newBenchProgram(app, bench.Documents, "big room"), newBenchProgram(app, typing.Reducer, "typed load"))
 	return cmd
 }

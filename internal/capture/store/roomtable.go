@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,7 @@ type roomTable struct {
 	clock *clock
 
 	shards [roomShards]shard
+	reads  atomic.Int64 // for Stats
 }
 
 type shard struct {

@@ -46,6 +46,7 @@ func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
 	if s.options.Erased(name) {
 		return Room{}, nil
 	}
+	s.rooms.reads.Add(1)
 	return s.summaryIn(m, name)
 }
 

@@ -78,7 +78,7 @@ type sweeperState struct {
 
 func (m Meter) sweepers(ctx context.Context) (state sweeperState, err error) {
 	for _, folder := range m.folders("sweeper") {
-		values, err := scrape(ctx, folder)
+		values, err := Scrape(ctx, folder)
 		if err != nil {
 			return state, err
 		}
@@ -91,8 +91,8 @@ func (m Meter) sweepers(ctx context.Context) (state sweeperState, err error) {
 	return state, nil
 }
 
-// scrape returns the gauges and counters of the process that runs in a folder, summed over their labels.
-func scrape(ctx context.Context, folder string) (map[string]float64, error) {
+// Scrape returns the gauges and counters of the process that runs in a folder, summed over their labels.
+func Scrape(ctx context.Context, folder string) (map[string]float64, error) {
 	addr, err := os.ReadFile(filepath.Join(folder, clusterdir.MetricsFile))
 	if err != nil {
 		return nil, err
