@@ -1,6 +1,6 @@
 # The big room on the second core
 
-[The new core](verdict-core.md) had been measured on [20 million events and one machine](verdict-cost.md). This is the room of 400 million, on separate 8-core machines under full load, by the method in [Performance](../docs/performance.md#verdicts). The first runs missed the targets for time and replays. [The later ones](#how-the-targets-were-met) meet them. The sweeper's is still missed.
+[The new core](verdict-core.md) had been measured on [20 million events and one machine](verdict-cost.md). This is the room of 400 million, on separate 8-core machines under full load, by the method in [Figures of earlier releases](earlier-figures.md#verdicts). The first runs missed the targets for time and replays. [The later ones](#how-the-targets-were-met) meet them. The sweeper's is still missed.
 
 ## The first runs
 

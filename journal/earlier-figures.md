@@ -58,7 +58,7 @@ Closed rooms on a local cluster of three nodes with their data in memory, on one
 
 ### Limits
 
-`splitpoint bench limits` with `GOMAXPROCS=2`, on that machine: unswept, and the worse of the healthy and the faulty room. All are within the caps of 10 s and 1,000 MB. [Benchmarks](../docs/benchmarks.md#limits) describes the rooms.
+`splitpoint bench limits` with `GOMAXPROCS=2`, on that machine: unswept, and the worse of the healthy and the faulty room. All are within the caps of 10 s and 1,000 MB. `internal/lab/bench/hardroom.go` describes the rooms.
 
 | Room | s | MB | Twice the size: s | MB |
 | --- | --- | --- | --- | --- |

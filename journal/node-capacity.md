@@ -10,7 +10,7 @@ separate virtual machines. They are single runs. The machines shared their hosts
 half as long again from one node or minute to the next. Their network is a tunnel that took about a core of each node.
 On the three that gave the figures below, the peer saved about 1.05 million of 1.25 million offered, in one short run. On three others it later saved
 2.1 million flat out, where we did hardly better than here. So I was wrong, for an hour, to think that we had nearly caught up with it.
-[Performance](../docs/performance.md#capture) has the final runs.
+[Figures of earlier releases](earlier-figures.md#capture) has the final runs.
 
 ## It was a cliff, not a slope
 

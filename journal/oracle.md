@@ -8,7 +8,7 @@
 
 The oracle checks a report rather than producing one. Listing every acceptable verdict was my first plan, but a merge bug on a hot key has thousands of acceptable pairs. So it lists the splits that can't go unreported, and tests a reported `order` pair on demand.
 
-Every fact is no, maybe or yes. Nobody can say what a bug would have done from another input, so a constructed cut that needs that is "maybe", and the report may go either way. `docs/testing.md` lists where that happens.
+Every fact is no, maybe or yes. Nobody can say what a bug would have done from another input, so a constructed cut that needs that is "maybe", and the report may go either way. The package comment of `internal/lab/truth` lists where that happens.
 
 It was written before the debugger existed, and first held to the generator's truth: 17,000 rooms. That found one mistake in each. The truth placed a duplicate by its original, and the oracle took any two hidden drifts for the same one. I read the debugger only afterwards, to fix it.
 

@@ -9,6 +9,9 @@
 //
 // Both use nothing but splitpoint's commands and its public recorder package,
 // and share no generator or reducer with it.
+//
+// A node counts as faulty until it prints ready. Judge with --load FILE, once for each shard of bench load,
+// also holds the load's acknowledgements to the 10 seconds, and demands that it has read its records back.
 package main
 
 import (

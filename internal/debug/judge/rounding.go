@@ -9,6 +9,12 @@ import (
 	"example.com/splitpoint/internal/format/canon"
 )
 
+// The first release stored whole numbers past 63 bits, and long fractions, as doubles. In its runs, which
+// their epochs tell apart and which include what it left in a spool, such a number counts as equal to any
+// that rounds to it. A later state hash that differs from those records and lists no values is refused as
+// `earlier`. So is a whole number of 64 bits beside its own nearest double, since the first release rounded
+// it only if it was written with a fraction or an exponent.
+
 // excuse changes the kind of a split that lies between records of the first release
 // and later ones: to Rounding if its rounded numbers are all that differs, and to
 // Earlier if the records can't tell.

@@ -15,6 +15,9 @@ import (
 	"example.com/splitpoint/internal/lab/sim"
 )
 
+// With --ahead there are no recorders. Logs are opened and traffic is packed before the start, in about 220
+// MB of memory for each second of the peak. A sender has one shipment under way, and never joins two.
+
 // leastStock is how little of the traffic may be left, by the rooms' clock, before more is packed.
 const leastStock = 10 * time.Second
 

@@ -8,6 +8,18 @@ import (
 	"example.com/splitpoint/internal/lab/sim"
 )
 
+// The features of a big room:
+//
+//   - `batches`: one event in ten has two to four operations.
+//   - `repeats`: one delivery in 5,000 comes again, and changes nothing.
+//   - `checks`: each replica logs its state's hash every 420,000 events, or 20 times in a short room.
+//   - `own-hashes`: each event has an `own_hash`, and pages give those.
+//   - `moves`: each replica moves seven times, under its name: a snapshot and a close, then a restore on a
+//     new recorder.
+//   - `state-keys`: half the keys have an index entry named after their value, which a write deletes and
+//     makes anew.
+//   - `big-values`: each value has a body of 0.2 to 5 KB, which events leave as it is.
+
 // AllFeatures stands for every one of Features.
 const AllFeatures = "all"
 

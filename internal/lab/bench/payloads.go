@@ -17,6 +17,12 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+// The payloads besides the generator's own. Traces are in the format of github.com/josephg/editing-traces.
+//
+//   - `--payloads json`: the fleet's values and edits, 12 keys to a room.
+//   - `--payloads keystrokes --trace FILE`: a gzipped concurrent trace from editing-traces, with a paragraph
+//     to a key. Each replica types it from another place, with letters swapped.
+
 // The kinds of payload that a load can have.
 const (
 	generatorPayloads = "generator"

@@ -5,6 +5,26 @@ import (
 	"time"
 )
 
+// How the figures of a load are taken:
+//
+//   - Saved: records acknowledged during `--duration`, after `--warm-up`.
+//   - Acknowledgement: about 5,000 sampled records a second. With `--rate`, a wait starts when the schedule
+//     wanted the record sent, so it includes any delay in the generator.
+//   - Flat out (no `--rate`): the generator keeps up to a million records unsaved, and that queue sets the
+//     waits. If it was never held back, the rate is the generator's limit, not the cluster's: give it more
+//     cores or shards.
+//   - CPU: user and system time of the processes, over the records saved meanwhile.
+//   - Senders alone: this process's CPU, less the generator's own. Real payloads go through `Log.Append`, and
+//     are made canonical; the generator's are canonical already.
+//   - Sweepers' lag: `splitpoint_sweeper_lag_seconds`, read every second. If it grows, their CPU is
+//     understated. A split fails the run.
+//   - Stored: growth of the nodes' data folders, indexes included, over the records read back and their
+//     copies. A temporary cluster is stopped for this. With `--cluster` it includes the write-ahead logs,
+//     which outweigh a short run's records.
+//   - Read back: each log's count and a digest of its contents, against what was sent. Records that have
+//     expired are generated again from the seed and taken out of the digest, so what is left is checked by
+//     content too.
+
 // Result is the figures of a Trial.
 type Result struct {
 	Capture

@@ -12,6 +12,24 @@ import (
 	"example.com/splitpoint/internal/lab/sim"
 )
 
+// The room has 3,000 client origins and 2.2 million Zipf keys, and gets 700 events a second, so its replicas
+// never share a cut. Its history ends at about the moment when the command starts. With `--live` it then goes
+// on in real time. Just before that an ordinary event touches each damaged key, so that no later one shows a
+// drift or heals a split, and the truth holds whenever it is asked.
+//
+// Its shapes:
+//
+//   - `faults`: 54 faults of every kind, spread over its depth, healed and lasting, and six partitions of two
+//     to five minutes.
+//   - `healthy`: the partitions, and a repeat that changes nothing.
+//   - `long-partition`: one fault in the middle of a one-hour partition.
+//   - `hot-key`: one key takes every write, and all 54 faults.
+//   - `fast`: `faults` at 20,000 events a second, without partitions.
+//   - `many-splits`: one bug splits the replicas a million times.
+//
+// A short room scales these down. The full hour needs 4 million events, and the full million splits 8
+// million.
+
 // BigRoom describes one long, busy room.
 type BigRoom struct {
 	Name     string

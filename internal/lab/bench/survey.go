@@ -10,6 +10,27 @@ import (
 	"strings"
 )
 
+// The kinds of question, each with what is checked of its answer:
+//
+//   - `ranges`, `whole`: `bisect` of random replicas and bounds, as `bench` asks; with none. Outcome,
+//     culprit, `healed` and `lasting`.
+//   - `partition-pos`, `-time`, `-hash`: `--until` or two hashes inside a partition. The same.
+//   - `hash-recent`, `-old`, `-around`, `-around-off`: diverged hashes: of the history's last ten minutes, of
+//     any age, with `--around`, and with that two minutes off. Also their meaning and places.
+//   - `hash-behind`, `-behind-around`, `-nowhere`: hashes that are only behind: recent, and with `--around`.
+//     One that nobody had. The same.
+//   - `quick`, `html`, `case`: `bisect` with that flag. A real split; the page names the culprit; the case
+//     proves it.
+//   - `diff`, `diff-quick`, `diff-key`: two replicas at their ends. Keys and values; in a live room, keys.
+//   - `state`, `state-hot`, `-cold`, `-absent`: all keys, or one. Keys and values.
+//   - `show`, `replay`, `cat`, `cat-all`: one event, 1,000, or a whole log. Positions, ids and hashes.
+//   - `export`, `export-since`: all, or the last minutes. The file's verdict, untimed.
+//   - `rooms`, `replicas`, `splits`: whole logs; only real splits, with the earliest.
+//
+// `ranges` gets `--queries` questions (200), and any other kind `--each` (10). Below 100, p99 is the maximum.
+// A question is stopped at `--max-time` (10 s), and counts as a miss of that length. A kind is given up after
+// three of those.
+
 // The ways in which a question gets its replays.
 const (
 	ThroughGo      = "go"

@@ -16,6 +16,24 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
+// A kanban product runs for seven days on six servers, each a real recorder, against three nodes and a
+// sweeper. An hour lasts 200 ms. Its reducer is its own: deleting a list deletes its cards and their
+// comments, so an event's keys depend on the state. The week runs twice: with pod names, where a new server
+// has a new name and a killed one's spool is lost, and with stable names, where both are kept.
+//
+//   - A rolling deploy, a server an hour: every morning. Every third has the bad build, which leaves a
+//     deleted card's comments behind.
+//   - A server is killed, and its boards are loaded from their stored snapshots: every evening.
+//   - An idle board is unloaded, and later loaded on any three servers: every eight hours, on average.
+//   - A replica drops or repeats a vote, or spoils a title: up to 0.6% of those events, by board.
+//   - The product pages: two replicas with the same events have different hashes: at most every three hours
+//     for a board. Half the boards page with their own hash, and half with ours.
+//   - Two replicas resync from the third, right or wrong: after half the pages, and now and then.
+//
+// Each page gets one `bisect BOARD --hash A=H --hash B=H`, while the product goes on, as soon as both
+// replicas' logs are open. Beside its real state each replica keeps the state that no fault would have given,
+// and so knows which event damaged which key.
+
 // Week is some days in the life of a kanban product, whose pages are each given to one bisect.
 type Week struct {
 	Program        []string // splitpoint, with the Kanban reducer

@@ -19,4 +19,53 @@
 //	story_test.go                     what it prints and counts
 //	sabotage_test.go                  broken systems, which the checkers must catch
 //	campaign_test.go                  many schedules, each in a process of its own
+//
+// The seeds:
+//
+//   - From 1: 3 or 5 nodes, two rooms with planted bugs, and up to ten overlapping faults at random. One node
+//     at most loses data, and in a third of the schedules only that node is faulty.
+//   - From 100,000,001, which `TestAimedSchedules` counts as 1: 3 to 6 nodes, one or two aimed faults, and up
+//     to four random ones.
+//   - From 200,000,001, for `TestErasingSchedules`: ten of each kind in turn, in which every server also
+//     records a room that is erased midway. In the end no disk may hold its name or its payload.
+//   - From 300,000,001, for `TestRunSchedules`: 3 to 5 nodes, up to four random faults, and one of these:
+//     short and empty runs that expire, a writer that returns after the retention, a run that dies unheard, a
+//     second kill, a damaged spool.
+//   - From 400,000,001, for `TestZonedSchedules`: 6 nodes in three zones, and up to four random faults. A
+//     zone loses power, or is alone with the recorders, of which one counts only nodes. What is acknowledged
+//     must lie in two zones.
+//   - From 500,000,001, for `TestOutageSchedules`: 6 to 9 nodes in three zones, with three or four copies.
+//     One zone is killed, dark, paused or cut off, or loses its disks. In two thirds no other has a fault,
+//     and then nothing may be refused or late. Both kinds in zones end with the loss of one.
+//   - From 600,000,001, for `TestHealingSchedules`: 6 to 9 nodes in three zones that heal after 3 s. A second
+//     zone loses a node once a silent one's rooms are taken over, or once an emptied one votes. Or a node is
+//     removed beside a dead zone. Half have no other fault, and then nothing may be refused or late.
+//
+// What the checkers demand:
+//
+//   - Promise 1: at an acknowledgement, a power cut would leave the record on two disks, and once the cluster
+//     is whole, on three. No read that begins later is told that it is missing or has expired before its
+//     time, or gets another writer's unacknowledged record in its place. What a recorder accepted is saved in
+//     the end, unless its spool was lost.
+//   - Promise 2: every copy holds what was sent, in the order of applying, and a replay gives the hashes of a
+//     replay of that.
+//   - Promise 3: a verdict names the earliest planted bug in its range, and nothing else. A lead is a planted
+//     one too.
+//   - Promise 4: no verdict covers a lost position, a run whose end is unknown, or a mixture of writers. A
+//     refusal names true ranges. It is `chain` only after two writers or damage, `expired` only if the room
+//     is old enough, and `disjoint` only where a replica shares no event in the range.
+//   - Promise 5: a verdict covers its `--until`, or else all that came before the query (`agree`) or 10
+//     seconds before it (`split`). No `agree` passes over a living recorder that has saved before.
+//   - Liveness: a whole history gets its verdict within 4 seconds: with one faulty node, after recovery, and
+//     after one more loss. A node starts on a full or partly unreadable disk. With a stranger frozen, a live
+//     room is answered and an agreement past a close refused, as quickly.
+//
+// The simulation leaves these out:
+//
+//   - A simulated pause holds up a node's network and disk, but not its timers.
+//   - A killed recorder is one given to `hook.Kill`, so its spool is read back from the file and not from
+//     shared memory.
+//   - Until a run has reached the cluster nobody can know of it. Meanwhile the log may pass for closed, and
+//     for `disjoint` if it is empty, and a later restore with no position may be refused as `earlier`. The
+//     tally counts such answers as `EndedAtClose` and `UnheardOf`.
 package faultsim

@@ -14,6 +14,8 @@
 //   - Work that nobody waits for gives way to capture, but not for ever.
 //
 // Where the node may vote is not decided here, but by the [Standing] that repair reports to.
+//
+// A refill takes the last 128th of the retention first, then the last 16th, the last quarter and the rest.
 package repair
 
 import (
