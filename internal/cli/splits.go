@@ -25,9 +25,10 @@ func newSplits(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "splits [ROOM]",
 		Short: "List the splits that the sweepers have found, by cause",
-		Long: `Splits groups the splits by kind, builds and the shape of the event's payload, with
-the servers at fault and a room to start from. Then it lists the newest splits, the
-replicas that have been behind for minutes, and the rooms that can't be swept.
+		Long: `Splits groups the splits by kind, builds and the shape of the event's payload or of a
+drift's changed paths, with the servers at fault and a room to start from. Then it
+lists the newest splits, the replicas that have been behind for minutes, and the
+rooms that can't be swept.
 With ROOM it lists the first split of each of that room's incidents, earliest first.
 A proved incident stays listed for 90 days, without its keys once its records expire.
 
@@ -85,12 +86,12 @@ of the other rooms.`,
 func printSplits(w io.Writer, summary sweep.Summary, all, grouped bool) error {
 	out := &tables{Writer: bufio.NewWriter(w), all: all}
 	if grouped {
-		printTable(out, "SPLITS\tROOMS\tKIND\tBUILDS\tPAYLOAD\tSERVERS\tFIRST FOUND\tSTART FROM", summary.Groups, func(g sweep.Group) []string {
+		printTable(out, "SPLITS\tROOMS\tKIND\tBUILDS\tPAYLOAD OR PATHS\tSERVERS\tFIRST FOUND\tSTART FROM", summary.Groups, func(g sweep.Group) []string {
 			return []string{comma(g.Splits), comma(g.Rooms), render.Kind(g.Kind, g.Readings), g.BuildsText(), shapeCell(g.Cause), g.ServersText(), timeCell(g.First), nameCell(g.Room)}
 		})
 	}
-	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD\tKEYS", summary.Splits, func(f sweep.Finding) []string {
-		return []string{nameCell(f.Room), render.Kind(f.Kind, f.Readings), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), f.BuildsText(), shapeCell(f.Cause), f.KeysText()}
+	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD OR PATHS\tSOUND AT\tKEYS", summary.Splits, func(f sweep.Finding) []string {
+		return []string{nameCell(f.Room), render.Kind(f.Kind, f.Readings), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), f.BuildsText(), shapeCell(f.Cause), soundCell(f), f.KeysText()}
 	})
 	printTable(out, "ROOM\tREPLICA BEHIND\tEVENTS\tFIRST\tSINCE", summary.Behind, func(l sweep.Laggard) []string {
 		return []string{nameCell(l.Room), nameCell(l.Replica), comma(int(l.Events)), nameCell(l.First), timeCell(l.Since)}
@@ -130,8 +131,15 @@ func printTable[T any](out *tables, headings string, items []T, cells func(T) []
 
 func comma(n int) string             { return humanize.Comma(int64(n)) }
 func nameCell(name string) string    { return render.Name(cmp.Or(name, "-")) }
-func shapeCell(c sweep.Cause) string { return render.Line(cmp.Or(c.Payload, "-")) }
+func shapeCell(c sweep.Cause) string { return cmp.Or(c.ShapeText(), "-") }
 func timeCell(t time.Time) string    { return t.UTC().Format(time.RFC3339) }
+
+func soundCell(f sweep.Finding) string {
+	if f.LastSoundCheck == nil {
+		return "-"
+	}
+	return fmt.Sprint(f.LastSoundCheck.Pos)
+}
 
 // explainSweepers says how far the list can be trusted.
 func (app *App) explainSweepers(summary sweep.Summary) error {

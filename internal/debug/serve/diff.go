@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/render"
 )
 
@@ -74,7 +75,7 @@ func (s *Server) diff(r *http.Request) (answer, error) {
 			mask(&key)
 		}
 		values := map[string]json.RawMessage{cut.Replicas[0]: key.Values[0], cut.Replicas[1]: key.Values[1]}
-		found.Keys = append(found.Keys, difference{key.Key, values, render.ChangedPaths(key.Key, key.Values[0], key.Values[1])})
+		found.Keys = append(found.Keys, difference{key.Key, values, jsondiff.ChangedPaths(key.Key, key.Values[0], key.Values[1])})
 	}
 	return found, nil
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 )
@@ -23,8 +24,9 @@ func maskVerdict(v *render.Verdict) {
 			continue
 		}
 		split.Proof, split.Evidence.OwnHashes = nil, nil // a product's own hash may be any text
+		split.Paths = split.PathShapes
 		for i, value := range split.Evidence.Values {
-			split.Evidence.Values[i].Paths = render.ChangedPaths(value.Key, value.Expected, value.Actual)
+			split.Evidence.Values[i].Paths = jsondiff.ChangedPaths(value.Key, value.Expected, value.Actual)
 		}
 	}
 }
@@ -82,7 +84,7 @@ func (m masker) maskJSON(captured []byte) []byte {
 		return nil
 	}
 	var masked bytes.Buffer
-	value, err := render.Decode(captured)
+	value, err := jsondiff.Decode(captured)
 	if err != nil || render.JSON(&masked, m.shape(value)) != nil {
 		return []byte(`"<unreadable>"`)
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/jsondiff"
 )
 
 func FuzzMaskLeavesOnlyShapesAndKeepsDifferences(f *testing.F) {
@@ -23,12 +23,12 @@ func FuzzMaskLeavesOnlyShapesAndKeepsDifferences(f *testing.F) {
 		if !json.Valid(values[0]) || !json.Valid(values[1]) {
 			return
 		}
-		equal := reflect.DeepEqual(Must(render.Decode(values[0])), Must(render.Decode(values[1])))
-		changes := len(render.ChangedPaths("k", values[0], values[1]))
+		equal := reflect.DeepEqual(Must(jsondiff.Decode(values[0])), Must(jsondiff.Decode(values[1])))
+		changes := len(jsondiff.ChangedPaths("k", values[0], values[1]))
 		mask(&values)
 		Equal(t, "what is left besides the shape", shapeParts.ReplaceAllString(string(values[0]), ""), "")
 		Equal(t, "equal once masked", bytes.Equal(values[0], values[1]), equal)
 		Equal(t, "no path changed", changes == 0, equal)
-		Equal(t, "changed paths once masked", len(render.ChangedPaths("k", values[0], values[1])), changes)
+		Equal(t, "changed paths once masked", len(jsondiff.ChangedPaths("k", values[0], values[1])), changes)
 	})
 }

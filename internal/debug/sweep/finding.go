@@ -3,7 +3,6 @@ package sweep
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +48,8 @@ type Finding struct {
 	Found  time.Time       `json:"found"`
 	Cause
 	ShownBy string `json:"cause,omitempty"` // drift: own_hash, check or restore, unless an event showed it
+	// LastSoundCheck is where a drifted replica was last seen sound. It is no part of the Cause, since each room has its own.
+	LastSoundCheck *verdict.SoundCheck `json:"last_sound_check,omitempty"`
 	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
 	Unlisted int `json:"unlisted,omitempty"`
 	// Suspect is set if it isn't proved. It is then posted, but is in no Report.
@@ -74,21 +75,23 @@ type Incident struct {
 
 // Cause is what the findings of one bug tend to share, besides their kind.
 type Cause struct {
-	Group   string   `json:"group"`             // a digest of the kind, the builds and the payload
+	Group   string   `json:"group"`             // a digest of the kind, the builds, and the payload or the paths
 	Build   string   `json:"build,omitempty"`   // of the replica at fault
-	Builds  []string `json:"builds,omitempty"`  // of all that applied the event
+	Builds  []string `json:"builds,omitempty"`  // of all the replicas involved
 	Payload string   `json:"payload,omitempty"` // its shape
+	Paths   []string `json:"paths,omitempty"`   // drift: the shapes of the first few that changed
 	// Readings lists, the kind first, what may have happened if the kind isn't sure. A Group has those of any of its findings.
 	// They are no part of the digest, since one bad deploy is a minority in some rooms and a majority in others.
 	Readings []verdict.Reading `json:"readings,omitempty"`
 }
 
-const maxFindingKeys, maxFindingBuilds = 4, 16
+const maxFindingKeys, maxFindingPaths, maxFindingBuilds = 4, 4, 16
 
 func findingOf(room string, c *verdict.Culprit) Finding {
 	f := Finding{
 		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
 		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c), ShownBy: c.Cause,
+		LastSoundCheck: c.LastSoundCheck,
 	}
 	if !c.Time.IsZero() {
 		f.Shown = c.Time.UnixNano()
@@ -117,15 +120,36 @@ func logsOf(c *verdict.Culprit) string {
 }
 
 func causeOf(c *verdict.Culprit) Cause {
-	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds)), Payload: c.Evidence.Shape, Readings: c.Readings}
+	cause := Cause{Payload: c.Evidence.Shape, Paths: c.PathShapes[:min(len(c.PathShapes), maxFindingPaths)], Readings: c.Readings}
+	for replica, ran := range c.BuildsByReplica() {
+		cause.Builds = append(cause.Builds, ran...)
+		if replica == c.Replica && len(ran) == 1 { // of two that it ran in turn, either may be innocent
+			cause.Build = ran[0]
+		}
+	}
 	for _, outcome := range c.Outcomes {
 		cause.Builds = append(cause.Builds, outcome.Builds...)
 	}
 	slices.Sort(cause.Builds)
 	cause.Builds = slices.Compact(cause.Builds)
-	cause.Group = fmt.Sprintf("%012x", xxh3.Hash(fmt.Appendf(nil, "%q %q %q %q", c.Kind, cause.Build, cause.Builds, cause.Payload))>>16)
+	cause.Group = fmt.Sprintf("%012x", xxh3.HashString(cause.traits(c))>>16)
 	cause.Builds = cause.Builds[:min(len(cause.Builds), maxFindingBuilds)]
 	return cause
+}
+
+// traits spells what the findings of one Group share.
+func (c Cause) traits(split *verdict.Culprit) string {
+	if split.Kind != verdict.Drift {
+		return fmt.Sprintf("%q %q %q %q", split.Kind, c.Build, c.Builds, c.Payload)
+	}
+	if c.Build != "" { // a drift is one replica's own doing, whatever the others ran
+		c.Builds = nil
+	}
+	shownBy := split.Cause
+	if shownBy == verdict.ByCheck { // it is chance whether a check or an event comes upon it first
+		shownBy = ""
+	}
+	return fmt.Sprintf("%q %q %q %q %q", split.Kind, c.Build, c.Builds, c.Paths, shownBy)
 }
 
 // addTo adds f to a room's findings. All that one record shows to have drifted is one, be it keys or hashes.
@@ -199,7 +223,7 @@ func groupsOf(findings []Finding) []Group {
 	groups := []Group{}
 	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
 		g := Group{Kind: members[0].Kind, Cause: members[0].Cause, Tally: tallyOf(members)}
-		g.Readings = readingsOf(members)
+		g.Readings, g.Builds = readingsOf(members), buildsOf(members)
 		for replica, blaming := range partition(members, func(f Finding) string { return f.Replica }) {
 			g.Servers = append(g.Servers, Server{replica, tallyOf(blaming)})
 		}
@@ -208,6 +232,15 @@ func groupsOf(findings []Finding) []Group {
 	}
 	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Group, b.Group)) })
 	return groups
+}
+
+func buildsOf(findings []Finding) (builds []string) {
+	for i := range findings {
+		builds = append(builds, findings[i].Builds...)
+	}
+	slices.Sort(builds)
+	builds = slices.Compact(builds)
+	return builds[:min(len(builds), maxFindingBuilds)]
 }
 
 func readingsOf(findings []Finding) (readings []verdict.Reading) {

@@ -24,7 +24,7 @@ type Form struct {
 	body     func([]Finding, Pointers) (any, error)
 }
 
-// Forms are those that are built in, by name. They hold names, and nothing of a payload or a value.
+// Forms are those that are built in, by name. They hold names and the shapes of paths, and no payload or value.
 var Forms = map[string]Form{
 	"split":        {body: splitBody},
 	"alertmanager": {body: alertmanagerBody, Groups: true, Repeats: true},
@@ -32,6 +32,10 @@ var Forms = map[string]Form{
 
 func splitBody(findings []Finding, pointers Pointers) (any, error) {
 	f := findings[0]
+	var drift Cause // it has no event to go by
+	if f.Kind == verdict.Drift {
+		drift = f.Cause
+	}
 	return struct {
 		Format int    `json:"format"`
 		Room   string `json:"room"`
@@ -44,7 +48,16 @@ func splitBody(findings []Finding, pointers Pointers) (any, error) {
 		Unlisted int               `json:"unlisted,omitempty"`
 		Suspect  *Suspicion        `json:"suspect,omitempty"`
 		Link     string            `json:"link,omitempty"`
-	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect, pointers.Link(&f)}, nil
+
+		Group          string              `json:"group,omitempty"`
+		Build          string              `json:"build,omitempty"`
+		Builds         []string            `json:"builds,omitempty"`
+		Paths          []string            `json:"paths,omitempty"`
+		LastSoundCheck *verdict.SoundCheck `json:"last_sound_check,omitempty"`
+	}{
+		1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect, pointers.Link(&f),
+		drift.Group, drift.Build, drift.Builds, drift.Paths, f.LastSoundCheck,
+	}, nil
 }
 
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
@@ -74,12 +87,18 @@ func alertmanagerBody(findings []Finding, pointers Pointers) (any, error) {
 		if link := alerts[i].Link; link != "" {
 			alerts[i].Annotations["link"] = link
 		}
+		if f.LastSoundCheck != nil {
+			alerts[i].Annotations["last_sound_check"] = f.SoundCheckText()
+		}
 	}
 	return alerts, nil
 }
 
 func headline(kind verdict.Kind, c Cause) string {
 	what := render.Kind(kind, c.Readings)
+	if len(c.Paths) > 0 {
+		what += " at " + c.ShapeText()
+	}
 	switch {
 	case c.Build != "":
 		return fmt.Sprintf("%s, on build %s", what, render.Name(c.Build))
@@ -100,7 +119,7 @@ func andUnlisted(incidents int) string {
 type templateData struct {
 	Summary, Command, Link string
 	Group, Kind, Build     string
-	Builds                 []string
+	Builds, Paths          []string
 	Payload, Room, First   string
 	Splits, Rooms          int
 	Unlisted               int
@@ -145,7 +164,7 @@ func Template(document []byte) (Form, error) {
 			Summary:  fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), cause) + andUnlisted(unlisted),
 			Readings: g.Readings, Unlisted: unlisted,
 			Command: pointers.command(start), Link: pointers.Link(start),
-			Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
+			Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload, Paths: g.Paths,
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings, pointers),
 		})
 	}
@@ -153,7 +172,7 @@ func Template(document []byte) (Form, error) {
 		return body(findings, pointers, executeOrSummarize)
 	}}
 	// A mistake should show now, and not in an incident.
-	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}}}}, Pointers{}, (*template.Template).Execute)
+	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}, Paths: []string{""}}}}, Pointers{}, (*template.Template).Execute)
 	if err == nil {
 		_, err = body(sampleFindings(), Pointers{}, rehearse)
 	}

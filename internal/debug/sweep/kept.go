@@ -17,7 +17,7 @@ import (
 
 // Kept says what the nodes keep of a proved incident.
 type Kept struct {
-	// Past says that no sweeper lists it, as when its records have expired. Its keys and its payload's shape are then gone.
+	// Past says that no sweeper lists it, as when its records have expired. Its keys, paths and payload's shape are then gone.
 	Past      bool      `json:"past"`
 	Replicas  []string  `json:"replicas"` // those that its proof involves
 	Until     time.Time `json:"until"`
@@ -50,12 +50,14 @@ type facts struct {
 	Builds, Replicas []string
 	Readings         []verdict.Reading
 	ShownBy          string
+	LastSoundCheck   *verdict.SoundCheck `cbor:",omitempty"`
 }
 
 func encodeFacts(f *Finding, replicas []string) []byte {
 	return protocol.Encode(facts{
 		Format: factsFormat, Incident: f.Incident, With: f.With, Healed: f.Healed,
 		Group: f.Group, Build: f.Build, Builds: f.Builds, Replicas: replicas, Readings: f.Readings, ShownBy: f.ShownBy,
+		LastSoundCheck: f.LastSoundCheck,
 	})
 }
 
@@ -80,6 +82,7 @@ func DecodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, 
 		f := Finding{
 			Room: k.Room, Incident: stored.Incident, With: stored.With, Keys: []string{}, Healed: stored.Healed, Found: time.Unix(k.Found, 0),
 			Cause: Cause{Group: stored.Group, Build: stored.Build, Builds: stored.Builds, Readings: stored.Readings}, ShownBy: stored.ShownBy,
+			LastSoundCheck: stored.LastSoundCheck,
 		}
 		if f.Shown != 0 {
 			f.Time = time.Unix(0, f.Shown).Truncate(time.Second) // as in a sweeper's report

@@ -84,6 +84,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 	for _, e := range unlisted {
 		l.set(&e.Over, true)
 		l.set(&e.Gone, true)
+		e.Alert = e.Alert.withoutContent() // its records may have expired
 		if !roomDiffers {
 			l.resolveAlert(e)
 		}
@@ -183,7 +184,7 @@ func (f *Finding) withoutContent() *Finding {
 		return nil
 	}
 	bare := *f
-	bare.Keys, bare.Payload = []string{}, ""
+	bare.Keys, bare.Payload, bare.Paths = []string{}, "", nil
 	return &bare
 }
 

@@ -34,7 +34,7 @@ type Suspicion struct {
 func suspectOf(room string, s *verdict.Suspect) Finding {
 	f := findingOf(room, s.Split)
 	f.Suspect = &Suspicion{f.Kind, f.Replica, s.Reason}
-	f.Cause = Cause{Group: fmt.Sprintf("%012x", xxh3.HashString(f.Group+string(s.Reason))>>16), Builds: f.Builds, Payload: f.Payload}
+	f.Cause = Cause{Group: fmt.Sprintf("%012x", xxh3.HashString(f.Group+string(s.Reason))>>16), Builds: f.Builds, Payload: f.Payload, Paths: f.Paths}
 	return f
 }
 

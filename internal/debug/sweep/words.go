@@ -36,6 +36,14 @@ func (c Cause) BuildsText() string {
 	return render.Name(c.Build) + " against " + others
 }
 
+// ShapeText gives the shape of the payload or, for a drift, those of the changed paths.
+func (c Cause) ShapeText() string {
+	return render.Line(cmp.Or(c.Payload, strings.Join(c.Paths, ", ")))
+}
+
+// SoundCheckText says where a drifted replica was last seen sound, if it was.
+func (f *Finding) SoundCheckText() string { return render.SoundCheck(f.LastSoundCheck) }
+
 // ServersText lists the servers with the most splits.
 func (g Group) ServersText() string {
 	const most = 3

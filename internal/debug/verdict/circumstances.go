@@ -1,0 +1,224 @@
+package verdict
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/jsondiff"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// This file says what surrounds a drift or a skip, where the replica at fault has no record of an event to blame.
+// It decides nothing, so a record that can't be read, or lies too far off, only leaves a fact out.
+
+const (
+	// buildSearch is how many records from a check or a restore an event is sought, for its build.
+	buildSearch = 32
+	// driftSearch is how many records before a drift a sound check is sought, and after it the values that a hash stood for.
+	driftSearch = 4096
+	mostPaths   = 16
+)
+
+// Circumstances point to the cause of a drift or a skip.
+type Circumstances struct {
+	// Builds has what the replicas ran at the time. One that changed its build within a drift's window has both, the older first.
+	Builds map[string][]string `json:"builds,omitempty"`
+	// Paths says where a drift changed its keys' values, and PathShapes the same without indexes and ids. Each has the first few.
+	Paths      []string `json:"paths,omitempty"`
+	PathShapes []string `json:"path_shapes,omitempty"`
+	// LastSoundCheck lies in the log that Between refers to.
+	LastSoundCheck *SoundCheck `json:"last_sound_check,omitempty"`
+}
+
+// SoundCheck is a check that found no change since the one before but those of events, or else the restore that a state began with.
+type SoundCheck struct {
+	Pos       history.Pos `json:"pos"`
+	Time      time.Time   `json:"time"`
+	IsRestore bool        `json:"restore,omitempty"`
+}
+
+// BuildsByReplica returns the builds that had a part in a split of any kind.
+func (c *Culprit) BuildsByReplica() map[string][]string {
+	builds := map[string][]string{}
+	for replica, build := range c.Evidence.Builds {
+		builds[replica] = []string{build}
+	}
+	maps.Copy(builds, c.Builds)
+	return builds
+}
+
+func (f *findings) noteCircumstances(c *Culprit, claim *claim) {
+	shown := claim.At[1]
+	switch c.Kind {
+	case Skipped:
+		c.noteBuild(shown.Replica, f.buildAt(shown))
+	case Drift:
+		if c.Cause != ByOwnHash { // checks don't cover state that isn't recorded
+			c.LastSoundCheck = f.lastSoundCheck(c, shown)
+		}
+		f.noteDriftBuilds(c, claim)
+		c.notePaths(slices.Concat(c.Evidence.Values, f.valuesBehindHash(claim)))
+	}
+}
+
+func (c *Circumstances) noteBuild(replica, build string) {
+	if build == "" || slices.Contains(c.Builds[replica], build) {
+		return
+	}
+	if c.Builds == nil {
+		c.Builds = map[string][]string{}
+	}
+	c.Builds[replica] = append(c.Builds[replica], strings.Clone(build))
+}
+
+func (c *Circumstances) notePaths(values []Value) {
+	paths, shapes := map[string]bool{}, map[string]bool{}
+	for _, value := range values {
+		if value.Key == history.WholeKey { // its values are hashes
+			continue
+		}
+		for _, change := range jsondiff.Changes(value.Key, value.Expected, value.Actual) {
+			paths[change.Path], shapes[change.Shape] = true, true
+		}
+	}
+	c.Paths = slices.Sorted(maps.Keys(paths))[:min(len(paths), mostPaths)]
+	c.PathShapes = slices.Sorted(maps.Keys(shapes))[:min(len(shapes), mostPaths)]
+}
+
+func (f *findings) noteDriftBuilds(c *Culprit, claim *claim) {
+	shown, peer := claim.At[1], claim.At[0]
+	build := f.buildAt(shown)
+	if build == "" { // any other would pass for the one at fault
+		return
+	}
+	sound := history.Place{Replica: shown.Replica, Pos: c.Between[0]}
+	if c.LastSoundCheck != nil {
+		sound.Pos = max(sound.Pos, c.LastSoundCheck.Pos)
+	}
+	c.noteBuild(shown.Replica, f.buildAt(sound))
+	c.noteBuild(shown.Replica, build)
+	if peer.Replica == "" {
+		peer = f.sameEventOn(c.Evidence.Pair[0], shown)
+	}
+	c.noteBuild(peer.Replica, f.buildAt(peer))
+}
+
+func isEvent(e *timeline.Entry) bool { return e.Kind == history.Event }
+
+// buildAt returns the build that a replica ran at a record, or "". A check or a restore need not name one.
+func (f *findings) buildAt(at history.Place) string {
+	naming := f.nearest(at, func(e *timeline.Entry) bool { return isEvent(e) || e.Build() != history.DefaultBuild })
+	if naming == nil {
+		return ""
+	}
+	return naming.Build()
+}
+
+// nearest returns the last wanted record up to a place, or else the first after it, or nil.
+// It stays within one life, since a new build begins with a restore.
+func (f *findings) nearest(at history.Place, wanted func(*timeline.Entry) bool) *timeline.Entry {
+	at.Pos = max(at.Pos, 1)
+	life := f.extent.At(at)
+	if life == nil || f.extent.expired(at) {
+		return nil
+	}
+	for e, err := range life.Log.Backward(max(life.FirstRecord(), at.Pos-min(at.Pos, buildSearch)), at.Pos) {
+		if err != nil || wanted(e) {
+			return e
+		}
+	}
+	for e, err := range life.Log.Scan(at.Pos+1, min(life.Stop, at.Pos+buildSearch)) {
+		if err != nil || wanted(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// sameEventOn returns where a replica applied the event that is nearest to a place in another's log, or no place.
+func (f *findings) sameEventOn(replica string, at history.Place) history.Place {
+	event := f.nearest(at, isEvent)
+	for _, e := range f.extent.ends {
+		if event == nil || e.life.Log.Replica != replica {
+			continue
+		}
+		pos, has, err := e.life.Locate(event.ID, event.Pos, false)
+		if err == nil && has && pos > e.life.Base {
+			return e.life.Place(pos)
+		}
+	}
+	return history.Place{}
+}
+
+// lastSoundCheck returns the last before any check in a drift's window that found a change, or nil.
+func (f *findings) lastSoundCheck(c *Culprit, shown history.Place) (sound *SoundCheck) {
+	last := history.Place{Replica: shown.Replica, Pos: max(shown.Pos, 1) - 1}
+	if c.Checked != nil && *c.Checked == c.Between[0] { // however far back that is
+		last.Pos = *c.Checked
+	}
+	life := f.extent.At(last)
+	if life == nil || last.Pos < life.FirstRecord() {
+		return nil
+	}
+	records, err := life.Log.Suffix(max(life.FirstRecord(), last.Pos-min(last.Pos, driftSearch)), last.Pos)
+	if err != nil {
+		return nil
+	}
+	first := slices.IndexFunc(records, func(e *timeline.Entry) bool { return !isEvent(e) })
+	if first < 0 || slices.ContainsFunc(records, (*timeline.Entry).Whole) { // each whole record is a check, so the window says it all
+		return nil
+	}
+	before, err := life.Log.ProgressAt(records[first].Pos - 1)
+	if err != nil {
+		return nil
+	}
+	state := before.State
+	for _, e := range records[first:] {
+		isRestore := e.Kind == history.Restore
+		switch {
+		case isEvent(e):
+		case (isRestore || e.Extra.State == state) && !f.isBlamed(life.Place(e.Pos)):
+			sound = &SoundCheck{e.Pos, timeOf(e), isRestore}
+		case e.Pos > c.Between[0]: // it may have taken this drift in, and later ones would then find nothing new
+			return sound
+		}
+		state = state.After(e.Record)
+	}
+	return sound
+}
+
+func (f *findings) isBlamed(at history.Place) bool {
+	return slices.ContainsFunc(f.all, func(found *finding) bool { return found.blamed == at })
+}
+
+// valuesBehindHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
+func (f *findings) valuesBehindHash(claim *claim) (values []Value) {
+	at := claim.At[1]
+	shown, _ := f.retained(at)
+	life := f.extent.At(at)
+	if shown == nil || life == nil || len(claim.From) == 0 {
+		return nil
+	}
+	if isEvent(shown) || shown.Extra.Listed || shown.Whole() {
+		return nil
+	}
+	sought := map[string][]byte{}
+	for _, left := range claim.From {
+		sought[left.Key] = left.Value
+	}
+	for e, err := range life.Log.Scan(at.Pos+1, min(life.Stop, at.Pos+driftSearch)) {
+		if err != nil || len(sought) == 0 {
+			break
+		}
+		for _, change := range e.Changes {
+			if left, isSought := sought[change.Key]; isSought {
+				values = append(values, Value{Key: strings.Clone(change.Key), Expected: left, Actual: raw(valueIn(e, change.Key, isEvent(e)))})
+				delete(sought, change.Key)
+			}
+		}
+	}
+	return values
+}
