@@ -31,6 +31,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Proofs of healing](proofs-of-healing.md) | Which few proofs may make `healed` true or false? |
 | [Naming an incident](naming-an-incident.md) | How does an alert point at a split that isn't its room's earliest, and when does it resolve? |
 | [Incidents that outlive their records](kept-incidents.md) | Where do past incidents lie, what is kept of them, and what goes first? |
+| [A drift's cause](drift-causes.md) | What makes one in-place sort in many rooms one group? |
 | [From the alert to the fix](on-call-walk.md) | Do the docs alone lead there, and what content outlives retention? |
 | [Answers in a browser](serve.md) | How does `serve` share the commands' code, list 10,000 incidents in time, and mask values? |
 | [Two readings](two-readings.md) | What does it say where the event is sure and its kind isn't, and how far does an answer reach? |

@@ -57,9 +57,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 
 - A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
 - A recorder with a prefix can still name any session as the one that it replaces, if it learns its ID.
-- A skip's cause lacks the build that skipped. With `b` on v2 and the others on v1 it is listed under v1, so `--build v2` would miss it. A drift that a check showed was listed with no build.
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.
-- `bisect --incident` on a past incident with no case refuses, and doesn't say that the nodes keep its facts.
 
 ## Checkers that excuse too much
 

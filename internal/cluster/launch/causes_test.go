@@ -61,4 +61,6 @@ func TestASortInPlaceIsOneCauseWhosePathsAreMaskedAndExpire(t *testing.T) {
 	past := all.Splits[0]
 	Equal(t, "the past causes", fmt.Sprintln(len(all.Groups), past.Build, past.LastSoundCheck.Pos), "1 v2 2\n")
 	Equal(t, "a path outlives its records", strings.Contains(open("api/v1/incidents")+open(past.Call().Address()), "cards.value"), false)
+	refusal, _ := command(t, "bisect", past.Room, "--incident", past.Name().String(), "--cluster", c.File).CombinedOutput() // it exits 3
+	wantText(t, string(refusal), "only its facts")
 }
