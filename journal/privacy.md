@@ -40,8 +40,23 @@ A key is veiled only after a scan of the retained records, unless its incident h
 
 The campaign's rooms were grown and expired in rounds under two sweepers, one with no redaction. Each was asked with no bounds, `--since` and `--until`, before and after each sweep.
 
-Of 12,336 answers in 264 rooms, none differed. The listing did in 11 rooms.
+| | Seeds 1 to 4, while it was built | Seeds 100 to 106, at the end |
+| --- | --- | --- |
+| Rooms | 264 | 462 |
+| Rooms whose marks named an expired key, without and with redaction | 89 and 4 | 121 and 0 |
+| Answers that differed | 0 of 12,336 | 5 of 21,057 |
+| Rooms whose listing differed | 14 | 28 |
 
-The listings differ because redaction loads the pass's state again, which drops the sweeper's cached records of events that wait for a match. If one has expired and is needed, the marks are discarded, as after any restart of a sweeper. With the same reload on the other side, no listing differed. Thinned steps hold whole records, so a room's marks are also discarded if those expire while they wait.
+A room's comparison ended at its first difference. Two of the five answers named the same culprit on one replica more or fewer. Two went from `unflushed` to `expired`, and one from `unflushed` to `agree`, which is what `--exhaustive` says there.
+
+The listings differ because redaction loads the pass's state again, which drops the sweeper's cached records of events that wait for a match. If one has expired and is needed, the marks are discarded, as after any restart of a sweeper. With the same reload on the other side, no listing of the first seeds differed, and of the five answers only one list of positions, which wasn't traced. Thinned steps hold whole records, so a room's marks are also discarded if those expire while they wait.
 
 The comparison found an older leak too. A snapshot that was written and deleted in one batch stayed on the nodes for good, since both had one version.
+
+## On a cluster
+
+Three nodes with a retention of 30 s took 299,200 records in 100 s from a recorder with a prefix. The sweeper and the reader had it too. Each node was killed in turn, and the sweeper once. The model that wrote the code made this one run.
+
+- 200 rooms split at the start, and half stayed in use. Their marks held the key in 600 copies at first, and in none after 75 s. The 40 that were asked about were then refused as `expired`, with no key, and 20 healthy rooms agreed throughout.
+- A `serve` whose credential expired answered 403. The nodes logged 240 refused connections, so an expired credential now gets one line a period.
+- The sweeper got 11 lines on all nodes together.
