@@ -60,6 +60,22 @@ Seven more rooms had a wrong `healed`. Each is a specimen in `internal/lab/truth
 
 With the first five rules, 9,305 short rooms of those five scenarios, in four aspects and from seed 73100000, had no wrong `healed` but the last of these, and 22 needless nulls. Before that last rule, `bench week --seed 8801` had 730 of 730 pages right under both kinds of names.
 
+## Siblings of the last specimens
+
+Seed 130000309 had a false `healed: false`: a key stayed in a split's damage unless both ends were known to be equal, and that passed for a difference. It is doubted if the other side goes on to apply an event that the blind side had before its records.
+
+A scratch test then played the newest 17 specimens with other styles, other starts of capture, and up to two more checks or restarts. Of 18,204 such rooms 184 had a wrong answer, 50 times the campaign's rate. So the rules had fitted their seeds.
+
+| What was assumed | The rule |
+| --- | --- |
+| A running hash misses a drift only past the wrong side's own late opening. | It may past any opening that isn't empty, on either side, until a hash bears it out (`running_hash.go`). That replaces two conditions. |
+| A late log that has stated any hash has a sound running hash. | The same test decides it, at the snapshot's own position. |
+| Two last checks that differ still do. | Not once an event finds a value that its log didn't leave. The campaign met this too (130000523). |
+| A restore that fits a drifted replica's hash is a copy of that. | Past a late opening, one at its log's own cut may be a restart, so the drift is a suspect. In all rooms, that rule refused migrations and tiny rooms that must get their split. |
+| A snapshot's twin is linked to the load itself. | It may be linked to a restart of that. |
+
+Left: logs with no opening restore, whose stored state only their first hashes show. They are taken to have begun empty, and the judge calls that drift false where every log gives such a hash.
+
 ## Pasts that the proofs still assume away
 
 - The guessed source of an opening snapshot had the same drift unseen, in a room with no other drift: `false`. The contract's case `snapshot-spoiled-on-the-way` demands that answer.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -90,7 +91,36 @@ func (f *findings) hashMayHideAChange(since history.Place, e *end) bool {
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes that still count.
 func (f *findings) lastChecksDiffer(x, y *end) bool {
 	equal, sameEvents := f.compareLastChecks(x, y)
-	return sameEvents && !equal && !f.healedSinceLastCheck(x, y)
+	if !sameEvents || equal || f.healedSinceLastCheck(x, y) {
+		return false
+	}
+	return !f.mayHaveDriftedSinceLastCheck(x) && !f.mayHaveDriftedSinceLastCheck(y)
+}
+
+// mayHaveDriftedSinceLastCheck reports whether an event since a lineage's last check has found a value that its records didn't leave.
+// If the other side finds the same, the judge sees no drift in that, though it may have ended the checks' difference.
+func (f *findings) mayHaveDriftedSinceLastCheck(e *end) bool {
+	check, _ := f.recentCheck(e)
+	if check == nil {
+		return true
+	}
+	seen := map[string]bool{}
+	for r, err := range e.life.Log.Scan(check.Pos+1, e.pos) {
+		if err != nil {
+			return true
+		}
+		for _, c := range r.Changes {
+			if seen[c.Key] {
+				continue
+			}
+			seen[strings.Clone(c.Key)] = true
+			left, err := f.extent.Left(c.Key, e.life.Place(check.Pos))
+			if err != nil || left.Hash != lineage.Hash(c.Key, c.Before) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // healedSinceLastCheck reports whether a difference between two lineages has ended since the first's last check. That may be all that it showed.

@@ -49,7 +49,9 @@ func (f *findings) masked(found *finding, s sighting) bool {
 		return false
 	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
 		return true
-	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident), f.hashesMayMissADrift(s):
+	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident):
+		return true
+	case s.Kind == judge.Drift && slices.ContainsFunc(s.incident.Sides[:], f.hashMayMissADrift):
 		return true
 	}
 	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
@@ -76,24 +78,6 @@ func (f *findings) lastsOnlyByALink(found *finding, s sighting) bool {
 		return i.Sides == s.incident.Sides && slices.ContainsFunc(i.Splits, isAnother)
 	}
 	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(f.damagers(key), hasAnother) })
-}
-
-// hashesMayMissADrift reports whether running hashes may stay apart though the states are equal. Past a snapshot
-// of unknown source they take the value that an event first finds for the snapshot's, though it may have drifted since.
-func (f *findings) hashesMayMissADrift(s sighting) bool {
-	switch s.Kind {
-	case judge.UnequalStart: // the keys that were found don't add up to the difference
-		return slices.ContainsFunc(s.incident.Splits, func(part *judge.Split) bool { return len(part.Keys) > 0 })
-	case judge.Drift: // the other side may have drifted alike, and found the same
-		start := unknownStart(f.extent.At(s.Shown()))
-		if start == nil || !start.Restored() || start.Source != nil {
-			return false
-		}
-		other := s.incident.Sides[1-s.Side]
-		return !f.extent.At(other).Through(other.Pos, start.Begins)
-	default:
-		return false
-	}
 }
 
 // damageIsAssumed reports whether two records of an event differ only on keys that one side has never given since a snapshot of unknown source.
@@ -154,35 +138,7 @@ func (f *findings) hashesEndApart(incident *judge.Incident) bool {
 	if err != nil || !p.sure() || p.equal() {
 		return false
 	}
-	return f.hashIsVouchedFor(x) && f.hashIsVouchedFor(y)
-}
-
-// hashIsVouchedFor reports whether a lineage's running hash takes in every value that its events have found.
-// A key's first record after a bare hash may find a drift, and only a later hash would tell.
-func (f *findings) hashIsVouchedFor(e *end) bool {
-	state, vouched := f.extent.Beginning(e.place()), true
-	var running history.StateHash
-	for r, err := range f.extent.Between(history.Place{}, e.place()) {
-		if err != nil { // nothing unread is a witness
-			return false
-		}
-		switch {
-		case r.Whole():
-			return true
-		case r.Kind == history.Event:
-			for _, c := range r.Changes {
-				left, given := state.Values[c.Key]
-				vouched = vouched && (given || state.Complete) && left == lineage.Hash(c.Key, c.Before)
-				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
-			}
-		case r.Kind == history.Restore:
-			running, vouched = r.Extra.State, true
-		default:
-			vouched = r.Extra.State == running
-		}
-		state.Take(r, nil)
-	}
-	return vouched
+	return f.hashIsVouchedFor(x.place()) && f.hashIsVouchedFor(y.place())
 }
 
 // sourceMayShare reports whether a snapshot drifts only from a guessed source, which may have had that change too with no record to show it yet.

@@ -147,27 +147,21 @@ func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// sourceGaveAHash is the premise of a drift with no key, at a snapshot of a log that opens blind: that log has stated some hash since.
-// Its running hash keeps the trace of a drift that was overwritten at once, and every other log may have begun as a copy from after that.
-func (f *findings) sourceGaveAHash(found *finding) (*refusal, error) {
+// sourceHashWasSound is the premise of a drift with no key, at a snapshot of a log that opens blind: its running hash was of a real state.
+// That may keep the trace of a drift which was overwritten at once, and every other log may have begun as a copy from after that.
+func (f *findings) sourceHashWasSound(found *finding) (*refusal, error) {
 	if found.load == nil || len(found.Keys) > 0 {
 		return nil, nil
 	}
 	life := found.load.life
-	root := life.Root()
-	if life.Source != root || !root.Restored() {
+	if !life.Root().Restored() || !f.hashMayMissADrift(life.From) {
 		return nil, nil
 	}
 	if convicted, err := f.convicts(found); convicted || err != nil {
 		return nil, err
 	}
-	for e, err := range root.Log.Scan(root.Base, root.Stop) {
-		if err != nil {
-			return nil, err
-		}
-		if e.Kind != history.Event && (e.Pos > root.Base || e.Extra.Listed) {
-			return nil, nil
-		}
+	if sound, err := f.sourceWentOnSound(found.load); sound || err != nil {
+		return nil, err
 	}
 	return earlier("the snapshot at position %d of replica %q isn't what the records of %q lead to, but a drift that all share may be why: a check at each snapshot settles it",
 		life.Base, life.Begins.Replica, life.From.Replica), nil

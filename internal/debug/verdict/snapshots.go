@@ -129,11 +129,20 @@ func (f *findings) mayBeTheCopy(l *load) (bool, error) {
 	if named, err := f.namesSource(l.life); named || err != nil {
 		return false, err
 	}
-	for _, twin := range l.life.Copies {
-		if twin.Log == l.life.Log || twin.Size != l.life.Size || !twin.Needed {
+	return f.hasUnnamedTwin(l.life)
+}
+
+// hasUnnamedTwin reports whether another replica's restore with no `from` is linked to a life's first state, or to a restart of that.
+func (f *findings) hasUnnamedTwin(life *lineage.Life) (bool, error) {
+	for _, twin := range life.Copies {
+		if twin.Size != life.Size || !twin.Needed {
 			continue
 		}
-		if named, err := f.namesSource(twin); !named || err != nil {
+		if twin.Log == life.Log {
+			if found, err := f.hasUnnamedTwin(twin); found || err != nil {
+				return true, err
+			}
+		} else if named, err := f.namesSource(twin); !named || err != nil {
 			return true, err
 		}
 	}

@@ -1,0 +1,48 @@
+package verdict
+
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A running hash is the last that a lineage stated, plus what its events have changed since. Past a snapshot of unknown source
+// it takes the value that an event first finds for the snapshot's. If that had drifted, the hash is of no state from then on.
+
+// hashMayMissADrift reports whether the running hash at a place may be wrong in that way.
+func (f *findings) hashMayMissADrift(at history.Place) bool {
+	life := f.extent.At(at)
+	if life == nil || life.Root().Start != timeline.Restored {
+		return false
+	}
+	beganEmpty := f.extent.Beginning(at).Complete
+	return !beganEmpty && !f.hashIsVouchedFor(at)
+}
+
+// hashIsVouchedFor reports whether the running hash at a place takes in every value that events have found.
+// A key's first record after a bare hash may find a drift, and only a later hash would tell.
+func (f *findings) hashIsVouchedFor(at history.Place) bool {
+	state, vouched := f.extent.Beginning(at), true
+	var running history.StateHash
+	for r, err := range f.extent.Between(history.Place{}, at) {
+		if err != nil { // nothing unread is a witness
+			return false
+		}
+		switch {
+		case r.Whole():
+			return true
+		case r.Kind == history.Event:
+			for _, c := range r.Changes {
+				left, given := state.Values[c.Key]
+				vouched = vouched && (given || state.Complete) && left == lineage.Hash(c.Key, c.Before)
+				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
+			}
+		case r.Kind == history.Restore:
+			running, vouched = r.Extra.State, true
+		default:
+			vouched = r.Extra.State == running
+		}
+		state.Take(r, nil)
+	}
+	return vouched
+}
