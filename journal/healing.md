@@ -65,3 +65,8 @@ Six real processes in three zones on a busy machine, once. cfadaba had set the c
 | With a zone killed: `remove`, `add`, `set --copies 4` | 11.7, 0.2 and 0.3 s. 20 of 20 agreed. |
 
 The fault simulation found one older fault, at seed 600000189. A reader with an old cluster file asked a room's former homes for its marks, and waited 5 s for two silent ones. Healing makes such files common, so it asks again under the new map.
+
+| Schedules after that fix | Result |
+| --- | --- |
+| 450 of healing: 148 take-overs, 56 votes before the refill's end, 150 removals beside a dead zone | None failed. The slowest verdict that was demanded took 1.5 s. |
+| 100 of outages and 100 in zones, each with a node added, drained or lost | None failed. |
