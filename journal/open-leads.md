@@ -55,6 +55,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 
 ## Incidents and privacy
 
+- On a machine with a load of 320, with a Node reducer, 19 of 26 skips in closed logs weren't listed after 40 s, and took up to five minutes, while `splits` said 0 s behind. Listings took 11 to 16 s. By reading, `sweptRoom.list` then waits ten times as long, even for a hole that is due.
 - A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
 - A recorder with a prefix can still name any session as the one that it replaces, if it learns its ID.
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.
