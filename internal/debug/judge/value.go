@@ -55,19 +55,31 @@ func (c *comparison) begin(s *stretch, k *key) {
 	k.begun = true
 	firsts := [2]value{c.first(s, 0, k), c.first(s, 1, k)}
 	for side := range c.sides {
-		switch held, ok := c.sides[side].Held[k.name]; {
-		case ok && !k.forgotten:
+		held, isHeld := c.sides[side].Held[k.name]
+		isHeld = isHeld && !k.forgotten
+		switch {
+		case isHeld && c.carries(k):
 			k.now[side] = value{Value: held}
 		case c.hasLost(side, k): // it is unknown until a record shows it
 		case firsts[side].equals(firsts[1-side]) && !c.pair.Unsettled(), firsts[side].Known && c.hasLost(1-side, k):
 			k.now[side] = firsts[side]
 		case k.idle && firsts[0].Known != firsts[1].Known && (k.first[0] == nil || k.first[1] == nil):
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
+		case isHeld: // its record may have expired
+			k.now[side] = value{Value: held}
 		default:
 			k.now[side] = c.before(s, side, k)
 			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && !c.whole() && !c.rooted(side)
 		}
 	}
+}
+
+// carries reports whether a pair would still know a held key, had the judge got its last stretch in this call.
+// Beside a blind side it forgets a key unless both values are known, though a third lineage may have the pass hold one.
+func (c *comparison) carries(k *key) bool {
+	_, x := c.sides[0].Held[k.name]
+	_, y := c.sides[1].Held[k.name]
+	return x && y || !c.blind()
 }
 
 // first returns what a side's first record of a key finds, if that is an event of the stretch.

@@ -102,10 +102,6 @@ func (f *findings) oddity() string {
 			if oddity := f.oddSplit(split); oddity != "" {
 				return oddity
 			}
-			// Once it has healed the last hashes are compared, and whether they count it depends on the stretch that it falls in.
-			if split.Kind == judge.Drift && incident.Healed() && f.extent.startsUnevenly() {
-				return "a drift has healed among replicas that begin at different cuts"
-			}
 		}
 	}
 	return ""
@@ -113,11 +109,6 @@ func (f *findings) oddity() string {
 
 func (x *extent) startsBlind() bool {
 	return slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Root().Blind() })
-}
-
-// startsUnevenly reports whether some lineage begins with more events than another.
-func (x *extent) startsUnevenly() bool {
-	return slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Root().Size != x.ends[0].life.Root().Size })
 }
 
 // judgedAtTheEnd reports whether no lane was ended while another had records to read.
