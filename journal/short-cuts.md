@@ -39,8 +39,24 @@ Two things are still taken from the marks. A record that the sweeper's reducer r
 - `bench week --seed 1`: 1,422 pages, none wrong and none refused with all records saved. With stable names, none of 808 passes was widened. Both benchmarks ran before the rules for those two later causes, as did the next test.
 - `TestEveryPaceGivesOneAnswer` found no difference in 47,247 rooms' aspects. With the rule off it found three in 10,879 of the same, so it is a weak net.
 
+## The order of lanes
+
+Even the full pass had two answers in one room. The judge isn't symmetric: it walks side 0's events first. Side 0 was the lane that began first, and copies of different sources begin in an order that goes by the length of a round.
+
+Roots go by the size of their cuts and then by place, and a copy goes right after its source. So a copy has its source's side in each pair that it inherits, and the order is the same in every pass.
+
+| Option | Result |
+| --- | --- |
+| Give the tests' oracle the full pass's pace | Passes that room, and only hides the dependence. |
+| Sort the lanes when whole logs end | Passes it too, but swaps the sides of pairs that have a signed `Residue`, and does nothing for rounds. |
+| A symmetric judge | Not built. Each tie in it would need a rule. |
+| **Keep the lanes in the forest's order** | No pair is ever swapped, and the stored state has the same form. |
+
+A throwaway test then compared the splits themselves, field by field and with their healing, between whole logs and rounds of 1, 4 and 13 events, with endless patience. It found no difference in 5,741 rooms' aspects, nor in 2,297 more of late rooms; rounds were left out where a start is odd. Whole logs gave the same splits at paces of 1 and 4,096 in all of them. It didn't meet the [held value](bugs/two-answers-to-one-room-of-drifts.md) that the campaign had found, so such terms are rarer than that. With logs that open with no restore it found 2 in 245 late rooms: those do need the full pass.
+
 ## What is left
 
+- **Two copies of one snapshot may change places** if a sweeper meets one before the other is captured, while their source stands still. With every pair's sides swapped in the short cuts, no answer changed in 1,755 rooms.
 - **The conditions are argued and tested, not proved.** They look at what the short cuts found. A split that only the full pass would find, in a range that looks plain, would slip through, as that difference of hashes did.
 - **An odd room costs an unswept scan for each query**, and an unswept one costs two. That takes in a drift that only hashes show, or a migration, in a room where a replica has left or resynced. It wasn't timed on a long room.
 - **The sweeper's listing isn't widened.** In an odd room it may differ from `bisect`.
