@@ -82,6 +82,24 @@ func TestAColdDriftThatHealedUncheckedIsALead(t *testing.T) {
 	Equal(t, "the answer", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired; lead drift [cold] between [42 43] healed")
 }
 
+// Either replica may have drifted, so the damage may have left with the one that did.
+func TestAColdDriftThatConvictsNobodyNeedsBothSidesToLast(t *testing.T) {
+	for _, members := range [][]string{{"a"}, {"b"}, {"a", "b"}} {
+		p, a, b := newPlay()
+		run(1, "cold=1", a, b)
+		run(40, "n+1", a, b)
+		checkAll(a, b)
+		a.secretly("cold=9")
+		run(1, "cold+1", a, b)
+		src := p.capture()
+		src.SetMembers(room, members...)
+		src.Expire(room, "a", 16)
+		src.Expire(room, "b", 16)
+		report := ask(t, src, verdict.Query{Reducer: p.reducer(), Replicas: []string{"a", "b"}})
+		Equal(t, fmt.Sprint("it lasts among ", members), report.Culprit.Healed == verdict.Unhealed, len(members) == 2)
+	}
+}
+
 // Replicas check, restart and lag at random, and one drifts on a key whose last write expires.
 func TestAColdDriftPastRetentionNamesNoSoundReplica(t *testing.T) {
 	const rooms = 150

@@ -208,8 +208,11 @@ func (f *findings) allPlaced(found *finding) bool {
 }
 
 func (f *findings) wrongSideStays(found *finding, s sighting) bool {
+	if s.side == judge.Neither || found.sideIsGuessed() {
+		return false
+	}
 	blank := func(l *timeline.Log) bool { return l.End == 0 }
-	if s.side == judge.Neither || f.hasUnrecordedReplica() || slices.ContainsFunc(f.extent.Room.Logs, blank) {
+	if f.hasUnrecordedReplica() || slices.ContainsFunc(f.extent.Room.Logs, blank) {
 		return false
 	}
 	wrong := f.stayer(found, s, s.side)
