@@ -250,7 +250,7 @@ func (h *hearing) suspectCameLate() bool {
 func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
 	atOpening := slices.Contains(h.room.Replicas, c.Replica) && c.Between != nil && c.Between[1] == 1
 	givesBoth := slices.Contains(c.Readings, verdict.OrSharedFault)
-	if h.room.From || !h.seesAll() || !atOpening || !givesBoth {
+	if h.room.From || !h.seesStart() || !atOpening || !givesBoth {
 		return false
 	}
 	own := h.room.At(history.Place{Replica: c.Replica, Pos: 1})

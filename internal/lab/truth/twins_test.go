@@ -171,6 +171,11 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			rooms: [2][]acts{{{open, save, x}, {spoiled, x}, {spoiled, x}}, {{open, x}, {stored, x}, {stored, x}}},
 			right: orSharedFault(drifted("a", 0, 1)), wrong: orSharedFault(drifted("a", 1, 2)),
 		},
+		"one starts wrong or two change its snapshot, in a range that ends early": {
+			view:  truth.View{Until: verdict.Bound{Replica: "b", Pos: 2}},
+			rooms: [2][]acts{{{open, save, x, y}, {spoiled, x, y}, {spoiled, x, y}}, {{open, x, y}, {stored, x, y}, {stored, x, y}}},
+			right: orSharedFault(drifted("a", 0, 1)), wrong: orSharedFault(drifted("a", 1, 2)),
+		},
 		"an outvoted start takes both readings": {
 			rooms: [2][]acts{{{open, save, x}, {spoiled, x}, {spoiled, x}}, {{open, save, x}, {spoiled, saveNext, x}, {loadIt, x}}},
 			right: orSharedFault(drifted("a", 0, 1)), wrong: drifted("a", 0, 1),
