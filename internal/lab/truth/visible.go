@@ -141,6 +141,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
 		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
+		linked = linked && !h.linkHasExpired(f)
 		return linked && len(f.keys) > 0 && !f.moot && theirs.Changed() && twin.Fault == ""
 	case verdict.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
@@ -148,6 +149,39 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
 		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
+}
+
+// linkHasExpired reports whether only expired records make a skipped event an ancestor of any that its lineage applied.
+// Those that are left are then the records of a replica that is behind by it.
+func (h *hearing) linkHasExpired(skip *fault) bool {
+	if len(h.Expired) == 0 {
+		return false
+	}
+	heard, grown := map[string]uint64{}, false // the last number of each origin
+	hear := func(r *history.Record) {
+		for _, id := range append(slices.Clip(r.Parents), r.ID) {
+			if id.Seq > heard[id.Origin] {
+				heard[id.Origin], grown = id.Seq, true
+			}
+		}
+	}
+	for _, s := range skip.lineage.steps {
+		if isEvent(s.Moment) {
+			hear(s.Record)
+		}
+	}
+	for grown {
+		grown = false
+		for _, e := range h.events {
+			for _, m := range e.moments {
+				if e.id.Seq <= heard[e.id.Origin] && h.kept(step{Moment: m}) {
+					hear(m.Record)
+				}
+			}
+		}
+	}
+	id := h.events[skip.event].id
+	return id.Seq > heard[id.Origin]
 }
 
 // lastUse returns the step before a drift's that gave its key, and the events that its lineage had by then.
