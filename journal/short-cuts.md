@@ -54,6 +54,8 @@ Roots go by the size of their cuts and then by place, and a copy goes right afte
 
 A throwaway test then compared the splits themselves, field by field and with their healing, between whole logs and rounds of 1, 4 and 13 events, with endless patience. It found no difference in 5,741 rooms' aspects, nor in 2,297 more of late rooms; rounds were left out where a start is odd. Whole logs gave the same splits at paces of 1 and 4,096 in all of them. It didn't meet the [held value](bugs/two-answers-to-one-room-of-drifts.md) that the campaign had found, so such terms are rarer than that. With logs that open with no restore it found 2 in 245 late rooms: those do need the full pass.
 
+With both fixes, `bench week --seed 1` had 711 pages with pod names: none wrong, and none refused with all records saved. The week with stable names was cut off.
+
 ## What is left
 
 - **Two copies of one snapshot may change places** if a sweeper meets one before the other is captured, while their source stands still. With every pair's sides swapped in the short cuts, no answer changed in 1,755 rooms.
