@@ -219,13 +219,14 @@ func (f *findings) wrongSideStays(found *finding, s sighting) bool {
 	if wrong == nil || f.guessBehind(found) != nil || !f.allPlaced(found) {
 		return false
 	}
+	onItsKeys := func(i *judge.Incident) bool { return overlap(i.Damage, s.incident.Damage) }
 	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
 	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
 		if peer == wrong {
 			return false
 		}
 		cut, err := f.cutOf(peer)
-		return err != nil || cut.Contains(shown) && len(f.differences(wrong, peer)) == 0
+		return err != nil || cut.Contains(shown) && !slices.ContainsFunc(f.differences(wrong, peer), onItsKeys)
 	})
 }
 
