@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/objects"
 	"example.com/splitpoint/internal/lab/typing"
@@ -227,8 +228,17 @@ func newBenchWatch(app *App) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	duration := cmd.Flags().Duration("duration", 20*time.Second, "how long to watch")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return bench.Watch(cmd.Context(), app.benchOutput(), bench.Meter{Dir: args[0]}, *duration)
+		watched, err := bench.Watch(cmd.Context(), bench.Meter{Dir: args[0]}, *duration)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return render.JSON(app.Stdout, watched)
+		}
+		watched.Print(app.benchOutput())
+		return nil
 	}
 	return cmd
 }

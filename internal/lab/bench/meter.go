@@ -103,9 +103,11 @@ func (m Meter) folders(prefix string) []string {
 	return folders
 }
 
-func (m Meter) pids(prefix string) []int {
+func (m Meter) pids(prefix string) []int { return pidsIn(m.folders(prefix)) }
+
+func pidsIn(folders []string) []int {
 	var pids []int
-	for _, folder := range m.folders(prefix) {
+	for _, folder := range folders {
 		text, _ := os.ReadFile(filepath.Join(folder, "pid"))
 		if pid, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
 			pids = append(pids, pid)

@@ -40,6 +40,9 @@ type Figures struct {
 	Rows    []Row    `json:"rows"`
 	Misses  []Miss   `json:"misses"`
 	Leads   int      `json:"leads"` // that were checked
+
+	ReadBack ReadBack `json:"read_back,omitzero"`
+	Answers  answers  `json:"answers,omitempty"` // of a shard, for [Merge]
 }
 
 // Load is what the fleet did during the day, and what that cost.
@@ -112,7 +115,7 @@ func (f *Figures) Err() error {
 	if wrong+failed > 0 {
 		return fmt.Errorf("%d answers or posts were wrong, and %d questions got an error", wrong, failed)
 	}
-	return nil
+	return f.ReadBack.err()
 }
 
 // answers is a selection of them.

@@ -28,6 +28,7 @@ type Options struct {
 	NodeDown float64       `json:"node_down"` // a share of Duration
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
+	ReadBack bool          `json:"read_back"`
 
 	// Program is the splitpoint that is asked, and ReducerFlags give its bisect the reducer, unless that is built in.
 	Program        []string `json:"program"`
@@ -54,6 +55,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.NodeDown, "node-down", 0.2, "the share of the day for which a node of the temporary cluster is down")
 	flags.DurationVar(&o.WarmUp, "warm-up", 15*time.Second, "how long the rooms run before the day begins")
 	flags.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the day lasts")
+	flags.BoolVar(&o.ReadBack, "read-back", false, "read every log afterwards, and fail if one lacks a saved record")
 	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`")
 }
 

@@ -30,9 +30,18 @@ func (f *Figures) Print(out io.Writer) error {
 	fmt.Fprintf(w, "  a node down\t%.0f s\n", o.NodeDown*o.Duration.Seconds())
 	fmt.Fprintf(w, "  cores\t%s\n", list(l.Cores, "%s: %.2f"))
 	fmt.Fprintf(w, "  leads checked\t%d\n", f.Leads)
+	if o.ReadBack {
+		fmt.Fprintf(w, "  read back\t%d records, %d faults\n", f.ReadBack.Records, f.ReadBack.Faults)
+	}
 	for _, rooms := range allRooms {
 		f.printRooms(w, rooms)
 	}
+	f.PrintTargets(w)
+	return w.Flush()
+}
+
+// PrintTargets writes the targets' table.
+func (f *Figures) PrintTargets(w *tabwriter.Writer) {
 	fmt.Fprint(w, "\nTargets\tmeasured\tof\tgoal\n")
 	for _, t := range f.Targets {
 		result := "MISSED"
@@ -43,7 +52,6 @@ func (f *Figures) Print(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "  %s\t%s %s\t%d\t%g %s\t%s\n", t.Name, humanize.FtoaWithDigits(t.Value, 1), t.Unit, t.Of, t.Goal, t.Unit, result)
 	}
-	return w.Flush()
 }
 
 func (f *Figures) printRooms(w io.Writer, rooms Rooms) {

@@ -232,7 +232,7 @@ func (r *room) followServers() {
 	for seat, c := range r.replicas {
 		switch {
 		case c.server.state == ended:
-			c.Died = r.now
+			c.die()
 			r.replicas[seat] = r.place(seat, r.stored)
 		case c.server.state == draining && c.running():
 			r.replicas[seat] = r.place(seat, c.unload())

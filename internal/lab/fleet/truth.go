@@ -38,6 +38,9 @@ type run struct {
 	Closed  time.Time `json:"closed,omitzero"`
 	Died    time.Time `json:"died,omitzero"` // when the room saw that its server had
 	Chart   *chart    `json:"server"`
+
+	records      uint64      // that its log was given
+	savedAtDeath history.Pos // how far its log was acknowledged when it Died
 }
 
 // fault is what was planted in a room.
