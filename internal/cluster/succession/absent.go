@@ -42,7 +42,7 @@ func (r *Run) missesMember(logs []*Log) bool {
 // So the room stayed loaded, and the run's list hints at no more than that peer's does.
 func (r *Run) leftWhileLoading(member *Log, logs []*Log) bool {
 	return slices.ContainsFunc(member.Runs, func(next *Run) bool {
-		late := protocol.TimeOf(next.Epoch).Sub(time.UnixMicro(r.lastRecord()))
+		late := protocol.TimeOf(next.Epoch).Sub(time.UnixMicro(r.lastOpen()))
 		sawBoth := func(peer *Run) bool { return peer.Epoch < r.Epoch && peer.meets(next) }
 		return 0 < late && late <= protocol.MaxLag && slices.ContainsFunc(logs, func(l *Log) bool { return slices.ContainsFunc(l.Runs, sawBoth) })
 	})
@@ -54,12 +54,17 @@ func (r *Run) meets(other *Run) bool {
 	return protocol.TimeOf(r.Epoch).UnixMicro() <= other.lastUse() && protocol.TimeOf(other.Epoch).UnixMicro() <= r.lastUse()
 }
 
-// lastUse is a little after the run's last record, in Unix microseconds by the nodes' clocks.
+// lastUse is a little after lastOpen, in Unix microseconds by the nodes' clocks.
 func (r *Run) lastUse() int64 {
 	if r.written() {
 		return math.MaxInt64
 	}
-	return r.lastRecord() + clockSlack.Microseconds()
+	return r.lastOpen() + clockSlack.Microseconds()
+}
+
+// lastOpen is when a run was closed, if its recorder has said, or else lastRecord.
+func (r *Run) lastOpen() int64 {
+	return max(r.lastRecord(), protocol.TimeOf(r.Began).Add(r.OpenFor()).UnixMicro())
 }
 
 // lastRecord is when a run was given its last record, or else opened, in Unix microseconds.

@@ -19,7 +19,11 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	if t.life > 0 { // the nodes may have lost all that they had of the run
 		c.Session, c.Adopted, c.Began, c.End = r.session, uint64(t.life), w.opening, max(c.End, w.end)
 	}
-	if len(n.members) > 0 && (t.roster > w.told.roster || t.life > w.told.life) {
+	switch {
+	case len(n.members) == 0:
+	case c.Closed && n.openFor > 0:
+		c.Members, c.Revised = n.members, protocol.ClosingRevision(n.openFor)
+	case t.roster > w.told.roster || t.life > w.told.life:
 		c.Members, c.Revised = n.members, uint64(n.roster)
 	}
 	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)

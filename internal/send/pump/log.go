@@ -60,6 +60,7 @@ type intake struct {
 	first     history.Pos   // the position of the first record, if the host gave one
 	last      uint64        // the highest number accepted, whether its record was kept or lost
 	given     time.Duration // when the host gave it its last counted record, after writer.began
+	openFor   time.Duration // likewise when it closed it, or zero
 	counted   bool          // numbers count this run's records; otherwise they are positions
 	ending    ending
 	concludes bool   // the host says that the earlier runs are over too
@@ -292,6 +293,9 @@ func (l *Log) end(how ending) error {
 	}
 	l.err = ErrClosed
 	l.watch.stop()
+	if how == closed && !l.writer.began.IsZero() { // a dead recorder's log has no such time
+		l.openFor = time.Since(l.writer.began)
+	}
 	kept := how
 	if how != going && !l.writer.inherited && l.recorder.doubts.touches(l) { // the next recorder wouldn't know of the doubt
 		kept = stopped
