@@ -45,18 +45,31 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 
 // CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
 func (c *Client) CallRoll(ctx context.Context, room string) error {
+	waited := source.Waited(ctx)
 	defer source.Await(ctx, awaitedRoll)()
-	if source.Waited(ctx) < protocol.MaxLag {
+	if waited == 0 {
 		return c.callRoll(ctx, room)
 	}
+	rest, stop := context.WithTimeout(ctx, protocol.MaxLag+rollOvertime-waited)
+	defer stop()
+	if err := c.callRoll(rest, room); rest.Err() == nil {
+		return err
+	}
+	// The question has had its wait. A muster waits for nobody who is overdue, and errs only toward a refusal.
 	brief, cancel := context.WithTimeout(ctx, lastChance)
 	defer cancel()
-	err := c.callRoll(brief, room)
+	err := c.Muster(brief, room, source.Now)
+	if source.SilenceOf(err) == source.Unknown { // as with nodes that lack that call
+		err = c.callRoll(brief, room)
+	}
 	if err != nil && brief.Err() != nil {
 		return cmp.Or(ctx.Err(), source.ErrCutOff) // the worst that it could have found
 	}
 	return err
 }
+
+// rollOvertime lets a call at the very end of a question's wait give a frozen recorder its half second.
+const rollOvertime = 600 * time.Millisecond
 
 const awaitedRoll = "all recorders to answer a roll call, since one may hold a run of this room"
 

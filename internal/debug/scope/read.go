@@ -52,6 +52,9 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 			return outcome
 		case errors.Is(outcome, errNewRun):
 		case errors.Is(outcome, ErrPremature) && v.MayWait():
+			if pause == Poll { // the further tries are part of this wait
+				defer source.Await(ctx, "a replica that may be loading the room")()
+			}
 			if err := v.pause(ctx, pause); err != nil {
 				return err
 			}
@@ -74,7 +77,6 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 
 // pause gives what is on its way some time. No earlier roll call speaks for what it brings.
 func (v *View) pause(ctx context.Context, longest time.Duration) error {
-	defer source.Await(ctx, "a replica that may be loading the room")()
 	v.roll = rollCalls{}
 	return wait.For(ctx, min(longest, time.Until(v.graceEnds)))
 }

@@ -14,10 +14,12 @@ type waits struct {
 	tell   func(awaited string)
 	inVain sync.Map // as a set
 
-	mu    sync.Mutex
-	total time.Duration
-	told  map[string]bool
-	each  map[string]time.Duration
+	mu       sync.Mutex
+	total    time.Duration // before since
+	since    time.Time     // when underWay last changed
+	underWay int           // waits may overlap, and then count once
+	told     map[string]bool
+	each     map[string]time.Duration
 }
 
 type waitsKey struct{}
@@ -36,8 +38,26 @@ func Waited(ctx context.Context) time.Duration {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.count(0)
 	return w.total
 }
+
+// count brings the total up to date, and adds to the waits that are under way. It needs w.mu.
+func (w *waits) count(begun int) {
+	now := time.Now()
+	if w.underWay > 0 {
+		w.total += now.Sub(w.since)
+	}
+	w.since, w.underWay = now, w.underWay+begun
+}
+
+type leadKey struct{}
+
+// ForLead returns the context for the reads of a question that has been refused. They are worth only what is left of its wait.
+func ForLead(ctx context.Context) context.Context { return context.WithValue(ctx, leadKey{}, true) }
+
+// IsForLead reports whether a context comes from ForLead.
+func IsForLead(ctx context.Context) bool { return ctx.Value(leadKey{}) != nil }
 
 // NoteInVain has the question remember that it has waited for something, which must be comparable, to no avail.
 func NoteInVain(ctx context.Context, awaited any) {
@@ -64,12 +84,13 @@ func Await(ctx context.Context, awaited string) (done func()) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.count(1)
 	began, telling := time.Now(), time.AfterFunc(unremarkable-w.each[awaited], func() { w.tellOnce(awaited) })
 	return func() {
 		telling.Stop()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.total += time.Since(began)
+		w.count(-1)
 		w.each[awaited] += time.Since(began)
 	}
 }
