@@ -78,6 +78,8 @@ type finding struct {
 	verdict.Culprit
 	Room string      `json:"room"`
 	Pos  history.Pos `json:"pos"` // where a drift showed
+	// Builds hides the culprit's, which are by replica.
+	Builds []string `json:"builds"`
 }
 
 // listing is what `splits --json` prints.
