@@ -1,6 +1,9 @@
 package flow
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // What a recorder has under way at once. These bound its memory, and are how a
 // slow cluster pushes back: the rest waits in the spool.
@@ -13,12 +16,18 @@ const (
 	StreamBytes = 16 << 20
 	minRunBytes = 64 << 10 // so that logs whose nodes are down can't stop the others
 	maxRunBytes = 6 << 20  // even of the smallest records, fewer than pack.MaxRecords
+
+	// Batches and vouches queue behind the streams' runs, on the same connections. So while
+	// those take over slowRun, StreamBytes is halved for each, up to mostHalvings times.
+	slowRun      = 750 * time.Millisecond
+	mostHalvings = 4
 )
 
 // window counts what has left the spool and has no outcome yet. It changes with every run, and so needs no lock.
 type window struct {
 	batched, streamed atomic.Int64 // bytes
 	streams           atomic.Int64
+	halvings          atomic.Int64 // of StreamBytes
 }
 
 // Batched counts bytes that have joined a batch or, if negative, have their outcome.
@@ -54,8 +63,24 @@ func (f *Flow) EndStream() { f.window.streams.Add(-1) }
 // Streamed counts bytes that a stream has taken or, if negative, is done with.
 func (f *Flow) Streamed(bytes int) { f.window.streamed.Add(int64(bytes)) }
 
+// StreamSaved takes in how long a stream's run took to save. Streams give way only if there are batches to give way to.
+func (f *Flow) StreamSaved(took time.Duration, now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	halvings := f.window.halvings.Load()
+	switch alone := len(f.rounds.unsaved) == 0 && now.Sub(f.rounds.last) > maxHold; {
+	case alone:
+		halvings = 0
+	case took > slowRun:
+		halvings = min(halvings+1, mostHalvings)
+	case took < slowRun/2:
+		halvings = max(halvings-1, 0)
+	}
+	f.window.halvings.Store(halvings)
+}
+
 // StreamShare is how large the next run may be, of a stream that has begun.
 func (f *Flow) StreamShare() int {
-	even, free := StreamBytes/f.window.streams.Load(), StreamBytes-f.window.streamed.Load()
+	even, free := (StreamBytes>>f.window.halvings.Load())/f.window.streams.Load(), StreamBytes-f.window.streamed.Load()
 	return int(max(min(even, free, maxRunBytes), minRunBytes))
 }

@@ -117,9 +117,11 @@ func (s *stream) launch() {
 			return
 		}
 		var outcome uplink.Outcome
+		left := time.Now()
 		err := shipment.Save(s.ctx, func(outcomes []uplink.Outcome) { outcome = outcomes[0] })
 		f.err = cmp.Or(err, outcome.Err)
 		if f.err == nil {
+			s.flow.StreamSaved(time.Since(left), time.Now())
 			s.acknowledge(b.receiptFor(outcome))
 		}
 	})
