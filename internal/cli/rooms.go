@@ -24,34 +24,56 @@ func newRooms(app *App) *cobra.Command {
 is the length of the longest log. LIVE and SILENT count the open logs, by whether
 their recorders have been heard within 10 seconds. HISTORY is "whole", or else the
 reasons for which bisect would refuse; replicas has the ranges. An erased room is
-listed only if PREFIX is its whole name.`,
+listed only if PREFIX is its whole name.
+
+--sort adds a column, and puts the greatest first. RATE is the records a second
+of all the room's replicas together, over the last minute by the records' own
+times. BYTES is what one copy of the room takes on a node of the cluster.`,
 		Example: `  splitpoint rooms doc-
+  splitpoint rooms --sort rate | head
   splitpoint rooms --json | jq -r 'select(.whole | not) | .room'`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	from := addSourceFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each room")
+	sortBy := cmd.Flags().String("sort", "name", "the `ORDER`: name, bytes or rate")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		order, known := roomOrders[*sortBy]
+		if !known {
+			return usagef("--sort takes name, bytes or rate, not %q", *sortBy)
+		}
 		src, err := openSource(cmd.Context(), from)
 		if err != nil {
 			return err
 		}
 		defer src.Close()
 		bar := app.startProgress("listing")
-		rooms, err := listRooms(cmd.Context(), src, strings.Join(args, ""), bar)
+		rooms, err := listRooms(cmd.Context(), src, strings.Join(args, ""), order, bar)
 		if bar.Stop(); err != nil {
 			return err
 		}
-		rows := newRows(app.Stdout, *asJSON, "ROOM", "REPLICAS", "RECORDS", "LAST RECORD", "LIVE", "SILENT", "HISTORY")
-		for _, r := range rooms {
-			history := cmp.Or(strings.Join(r.Reasons, ", "), "whole")
-			if err := rows.add(r, render.Name(r.Room), len(r.Replicas), r.Records, clock(r.Time), r.Live, r.Silent, history); err != nil {
-				return err
-			}
-		}
-		return rows.flush()
+		return app.printRooms(rooms, order, *asJSON)
 	}
 	return cmd
+}
+
+func (app *App) printRooms(rooms []roomRow, order *roomOrder, asJSON bool) error {
+	headings := []string{"ROOM", "REPLICAS", "RECORDS", "LAST RECORD", "LIVE", "SILENT", "HISTORY"}
+	if order != nil {
+		headings = slices.Insert(headings, 1, order.heading)
+		slices.SortStableFunc(rooms, func(x, y roomRow) int { return cmp.Compare(order.key(&y), order.key(&x)) })
+	}
+	rows := newRows(app.Stdout, asJSON, headings...)
+	for _, r := range rooms {
+		cells := []any{render.Name(r.Room), len(r.Replicas), r.Records, clock(r.Time), r.Live, r.Silent, cmp.Or(strings.Join(r.Reasons, ", "), "whole")}
+		if order != nil {
+			cells = slices.Insert(cells, 1, any(order.cell(&r)))
+		}
+		if err := rows.add(r, cells...); err != nil {
+			return err
+		}
+	}
+	return rows.flush()
 }
 
 type roomRow struct {
@@ -63,9 +85,12 @@ type roomRow struct {
 	Silent   int         `json:"silent"`
 	Whole    bool        `json:"whole"`
 	Reasons  []string    `json:"reasons,omitempty"`
+	// These are given only to sort by, and only where the room can be read.
+	Bytes *float64 `json:"bytes,omitempty"`
+	Rate  *float64 `json:"rate,omitempty"`
 }
 
-func listRooms(ctx context.Context, src source.Source, prefix string, bar *progress) ([]roomRow, error) {
+func listRooms(ctx context.Context, src source.Source, prefix string, order *roomOrder, bar *progress) ([]roomRow, error) {
 	var rooms []roomRow
 	for name, err := range src.Rooms(ctx) {
 		if err != nil {
@@ -85,12 +110,12 @@ func listRooms(ctx context.Context, src source.Source, prefix string, bar *progr
 	heads.SetLimit(64)
 	for i := range rooms {
 		bar.Update(int64(i), int64(len(rooms)))
-		heads.Go(func() error { return rooms[i].fill(ctx, src) })
+		heads.Go(func() error { return rooms[i].fill(ctx, src, order) })
 	}
 	return rooms, heads.Wait()
 }
 
-func (r *roomRow) fill(ctx context.Context, src source.Source) error {
+func (r *roomRow) fill(ctx context.Context, src source.Source, order *roomOrder) error {
 	head, err := src.Head(ctx, r.Room)
 	switch {
 	case errors.Is(err, source.ErrUnavailable):
@@ -119,5 +144,8 @@ func (r *roomRow) fill(ctx context.Context, src source.Source) error {
 	}
 	slices.Sort(r.Reasons)
 	r.Reasons, r.Whole = slices.Compact(r.Reasons), len(r.Reasons) == 0
-	return nil
+	if order == nil || len(head.Logs) == 0 {
+		return nil
+	}
+	return order.fill(ctx, src, r, head)
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
@@ -13,10 +12,6 @@ import (
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
 )
-
-// briskWhileFollowing lets sweepers give way last. They take under a tenth of
-// what their records cost to capture, and have a deadline of their own.
-const briskWhileFollowing = 2 * time.Second
 
 // Changed returns a page of the rooms that have changed since a cursor.
 func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
@@ -30,7 +25,7 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 	if err := calls.CheckBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err
 	}
-	return n.following.Do(ctx, func() error {
+	return n.readers.Following.Do(ctx, func() error {
 		var memory store.RoomMemory
 		for i := 0; i < len(requests) && len(reply.Body) < calls.ReplyBytes && ctx.Err() == nil; i++ {
 			reply.Room()

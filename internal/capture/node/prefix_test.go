@@ -33,6 +33,8 @@ func requestsAbout(room string) map[wire.Method][]byte {
 		protocol.Compare.Method:       protocol.CompareRequest{Log: log, From: 1},
 		protocol.Head.Method:          protocol.HeadRequest{Rooms: []string{"b/ours", room}},
 		protocol.Read.Method:          parts,
+		protocol.ReadBulk.Method:      parts,
+		protocol.Size.Method:          room,
 		protocol.Checkpoint.Method:    parts,
 		protocol.Seek.Method:          protocol.SeekRequest{Parts: parts},
 		protocol.Follow:               []protocol.FollowRequest{{Room: room}},

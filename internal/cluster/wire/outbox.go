@@ -32,8 +32,7 @@ type outbox struct {
 }
 
 type longReply struct {
-	call       uint32
-	route      *route
+	to         *Request
 	body, rest []byte
 }
 
@@ -58,15 +57,15 @@ func (o *outbox) add(kind frameKind, code uint8, call uint32, body []byte) {
 }
 
 // addReply keeps body if it is long.
-func (o *outbox) addReply(call uint32, body []byte, from *route) {
+func (o *outbox) addReply(to *Request, body []byte) {
 	if len(body) <= partLen {
-		o.add(frameReply, 0, call, body)
-		from.sent(body)
+		o.add(frameReply, 0, to.call, body)
+		to.finish(body)
 		return
 	}
-	o.add(frameLongReply, 0, call, binary.BigEndian.AppendUint32(nil, uint32(len(body))))
+	o.add(frameLongReply, 0, to.call, binary.BigEndian.AppendUint32(nil, uint32(len(body))))
 	o.mu.Lock()
-	o.long = append(o.long, longReply{call, from, body, body})
+	o.long = append(o.long, longReply{to, body, body})
 	o.queued += len(body)
 	o.mu.Unlock()
 	signal(o.ready)
@@ -76,7 +75,7 @@ func (o *outbox) addReply(call uint32, body []byte, from *route) {
 func (o *outbox) abandon(call uint32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if i := slices.IndexFunc(o.long, func(r longReply) bool { return r.call == call }); i >= 0 {
+	if i := slices.IndexFunc(o.long, func(r longReply) bool { return r.to.call == call }); i >= 0 {
 		o.queued -= len(o.long[i].rest)
 		o.long = slices.Delete(o.long, i, i+1)
 	}
@@ -93,12 +92,12 @@ func (o *outbox) take(spare []byte) []byte {
 		r := o.long[0]
 		o.long = slices.Delete(o.long, 0, 1)
 		n := min(partLen, len(r.rest))
-		out = appendFrame(out, framePart, 0, r.call, r.rest[:n])
+		out = appendFrame(out, framePart, 0, r.to.call, r.rest[:n])
 		o.queued -= n
 		if r.rest = r.rest[n:]; len(r.rest) > 0 {
 			o.long = append(o.long, r)
 		} else {
-			r.route.sent(r.body)
+			r.to.finish(r.body)
 		}
 	}
 	if len(o.long) > 0 {

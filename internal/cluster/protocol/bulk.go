@@ -1,0 +1,17 @@
+package protocol
+
+import (
+	"example.com/splitpoint/internal/base/trail"
+	"example.com/splitpoint/internal/cluster"
+)
+
+// BulkLevel is the level from which every node knows ReadBulk and Size.
+const BulkLevel cluster.Level = 1
+
+// The reads that a node answers only when questions and capture leave it time.
+var (
+	// ReadBulk is Read with shorter replies, so that a dropped connection loses little.
+	ReadBulk = method[[]Part, ReadReply](30, "read in bulk", readers, maxBatchBytes).About(trail.Read, roomsOfParts)
+	// Size asks how many bytes a room's records take on the node.
+	Size = method[string, int64](31, "size", readers, 0).About(Unlogged, func(room string) []string { return []string{room} })
+)
