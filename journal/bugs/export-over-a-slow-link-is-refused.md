@@ -1,6 +1,6 @@
 # An export over a slow link stalls, or is refused
 
-Status: open
+Status: fixed
 
 **Found by** a model tester of a fleet.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A read asks the next holder while the first one's reply is still arriving. Three copies then share the link, and all pass the call's 30 s.
 
-**Test.** None.
+**Rule.** [Nodes race only for a reply's first byte](../an-incident-spares-the-service.md#a-thin-link), and a call lasts while its bytes come.
+
+**Tests.** `TestAThinLinkCarriesEachRecordOnce`, `TestAnExportGoesOnAfterItsConnectionsDrop`.
