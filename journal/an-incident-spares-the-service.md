@@ -32,7 +32,7 @@ A read asked a second node after 10 ms, which is before a first can have read 8 
 
 The nodes race only for a reply's first byte. The losers are cancelled, and asked again if the winner brings nothing for a second. The 30 s count from the last byte. A longer wait before the second call would have done for exports, but would cost every question that wait on a paused node. The price is a second where a node pauses in the middle of a long reply.
 
-An export reads in replies of 2 MB, and repeats a read for two minutes while the nodes are out of reach.
+An export reads in replies of 2 MB, and repeats a read for two minutes while the nodes are out of reach. It keeps to one node, since nodes may cut their blocks differently: before that, about one test run in 35 fetched 11 MB for 6.
 
 | Export | Before | After |
 | --- | --- | --- |

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -18,6 +20,28 @@ func (c *Client) readMethod(ctx context.Context) protocol.Method[[]protocol.Part
 		return protocol.ReadBulk
 	}
 	return protocol.Read
+}
+
+// bulkServer is the node that answered the last bulk read. Nodes may cut their blocks at
+// different places, so a copy that went on at another could fetch most of a block again.
+type bulkServer struct{ name atomic.Pointer[string] }
+
+func (b *bulkServer) note(ctx context.Context, node string) {
+	if source.IsBulk(ctx) {
+		b.name.Store(&node)
+	}
+}
+
+func (b *bulkServer) forget() { b.name.Store(nil) }
+
+// putFirst makes it the first holder, also if the view was taken without its answer.
+func (b *bulkServer) putFirst(ctx context.Context, holders, others []string) (_, _ []string) {
+	last := b.name.Load()
+	if last == nil || !source.IsBulk(ctx) || !slices.Contains(slices.Concat(holders, others), *last) {
+		return holders, others
+	}
+	isLast := func(node string) bool { return node == *last }
+	return slices.Insert(slices.DeleteFunc(holders, isLast), 0, *last), slices.DeleteFunc(others, isLast)
 }
 
 // outlastOutage repeats a bulk read while its nodes are out of reach. Any other is tried once.

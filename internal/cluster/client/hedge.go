@@ -73,8 +73,10 @@ type attempt[T any] struct {
 	node     string
 	began    time.Time
 	cancel   context.CancelFunc
-	replying atomic.Bool // its long reply has begun
-	result   result[T]   // once it has ended
+	lull     time.Duration // after which its reply counts as stalled
+	stalled  bool          // it has, and another node was asked
+	replying atomic.Bool   // its long reply has begun
+	result   result[T]     // once it has ended
 }
 
 // askNext asks another node, if one is left, and returns how soon to look again.
@@ -82,8 +84,11 @@ func (r *race[T]) askNext(ctx context.Context) time.Duration {
 	if len(r.unasked) == 0 {
 		return longestLull
 	}
+	for _, earlier := range r.running {
+		earlier.stalled = earlier.replying.Load()
+	}
 	own, cancel := context.WithCancel(ctx)
-	a := &attempt[T]{node: r.unasked[0], began: time.Now(), cancel: cancel}
+	a := &attempt[T]{node: r.unasked[0], began: time.Now(), lull: longestLull, cancel: cancel}
 	r.unasked, r.running = r.unasked[1:], append(r.running, a)
 	own = wire.OnLongReply(own, func() {
 		a.replying.Store(true)
@@ -105,7 +110,7 @@ func (r *race[T]) askNext(ctx context.Context) time.Duration {
 // streams reports whether an attempt's reply is arriving, or is likely to be queued behind one that is.
 func (r *race[T]) streams(a *attempt[T]) bool {
 	lull, unfinished := r.client.wire.Peer(a.node).Streaming()
-	return lull < longestLull && (a.replying.Load() || unfinished)
+	return lull < a.lull && (a.replying.Load() || unfinished)
 }
 
 // narrow leaves the link to the oldest attempt whose reply is arriving. The others' nodes may be
@@ -114,6 +119,9 @@ func (r *race[T]) narrow() {
 	leader := slices.IndexFunc(r.running, func(a *attempt[T]) bool { return a.replying.Load() && r.streams(a) })
 	if leader < 0 {
 		return
+	}
+	if a := r.running[leader]; a.stalled { // it has gone on, and a poor link mustn't be crowded again and again
+		a.stalled, a.lull = false, 2*a.lull
 	}
 	var kept []*attempt[T]
 	var again []string
