@@ -16,9 +16,13 @@ func (stored *Stored) Redact(r judge.Redactor) {
 	for i := range stored.Lanes {
 		l := &stored.Lanes[i]
 		lastMatch := l.Lineage.At
-		for _, step := range slices.Backward(l.Steps) {
+		for j, step := range slices.Backward(l.Steps) {
 			lastMatch = step.place()
 			r.Uses(step.Uses, step.place())
+			if step.Record != nil && r.Expired(step.place()) {
+				l.Steps[j].Record = nil
+				r.Dropped()
+			}
 		}
 		l.Lineage.Held = renamed(r, l.Lineage.Held, func(v lineage.Value) history.Place { return v.At })
 		l.Progress.Watched = renamed(r, l.Progress.Watched, func(watched) history.Place { return history.Place{} })
@@ -40,9 +44,13 @@ func renamed[V any](r judge.Redactor, byKey map[string]V, givenAt func(V) histor
 }
 
 // HoldsExpiredRecords reports whether thinning has left expired records, or values made from them, which the pass can't do without.
+// It can do without that of a sound step in the cut. A hot key's stretch begins with one, and may never close.
 func (stored *Stored) HoldsExpiredRecords(expired func(history.Place) bool) bool {
 	isOne := func(step storedStep) bool {
-		return step.Kind == judge.Applied && step.Thinned != nil && expired(step.place())
+		if step.Kind != judge.Applied || step.Thinned == nil || !expired(step.place()) {
+			return false
+		}
+		return !step.Sound || step.Thinned.Value != nil
 	}
 	return slices.ContainsFunc(stored.Lanes, func(l storedLane) bool { return slices.ContainsFunc(l.Steps, isOne) })
 }
