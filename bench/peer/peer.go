@@ -30,10 +30,11 @@ type settings struct {
 // peer is a JetStream cluster as a bench.Target.
 type peer struct {
 	settings
-	servers []string
-	run     string // sets this process's messages apart from other shards' and earlier runs'
-	encoder *zstd.Encoder
-	senders []*sender
+	servers  []string
+	run      string // sets this process's messages apart from other shards' and earlier runs'
+	encoder  *zstd.Encoder
+	senders  []*sender
+	retained int64 // what stopExpiry gave
 }
 
 // openPeer creates the streams, and waits until the servers have elected their leaders.

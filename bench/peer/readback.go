@@ -88,8 +88,8 @@ func (p *peer) readAll(ctx context.Context) (map[bench.LogName]*bench.Tally, err
 // stopExpiry returns the stamp from which on every message is still there. A
 // message is stored after it is stamped, so this compares no two machines' clocks.
 func (p *peer) stopExpiry(ctx context.Context, js jetstream.JetStream) (retained int64, err error) {
-	if p.retention == 0 {
-		return 0, nil
+	if p.retention == 0 || p.retained != 0 { // a later stamp would excuse messages that are still there
+		return p.retained, nil
 	}
 	for stream := range p.streams {
 		config := p.streamConfig(stream)
@@ -99,7 +99,8 @@ func (p *peer) stopExpiry(ctx context.Context, js jetstream.JetStream) (retained
 		}
 	}
 	const lag = 2 * time.Second // until a leader has acted on that
-	return time.Now().Add(lag - p.retention).UnixMilli(), nil
+	p.retained = time.Now().Add(lag - p.retention).UnixMilli()
+	return p.retained, nil
 }
 
 // firstStampedFrom returns the serial from which on no message has an earlier stamp than the one given.

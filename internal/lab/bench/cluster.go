@@ -111,20 +111,39 @@ func (c *Cluster) ReadBack(ctx context.Context, rooms []string) (map[LogName]*Ta
 	return tallies, group.Wait()
 }
 
-// readRetained starts again if the oldest records expire while it reads.
+// readRetained starts again if the edge of retention moves while it reads.
 func (c *Cluster) readRetained(ctx context.Context, room string) (map[string]*logReader, error) {
+	head, err := c.Source.Head(ctx, room)
+	if errors.Is(err, source.ErrNoRoom) {
+		return nil, nil // right for a room that had no event
+	} else if err != nil {
+		return nil, err
+	}
 	for {
-		logs, err := c.readRoom(ctx, room)
+		logs, err := c.readRoom(ctx, room, head)
 		var failed *source.MissingError
-		if !errors.As(err, &failed) || !c.hasExpired(ctx, room, failed.Missing[0].Range) {
+		if !errors.As(err, &failed) {
 			return logs, err
 		}
+		next, headErr := c.Source.Head(ctx, room)
+		if headErr != nil || !retentionExplains(failed.Missing[0], head, next) {
+			return nil, errors.Join(err, headErr)
+		}
+		head = next
 	}
 }
 
-func (c *Cluster) hasExpired(ctx context.Context, room string, r source.Range) bool {
-	head, err := c.Source.Head(ctx, room)
-	return err == nil && slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Replica == r.Replica && log.Expired >= r.From })
+// retentionExplains reports whether the heads before and after a read account for what it lacked.
+func retentionExplains(lacked source.Missing, before, after source.Head) bool {
+	edge := func(head source.Head) history.Pos {
+		if i := slices.IndexFunc(head.Logs, func(log source.Log) bool { return log.Replica == lacked.Replica }); i >= 0 {
+			return head.Logs[i].Expired
+		}
+		return 0
+	}
+	// A node that was down has kept what the others have expired, so the edge goes back when it returns.
+	wentBack := lacked.Reason == source.Expired && edge(after) < edge(before)
+	return wentBack || edge(after) >= lacked.From
 }
 
 // logReader tallies a log from spans that may overlap.
@@ -134,14 +153,8 @@ type logReader struct {
 }
 
 // readRoom reads the same positions of all the replicas together, since they share blocks.
-func (c *Cluster) readRoom(ctx context.Context, room string) (map[string]*logReader, error) {
+func (c *Cluster) readRoom(ctx context.Context, room string, head source.Head) (map[string]*logReader, error) {
 	const page = 16 << 10
-	head, err := c.Source.Head(ctx, room)
-	if errors.Is(err, source.ErrNoRoom) {
-		return nil, nil // right for a room that had no event
-	} else if err != nil {
-		return nil, err
-	}
 	logs := map[string]*logReader{}
 	for _, log := range head.Logs {
 		logs[log.Replica] = &logReader{Tally: Tally{Expired: log.Expired}, next: log.Expired + 1, end: log.End}
