@@ -133,6 +133,17 @@ func TestAHotKeyKeepsItsMarksThroughoutExpiry(t *testing.T) {
 	})
 }
 
+func TestOpenBugAStretchThatOutlastsRetentionIsSweptAgainAndAgain(t *testing.T) {
+	expect.OpenBug(t, "stretch-that-outlasts-retention-is-swept-again")
+	all := newTally(t)
+	for name, shape := range map[string]func(*plan){
+		"batches": func(p *plan) { p.Keys, p.Batches, p.Replicas = 30, 0.2, 4 },
+		"repeats": func(p *plan) { p.Keys, p.Batches, p.Replicas, p.Repeats = 5, 0, 3, 0.03 },
+	} {
+		all.eachSeed(t, name, func(seed uint64) *failure { return examineBusyMarks(t.Context(), seed, shape) })
+	}
+}
+
 // examineBusyMarks demands that a sweeper never starts again from the edge of retention, and that queries use its work.
 func examineBusyMarks(ctx context.Context, seed uint64, shape func(*plan)) *failure {
 	const rounds, kept = 10, 4
