@@ -9,6 +9,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 - In `bench room big --events 2000000 --seed 5`, `bisect big --since b:1242621 --until b:1381340` names c's skip of a:2, where the benchmark expects a later drift. cfadaba names the same.
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - Two testers' random rooms with late parents, resyncs and rollbacks gave many skips that their models hadn't planted, on d583ae0 too. Some are the models' own mistakes, and the rest weren't read.
+- `TestRoomsThatAreSweptAsTheyExpire/many_faults`, seed 105: a drift that has healed is named with `healed` unknown.
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
 - The sweeper doesn't list the difference that `checkListings` refuses. Nor did it list a drift that a check showed after expiry, in rooms that began late.
@@ -24,7 +25,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 
 ## Logs and nodes
 
-- Once, on a starved machine, in `bench load --rate 1250000 --scale 0.02 --ahead 5s --fault kill --retention 25s --duration 40s`: just after the node came back, a read failed as `expired`, and the next head didn't bear that out. Three more runs didn't show it. By reading, the read may have missed that node, which keeps its records longer, and the head heard it.
+- `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
 - By reading: `findSilent` doesn't know of a disk that hangs.
 - After all nodes were restored from a backup, `bisect` once agreed over a lost split, while a recorder that had started since was paused. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` shows the limit behind it. The paused recorder wasn't played again.

@@ -49,9 +49,17 @@ The campaign's rooms were grown and expired in rounds under two sweepers, one wi
 
 A room's comparison ended at its first difference. Two of the five answers named the same culprit on one replica more or fewer. Two went from `unflushed` to `expired`, and one from `unflushed` to `agree`, which is what `--exhaustive` says there.
 
-The listings differ because redaction loads the pass's state again, which drops the sweeper's cached records of events that wait for a match. If one has expired and is needed, the marks are discarded, as after any restart of a sweeper. With the same reload on the other side, no listing of the first seeds differed, and of the five answers only one list of positions, which wasn't traced. Thinned steps hold whole records, so a room's marks are also discarded if those expire while they wait.
+The listings differ because redaction loads the pass's state again, which drops the sweeper's cached records of events that wait for a match. If one has expired and is needed, the marks are discarded, as after any restart of a sweeper. With the same reload on the other side, no listing of the first seeds differed, and of the five answers only one list of positions. Both lists are true, and the redacted side's has a third replica. Thinned steps hold whole records, so a room's marks are also discarded if one that is needed expires while it waits.
 
 The comparison found an older leak too. A snapshot that was written and deleted in one batch stayed on the nodes for good, since both had one version.
+
+### Against real states
+
+A model that wrote none of this put answers and listings to the judge of real states, in `TestRoomsThatAreSweptAsTheyExpire`. It asks from a room's last arrival on, before and after each sweep. Seeds 1 to 6 and 100 to 106 gave 832 rooms, no wrong answer or listing, and one needless doubt of healing.
+
+The judge lacked two things. It ignored expiry under a page, and so called seven answers wrong that left out an expired fault. It is now told. And it called four refusals needless where `--since` reached into another replica's expired records. The test accepts one only if each range that it names holds an event that was asked about.
+
+A healthy room with one hot key lost its marks in 8 seeds of 8, because thinning keeps a stretch's first record for good. That record is now dropped if its step is sound, and none of the 8 loses them. [Other busy rooms still do](bugs/stretch-that-outlasts-retention-is-swept-again.md). Keeping the sweeper's cached records wasn't built: queries lack them, and so couldn't use those marks.
 
 ## On a cluster
 
