@@ -306,6 +306,32 @@ Only read, with nothing found: the backup rule of a cluster of two, and the repe
 
 One suspicion proved wrong: that a cfadaba recorder's close, or a tail that it inherits, may count as saved in one zone after `admin upgrade`. That recorder counts copies only for packs. A close is a `Declare` and a tail comes from an `Open`, and the node that coordinates either [counts zones](zones.md#the-rule), whoever calls. `TestAnOldRecorderClosesNoLogInOneZoneAlone` shows the first with cfadaba's own program. The second rests on reading its source, and on `TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold`, which tests the coordinator's side.
 
+## After the recorder's restructuring, and with healing
+
+A model that wrote neither checked the five promises, the 30 s within which a split is listed, and these from the manual:
+
+- The others take over a silent node's rooms, and a second node may then fail. One that returns gets them back.
+- An emptied node refills before it answers, and the map can change meanwhile.
+
+Both runs had `--small --replicas 3,4,5 --rate 3000 --rooms 500 --senders 8`, on 32 shared cores whose load average reached 450. Each ran once.
+
+| Run | Lines | Verdicts | Reads | The load's records read back | Broken |
+| --- | --- | --- | --- | --- | --- |
+| `namespaces.sh` on 7afb8ff1, with 360 s of load | 923,867 | 816 | 2,465 | 1,113,460 | 0 |
+| Six nodes in three zones, just after 53840837, with `--heal-after 10s` and `--cut-off 0` | 430,771 | 723 | 1,425 | 769,641 | 0 |
+
+In the second, a node was paused, cut off from its peers, or lost, each time until it was healed. After the pause and the loss a node of another zone was killed, which didn't count as an outage. It ended by reading everything back with two disks gone.
+
+The earlier failures of `namespaces.sh` were at 20,000 records a second or more, so this doesn't show that they are gone. Refills took seconds, and no vote needed the emptied node.
+
+| Changed checker of `bench load` | Is it as strict? |
+| --- | --- |
+| A read may stop short | On records, yes: every count and digest is still compared. It doesn't check that a short read had reached `ReadBytes`. |
+| The peer is read up to a marker, and again after an election | The marker is stricter. The retry was **not** as strict: under retention, each one took a later edge and excused more messages. The edge is now taken once. |
+| A surge lengthens the wait for an acknowledgement | Yes. It is only when to give up, and other runs keep their two minutes. |
+
+One read-back had failed just after a node's return, on an `expired` that the next head didn't confirm. A node that was down keeps what the others expire, and `TestTheEdgeOfRetentionGoesBackWhenANodeReturns` gives that very sequence. The checker had assumed that the edge only advances. It now also starts again if the next head's edge lies before the last one's, and then compares more records.
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.
