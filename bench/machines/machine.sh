@@ -8,8 +8,10 @@
 #
 #   start         starts the node or the sweeper, unless it has been started before
 #   fill          records the big room, if the plan has one, until the sweepers have caught up
-#   offer         offers the load, loses a node, asks and reads back
-#   wait SECONDS  waits for fill or offer, which run in the background; exits 3 if they still run
+#   offer [SETTING=VALUE]...
+#                 offers the load, loses a node, asks and reads back. It can be repeated, as with
+#                 another rate, and then replaces its results. A node that was lost stays so.
+#   wait SECONDS  waits for fill or offer, which run in the background; exits 1 if that failed, 3 if it still runs
 #   stop          ends all that this script has started
 set -euo pipefail
 dir=$(realpath "${1:?give the plan}") index=${2:?give the index} role=${3:?give the role}
@@ -18,10 +20,13 @@ declare -A plan first
 declare -a roles
 # shellcheck source=/dev/null
 source "$dir/settings"
-if [[ ${roles[index]:-} != "$role" ]]; then
-	echo "the plan gives machine $index the role \"${roles[index]:-}\", not \"$role\"" >&2
+
+refuse() {
+	echo "$1" >&2
 	exit 2
-fi
+}
+
+[[ ${roles[index]:-} == "$role" ]] || refuse "the plan gives machine $index the role \"${roles[index]:-}\", not \"$role\""
 splitpoint=$dir/splitpoint
 cluster=(--cluster "$dir/cluster/cluster.json")
 shard=$((index - first[$role]))
@@ -70,12 +75,14 @@ fill() {
 	echo "swept after $SECONDS s"
 }
 
-# lose_node WHEN ends the last node and its machine's part of the run, if the plan has that happen now.
+# lose_node WHEN loses the last node, if the plan has that happen now. Its machine's part is then over.
 lose_node() {
-	[[ $1 == "${plan[loss]}" ]] && ((index == plan[nodes] - 1)) || return 0
-	kill -s "${plan[signal]}" "$(<"$work/node-$index/pid")"
-	echo "node-$index got SIG${plan[signal]}"
-	exit
+	[[ ! -e $work/lost ]] || exit 0
+	if [[ $1 == "${plan[loss]}" ]] && ((index == plan[nodes] - 1)); then
+		kill -s "${plan[signal]}" "$(<"$work/node-$index/pid")"
+		echo "node-$index got SIG${plan[signal]}" | tee "$work/lost"
+		exit 0
+	fi
 }
 
 watch_half() { "$splitpoint" bench watch "$work" --duration "$((plan[duration] / 2))s" --json >"$results/$1.json"; }
@@ -90,20 +97,18 @@ offer_node() {
 
 offer_sweeper() { offer_node; }
 
+# A miss fails the run, but only after the room has been read back.
 offer_room() {
+	local end=$((plan[warm_up] + plan[duration])) failure=
 	sleep $((plan[warm_up] + plan[duration] / 10))
-	"$splitpoint" bench verdicts "${cluster[@]}" --truth "$work/big.json" --seed "${plan[seed]}" \
-		--kinds ranges,hash-recent --reducers go --queries "${plan[queries]}" >"$results/verdicts.txt"
-	if ((SECONDS > plan[warm_up] + plan[duration])); then
-		echo "the last questions came after the load had ended, up to $SECONDS s from its start"
-		return 1
-	fi
-	if ! running big; then
-		echo "the big room is no longer live"
-		return 1
-	fi
-	sleep $((plan[warm_up] + plan[duration] + 45 - SECONDS)) # until the fleet's last incidents are over
-	"$splitpoint" verify big "${cluster[@]}" >"$results/verify.txt"
+	"$splitpoint" bench verdicts "${cluster[@]}" --truth "$work/big.json" --seed "${plan[seed]}" --kinds ranges,hash-recent \
+		--reducers go --queries "${plan[queries]}" >"$results/verdicts.txt" || failure+="Questions were missed. "
+	((SECONDS <= end)) || failure+="The questions outlasted the load by $((SECONDS - end)) s. "
+	running big || failure+="The room is no longer live. "
+	while ((SECONDS < end + 45)); do sleep 1; done # until the fleet's last incidents are over
+	"$splitpoint" verify big "${cluster[@]}" >"$results/verify.txt" || failure+="The room doesn't read back."
+	echo "$failure"
+	[[ -z $failure ]]
 }
 
 offer_fleet() {
@@ -124,7 +129,19 @@ offer_load() {
 	((shard > 0)) || "$splitpoint" splits "${cluster[@]}" --json >"$results/splits.json"
 }
 
-# await SECONDS prints the last line of fill and of offer, and exits as the later of them did.
+begin_offer() {
+	local setting
+	if running offer; then refuse "the last offer still runs"; fi
+	for setting; do
+		[[ -n ${plan[${setting%%=*}]:-} ]] || refuse "the plan has no setting ${setting%%=*}"
+		plan[${setting%%=*}]=${setting#*=}
+	done
+	rm -f "$work/offer.group" "$results"/{offer.exit,{load,fleet,splits,first-half,second-half}.json,{verdicts,verify}.txt}
+	echo "{\"Index\": $index, \"Role\": \"$role\", \"Of\": ${#roles[@]}}" >"$results/machine.json"
+	background offer "offer_$role"
+}
+
+# await SECONDS prints the last line of fill and of offer, and fails if the later of them did.
 await() {
 	local name code=0
 	for name in fill offer; do
@@ -134,7 +151,7 @@ await() {
 		if running $name; then exit 3; fi
 		code=$(<"$results/$name.exit")
 	done
-	exit "$code"
+	((code == 0))
 }
 
 case $step/$role in
@@ -148,10 +165,7 @@ fill/room)
 	background fill fill
 	;;
 start/* | fill/*) ;;
-offer/*)
-	echo "{\"Index\": $index, \"Role\": \"$role\", \"Of\": ${#roles[@]}}" >"$results/machine.json"
-	background offer "offer_$role"
-	;;
+offer/*) begin_offer "${@:7}" ;;
 wait/*) await "${7:?give the seconds to wait}" ;;
 stop/*)
 	for name in offer fill big sweeper node; do
@@ -161,8 +175,5 @@ stop/*)
 		fi
 	done
 	;;
-*)
-	echo "there is no step \"$step\"" >&2
-	exit 2
-	;;
+*) refuse "there is no step \"$step\"" ;;
 esac

@@ -35,7 +35,10 @@ main)
 	setting rooms 1 # machines, as are sweepers, fleets and loads
 	setting sweepers 4
 	setting fleets 16
-	setting loads 0
+	setting loads 0 # with some, and a lower fleet_rate, most of the traffic has small payloads
+	setting load_rate 1200000
+	setting load_rooms 54000
+	setting load_servers 280
 	setting events 400000000
 	setting queries 200
 	setting fleet_rate 1250000

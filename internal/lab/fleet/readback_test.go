@@ -5,7 +5,6 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/lab/bench"
 )
 
 func TestALogMayLackOnlyWhatALostSpoolHadNotSaved(t *testing.T) {
@@ -15,11 +14,11 @@ func TestALogMayLackOnlyWhatALostSpoolHadNotSaved(t *testing.T) {
 	restarted.begin(sickness{Ailment: isKilled, Flushed: then, Began: then, Ended: then})
 	room := &truth{Room: "r", Runs: []*run{
 		{Replica: "a", Opened: then, Chart: restarted, records: 10, savedAtDeath: 8},
-		{Replica: "a", Opened: then, Chart: lost, records: 10, savedAtDeath: 17},
+		{Replica: "a", Opened: then, Chart: lost, records: 10, savedAtDeath: 18}, // seven records, after a gap
 		{Replica: "a", Opened: then, Chart: new(chart), records: 10},
 	}}
 	for length, sound := range map[uint64]bool{26: false, 27: true, 30: true, 31: false} {
-		figures := Figures{ReadBack: room.compare(map[bench.LogName]*bench.Tally{{Room: "r", Replica: "a"}: {Records: length}})}
+		figures := Figures{ReadBack: room.compare(map[string]uint64{"a": length})}
 		if err := figures.Err(); (err == nil) != sound {
 			t.Errorf("with %d records: %v", length, err)
 		}
