@@ -51,7 +51,7 @@ func (f *findings) masked(found *finding, s sighting) bool {
 		return true
 	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident):
 		return true
-	case s.Kind == judge.Drift && slices.ContainsFunc(s.incident.Sides[:], f.hashMayMissADrift):
+	case s.Kind == judge.Drift && !f.lastsInAKey(s) && slices.ContainsFunc(s.incident.Sides[:], f.hashMayMissADrift):
 		return true
 	}
 	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
@@ -283,9 +283,9 @@ func (f *findings) leavesOtherwise(e *end, key string, theirs lineage.Value, at 
 	return !writtenSince && ours.Hash != theirs.Hash
 }
 
-// firstValue returns what the first record from a lineage's unknown start on finds in a key.
+// firstValue returns what the first record from a lineage's unknown start on, or else from its root, finds in a key.
 func (f *findings) firstValue(e *end, key string) lineage.Value {
-	start := f.unprovedStart(e.life).Begins
+	start := cmp.Or(f.unprovedStart(e.life), e.life.Root()).Begins
 	if value, err := f.extent.Left(key, start); err == nil && value.At == start {
 		return value
 	}
