@@ -4,9 +4,8 @@ Seen once, or found by reading, and not yet shown or traced. What has been shown
 
 ## Verdicts and ranges
 
-The generated rooms that still fail are in [the wider campaign](wider-campaign.md#what-still-fails).
+The results on generated rooms are in [the wider campaign](wider-campaign.md#results).
 
-- In `bench room big --events 2000000 --seed 5`, `bisect big --since b:1242621 --until b:1381340` names c's skip of a:2, where the benchmark expects a later drift. cfadaba names the same.
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - Two testers' random rooms with late parents, resyncs and rollbacks gave many skips that their models hadn't planted, on d583ae0 too. Some are the models' own mistakes, and the rest weren't read.
 - `TestRoomsThatAreSweptAsTheyExpire/many_faults`, seed 105: a drift that has healed is named with `healed` unknown.
@@ -25,6 +24,7 @@ The generated rooms that still fail are in [the wider campaign](wider-campaign.m
 
 ## Logs and nodes
 
+- `TestScripts/unread` once got `agree`, niced at a load of 320. `record` takes a pipe that stays empty for 100 ms as drained, so a writer that was kept off the CPU for that long would explain it: the lines were then still the writer's. That was not proved.
 - `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
 - By reading: `findSilent` doesn't know of a disk that hangs.

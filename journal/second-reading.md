@@ -119,3 +119,5 @@ I played 315 small rooms whose openings differ only by their hashes, and in whic
 | `agree`, or `earlier` in a running room, once checks were equal | The excuse for a log with no opening restore was given to any log. | Only such a log's own check takes back an unequal start. |
 
 The price: a real unequal start in a cold key, known only by hashes, gets `healed: null` while some key's first record follows the last check. Finding that out reads both lineages whole. `bench week --seed 9301 --names stable` had 683 of 683 pages right.
+
+Two later changes to the judge, e072fd04 and 9aa857b3, were read by someone who wrote neither, and stand. Each has a twin test with equal records, and each still rejects the report where the records tell the pasts apart. They were read, not attacked with forged reports.

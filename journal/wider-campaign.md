@@ -117,9 +117,9 @@ Three shapes have no hint at all in a log with no opening restore: a skip whose 
 
 What failed: doubting a log's first records only if some parent came 10 seconds late. The generator dates a record by its event, so no delay showed. And two rules passed their shrunk specimens while the whole rooms still failed, so run the seed again too.
 
-## What still fails
+## Results
 
-**The goal was 20,000 new rooms with no wrong answer, and it wasn't reached.** Each room is asked in up to six aspects.
+The goal was 20,000 new rooms with no wrong answer. Each room is asked in up to six aspects.
 
 | Commit | Rooms | From seed | Wrong answers | Misses |
 | --- | --- | --- | --- | --- |
@@ -135,16 +135,23 @@ What lowered it was to take one kind at a time, and make each claim wait for a p
 
 The last two rows don't have the same judge. Some of the earlier answers were its mistakes, and [each change to it was read again](second-reading.md). Four of its checks were tightened just after 1a1985ca, and the run wasn't repeated. The price of the rules is in the misses, of which three in four are a needless `healed: null`.
 
-Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`. These haven't been traced, so some may be the judge's mistakes.
+Repeat a room with `go test ./internal/lab/truth -run 'TestNewRooms/^ASPECT$/^SCENARIO$' -rooms 1 -first SEED`.
 
-| Aspect | What the judge says | Scenario and seed |
-| --- | --- | --- |
-| `whole` | Agree on a late log with no hash | `a_fleet_that_deploys` 120000254 |
-| `whole` | All healed, though they end unequal | `a_cascade_that_stops_short` 120000065 |
-| `listed` | Listing: healed, though never equal again | `a_bug_that_comes_back_after_restores` 120000088 |
-| `merged` | Listing: healed, though never equal again | `a_fault_in_a_whole_board` 110000790 |
+### The run that reached the goal
 
-Seven shrunk rooms still fail too: three on `healed`, three with a false split and one with a false suspect. From `internal/lab/truth`, `go test -run TestSpecimens -specimens ../../../experiments/short-rooms/wrong` plays them. `generator.patch` beside them makes the campaign's rooms short.
+The campaign then ran again on each newest commit, from seed 130000000, and every wrong answer was traced and ended while it ran.
+
+| Commits | Seeds | Rooms | Wrong answers |
+| --- | --- | --- | --- |
+| dbc9d254 to 468cf489 | 130000000 to 130001079 | About 69,000 | 13, in 12 rooms |
+| 468cf489 to acfafa5b | From 130001080 | 29,145 | 0 |
+
+How much that says:
+
+- The run was stopped because the goal was met, and the clean stretch spans several commits. Earlier clean stretches reached 13,000. So the rate has fallen, but there is no reason to think it zero: expect one or two in the next 20,000.
+- Seven rooms, of this run and of those that were left from the last, were the judge's or the simulator's mistakes, and [those changes were read again](second-reading.md). One lets a healthy replica be named together with the reading `late_start`, as point 15 of the contract allows.
+- About one room in fifty is a miss, mostly a needless `healed: null`.
+- Some batches of the first row were cut short, and two rooms passed the limit of three minutes on a starved machine. Alone they are right, in 24 and 34 CPU-s.
 
 ## What the rules cost in time
 
