@@ -3,8 +3,8 @@ package pack
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -82,14 +82,25 @@ func Measure(pack []byte) (size int, err error) {
 	return e.size()
 }
 
-// Rooms returns the room of each of a pack's runs. It expands the pack, but checks no record.
-func Rooms(pack []byte) ([]string, error) {
-	runs, err := new(Decoder).open(pack)
-	rooms := make([]string, len(runs))
-	for i := range runs {
-		rooms[i] = runs[i].Room
+// Rooms returns the room of each run of a pack or a bundle. It expands them, but checks no record.
+func Rooms(b []byte) (rooms []string, err error) {
+	sections := []Section{{Pack: b}}
+	if IsBundle(b) {
+		if sections, err = ReadBundle(nil, b); err != nil {
+			return nil, err
+		}
 	}
-	return rooms, err
+	var decoder Decoder
+	for i := range sections {
+		runs, err := decoder.open(sections[i].Pack)
+		if err != nil {
+			return nil, err
+		}
+		for i := range runs {
+			rooms = append(rooms, strings.Clone(runs[i].Room))
+		}
+	}
+	return rooms, nil
 }
 
 func (e envelope) size() (size int, err error) {
@@ -118,7 +129,7 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if end := len(pack) - checksumBytes; crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
+	if !Sound(pack) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
 	}
 	if _, err := e.size(); err != nil {

@@ -96,3 +96,12 @@ func Pack(runs ...pack.Run) []byte {
 	}
 	return b.Finish(nil)
 }
+
+// Section makes a section of runs, from sender 1.
+func Section(lead string, serial uint64, runs ...pack.Run) pack.Section {
+	var tags []byte
+	for i := range runs {
+		tags = pack.AppendTag(tags, &runs[i])
+	}
+	return pack.NewSection(lead, 1, serial, tags, Pack(runs...))
+}
