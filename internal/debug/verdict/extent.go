@@ -101,6 +101,9 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
 	room.Origins, room.CacheBytes, room.Clocks = in.origins, in.cacheBytes, in.Clocks
 	x := &extent{measured: time.Now(), replicas: in.Replicas}
+	if in.firstLook.at.IsZero() {
+		in.firstLook = look{x.measured, head.Logs}
+	}
 	if len(x.replicas) == 0 {
 		x.replicas, x.departed = present(room)
 	}
@@ -478,6 +481,10 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 	}
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(b.reach, a.reach) })
 	return func(l *log) (listed, said bool) {
+		lives := x.Of(l.Replica)
+		if l.stop == l.End && isOutlived(lives[len(lives)-1], lasts) {
+			return false, true
+		}
 		var furthest uint64
 		for _, line := range lines {
 			if said && line.reach < furthest {
@@ -487,9 +494,24 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 			}
 		}
 		// The others may have ended before they could hear of it.
-		lives := x.Of(l.Replica)
 		return listed || l.stop < l.End || lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
 	}, err
+}
+
+// isOutlived reports whether a log has no writer, no running replica lists it, and two with lists have gone as far.
+// Theirs are then the latest lines, also in a room that has had no event since.
+func isOutlived(life *lineage.Life, lasts []*lineage.Life) bool {
+	successors := 0
+	for _, other := range lasts {
+		switch {
+		case !other.Log.Running || len(other.Log.Members) == 0:
+		case slices.Contains(other.Log.Members, life.Log.Replica):
+			return false
+		case other.Reach >= life.Reach:
+			successors++
+		}
+	}
+	return life.Log.Unwritten() && successors >= 2
 }
 
 // hasLeft reports whether a log has ended in a move, by the word of another that has gone as far and hasn't.

@@ -96,6 +96,9 @@ func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Si
 func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error) {
 	refusing := onlyListed // the first snapshots that are known of a room had to come from elsewhere
 	for _, other := range in.extent.Lives {
+		if other.End == 0 { // it is still loading, and has said nothing of where it begins
+			continue
+		}
 		if beganEarlier := other.Size < life.Size || other.Log == life.Log && other.Base < life.Base; !beganEarlier {
 			continue
 		}

@@ -11,17 +11,29 @@ import (
 // one that has gone on at a silent server.
 
 // mayBeMoving reports whether a split was refused for a run that no node knows, while a member is between servers.
-// An agreement past a close is refused at once.
+// An agreement past a close is refused at once, and waits only for the runs that have opened.
 func (in *inquiry) mayBeMoving(outcome error) bool {
 	refused, is := errors.AsType[*refusal](outcome)
-	if !is || refused.reason != source.Unflushed || refused.suspect == nil && in.Until.IsZero() {
+	switch {
+	case !is || refused.reason != source.Unflushed:
 		return false
-	}
-	if awaitsMember(in.extent.Room.Head()) {
+	case in.extent.allAreLoading(refused.missing):
+		return true
+	case refused.suspect == nil && in.Until.IsZero():
+		return false
+	case awaitsMember(in.extent.Room.Head()):
 		return true
 	}
 	head, err := in.src.Head(in.ctx, in.Room) // the roll call may have seen a later move
 	return err == nil && awaitsMember(head)
+}
+
+// allAreLoading reports whether at each of some places a run has opened, and has yet to say what it begins with.
+func (x *extent) allAreLoading(places []source.Missing) bool {
+	return !slices.ContainsFunc(places, func(m source.Missing) bool {
+		l, err := x.Log(m.Replica)
+		return err != nil || !l.Running || l.Tail != source.Live || m.From <= l.End
+	})
 }
 
 // awaitsMember reports whether a running replica lists a member that has no writer.

@@ -84,7 +84,7 @@ func (in *inquiry) refusingHole(shown history.Place, event history.Dot) source.S
 func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
 	log := life.Log
 	first, err := log.At(from)
-	last, lastErr := log.At(life.End)
+	last, lastErr := log.At(lastMomentOf(life))
 	held, heldErr := life.Last()
 	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(event) {
 		return false
@@ -94,4 +94,14 @@ func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
 	}
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && holeLasted(next, next.Base, event) })
+}
+
+// lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.
+func lastMomentOf(life *lineage.Life) history.Pos {
+	log, next := life.Log, life.End+1
+	runsAreMarked := len(log.Resumes) > 0 // they aren't where the host gives the positions
+	if runsAreMarked && slices.Contains(log.Restores, next) && !slices.Contains(log.Resumes, next) {
+		return next
+	}
+	return life.End
 }
