@@ -73,15 +73,31 @@ func TestAnIdleRoomThatIsLoadedUnderNewNamesHasLeftTheOld(t *testing.T) {
 	}
 }
 
+// skipUntilAResync has b lack an event for a time, and returns its log.
+func skipUntilAResync(server *recorder.Recorder, lasted time.Duration) *recorder.Log {
+	logs := loadAt(server, 1, "a", "b")
+	addOne(logs[0], 2, 2)
+	addOne(logs[0], 3, 3)
+	applyFound(logs[1], 3, 1)
+	time.Sleep(lasted)
+	Check(logs[1].Restore(counterAt(3, 3)))
+	return logs[1]
+}
+
+func TestNoRunBeforeARestoreExplainsALaterHole(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		skipUntilAResync(r.amongStrangers(), 3*time.Second)
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "skipped on b")
+	})
+}
+
 func TestAHoleInAnIdleLogLastsUntilItsResync(t *testing.T) {
 	for lasted, want := range map[time.Duration]string{15 * time.Second: "skipped on b", 3 * time.Second: "refused unflushed"} {
 		withCluster(t, 3, func(r *rig) {
-			logs := loadAt(r.amongStrangers(), 1, "a", "b")
-			addOne(logs[0], 2, 2)
-			addOne(logs[0], 3, 3)
-			applyFound(logs[1], 3, 1)
-			time.Sleep(lasted)
-			Check(logs[1].Restore(counterAt(3, 3)))
+			server := r.amongStrangers()
+			Check(skipUntilAResync(server, lasted).Close())
+			Check(Must(server.Log("r", "b", "a", "b")).Restore(counterAt(3, 3)))
 			time.Sleep(15 * time.Second)
 			Equal(r.T, "the answer", r.answer(r.reader), want)
 		})

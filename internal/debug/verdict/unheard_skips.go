@@ -31,13 +31,34 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	case log.Unwritten() && youngHole && in.loadedInSilence(): // it may have come back under another name
 		return []unheardRun{runAfter(log, refusing)}
 	default:
+		soundAt := in.restoreBeforeHole(c)
 		for _, pos := range log.Unproved {
+			if pos <= soundAt { // whatever a run there did, the restore says what the replica had since
+				continue
+			}
 			if youngHole || pos > 1 { // an old hole hints at nothing before the log, so runsBetween weighs that place
 				return []unheardRun{runBefore(log, pos, refusing)}
 			}
 		}
 	}
 	return nil
+}
+
+// restoreBeforeHole returns the position of the restore with which a skip's life began, if that had yet to hear of the event, or else zero.
+func (in *inquiry) restoreBeforeHole(c *Culprit) history.Pos {
+	claim, err := readProof(c)
+	if err != nil || claim.At[1].Replica != c.Replica {
+		return 0
+	}
+	life := in.extent.At(claim.At[1])
+	if life == nil || !slices.Contains(life.Log.Restores, life.Base) {
+		return 0
+	}
+	first, err := life.First()
+	if err != nil || first.Cut.Filled().Has(in.origins.Dot(*c.ID)) {
+		return 0
+	}
+	return life.Base
 }
 
 // runsAfterYoungHoles lists the ends of the logs at which a parent may have been on its way, though the report calls it skipped.
