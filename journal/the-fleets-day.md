@@ -85,12 +85,35 @@ Of seed 11's ten missed guide pages, eight lacked only the key. Of seed 12's 29,
 
 At first, a question that had had its wait asked no recorder that looked silent. One that has just connected looks so too, so only those that have failed the question are left out.
 
+## Tracing the rest
+
+Each refusal of those three days that blamed a silent stranger was laid beside its room's true runs, or asked again from its export. Each rule has a test on the fake clock that fails without it.
+
+| Miss | Rule | Not chosen, and why |
+| --- | --- | --- |
+| An idle run seemed to end at its last record, so a member that opened later had no run beside it. That is most refusals in rooms with no snapshot at a close, bad loads aside. | A close says how long the run was open. | A new field: claims can't gain one. `Lasted`: a late close would then look like an overlap, which is a gap. So the time is the revision of the last list, which any release's nodes keep. |
+| A roll call had its full patience at the end of a wait, and each search waited again for a dead recorder | The call gets what is left and 0.6 s, and then a muster's word stands. A recorder that has failed gets 0.3 s. | To reuse the last call's outcome: the silence may have got worse since. |
+
+These are single runs with `--rooms 300 --servers 30 --rate 250 --pages 210 --healthy 200 --duration 3m`, at a load average of 220 to 300. **They measure the machine.** Cluster and fleet got 0.7 of a core in the first, and the median page took 7 s.
+
+| | Seed 23 | Seed 24 |
+| --- | --- | --- |
+| Wrong answers, and false posts | 0 of 826, and 0 of 420 | 0 of 830, and 0 of 424 |
+| Pages right: guide, others | 92.7%, 90.4% | 87.2%, 81.5% |
+| Healthy rooms agree: guide, others | 93.8%, 100% | 81.7%, 90.4% |
+| Missed questions that were for a healthy recorder which didn't flush in time | 36 of 42 | 85 of 93 |
+| Longest refusal | 27 s | 41 s |
+
+Seed 21, before these rules and at a low priority, collapsed. Its judge called one answer wrong: an `agree` under `--until` that lacked a last check, and noted that the recorder was silent. That is the documented answer, but the recorder was starved and not sick, which the judge can't know. It is unchanged.
+
 ### Still missed
 
-- **A bad load with no provenance** is 22 of seed 11's 25 missed pages in the other rooms. It may be a faithful load of an unheard run's snapshot, so 95% needs more evidence.
-- **An idle room that is loaded again under new names.** Both sessions' lists have come equally far, so the closed logs stay in use. The one such miss that was read had this cause, and 6 of seed 11's 12 healthy misses look alike.
-- A live room that unloads or moves during the question, a young hole before a resync, and a page's drift with no third vote.
-- **Refusals over 11 s.** A hole's grace and a late roll call come on top of the shared wait.
+- **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
+- **A page's drift with no third vote** names no replica, in about 0.3% of the guide's pages. Two hashes compare only two lineages. The room's own verdict named the replica for six of seven.
+- A live room that unloads during the question, or whose member has yet to open on its next server. That is an `agree` past a close.
+- A young hole whose replica moves, and a short run that ends while a member loads, with no older peer.
+- **Refusals over 11 s** where a second thing goes wrong: a hole is first seen after a long flush, or a recorder first stalls in the last 3 s.
+- A live room waits while a member loads. By estimate that is 1% of questions, for up to 4 s, so it may decide that p99.
 - A sick server that has inherited a killed one's logs refuses their rooms, which the benchmark counts as untouched.
 
 ## What failed
