@@ -93,6 +93,14 @@ Each refusal of those three days that blamed a silent stranger was laid beside i
 | --- | --- | --- |
 | An idle run seemed to end at its last record, so a member that opened later had no run beside it. That is most refusals in rooms with no snapshot at a close, bad loads aside. | A close says how long the run was open. | A new field: claims can't gain one. `Lasted`: a late close would then look like an overlap, which is a gap. So the time is the revision of the last list, which any release's nodes keep. |
 | A roll call had its full patience at the end of a wait, and each search waited again for a dead recorder | The call gets what is left and 0.6 s, and then a muster's word stands. A recorder that has failed gets 0.3 s. | To reuse the last call's outcome: the silence may have got worse since. |
+| A refusal's lead waited 10 s more for a young hole | The grace counts from the query's first head, and a lead that needs longer is left out. | To name it at once: it may be a late parent. |
+| A log with no record counted as an earlier session, whose events the others were beyond | It has said nothing. | |
+| A run had opened, and was still loading | Wait for its restore, also for `agree`. | To ignore it: with no restore it goes on from whatever came before. |
+| An idle room's old names stayed in use | A log with no writer has left if no running replica lists it, and two have gone as far. | Ordering the lists by time: no answer may rest on clocks. |
+| A hole in an idle log seemed as young as its last record | It lasts until a resync in the same run. | |
+| A young hole was refused for a run before its life's restore | If that restore hadn't heard of the event, no earlier run explains it. | |
+
+Of 47 exports that still refused, bad loads aside, 12 get the right answer with these rules. Of the others that were read, most had unloaded by the time of their export, or were recorded without the time of a close.
 
 These are single runs with `--rooms 300 --servers 30 --rate 250 --pages 210 --healthy 200 --duration 3m`, at a load average of 220 to 300. **They measure the machine.** Cluster and fleet got 0.7 of a core in the first, and the median page took 7 s.
 
