@@ -305,7 +305,7 @@ func (f *findings) unhashed(e *end) bool {
 // unstated reports whether a lineage goes back to the restore of a whole state whose hash and source
 // are both unknown, and has no record since of an event that another lineage has too.
 func (f *findings) unstated(e, other *end) bool {
-	life := unknownStart(e.life)
+	life := f.unprovedStart(e.life)
 	holdsWholeStates := func(life *lineage.Life) bool { whole, err := life.Whole(); return whole || err != nil }
 	if life == nil || !life.Restored() || !slices.ContainsFunc(f.extent.Lives, holdsWholeStates) {
 		return false

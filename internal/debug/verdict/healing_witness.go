@@ -10,10 +10,11 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// A split lasts if two lineages still differed by it at their last match, a true one, and one of three proofs says that this still counts:
+// A split lasts if two lineages still differed by it at their last match, a true one, their own last records
+// bear that out, and one of three proofs says that this still counts:
 //
 //   - Both sides stay in use.
-//   - The wrong side stays, every lineage in use is placed, and none has come to be like it.
+//   - The side that is surely wrong stays, every lineage in use is placed, and the records of each that has come as far differ from it.
 //   - A snapshot of unknown source has just the value that one side left, and has differed from the other side ever since.
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
@@ -29,7 +30,7 @@ func (f *findings) seenToLast(found *finding) bool {
 		if !f.unmended(found, s) || f.masked(found, s) || f.mayBeNoMatch(s.incident) || f.sourceMayShare(found) {
 			return false
 		}
-		if f.witnessMayHaveLoadedAlike(found, s) {
+		if f.witnessMayHaveLoadedAlike(found, s) || !f.recordsBearOut(s) {
 			return false
 		}
 		held := found.lasts || f.stillHeld(found, s)
@@ -43,7 +44,7 @@ func (f *findings) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case s.incident.MayHaveHealed(), f.damageIsAssumed(s), f.lastsOnlyByALink(found, s):
+	case s.incident.MayHaveHealed(), f.lastsOnlyByALink(found, s):
 		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
@@ -78,17 +79,6 @@ func (f *findings) lastsOnlyByALink(found *finding, s sighting) bool {
 		return i.Sides == s.incident.Sides && slices.ContainsFunc(i.Splits, isAnother)
 	}
 	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(f.damagers(key), hasAnother) })
-}
-
-// damageIsAssumed reports whether two records of an event differ only on keys that one side has never given since a snapshot of unknown source.
-// The judge takes those to have been what the other side found.
-func (f *findings) damageIsAssumed(s sighting) bool {
-	assumed := func(side int) bool {
-		e := f.holderInUse(s.incident, side)
-		given := func(key string) bool { return f.ownValue(e, key).Known }
-		return e != nil && fromAnUnknownSnapshot(e) && !slices.ContainsFunc(s.incident.Damage, given)
-	}
-	return slices.Contains([]Kind{Content, Misapplied, Disputed}, kinds[s.Kind]) && (assumed(0) || assumed(1))
 }
 
 // allMadeItsChange reports whether every lineage in use has made a load's very change. Their last match may only lie before one of those loads.
@@ -208,7 +198,7 @@ func (f *findings) allPlaced(found *finding) bool {
 }
 
 func (f *findings) wrongSideStays(found *finding, s sighting) bool {
-	if s.side == judge.Neither || found.sideIsGuessed() {
+	if s.side == judge.Neither || !f.sideIsSure(found) {
 		return false
 	}
 	blank := func(l *timeline.Log) bool { return l.End == 0 }
@@ -216,17 +206,16 @@ func (f *findings) wrongSideStays(found *finding, s sighting) bool {
 		return false
 	}
 	wrong := f.stayer(found, s, s.side)
-	if wrong == nil || f.guessBehind(found) != nil || !f.allPlaced(found) {
+	if wrong == nil || !f.allPlaced(found) {
 		return false
 	}
-	onItsKeys := func(i *judge.Incident) bool { return overlap(i.Damage, s.incident.Damage) }
 	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
 	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
 		if peer == wrong {
 			return false
 		}
 		cut, err := f.cutOf(peer)
-		return err != nil || cut.Contains(shown) && !slices.ContainsFunc(f.differences(wrong, peer), onItsKeys)
+		return err != nil || cut.Contains(shown) && !f.staysUnlike(found, s, wrong, peer)
 	})
 }
 
