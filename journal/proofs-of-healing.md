@@ -64,7 +64,7 @@ With the first five rules, 9,305 short rooms of those five scenarios, in four as
 
 Seed 130000309 had a false `healed: false`: a key stayed in a split's damage unless both ends were known to be equal, and that passed for a difference. It is doubted if the other side goes on to apply an event that the blind side had before its records.
 
-A scratch test then played the newest 17 specimens with other styles, other starts of capture, and up to two more checks or restarts. Of 18,204 such rooms 184 had a wrong answer, 50 times the campaign's rate. So the rules had fitted their seeds.
+A scratch test then played the newest 17 specimens with other styles, other starts of capture, and up to two more checks or restarts. Of 18,204 such rooms 184 had a wrong answer. So the rules had fitted their seeds.
 
 | What was assumed | The rule |
 | --- | --- |
@@ -75,6 +75,16 @@ A scratch test then played the newest 17 specimens with other styles, other star
 | A snapshot's twin is linked to the load itself. | It may be linked to a restart of that. |
 
 Left: logs with no opening restore, whose stored state only their first hashes show. They are taken to have begun empty, and the judge calls that drift false where every log gives such a hash.
+
+Left too: in a room that is captured whole, two replicas drift alike, and one checks while the other restarts with no `from`. The first is named. Those are also the records of a resync, for which the tiny rooms demand that answer.
+
+## One premise for `false`
+
+Four of the campaign's next seven wrong answers were a false `false`. In 130000906 a migration that all had made lasted, because the loaders differed on another key.
+
+So `healing_records.go` asks the lineages in use for their own last values of a damaged key. Those must differ, unless one side lacks the other's writer. A value that an unknown snapshot hides proves nothing, except for a skip or a repeat. That replaced the condition on assumed values, which knew only three kinds. And a side that a vote or a merge's link chose proves nothing once the other has left.
+
+It covers less than was hoped. A difference with no key still goes by the conditions on hashes, and values that differ don't say which fault made them, so those conditions stay. Demanding values of a repeat, or of a drift with no key, made needless nulls in a specimen and two tiny rooms.
 
 ## Pasts that the proofs still assume away
 
