@@ -61,7 +61,8 @@ func TestACutAloneProvesNoDuplicate(t *testing.T) {
 		return p
 	}
 	sameRecords(t, past(true), past(false))
-	past(false).wantDoubts(t, "earlier; suspect duplicate u:1 on b [k]")
+	// Both replicas end with k = 1 in either past, so nothing shows that it lasts.
+	past(false).wantDoubts(t, "earlier; suspect duplicate u:1 on b [k] healing unknown")
 }
 
 // In one past b's snapshot is spoiled. In the other a misapplies an event before its own log begins.
