@@ -40,6 +40,11 @@
 //   - From 600,000,001, for `TestHealingSchedules`: 6 to 9 nodes in three zones that heal after 3 s. A second
 //     zone loses a node once a silent one's rooms are taken over, or once an emptied one votes. Or a node is
 //     removed beside a dead zone. Half have no other fault, and then nothing may be refused or late.
+//   - From 700,000,001, for `TestLeadSchedules`: 3 to 6 nodes that take bundles, every fourth time in zones,
+//     and up to four random faults. With a split lodged, its lead dies, pauses or loses its disk, also during a
+//     change of map, an erasure or an expiry. Or it has missed the bundle, or a follower rots or restarts.
+//
+// With `-bundles` the recorders of every schedule send bundles.
 //
 // What the checkers demand:
 //

@@ -111,7 +111,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 			}
 		}
 		w.checkEveryRoom("after recovery and the loss of " + lost)
-		if s.seed >= firstZoned {
+		if s.zoned() {
 			w.checkLists(lost)
 		}
 		w.checkBesideASilentStranger()
@@ -129,7 +129,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 }
 
 func (w *world) startCluster() {
-	m := &cluster.Map{Copies: w.copies, Retention: w.retention, HealAfter: w.healAfter}
+	m := &cluster.Map{Copies: w.copies, Retention: w.retention, HealAfter: w.healAfter, Bundles: w.bundles}
 	for i := range w.nodes {
 		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1", Zone: w.zoneOf(nodeName(i))})
 	}

@@ -35,9 +35,17 @@ func newZonedSchedule(seed uint64) *schedule {
 	return s
 }
 
+// zoned holds of a quarter of the schedules that are aimed at leads.
+func (s *schedule) zoned() bool {
+	if s.seed >= firstLeads {
+		return s.seed%4 == 0
+	}
+	return s.seed >= firstZoned
+}
+
 // zoneOf is empty in a schedule without zones.
 func (s *schedule) zoneOf(node string) string {
-	if s.seed < firstZoned {
+	if !s.zoned() {
 		return ""
 	}
 	return fmt.Sprint("z", Must(strconv.Atoi(node[1:]))%zoneCount)
@@ -69,7 +77,7 @@ func (s *spell) isolateZone() {
 
 // destination gives the first server of a cluster in zones a recorder of level 0.
 func (s *server) destination(p *process) uplink.Destination {
-	if s.seed < firstZoned || s.name != s.serverNames[0] {
+	if !s.zoned() || s.name != s.serverNames[0] {
 		return uplink.Cluster(s.recorderFile, s.network.dialer(p))
 	}
 	options := wire.ClientOptions{Dial: s.network.dialer(p), Unleveled: !s.sabotage.countsNodes}
