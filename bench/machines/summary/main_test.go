@@ -33,9 +33,12 @@ func TestARecordCostsTheNodesCPUOverAllShardsRate(t *testing.T) {
 
 func TestARunFailsUnlessEveryMachineEndedWell(t *testing.T) {
 	for want, spoil := range map[string]func(fstest.MapFS){
-		"2 has not ended":         func(run fstest.MapFS) { delete(run, "2/offer.exit") },
-		"results of 2 machines":   func(run fstest.MapFS) { delete(run, "2/machine.json") },
-		"2: logs have gaps":       func(run fstest.MapFS) { run["2/offer.exit"], run["2/offer.log"] = file("2\n"), file("1 s\nlogs have gaps\n") },
+		"after the measuring":   func(run fstest.MapFS) { run["2/load.json"] = file(`{"Began": "2027-01-01T00:00:00Z"}`) },
+		"2 has not ended":       func(run fstest.MapFS) { delete(run, "2/offer.exit") },
+		"results of 2 machines": func(run fstest.MapFS) { delete(run, "2/machine.json") },
+		"2: logs have gaps": func(run fstest.MapFS) {
+			run["2/offer.exit"], run["2/offer.log"] = file("2\n"), file("1 s\nlogs have gaps\n")
+		},
 		`in the healthy room "r"`: func(run fstest.MapFS) { run["1/splits.json"] = file(`{"splits": [{"room": "r"}]}`) },
 	} {
 		run := soundRun()

@@ -93,11 +93,23 @@ func failureIn(folder fs.FS, dir string) error {
 	return errors.Join(fmt.Errorf("%s: %.300s", dir, lines[len(lines)-1]), err)
 }
 
+// lateLoad fails if a machine was measured before all the traffic flowed, which would understate a record's cost.
+func (r *results) lateLoad() error {
+	for _, load := range r.loads {
+		for _, watched := range r.halves[0] {
+			if late := load.Began.Sub(watched.Began); late > 0 {
+				return fmt.Errorf("a shard's traffic began %.0f s after the measuring: give a longer warm_up", late.Seconds())
+			}
+		}
+	}
+	return nil
+}
+
 func (r *results) err() error {
 	if len(r.machines) == 0 {
 		return errors.New("no machine's results are there")
 	}
-	failed := errors.Join(r.failures...)
+	failed := errors.Join(errors.Join(r.failures...), r.lateLoad())
 	if planned := r.machines[0].Of; len(r.machines) != planned {
 		failed = errors.Join(failed, fmt.Errorf("these are the results of %d machines, and the plan has %d", len(r.machines), planned))
 	}

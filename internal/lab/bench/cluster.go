@@ -61,7 +61,10 @@ func (c *Cluster) Copies() int { return c.copies }
 // NewSender opens a recorder. All share one reading of the cluster file, whose
 // placement of the rooms takes megabytes in a large cluster.
 func (c *Cluster) NewSender() (Sender, error) {
-	r, err := hook.Open(uplink.Cluster(c.config, nil), c.Recorders)
+	// Each has a folder of its own, as a server would. Recorders that share one all watch each other's spools.
+	options := c.Recorders
+	options.Spool = filepath.Join(options.Spool, uniqueName("sender-"))
+	r, err := hook.Open(uplink.Cluster(c.config, nil), options)
 	return recorderSender{r, c.AsProduct}, err
 }
 

@@ -28,7 +28,8 @@ import (
 // Result is the figures of a Trial.
 type Result struct {
 	Capture
-	Busiest     float64 // the largest share of its cores that a node used
+	Began       time.Time // the traffic, with its warm-up
+	Busiest     float64   // the largest share of its cores that a node used
 	SweeperLag  Spread[time.Duration]
 	Unanswered  int           // how often the sweepers failed to tell their lag
 	KillToReady time.Duration // of a node that was restarted

@@ -116,7 +116,7 @@ func (t *Trial) run(ctx context.Context, out Output, target Target, meter Meter,
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{rooms: l.rooms}
+	r := &Result{Began: l.timer.start, rooms: l.rooms}
 	err = t.measure(l, meter, nodes, r)
 	if r.Elapsed > 0 { // a run that fails later has still shown this much
 		r.print(out, l)

@@ -13,6 +13,7 @@ import (
 
 // Watched is what the nodes and sweepers of one machine used while others offered the load.
 type Watched struct {
+	Began   time.Time
 	Elapsed time.Duration
 	Used    Reading
 	// MachineCPU is that of all processes and the kernel, so it includes the network and a sweeper's reducers.
@@ -40,7 +41,8 @@ func Watch(ctx context.Context, meter Meter, duration time.Duration) (*Watched, 
 	if err != nil {
 		return nil, err
 	}
-	w.Elapsed, w.Used, w.SweeperLag = time.Since(start), w.Used.Since(before.Used), SpreadOf(seen.lags)
+	w.Began, w.Elapsed = start, time.Since(start)
+	w.Used, w.SweeperLag = w.Used.Since(before.Used), SpreadOf(seen.lags)
 	w.MachineCPU -= before.MachineCPU
 	w.TakenIn -= before.TakenIn
 	w.Stored, err = meter.Stored()
