@@ -114,6 +114,17 @@ These are single runs with `--rooms 300 --servers 30 --rate 250 --pages 210 --he
 
 Seed 21, before these rules and at a low priority, collapsed. Its judge called one answer wrong: an `agree` under `--until` that lacked a last check, and noted that the recorder was silent. That is the documented answer, but the recorder was starved and not sick, which the judge can't know. It is unchanged.
 
+### The waits on an answer's path
+
+On the fake clock, work takes no time, so only the waits show. This is a live, unswept room of three, while two strangers have long been cut off. None of these waits has been shortened.
+
+| Just before the question | Two hashes | A split, or `agree` | What would end it |
+| --- | --- | --- | --- |
+| All was saved, also with a node dead | 0 | 0 | |
+| The same, with 1 ms on each of the reader's writes | 16 ms | 14 or 15 ms | Fewer heads: the search, the verdict, the flush and the roll call each take their own. |
+| The last event was unsaved | 65 ms | 65 ms | A poke that brings the recorder's next pack forward. In a large fleet packs are up to a second apart. |
+| A third stranger froze, and then the room was loaded | 0 | 550 ms | Nothing sound was found: until it is overdue, it looks like a recorder that is about to bring a run. |
+
 ### Still missed
 
 - **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
