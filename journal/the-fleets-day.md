@@ -112,6 +112,18 @@ These are single runs with `--rooms 300 --servers 30 --rate 250 --pages 210 --he
 | Missed questions that were for a healthy recorder which didn't flush in time | 36 of 42 | 85 of 93 |
 | Longest refusal | 27 s | 41 s |
 
+Seed 25 ran once while the load fell from 60 to 35, with all these rules and `--rooms 800 --servers 60 --rate 600 --duration 150s`. No healthy recorder failed to flush.
+
+| | Measured | Goal | The misses |
+| --- | --- | --- | --- |
+| Wrong answers, and false posts | 0 of 1,658, and 0 of 847 | 0 | |
+| Pages right: guide | 98.9% of 474 | 99.5% | None was refused. Five drifts with two hashes name no replica. |
+| Pages right: others | 91.4% of 152 | 95% | Twelve bad loads, and one such drift |
+| Healthy rooms agree: guide, others | All 274, all 60 | 99%, 95% | |
+| p50 and p99 to a page's answer | About 80 ms, 1.7 s | 150 ms | Not traced |
+| The same to `agree` at a live end | About 100 ms, 3.2 s | 500 ms | Not traced; likely members that load |
+| Longest refusal | 11.7 s | 11 s | One of 229, a young skip in a room that a sick server held |
+
 Seed 21, before these rules and at a low priority, collapsed. Its judge called one answer wrong: an `agree` under `--until` that lacked a last check, and noted that the recorder was silent. That is the documented answer, but the recorder was starved and not sick, which the judge can't know. It is unchanged.
 
 ### The waits on an answer's path
@@ -128,8 +140,9 @@ On the fake clock, work takes no time, so only the waits show. This is a live, u
 ### Still missed
 
 - **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
-- **A page's drift with no third vote** names no replica, in about 0.3% of the guide's pages. Two hashes compare only two lineages. The room's own verdict named the replica for six of seven.
+- **A page's drift with no third vote** names no replica, in 0.3 to 1% of the guide's pages. Two hashes compare only two lineages. The room's own verdict named the replica for six of seven.
 - A live room that unloads during the question, or whose member has yet to open on its next server. That is an `agree` past a close.
+- Two drifts in rooms with no provenance were `undecided` after their incidents, which wasn't traced.
 - A young hole whose replica moves, and a short run that ends while a member loads, with no older peer.
 - **Refusals over 11 s** where a second thing goes wrong: a hole is first seen after a long flush, or a recorder first stalls in the last 3 s.
 - A live room waits while a member loads. By estimate that is 1% of questions, for up to 4 s, so it may decide that p99.
