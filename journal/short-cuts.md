@@ -62,3 +62,9 @@ With both fixes, `bench week --seed 1` had 711 pages with pod names: none wrong,
 - **The conditions are argued and tested, not proved.** They look at what the short cuts found. A split that only the full pass would find, in a range that looks plain, would slip through, as that difference of hashes did.
 - **An odd room costs an unswept scan for each query**, and an unswept one costs two. That takes in a drift that only hashes show, or a migration, in a room where a replica has left or resynced. It wasn't timed on a long room.
 - **The sweeper's listing isn't widened.** In an odd room it may differ from `bisect`.
+
+## A source that was already past the snapshot
+
+A log that began in a running room had one record, a check whose cut named an event. Another log opened with a restore at the empty cut, and was taken for a spoiled copy of the checked state, since only recorded events counted towards a source's cut. The drift that this link made up had two keys under the oracle, and one in rounds.
+
+No snapshot comes from a state that has stated events which the snapshot hasn't heard of, so the search for a source ends at such a check. Of 1,200 variants of that room, 8 gave two answers before the rule, and none after. Why rounds and the oracle differ on that impossible lineage wasn't traced. A check from before the source has the snapshot's own events doesn't end the search, since meeting it depends on the checkpoints. Two rooms that were made for that case give one answer.
