@@ -49,6 +49,10 @@ func TestANodeWhoseDiskHasDiedHoldsUpNoVerdict(t *testing.T) {
 				expired := func(name string) uint64 {
 					return uint64(Must(r.hosts[name].node.Store().Room("r")).Logs[0].Runs[0].Expired)
 				}
+				// Each node expires at moments of its own, so this one may have been ahead when its disk died.
+				for end := time.Now().Add(2 * history.Period(retention)); time.Now().Before(end) && expired("n0") >= min(expired("n1"), expired("n2")); {
+					write(time.Second)
+				}
 				Equal(r.T, "it keeps more than the others", 0 < expired("n0") && expired("n0") < min(expired("n1"), expired("n2")), true)
 				fresh := r.client(r.admin) // as each command is, and most don't begin again as a verdict does
 				log := Must(inspect.Open(r.soon(), fresh, "r")).Logs[0]
