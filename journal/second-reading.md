@@ -121,3 +121,15 @@ I played 315 small rooms whose openings differ only by their hashes, and in whic
 The price: a real unequal start in a cold key, known only by hashes, gets `healed: null` while some key's first record follows the last check. Finding that out reads both lineages whole. `bench week --seed 9301 --names stable` had 683 of 683 pages right.
 
 Two later changes to the judge, e072fd04 and 9aa857b3, were read by someone who wrote neither, and stand. Each has a twin test with equal records, and each still rejects the report where the records tell the pasts apart. They were read, not attacked with forged reports.
+
+## Retention's checkers, and a suspect's healing
+
+| Change | Ruling |
+| --- | --- |
+| `TestACutAloneProvesNoDuplicate` expects `healed: null` (a2bb848a) | Stands. In both pasts each replica ends with k = 1, so `false` was untrue. It still demands one exact answer. |
+| A page's judge is told what has expired (8fbc254f) | **Loose.** Any entry eased the judge, even a zero or one for a log that neither state comes from. It is told only if one of the two lineages has lost a record. |
+| `lostSince` lets `--since` be refused as `expired` (8fbc254f) | Right by the contract's point 2. **Loose:** it searched all that the log had lost, so any range could be named. The named range must have expired, and hold an event that is asked about. |
+| `retentionExplains` reads a room again when the edge goes back (1a39fe96) | Stands. Two heads must show the move, a gap still fails, and the new read is checked whole over more records. |
+| The peer's `stopExpiry` keeps its first edge (1a39fe96) | Stricter, since each retry had excused more. It has no test. |
+
+These were read, not attacked with forged reports. `TestRoomsThatAreSweptAsTheyExpire` passes with both tightenings.

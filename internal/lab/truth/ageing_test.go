@@ -111,7 +111,8 @@ func (a *ageing) lostSince(since verdict.Bound, named []verdict.Missing) bool {
 	}
 	isAskedAbout := func(r history.Record) bool { return r.Kind == history.Event && !earlier[r.ID] }
 	return !slices.ContainsFunc(named, func(m verdict.Missing) bool {
-		return !slices.ContainsFunc(a.room.Log(m.Replica)[:a.expired[m.Replica]], isAskedAbout)
+		hasExpired := m.To != nil && *m.To <= a.expired[m.Replica]
+		return !hasExpired || !slices.ContainsFunc(a.room.Log(m.Replica)[m.From-1:*m.To], isAskedAbout)
 	})
 }
 
