@@ -84,7 +84,7 @@ func (h *hearing) openingClaimsTheSuspect() bool {
 // startIsUnknown reports whether the answer depends on what a log with no opening restore had before it began.
 func (h *hearing) startIsUnknown() bool {
 	switch {
-	case len(h.faults(h.isSuspectOnAnEmptyStart)) > 0, h.beginsApart(), h.suspectCameLate():
+	case len(h.faults(h.isSuspectOnAnEmptyStart)) > 0, h.beginsApart(), h.suspectCameLate(), h.suspectMayBeAStoredState():
 		return true
 	case !h.Unplaced && !h.showsALateStart():
 		return false

@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -50,4 +51,34 @@ func TestAStoredStateExcusesNoOtherDrift(t *testing.T) {
 	expect.Equal(t, "another place", passes(verdict.Unhealed, 2, stored, x), false)
 	expect.Equal(t, "both check, healed", passes(verdict.Healed, 3, stored, x, check), false)
 	expect.Equal(t, "both check, healing unknown", passes(verdict.HealingUnknown, 3, stored, x, check), false)
+}
+
+// Replica a drifts and b loads its state, or both begin from a stored state and b restarts.
+func TestAResyncWithNoFromHasTheRecordsOfAStoredState(t *testing.T) {
+	x, cold := write(id("x", 1), "add", "j"), write(id("y", 1), "add", "k").Payload
+	stored, stray, check := sim.Act{Kind: sim.Open, Payload: cold}, sim.Act{Kind: sim.Mutate, Payload: cold}, sim.Act{Kind: sim.Inspect}
+	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+	mayRefuse := func(room *sim.Reality, replica string, at history.Pos) bool {
+		report := driftIn("k", replica, 0, at, map[string]history.Pos{replica: at})
+		report.Outcome, report.Reason, report.Suspect, report.Culprit = verdict.Refused, source.Earlier, report.Culprit, nil
+		return truth.NewJudge(room).Check(&report, truth.View{}) == nil
+	}
+	for _, style := range []sim.Style{{}, {Listed: true}} {
+		empty, drifts := sim.Act{Kind: sim.Open}, []sim.Act{x, stray, check, save}
+		late := begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
+		resyncs := twoReplicas(style, append([]sim.Act{empty}, drifts...), []sim.Act{empty, x, load})
+		healthy := twoReplicas(style, []sim.Act{stored, x, check}, []sim.Act{stored, x, save, load})
+		expect.Equal(t, "the records", string(capturedLines(healthy, late)), string(capturedLines(resyncs, late)))
+		later := begunAfter(map[string]history.Pos{"a": 1, "b": 2}, true)
+		expect.Equal(t, "if b opens with that restore", string(capturedLines(healthy, later)), string(capturedLines(resyncs, later)))
+
+		expect.Equal(t, "a refusal", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 2), true)
+		expect.Equal(t, "for another place", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 1), false)
+		expect.Equal(t, "if b checks first", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, check, load}), "a", 2), false)
+		expect.Equal(t, "if b gives no hash", mayRefuse(twoReplicas(style, drifts, []sim.Act{x}), "a", 2), false)
+		expect.Equal(t, "at b's opening", mayRefuse(twoReplicas(style, drifts, []sim.Act{load}), "b", 1), true)
+		expect.Equal(t, "if a's first hash fits", mayRefuse(twoReplicas(style, []sim.Act{x, check, stray, check, save}, []sim.Act{load}), "b", 1), false)
+		style.From = true
+		expect.Equal(t, "if b names its source", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 2), false)
+	}
 }

@@ -1,0 +1,82 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// suspectMayBeAStoredState reports whether the suspect is a drift at a log's first hash, and another log's first hash
+// is off by just as much. Sound replicas that began from one stored state leave the same records.
+func (h *hearing) suspectMayBeAStoredState() bool {
+	c := h.report.Suspect
+	if c == nil || c.Kind != verdict.Drift || c.Between == nil || c.Between[0] != 0 {
+		return false
+	}
+	for replica, shown := range c.Positions {
+		if h.opensWithASurplus(history.Place{Replica: replica, Pos: shown}) {
+			return true
+		}
+		pos, surplus := h.firstSurplus(replica)
+		showsItToo := func(other string) bool {
+			_, theirs := h.firstSurplus(other)
+			return other != replica && theirs == surplus
+		}
+		if pos == shown && surplus != (history.StateHash{}) && slices.ContainsFunc(h.room.Replicas, showsItToo) {
+			return true
+		}
+	}
+	return false
+}
+
+// opensWithASurplus reports whether a place is an opening restore with no "from", of the state in another log's first hash, and that hash is off.
+func (h *hearing) opensWithASurplus(at history.Place) bool {
+	log := h.capturedLog(at.Replica)
+	if len(log) == 0 || log[0].Pos != at.Pos {
+		return false
+	}
+	opening := log[0]
+	if opening.Kind != history.Restore || opening.Extra.From.Replica != "" {
+		return false
+	}
+	return slices.ContainsFunc(h.room.Replicas, func(other string) bool {
+		pos, surplus := h.firstSurplus(other)
+		return surplus != history.StateHash{} && h.room.Log(other)[pos-1].Extra.State == opening.Extra.State
+	})
+}
+
+func (h *hearing) capturedLog(replica string) []history.Record {
+	if h.Unplaced {
+		return h.room.Log(replica)[h.Expired[replica]:]
+	}
+	return h.room.Log(replica)
+}
+
+// firstSurplus returns where a log with no opening restore first gives what may be a hash of its own state,
+// and what that holds beyond the work of its events. Both are zero if it gives none.
+func (h *hearing) firstSurplus(replica string) (history.Pos, history.StateHash) {
+	var running history.StateHash
+	for i, r := range h.capturedLog(replica) {
+		if r.Kind == history.Event {
+			for _, c := range r.Changes {
+				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
+			}
+			continue
+		}
+		if i == 0 || r.Whole() || r.Kind == history.Restore && !h.passesForOwnState(replica, r) {
+			break
+		}
+		return r.Pos, r.Extra.State.Sub(running)
+	}
+	return 0, history.StateHash{}
+}
+
+// passesForOwnState reports whether a restore names no other replica, and has just the events that its log had.
+func (h *hearing) passesForOwnState(replica string, restore history.Record) bool {
+	if from := restore.Extra.From.Replica; from != "" && from != replica {
+		return false
+	}
+	had := h.cutAt(verdict.Bound{Replica: replica, Pos: restore.Pos - 1})
+	return had.equal(h.cutAt(verdict.Bound{Replica: replica, Pos: restore.Pos}))
+}
