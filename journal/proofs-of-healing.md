@@ -74,7 +74,7 @@ A scratch test then played the newest 17 specimens with other styles, other star
 | A restore that fits a drifted replica's hash is a copy of that. | Past a late opening, one at its log's own cut may be a restart, so the drift is a suspect. In all rooms, that rule refused migrations and tiny rooms that must get their split. |
 | A snapshot's twin is linked to the load itself. | It may be linked to a restart of that. |
 
-Left: logs with no opening restore, whose stored state only their first hashes show. They are taken to have begun empty, and the judge calls that drift false where every log gives such a hash.
+A stored state that only first hashes show has [a rule of its own](proving-a-start.md#a-state-that-only-hashes-show).
 
 Left too: in a room that is captured whole, two replicas drift alike, and one checks while the other restarts with no `from`. The first is named. Those are also the records of a resync, for which the tiny rooms demand that answer.
 

@@ -73,6 +73,22 @@ In the benchmark's room of 500,000 events (20 queries, one run, a loaded machine
 
 A first version tested the last event of each origin that a drifted replica lacks. It passed every test, and read 120 MB for one of those queries. The scan of the drift's keys had already found each repeat that matters.
 
+## A state that only hashes show
+
+Healthy replicas began from one stored state, in keys that no event touched. Each then checked or restarted, and one was named for a drift. Only values and openings had counted as signs of a state, and never a hash. `premises_stored.go` has the rules.
+
+| A drift that rests on an empty start | The answer |
+| --- | --- |
+| Another log's first hash doesn't fit an empty start either, and no log's does. A loader that the others outvote is exempt. A restore with no `from` at its log's own cut counts, since it may be a restart. | A suspect |
+| It shows at an opening snapshot, and the first hash of the guessed source doesn't fit | A suspect |
+| A snapshot's bare hash is the only one to show it | Named with the reading `late_start`, as at a first check. That is the stated limit, and the replicas may be healthy. |
+
+The first rule alone left 25 wrong answers in 1,800 variants of the three specimens, and 16 of those outlasted the second. With all three, 4,500 variants have none. Misses weren't counted there.
+
+The price: in logs with no opening restore and no earlier hash, a real drift is only a suspect once a peer loads it with no `from`. Two of the 26,014 tiny rooms and one specimen are such. The judge had demanded their split, which `TestAResyncWithNoFromHasTheRecordsOfAStoredState` shows to be false in a past with equal records.
+
+So is a rolling migration in such logs, if nobody checks before it: about a dozen of the 300 random deployments. Where one loader also goes wrong, the room's answer is that refusal too, and the listing may lack it. Their tests demand the old answers once the logs open with a restore. Before the rule asked whether some log's hash fits an empty start, it also refused a room of the campaign.
+
 ## What is left
 
 These cost a scan, also in a swept room:
