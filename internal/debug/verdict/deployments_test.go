@@ -30,9 +30,10 @@ type deployment struct {
 	voters      int             // the others that migrated by themselves, and said from what
 	seconded    bool            // a replica copied the odd one's state, and didn't say so
 	oldStays    bool            // a replica with the old build is still in use
+	mayBeStored bool            // no record shows a state without the migration, which all may then have had from the start
 }
 
-func newDeployment(seed uint64, withOdd bool) *deployment {
+func newDeployment(seed uint64, withOdd, opened bool) *deployment {
 	r := rand.New(rand.NewPCG(seed, 0))
 	pick := func(options ...string) string { return options[r.IntN(len(options))] }
 	habit := func() func() bool { // always, never or sometimes
@@ -63,6 +64,10 @@ func newDeployment(seed uint64, withOdd bool) *deployment {
 			d.story = append(d.story, payload)
 		}
 	}
+	if opened {
+		openEmpty(running...)
+	}
+	d.mayBeStored = len(running) > 1 && !whole && !opened
 	work(1)
 	unlucky, migrated := d.loaders[r.IntN(len(d.loaders))], map[*actor]bool{}
 	for _, a := range d.loaders {
@@ -74,6 +79,7 @@ func newDeployment(seed uint64, withOdd bool) *deployment {
 		named, checked, change, how := names(), checks(), "", form()
 		if checked {
 			from.log("check", form())
+			d.mayBeStored = d.mayBeStored && migrated[from]
 		}
 		switch {
 		case migrated[from] && !redoes:
@@ -112,16 +118,44 @@ func (d *deployment) source() *memory.Source {
 
 func eachDeployment(t *testing.T, withOdd bool, test func(*testing.T, *deployment)) {
 	for seed := range *deployments {
-		d := newDeployment(seed, withOdd)
+		d := newDeployment(seed, withOdd, false)
 		if withOdd && d.odd == nil {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			t.Log(d)
+			if d.mayBeStored && d.isOnlySuspected(t) {
+				d = newDeployment(seed, withOdd, true) // opening restores must settle it
+			}
 			test(t, d)
 		})
 	}
+}
+
+// isOnlySuspected reports whether the room is refused for a drift that may precede its logs. Its listing may name only the odd one.
+func (d *deployment) isOnlySuspected(t *testing.T) bool {
+	report, swept := d.askEveryWay(t, d.source())
+	for _, c := range swept.Splits {
+		Equal(t, spell(c)+" names a sound replica", d.odd != nil && c.Replica != "" && c.Replica != d.odd.name, false)
+	}
+	return report.Reason == source.Earlier && report.Suspect != nil && report.Suspect.Kind == verdict.Drift
+}
+
+// Either each replica migrates as it restarts, or both had that value before their logs began.
+func TestARollingMigrationHasTheRecordsOfAStoredState(t *testing.T) {
+	past := func(stored, migration string) *play {
+		p, a, b := newPlay()
+		a.secretly(stored)
+		b.secretly(stored)
+		run(1, "n+1", a, b)
+		a.restores(a, migration, "hash", false)
+		b.restores(b, migration, "hash", false)
+		return p
+	}
+	healthy := past("unit=1", "")
+	sameRecords(t, healthy, past("", "unit=1"))
+	healthy.wantDoubts(t, "earlier; suspect drift [] between [0 2] healed")
 }
 
 func TestOfLoadersThatMigrateOnlyTheOddOneIsNamed(t *testing.T) {
