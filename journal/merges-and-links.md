@@ -43,6 +43,14 @@ Misses in short merged rooms went from 204 in 19,042 to 366 in 23,863, though th
 
 With all the rules for merges, 27,534 new short merged rooms of 37 scenarios had no wrong answer; the run then met its time limit. `bench week --seed 8801` with pod names gave 724 of 730 pages right, none wrong, and 6 refused for lost records. Its half with stable names didn't finish.
 
+## A link that was stored too soon
+
+A variant of `whole/all_migrate_one_snapshot` 130000906 named a drift at b:2 unswept, and at b:3 half swept. The sweeper had come by when the restore b:3 was its log's last record, and had stored its link as inferred. With one record more, a fresh reading takes it for a plain restart, but a stored link was only ever inferred again.
+
+A life's records through its first event say how it began, so a link that is made before that event is made anew with each record (`lineage/reread.go`). It keeps its version if it comes out the same, so a move costs no sweeping. In 8,000 random rooms of 14 records, linked after every record, the stored links gave another forest than the records in 1,144 before, and in none after. Those rooms have no gaps, holes or whole states.
+
+Sending each such query to the full pass would have mended only the answers, and not the listings. It wasn't tried.
+
 ## Not mended
 
 One short room of `two_builds` is judged a false `misapplied`. After a rollback its bad build applies an event soundly that it got wrong before, so the reducer really doesn't reproduce that record. The generator seems to be at fault, and is unchanged.

@@ -112,6 +112,7 @@ func grow(room *timeline.Room, known []Link, version uint64, sized bool) (*Fores
 		return nil, err
 	}
 	for _, life := range f.Lives {
+		life.keepVersion(links[life.Begins])
 		if life.Source != nil {
 			life.Source.Copies = append(life.Source.Copies, life)
 		}

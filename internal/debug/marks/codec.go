@@ -11,7 +11,7 @@ import (
 
 // formatVersion also covers the rules of the pass and the judge: marks made under
 // other rules are recomputed, not migrated.
-const formatVersion = 12
+const formatVersion = 13
 
 const maxBytes = 1 << 30 // of a mark, once expanded
 
