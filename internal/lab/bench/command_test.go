@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint"
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -20,14 +21,13 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		splitpoint.Main(kv.Reducer{})
 	}
+	expect.Check(os.Setenv(asProgram, "1")) // for its children
 	os.Exit(m.Run())
 }
 
 func program(t *testing.T, args ...string) string {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
-	cmd.Env = append(os.Environ(), asProgram+"=1")
-	output, err := cmd.CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), os.Args[0], args...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
@@ -51,16 +51,19 @@ func runBench(t *testing.T, args []string, phrases ...string) {
 }
 
 func TestSuite(t *testing.T) {
+	t.Parallel()
 	runBench(t, []string{"--events", "20000", "--queries", "10"}, "10 cold queries, 0 wrong", "all as sent")
 }
 
 func TestLimits(t *testing.T) {
+	t.Parallel()
 	output := program(t, "bench", "limits", "--scale", "0.005", "--max-time", "10m")
 	if got := strings.Count(output, "bisect "); got != 2*len(bench.HardRooms()) {
 		t.Errorf("%d verdicts in\n%s", got, output)
 	}
 }
 
+// It plays against the clock, and so runs alone.
 func TestWeek(t *testing.T) {
 	dir := t.TempDir()
 	output := program(t, "bench", "week", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
@@ -70,5 +73,6 @@ func TestWeek(t *testing.T) {
 }
 
 func TestFailures(t *testing.T) {
+	t.Parallel()
 	runBench(t, []string{"failures"}, "paused", "refill when idle", "all as sent")
 }

@@ -57,6 +57,7 @@ func TestEachFeatureShowsInTheRecordsOnlyIfChosen(t *testing.T) {
 }
 
 func TestTruthHoldsWithFeatures(t *testing.T) {
+	t.Parallel()
 	for _, with := range strings.Fields(*truthFeatures) {
 		for seed := range *truthSeeds {
 			t.Run(fmt.Sprint(with, seed), func(t *testing.T) {

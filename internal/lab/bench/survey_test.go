@@ -17,7 +17,6 @@ import (
 
 func startCluster(t *testing.T, sweepers int) (file string) {
 	t.Helper()
-	t.Setenv(asProgram, "1")
 	running := expect.Must(launch.Start(t.Context(), launch.Options{Dir: t.TempDir(), Nodes: 3, Sweepers: sweepers}))
 	t.Cleanup(func() { running.Stop() })
 	return running.File
@@ -57,6 +56,7 @@ func awaitListing(t *testing.T, cluster, room string) {
 }
 
 func TestEveryKindIsAskedAndAnswered(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 1)
 	truth := recordRoom(t, cluster, "big")
 	awaitListing(t, cluster, "big")
@@ -72,6 +72,7 @@ func TestEveryKindIsAskedAndAnswered(t *testing.T) {
 }
 
 func TestWrongAndLateAnswersAreMisses(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 0)
 	truth := recordRoom(t, cluster, "big")
 	late := failingProgram(t, surveyArgs(cluster, truth, "--kinds", "state", "--each", "5", "--max-time", "1ns")...)
@@ -97,6 +98,7 @@ func TestWrongAndLateAnswersAreMisses(t *testing.T) {
 }
 
 func TestARoomWithEveryFeatureIsRecordedAndAnswered(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 0)
 	truth := recordRoom(t, cluster, "big", "--with", "all", "--replicas", "5", "--shape", "long-partition")
 	if output := program(t, surveyArgs(cluster, truth, "--kinds", "state,diff-key,replay,cat-all,replicas")...); strings.Contains(output, "(0)") {

@@ -6,6 +6,7 @@ import (
 )
 
 func TestPacksMadeAheadAreSavedThroughAFault(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"kill", "pause", "restart"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -15,6 +16,7 @@ func TestPacksMadeAheadAreSavedThroughAFault(t *testing.T) {
 }
 
 func TestRecordersSaveTheFleetsValuesAsSent(t *testing.T) {
+	t.Parallel()
 	runBench(t, []string{"load", "--payloads", "json", "--json"}, "all as sent", `"BytesAtRest":`)
 }
 

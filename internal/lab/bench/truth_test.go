@@ -59,6 +59,7 @@ func TestTruthHoldsWhileTheRoomIsLive(t *testing.T) {
 }
 
 func TestTruthAgreesWithTheDebugger(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []string{"faults", "fast", "hot-key"} {
 		for seed := range *truthSeeds {
 			t.Run(fmt.Sprint(shape, seed), func(t *testing.T) {
