@@ -35,7 +35,7 @@ func (h *hearing) mayRefuse() bool {
 	case source.Earlier:
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
-		return h.sourceIsAGuess()
+		return h.sourceIsAGuess() || h.suspectMayBeShared()
 	case source.Disjoint:
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
