@@ -76,7 +76,13 @@ A scratch test then played the newest 17 specimens with other styles, other star
 
 A stored state that only first hashes show has [a rule of its own](proving-a-start.md#a-state-that-only-hashes-show).
 
-Left too: in a room that is captured whole, two replicas drift alike, and one checks while the other restarts with no `from`. The first is named. Those are also the records of a resync, for which the tiny rooms demand that answer.
+### A restart that passes for a resync
+
+In a room that is captured whole, two replicas drift alike. One checks, and the other restarts with no `from`. The first was named, because the restore was taken for a copy of its state. A resync has the same records (`TestAResyncWithNoFromHasTheRecordsOfASharedDrift`), so the judge demanded in one past the split that it called false in the other.
+
+`premises_restart.go` makes the drift a suspect in any room where every witness ends in such a restore. One proof lifts that: the witness had applied an event to the key which the drifted side didn't have before the drift showed. Without it 7 of the 26,014 tiny rooms were refused, at least two of them needlessly.
+
+The price: a real drift is only a suspect once each other replica has loaded it with no `from`, at its own cut, before using the key again. A witness's sound check doesn't lift that.
 
 ## One premise for `false`
 

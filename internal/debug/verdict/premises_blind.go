@@ -1,13 +1,11 @@
 package verdict
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -108,59 +106,6 @@ func (f *findings) followsItsOwnUnknownSnapshot(s sighting) bool {
 		return false
 	}
 	return !f.leadsTo(start.Begins, s.incident.Sides[1-s.Side])
-}
-
-// noWitnessRestartedWithIt is the premise of a drift past a snapshot of unknown source: some other side was without it.
-// One that goes on to restore the drifted state, at its own cut and with no `from`, may have held that state already.
-func (f *findings) noWitnessRestartedWithIt(found *finding) (*refusal, error) {
-	life := f.extent.At(found.Shown())
-	if found.Kind != judge.Drift || found.load != nil || life == nil || !life.Root().Restored() {
-		return nil, nil
-	}
-	var restarts []history.Place
-	for _, s := range found.sightings {
-		if s.Aside {
-			continue
-		}
-		restart, err := f.seemingRestart(s.incident.Sides[1-s.Side])
-		if restart == nil || !f.leadsTo(s.Shown(), restart.Begins) {
-			return nil, err
-		}
-		restarts = append(restarts, restart.Begins)
-	}
-	if len(restarts) == 0 {
-		return nil, nil
-	}
-	first := slices.MinFunc(restarts, judge.ComparePlaces)
-	return undecided("the restore at position %d of replica %q may be of its own state, which then had the same change: `from` on that restore settles it",
-		first.Pos, first.Replica), nil
-}
-
-// seemingRestart returns the life that replaces a place's, if its restore has no `from` and just the events that the log had. Otherwise it is nil.
-func (f *findings) seemingRestart(at history.Place) (*lineage.Life, error) {
-	life := f.extent.At(at)
-	if life == nil {
-		return nil, nil
-	}
-	for life.Heir() != nil {
-		life = life.Heir()
-	}
-	next := life.Next()
-	if next == nil || !next.Needed {
-		return nil, nil
-	}
-	if unnamed, err := next.SourceUnnamed(); !unnamed || err != nil {
-		return nil, err
-	}
-	had, failed := life.Last()
-	loaded, err := next.First()
-	if failed != nil || err != nil {
-		return nil, cmp.Or(failed, err)
-	}
-	if !had.Cut.Contains(loaded.Cut) || !loaded.Cut.Contains(had.Cut) {
-		return nil, nil
-	}
-	return next, nil
 }
 
 // unreportedDrift returns the first record of a side's lineage that shows a drift which is no finding, on a key that a hash may hide. It is zero if none does.
