@@ -133,3 +133,10 @@ Two later changes to the judge, e072fd04 and 9aa857b3, were read by someone who 
 | The peer's `stopExpiry` keeps its first edge (1a39fe96) | Stricter, since each retry had excused more. It has no test. |
 
 These were read, not attacked with forged reports. `TestRoomsThatAreSweptAsTheyExpire` passes with both tightenings.
+
+## A stored state that only first hashes show
+
+| Change | Ruling |
+| --- | --- |
+| The judge accepts a suspect where two first hashes are off alike (83da8470) | Right, by its twin and the contract's point 13. It excuses only a refusal, never a claim. **Loose:** it also passed where a third log's first hash fits an empty start, so that no stored state was shared. That is rejected, by a row that failed before. It doesn't ask whether the refusal withholds another fault. |
+| A refused deployment is played again with opening restores (4a303f54) | Right, by its twin, and the second play meets every old demand. **Loose:** the refused room lost its checks against wrong answers in pages, in the loaders' query, and in the listing's kinds and healing. They are back, and pass. A refusal of a room with an odd loader is still accepted, and is a miss. |

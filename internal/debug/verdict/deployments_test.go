@@ -133,13 +133,34 @@ func eachDeployment(t *testing.T, withOdd bool, test func(*testing.T, *deploymen
 	}
 }
 
-// isOnlySuspected reports whether the room is refused for a drift that may precede its logs. Its listing may name only the odd one.
+// isOnlySuspected reports whether the room is refused for a drift that may precede its logs.
+// Its other answers may then lack a split, but those that they give must be true.
 func (d *deployment) isOnlySuspected(t *testing.T) bool {
-	report, swept := d.askEveryWay(t, d.source())
-	for _, c := range swept.Splits {
-		Equal(t, spell(c)+" names a sound replica", d.odd != nil && c.Replica != "" && c.Replica != d.odd.name, false)
+	src := d.source()
+	report, swept := d.askEveryWay(t, src)
+	if report.Reason != source.Earlier || report.Suspect == nil || report.Suspect.Kind != verdict.Drift {
+		return false
 	}
-	return report.Reason == source.Earlier && report.Suspect != nil && report.Suspect.Kind == verdict.Drift
+	splits := slices.Clone(swept.Splits)
+	if d.odd == nil {
+		for _, c := range splits {
+			Equal(t, spell(c)+" outlasts the old build", c.Healed != verdict.Healed && !d.oldStays, false)
+		}
+		return true
+	}
+	queries := []verdict.Query{{Replicas: namesOf(d.loaders)}}
+	for _, a := range d.sound() {
+		queries = append(queries, verdict.Query{States: []history.Place{a.end(), d.odd.end()}})
+	}
+	for _, q := range queries {
+		q.Reducer = d.reducer()
+		splits = append(splits, splitsIn(ask(t, src, q))...)
+	}
+	for _, c := range splits {
+		Equal(t, spell(c)+" is a drift", c.Kind, verdict.Drift)
+		Equal(t, spell(c)+" names a sound replica", c.Replica != "" && c.Replica != d.odd.name, false)
+	}
+	return true
 }
 
 // Either each replica migrates as it restarts, or both had that value before their logs began.

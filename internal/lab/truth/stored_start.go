@@ -24,10 +24,16 @@ func (h *hearing) suspectMayBeAStoredState() bool {
 			return other != replica && theirs == surplus
 		}
 		if pos == shown && surplus != (history.StateHash{}) && slices.ContainsFunc(h.room.Replicas, showsItToo) {
-			return true
+			return !slices.ContainsFunc(h.room.Replicas, h.firstHashFits)
 		}
 	}
 	return false
+}
+
+// firstHashFits reports whether a log's first hash is just the work of its events. The replicas then shared no stored state.
+func (h *hearing) firstHashFits(replica string) bool {
+	pos, surplus := h.firstSurplus(replica)
+	return pos > 0 && surplus == history.StateHash{}
 }
 
 // opensWithASurplus reports whether a place is an opening restore with no "from", of the state in another log's first hash, and that hash is off.

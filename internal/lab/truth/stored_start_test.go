@@ -76,6 +76,7 @@ func TestAResyncWithNoFromHasTheRecordsOfAStoredState(t *testing.T) {
 		expect.Equal(t, "for another place", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 1), false)
 		expect.Equal(t, "if b checks first", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, check, load}), "a", 2), false)
 		expect.Equal(t, "if b gives no hash", mayRefuse(twoReplicas(style, drifts, []sim.Act{x}), "a", 2), false)
+		expect.Equal(t, "if a third's first hash fits", mayRefuse(sim.Enact(storyOf([][]sim.Act{drifts, {x, load}, {x, check}}), style), "a", 2), false)
 		expect.Equal(t, "at b's opening", mayRefuse(twoReplicas(style, drifts, []sim.Act{load}), "b", 1), true)
 		expect.Equal(t, "if a's first hash fits", mayRefuse(twoReplicas(style, []sim.Act{x, check, stray, check, save}, []sim.Act{load}), "b", 1), false)
 		style.From = true
