@@ -84,6 +84,8 @@ In a room that is captured whole, two replicas drift alike. One checks, and the 
 
 The price: a real drift is only a suspect once each other replica has loaded it with no `from`, at its own cut, before using the key again. A witness's sound check doesn't lift that. `bench week --seed 9417 --names stable` had 667 of 667 pages right.
 
+A scratch test played 1,128 small rooms of this kind. Four with own hashes still named a drift that both replicas had, as the cause of the hashes' brief difference, though the other may have had it first. A premise about `from` changed nothing there. Such a drift is no cause of own hashes that healed (`firstSpanning`).
+
 ## One premise for `false`
 
 Four of the campaign's next seven wrong answers were a false `false`. In 130000906 a migration that all had made lasted, because the loaders differed on another key.

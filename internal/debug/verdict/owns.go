@@ -94,6 +94,8 @@ func (f *findings) firstSpanning(own *finding, s ownSide, drifts []*finding) *fi
 		switch {
 		case !f.mayHaveShown(s.sighting, s.index, drift):
 			return false
+		case s.incident.Healed() && drift.isAside(): // the other side has it too, and may have had it first
+			return false
 		case s.incident.Healed():
 			return !f.leadsTo(s.incident.By[s.index], drift.blamed)
 		}

@@ -40,3 +40,14 @@ func TestAResyncWithNoFromHasTheRecordsOfASharedDrift(t *testing.T) {
 		expect.Equal(t, "if b names its source", mayRefuse(enact(drifts, acts{x, load}), 2), false)
 	}
 }
+
+// Replica b drifts and restarts, which parts the own hashes. Then a drifts alike, which only joins them again.
+func TestOwnHashesConvictNobodyOfADriftThatARestartShares(t *testing.T) {
+	x, y, elsewhere := write(id("x", 1), "add", "k"), write(id("y", 1), "add", "k"), write(id("z", 1), "add", "j")
+	stray := sim.Act{Kind: sim.Mutate, Payload: x.Payload}
+	story := storyOf([][]sim.Act{{x, elsewhere, stray, y}, {x, stray, {Kind: sim.Save}, {Kind: sim.Load}, elsewhere, y}})
+	s := specimen{Story: story.Opened(nil), Style: sim.Style{OwnHash: true}, Ways: []circumstance{oracle, unswept, swept}}
+	if failed := s.put(t.Context()); failed != nil {
+		t.Error(failed.String())
+	}
+}
