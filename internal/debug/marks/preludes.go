@@ -63,7 +63,7 @@ func (b *Book) readKeys(ctx context.Context, lists []List) ([][]uint64, error) {
 	for i, list := range lists {
 		keys[i] = b.keys[list.Ref]
 		if keys[i] == nil {
-			group.Go(func() error { return b.get(ctx, list.Ref, &keys[i], true) })
+			group.Go(func() error { return b.get(ctx, list.Ref, (*words)(&keys[i]), true) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -130,7 +130,7 @@ func (b *Book) addKeys(ctx context.Context, stored *StoredPrelude, name string, 
 	slices.Sort(keys)
 	ref := Ref{name, b.next()}
 	stored.Keys, b.keys[ref] = append(stored.Keys, List{ref, len(keys)}), keys
-	return b.put(name, keys)
+	return b.put(name, words(keys))
 }
 
 // KeepPreludes deletes the preludes of all but some replicas.

@@ -93,7 +93,7 @@ func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
 	if own == nil {
 		return false, err
 	}
-	for other, err := range f.recordsOf(own.Dot) {
+	for other, err := range f.recordsOf(own.Dot, own.Pos) {
 		if err != nil {
 			return false, err
 		}
@@ -159,7 +159,7 @@ func (f *findings) foundAlike(own *timeline.Entry, key string) (bool, error) {
 	if own.Kind != history.Event {
 		return true, nil
 	}
-	for other, err := range f.recordsOf(own.Dot) {
+	for other, err := range f.recordsOf(own.Dot, own.Pos) {
 		if err != nil || other.Log != own.Log && hashFound(other, key) == hashFound(own, key) {
 			return err == nil, err
 		}

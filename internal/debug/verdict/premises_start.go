@@ -67,6 +67,15 @@ func (f *findings) wronglyIgnored(at history.Place) (bool, error) {
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
 func (f *findings) beganEmpty(found *finding) (*refusal, error) {
+	kept, err := f.startDoubts.Get(found.Split, func() (*refusal, error) { return f.doubtEachStart(found) })
+	if kept == nil {
+		return nil, err
+	}
+	doubt := *kept // the caller adds its suspect
+	return &doubt, err
+}
+
+func (f *findings) doubtEachStart(found *finding) (*refusal, error) {
 	if equal, err := f.checkedAlike(found); equal || err != nil {
 		return nil, err
 	}

@@ -44,15 +44,20 @@ func (f *findings) lastsInAKey(s sighting) bool {
 // hashIsVouchedFor reports whether the running hash at a place takes in every value that events have found.
 // A key's first record after a bare hash may find a drift, and only a later hash would tell.
 func (f *findings) hashIsVouchedFor(at history.Place) bool {
+	vouched, err := f.vouched.Get(at, func() (bool, error) { return f.vouchForHash(at) })
+	return vouched && err == nil // nothing unread is a witness
+}
+
+func (f *findings) vouchForHash(at history.Place) (bool, error) {
 	state, vouched := f.extent.Beginning(at), true
 	var running history.StateHash
 	for r, err := range f.extent.Between(history.Place{}, at) {
-		if err != nil { // nothing unread is a witness
-			return false
+		if err != nil {
+			return false, err
 		}
 		switch {
 		case r.Whole():
-			return true
+			return true, nil
 		case r.Kind == history.Event:
 			for _, c := range r.Changes {
 				left, given := state.Values[c.Key]
@@ -66,5 +71,5 @@ func (f *findings) hashIsVouchedFor(at history.Place) bool {
 		}
 		state.Take(r, nil)
 	}
-	return vouched
+	return vouched, nil
 }

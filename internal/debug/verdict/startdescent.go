@@ -110,7 +110,7 @@ func (s *startSearch) anyCaptured(events ...history.Dot) (bool, error) {
 
 // testCaptured finds a captured event fresh, or takes it out of the captured ones.
 func (s *startSearch) testCaptured(dot history.Dot) error {
-	record, err := s.recordIn(s.life, dot)
+	record, err := s.recordIn(s.life, dot, 0)
 	repeat := false
 	if record != nil && record.Kind == history.Event {
 		repeat, err = s.repeats(record)

@@ -203,9 +203,20 @@ func noteUses(uses map[string]*timeline.Entry, keys []string, l *timeline.Log, f
 // duePreludes returns the roots whose preludes the sweeper is to store.
 func (r *sweptRoom) duePreludes() []*lineage.Life {
 	return slices.DeleteFunc(slices.Clone(r.extent.Lives), func(life *lineage.Life) bool {
-		due := r.book.PreludeDue(life.Log.Replica)
+		due := r.preludeDue(life)
 		return life.Start != timeline.Born || due == 0 || life.End < due
 	})
+}
+
+// preludeDue is Book.PreludeDue, but a stored prelude is also due at the end of a life that has stopped growing.
+// A query then has no records to settle, and so reads no keys.
+func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
+	stored, due := r.book.Preludes[life.Log.Replica].Through, r.book.PreludeDue(life.Log.Replica)
+	stopped := life.End < life.Log.End || ended(life.Log)
+	if stopped && 0 < stored && stored < life.End {
+		return min(due, life.End)
+	}
+	return due
 }
 
 // extendPreludes reads those that are due through a position of each log.
@@ -222,7 +233,7 @@ func (r *sweptRoom) extendPreludes(through map[string]history.Pos) error {
 func (r *sweptRoom) storePreludes() error {
 	for _, root := range r.duePreludes() {
 		l := root.Log
-		if p := r.prelude(l); !p.Ended && p.Through < r.book.PreludeDue(l.Replica) {
+		if p := r.prelude(l); !p.Ended && p.Through < r.preludeDue(root) {
 			continue
 		}
 		if err := r.settle(l, anyFind); err != nil {

@@ -3,6 +3,7 @@ package verdict
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -312,6 +313,13 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 
 // roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
 func (f *findings) roomHadAState() (bool, error) {
+	if f.hadAState == nil {
+		f.hadAState = sync.OnceValues(f.anyLogShowsAState)
+	}
+	return f.hadAState()
+}
+
+func (f *findings) anyLogShowsAState() (bool, error) {
 	for _, life := range f.extent.Lives {
 		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
@@ -343,7 +351,7 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 
 // absentElsewhere reports whether another log's record of an event finds a key absent. One past a page's state doesn't count.
 func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error) {
-	for other, err := range f.recordsOf(own.Dot) {
+	for other, err := range f.recordsOf(own.Dot, own.Pos) {
 		if err != nil {
 			return false, err
 		}
@@ -357,17 +365,17 @@ func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error
 
 // recordOf returns some lineage's record of an event, or nil.
 func (s *startSearch) recordOf(dot history.Dot) (*timeline.Entry, error) {
-	for record, err := range s.recordsOf(dot) {
+	for record, err := range s.recordsOf(dot, 0) {
 		return record, err
 	}
 	return nil, nil
 }
 
-// recordsOf yields each compared lineage's record of an event, if it has one that is retained.
-func (f *findings) recordsOf(dot history.Dot) iter.Seq2[*timeline.Entry, error] {
+// recordsOf yields each compared lineage's record of an event, if it has one that is retained. The search begins near a position.
+func (f *findings) recordsOf(dot history.Dot, near history.Pos) iter.Seq2[*timeline.Entry, error] {
 	return func(yield func(*timeline.Entry, error) bool) {
 		for _, e := range f.extent.ends {
-			record, err := f.recordIn(e.life, dot)
+			record, err := f.recordIn(e.life, dot, near)
 			if (record != nil || err != nil) && !yield(record, err) {
 				return
 			}
@@ -375,12 +383,12 @@ func (f *findings) recordsOf(dot history.Dot) iter.Seq2[*timeline.Entry, error] 
 	}
 }
 
-func (f *findings) recordIn(life *lineage.Life, dot history.Dot) (*timeline.Entry, error) {
+func (f *findings) recordIn(life *lineage.Life, dot history.Dot, near history.Pos) (*timeline.Entry, error) {
 	last, err := life.Last()
 	if err != nil || !last.Cut.Has(dot) {
 		return nil, err
 	}
-	at, err := locate(life, f.origins.ID(dot), life.Base)
+	at, err := locate(life, f.origins.ID(dot), near)
 	if err != nil || at.Pos == 0 {
 		return nil, err
 	}
