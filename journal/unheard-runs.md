@@ -130,3 +130,18 @@ I first had a rule for a lost run at a seam. Its test was already refused as `ga
 A recorder that is sealed no longer counts, so an outage that spreads more slowly than the setting is sealed a few at a time.
 
 On three real nodes that were upgraded from cfadaba, with `15s`, 10,000 records a second from 20 senders and one node killed, a frozen recorder and a killed one of cfadaba were sealed after 31 s of silence. No sender was, and all their records read back. That was one run.
+
+## A witness that was lost while the nodes waited for a paused one
+
+`TestPromisesHoldWhileNodesFail` failed on a loaded machine: closed rooms were refused for a recorder that had been killed, but not seen to be.
+It came back in one of six runs with the faults put off by 0 to 3.2 s, as a slow restart does. One node was paused. Two recorders were killed 0.81 s apart, and about 0.11 s after the second another node was wiped.
+
+The nodes held one hearing of witnesses at a time, and each waited 750 ms for the paused node. So a closing could go unasked about for 850 ms. If a witness died in that time, the kill could never be proved, and closed rooms got no `agree` until a seal.
+
+| Option | |
+| --- | --- |
+| Decide without the slow node | Unsound: it may be the one whose connection is open. |
+| Take one node's word | Unsound: no node alone can tell a kill from a cut. |
+| **Begin a hearing every 100 ms, whether or not the last is over** | Each still waits its 750 ms before it decides, and a node's word on a later question stands. |
+
+That leaves 100 ms, in which the loss of a second node still leaves a kill unproved. The fault test's judge doesn't excuse that, so it can still fail so. Asking at once would narrow it to a round trip, but not close it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -83,10 +84,23 @@ type closing struct {
 }
 
 // testimony is what each node has said of a closing, by name. A node that stops answering is held to its last word.
+// Roll.mu guards it.
 type testimony map[string]sighted
 
 // sighted is a protocol.Sighting by this node's clock.
-type sighted struct{ met, closed time.Time }
+type sighted struct{ asked, met, closed time.Time }
+
+// add takes in a node's word, unless it has answered a later question already.
+func (t testimony) add(node string, asked time.Time, seen protocol.Sighting) {
+	if seen.Met <= 0 || t[node].asked.After(asked) {
+		return
+	}
+	s := sighted{asked: asked, met: asked.Add(-seen.Met)}
+	if seen.Closed > 0 {
+		s.closed = asked.Add(-seen.Closed)
+	}
+	t[node] = s
+}
 
 // showsKill applies the rule above, where so many nodes count.
 func (t testimony) showsKill(m *cluster.Map, nodes int) bool {
@@ -108,7 +122,10 @@ func (t testimony) showsKill(m *cluster.Map, nodes int) bool {
 }
 
 // WatchHangUps asks the peers about each closing for a while. Later the node that would have objected might have forgotten.
+// Hearings overlap: while one waits for a paused node, a witness of the next closing may be lost.
 func (r *Roll) WatchHangUps(ctx context.Context, nodes *client.Client) {
+	var hearings sync.WaitGroup
+	defer hearings.Wait()
 	for heard := map[closing]testimony{}; ; {
 		if len(heard) == 0 {
 			select {
@@ -119,9 +136,10 @@ func (r *Roll) WatchHangUps(ctx context.Context, nodes *client.Client) {
 		if wait.For(ctx, witnessInterval) != nil {
 			return
 		}
-		heard = r.unexplained(heard)
-		for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
-			r.hearWitnesses(ctx, nodes, batch, heard)
+		open := r.unexplained(heard)
+		heard = open
+		for batch := range slices.Chunk(slices.Collect(maps.Keys(open)), protocol.MaxBatch) {
+			hearings.Go(func() { r.hearWitnesses(ctx, nodes, batch, open) })
 		}
 	}
 }
@@ -147,19 +165,14 @@ func (r *Roll) hearWitnesses(ctx context.Context, nodes *client.Client, closings
 		sessions[i] = c.session
 	}
 	m, asked := nodes.Map(), time.Now()
-	for k, answer := range client.AskEach(ctx, nodes, m, witnessPatience, protocol.Sightings, sessions) {
-		for i, seen := range answer.Reply[:min(len(answer.Reply), len(closings))] {
-			s := sighted{met: asked.Add(-seen.Met)}
-			if seen.Closed > 0 {
-				s.closed = asked.Add(-seen.Closed)
-			}
-			if seen.Met > 0 {
-				heard[closings[i]][m.Nodes[k].Name] = s
-			}
-		}
-	}
+	answers := client.AskEach(ctx, nodes, m, witnessPatience, protocol.Sightings, sessions)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for k, answer := range answers {
+		for i, seen := range answer.Reply[:min(len(answer.Reply), len(closings))] {
+			heard[closings[i]].add(m.Nodes[k].Name, asked, seen)
+		}
+	}
 	for _, c := range closings {
 		s, count := r.sessions[c.session], len(m.Nodes)
 		if s == nil || s.closed != c.at {
