@@ -56,7 +56,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## Incidents and privacy
 
-- On a machine with a load of 320, with a Node reducer, 19 of 26 skips in closed logs weren't listed after 40 s, and took up to five minutes, while `splits` said 0 s behind. Listings took 11 to 16 s. By reading, `sweptRoom.list` then waits ten times as long, even for a hole that is due.
+- A room that rests after a slow listing counts as swept, so `splits` says 0 s behind. A due hole ends that rest after 10 s, but one that no listing has seen yet may wait for ten times the last listing.
 - A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
 - A recorder with a prefix can still name any session as the one that it replaces, if it learns its ID.
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
 
@@ -70,4 +71,32 @@ func TestARoomWhoseListingsAreAllSlowRestsBetweenThem(t *testing.T) {
 			t.Errorf("%d visits called the reducer", slow)
 		}
 	})
+}
+
+func TestSlowListingsDoNotPutOffASkipByMinutes(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, then string
+		tail        source.Tail
+	}{
+		"in a closed log":                    {"a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1, check", "", source.Closed},
+		"in a live log, after another split": {"a: p:1 x+1, p:2 x+1, p:3 y+1, p:4 z+1\nb: check, p:1 x+1, p:2 x+1 as x+7", "p:4 z+1", source.Live},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w, want := newWorld(c.first), 1
+			w.SetTail(room, "b", c.tail)
+			s := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+			Must(s.Sweep(t.Context(), room))
+			if c.then != "" {
+				w.play("b", c.then)
+				want++
+			}
+			for rested := 0; len(Must(s.Sweep(t.Context(), room)).Splits) < want; rested++ {
+				if rested > 25 {
+					t.Errorf("%s: the skip isn't listed after %d s of rest", name, rested)
+					return
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
 }
