@@ -125,3 +125,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [One key's history](key-history.md) | How are logs lined up in bounded memory, and what counts as a first difference? |
 | [Privacy](privacy.md) | How are credentials narrowed and reads logged, and how do marks lose their content but not their knowledge? |
 | [An incident spares the service](an-incident-spares-the-service.md) | What keeps gaps, exports, a crowd of debuggers and a flood from hurting other rooms? |
+| [A long past](a-long-past.md) | What do a week of records, many closed rooms and a year of deploys cost the present? |

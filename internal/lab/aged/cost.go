@@ -26,6 +26,7 @@ const (
 	storedBytes     = "splitpoint_node_stored_bytes"
 	visits          = "splitpoint_sweeper_visits_total"
 	sweeperStarting = "splitpoint_sweeper_starting"
+	sweeperFailing  = "splitpoint_sweeper_failing_rooms"
 	sweeperWaiting  = "splitpoint_sweeper_waiting_rooms"
 )
 

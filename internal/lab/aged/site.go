@@ -113,7 +113,7 @@ func (s *site) awaitRest(ctx context.Context) error {
 func (s *site) awaitSweep(ctx context.Context) error {
 	return until(ctx, func() (bool, error) {
 		now, err := s.read(ctx)
-		return now.sum(sweeperStarting)+now.sum(sweeperWaiting) == 0, err
+		return now.sum(sweeperStarting)+now.sum(sweeperWaiting)+now.sum(sweeperFailing) == 0, err
 	})
 }
 
