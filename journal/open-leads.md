@@ -25,6 +25,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 ## Logs and nodes
 
 - `TestScripts/unread` once got `agree`, niced at a load of 320. `record` takes a pipe that stays empty for 100 ms as drained, so a writer that was kept off the CPU for that long would explain it: the lines were then still the writer's. That was not proved.
+- Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
 - `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
 - By reading: `findSilent` doesn't know of a disk that hangs.

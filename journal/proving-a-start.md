@@ -107,3 +107,7 @@ The debugger's other limits were read for the same fault. None turns a doubt int
 | The last records that are compared before an `agree` | That net misses a difference. The verdict is the pass's. |
 | 256 writes of a key before an export's range | It is taken to need no match, since the state hashes would show a difference |
 | The reducer's trial, and a hole's 10 seconds | They are the contract's |
+
+## Proving it once
+
+Healing asked for the proof of a log's start at each sighting of each split, and each time sought every cold drift's event from the start of every log. A query now keeps those answers, and the sweeper stores a prelude at the end of a log that has stopped. A split in a swept room of two million events went from 8.8 s and 317 MB to 0.4 s and 6 MB, on a busy machine.

@@ -120,7 +120,7 @@ I played 315 small rooms whose openings differ only by their hashes, and in whic
 
 The price: a real unequal start in a cold key, known only by hashes, gets `healed: null` while some key's first record follows the last check. Finding that out reads both lineages whole. `bench week --seed 9301 --names stable` had 683 of 683 pages right.
 
-Two later changes to the judge, e072fd04 and 9aa857b3, were read by someone who wrote neither, and stand. Each has a twin test with equal records, and each still rejects the report where the records tell the pasts apart. They were read, not attacked with forged reports.
+Three later changes to the judge, e072fd04, 9aa857b3 and eaece35d, had a reader who wrote none of them, and stand. Each has a twin test with equal records, and each still rejects the report where the records tell the pasts apart. They were read, not attacked with forged reports.
 
 ## Retention's checkers, and a suspect's healing
 

@@ -150,6 +150,7 @@ How much that says:
 
 - The run was stopped because the goal was met, and the clean stretch spans several commits. Earlier clean stretches reached 13,000. So the rate has fallen, but there is no reason to think it zero: expect one or two in the next 20,000.
 - Seven rooms, of this run and of those that were left from the last, were the judge's or the simulator's mistakes, and [those changes were read again](second-reading.md). One lets a healthy replica be named together with the reading `late_start`, as point 15 of the contract allows.
+- Varying 17 of the specimens showed four more kinds that the campaign had not met, and small rooms of one of those a fifth. They were ended after this run, in [healing](proofs-of-healing.md), [a log's start](proving-a-start.md) and the links between lives. The 420 older specimens have not been varied.
 - About one room in fifty is a miss, mostly a needless `healed: null`.
 - Some batches of the first row were cut short, and two rooms passed the limit of three minutes on a starved machine. Alone they are right, in 24 and 34 CPU-s.
 
