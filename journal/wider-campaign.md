@@ -154,6 +154,10 @@ How much that says:
 - About one room in fifty is a miss, mostly a needless `healed: null`.
 - Some batches of the first row were cut short, and two rooms passed the limit of three minutes on a starved machine. Alone they are right, in 24 and 34 CPU-s.
 
+### The run after it
+
+On 25dffde8, from seed 140000000, 20,100 rooms gave one wrong answer and 715 misses. In `whole`, `bad_restore` 140000217, a page names the right drift, with `healed: false` when swept as the logs grew, which is true, and `null` from the oracle. That room passed on b3d7f25b, so a later rule is the cause. The later rules have also nearly doubled the misses.
+
 ## What the rules cost in time
 
 `bench --events 2000000 --rooms 6000 --senders 40 --rate 200000 --duration 5s --queries 80`, alternately, three runs each on an idle machine of 32 cores:
