@@ -128,7 +128,7 @@ func TestAReplicaThatKeepsLosingKeysIsNamed(t *testing.T) {
 		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
 		if !strings.HasPrefix(gist(report), "drift on b") || int(report.Culprit.Between[1]) != shape.checkEvery+1 {
 			t.Fatal(gist(report))
-		} else if work := cpuTime() - began; work > time.Duration(shape.events)*5*time.Millisecond {
+		} else if work := cpuTime() - began; !underRaceDetector && work > time.Duration(shape.events)*5*time.Millisecond {
 			t.Fatalf("%+v took %v", shape, work)
 		} else if each := (bytesAllocated() - before) / 1000 / shape.events; each > shape.kilobytesEach || int(report.Replayed) > 3*shape.events {
 			t.Fatalf("%+v took %d kB for each event, and %d replays", shape, each, report.Replayed)
