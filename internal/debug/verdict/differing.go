@@ -36,13 +36,19 @@ func (g listingGate) provesDifference(found *finding) bool {
 }
 
 // holderInUse returns the first lineage in use on one side of an incident, or nil.
+// A page's state may descend from the other, and so pass through both sides. One that is on this side alone comes first.
 func (f *findings) holderInUse(incident *judge.Incident, side int) *end {
+	var onBoth *end
 	for _, e := range f.inUse {
-		if f.holds(e, incident, side) {
+		switch {
+		case !f.holds(e, incident, side):
+		case !f.holds(e, incident, 1-side):
 			return e
+		case onBoth == nil:
+			onBoth = e
 		}
 	}
-	return nil
+	return onBoth
 }
 
 // endApart reports whether two lineages' last records differ: those at their ends, or those of one of some keys.
