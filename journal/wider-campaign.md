@@ -156,7 +156,7 @@ How much that says:
 
 ### The run after it
 
-On 25dffde8, from seed 140000000, 20,100 rooms gave one wrong answer and 715 misses. In `whole`, `bad_restore` 140000217, a page names the right drift, with `healed: false` when swept as the logs grew, which is true, and `null` from the oracle. That room passed on b3d7f25b, so a later rule is the cause. The later rules have also nearly doubled the misses.
+On 25dffde8, from seed 140000000, 20,100 rooms gave one wrong answer and 715 misses. In `whole`, `bad_restore` 140000217, a page names the right drift, with `healed: false` when swept as the logs grew, which is true, and `null` from the oracle. That room passed on b3d7f25b, so a later rule is the cause. One of the page's states descended from the other, so it was taken for both sides of the incident, and compared with itself. A lineage that is on one side alone now comes first, and the room is a specimen. The later rules have also nearly doubled the misses.
 
 ## What the rules cost in time
 
