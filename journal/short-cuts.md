@@ -18,7 +18,7 @@ All the short cuts assume that a split is local: its own stretch shows it, with 
 
 ## The rule
 
-`verdict/shortcuts.go` has the conditions. Outside them a query drops the marks' states and links, and takes the full pass, which depends on the records alone. That is the oracle while it holds at most 128 MiB of records and hands the judge about a million steps. Longer logs go from the start in rounds of the default pace. Their answer needn't be that of an unbounded oracle, but it is the same swept or not.
+`verdict/examine_shortcuts.go` has the conditions. Outside them a query drops the marks' states and links, and takes the full pass, which depends on the records alone. That is the oracle while it holds at most 128 MiB of records and hands the judge about a million steps. Longer logs go from the start in rounds of the default pace. Their answer needn't be that of an unbounded oracle, but it is the same swept or not.
 
 Two things are still taken from the marks. A record that the sweeper's reducer reproduced isn't replayed again, as the contract demands. And once records have expired the marks' findings stand, since they know more than any pass can.
 

@@ -8,7 +8,7 @@ Late captures were worst. Of 2,660 generated rooms with a lasting split, capture
 
 ## The decision
 
-Before a split is printed or listed, `verdict/premises.go` asks whether records prove what its kind rests on. If not, the answer is a refusal with a `suspect`. The gate changes no finding, rank or link, so a mistake in it costs only a refusal.
+Before a split is printed or listed, `verdict/gate.go` asks whether records prove what its kind rests on. If not, the answer is a refusal with a `suspect`. The gate changes no finding, rank or link, so a mistake in it costs only a refusal.
 
 | Kind | Needs proof that |
 | --- | --- |

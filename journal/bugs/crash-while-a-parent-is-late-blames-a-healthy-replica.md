@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A hole at the end of a lineage was excused only if a restore went on from that very record. The campaign missed it: no scenario had both late parents and restores, and its judge took every such hole for a skip too.
 
-**Fix.** One rule, in `verdict/lateness.go`, replaces the two for moves and for bounds. A hole is no skip if each lineage that has it goes on to apply the event by a record of its own, after any restores that didn't bring it. A copy that stays without the event keeps the skip.
+**Fix.** One rule, in `verdict/late_parents.go`, replaces the two for moves and for bounds. A hole is no skip if each lineage that has it goes on to apply the event by a record of its own, after any restores that didn't bring it. A copy that stays without the event keeps the skip.
 
 **Test.** `TestAParentThatComesAfterARollbackIsNoSkip` in `internal/debug/verdict` fails without the fix, and `TestASkipLastsInACopyThoughItsSourceRollsBack` has the opposite case. The campaign has the scenario `parents_that_come_late_among_lives`. The find's script passes.
 

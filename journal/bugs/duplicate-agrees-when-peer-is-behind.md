@@ -6,7 +6,7 @@
 
 **Cause.** The judge kept a repeat only if it lay before the range's end on its own side, and a peer that is behind moves that end back.
 
-**Fix.** The pass notes each repeat that changed a key, and `verdict/repeats.go` counts it if both sides have its event, wherever it lies. The judge of real states now demands such a duplicate. An independent last check (`verdict/lastword.go`) also compares the replicas' own last records before any `agree`.
+**Fix.** The pass notes each repeat that changed a key, and `verdict/collect_repeats.go` counts it if both sides have its event, wherever it lies. The judge of real states now demands such a duplicate. An independent last check (`verdict/agree_last_records.go`) also compares the replicas' own last records before any `agree`.
 
 **Test.** `TestARepeatCountsThoughThePeerIsBehind` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A restore that gives only a hash leaves each key's first `before` to stand for its start. Two that differed were put down to the start, though the lineages have that start in common.
 
-**Fix.** Such a difference is a `drift`, between the replica's last hash and its first use of the key (`verdict/cold.go`). The replica is named if all the others agree against it, and two of those can't have one drift between them.
+**Fix.** Such a difference is a `drift`, between the replica's last hash and its first use of the key (`verdict/collect_cold_keys.go`). The replica is named if all the others agree against it, and two of those can't have one drift between them.
 
 **Test.** `TestAColdKeyDriftsAfterEqualOpeningHashes` in `internal/debug/verdict`.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An export moves its logs' starts back until the file shows its source's splits. It looks with the program's own reducer, and a split that only the replicas' reducer shows was in neither view. The file then began inside that stretch, which is blind.
 
-**Fix.** If the reducer doesn't reproduce the file's first events, the starts also go back until each key has had a match on all lineages before the bound (`verdict/matched.go`).
+**Fix.** If the reducer doesn't reproduce the file's first events, the starts also go back until each key has had a match on all lineages before the bound (`verdict/survey_matches.go`).
 
 **Test.** `TestAnExportNeedsNoReducer` in `internal/cli`. The same generator then gave no false `agree` in 1,431 exports.
 

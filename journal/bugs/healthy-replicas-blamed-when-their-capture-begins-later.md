@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** A snapshot's source was guessed from its cut alone, and the guess was then taken as a fact.
 
-**Fix.** A link records that it is guessed, and such a link convicts nobody (`verdict/guesses.go`). The answer is a `drift` with no replica, unless two others outvote the loader.
+**Fix.** A link records that it is guessed, and such a link convicts nobody (`verdict/blame_guesses.go`). The answer is a `drift` with no replica, unless two others outvote the loader.
 
-If the source was the only log by then, its lineage is replayed. Where the loader holds just what the source would have, but for a misapplied event or a repeat, that is named (`verdict/unwatched.go`).
+If the source was the only log by then, its lineage is replayed. Where the loader holds just what the source would have, but for a misapplied event or a repeat, that is named (`verdict/collect_sources_replay.go`).
 
 **Test.** `TestALogThatOpensLaterIsNotBlamedForAnothersFault` and `TestAFaultBeforeALateLogIsNamed` in `internal/debug/verdict`. Each fails on the old code, and the find's script now passes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The latest `members` lines put `b` out of use, though they were written after the range, in which its successor had not begun.
 
-**Fix.** A log's last state stays in use if it is loaded, and only by a compared replica past the range. A named replica that begins past the range puts in use the lineage that it loaded. See `verdict/standin.go`.
+**Fix.** A log's last state stays in use if it is loaded, and only by a compared replica past the range. A named replica that begins past the range puts in use the lineage that it loaded. See `verdict/measure_leavers.go`.
 
 **Test.** `TestAStateThatMovesOutOfSightStaysInUse` in `internal/cli`.
 

@@ -19,7 +19,7 @@ Status: fixed
 **Fix.** 1. Such a place is no source (`infer` in `lineage/link.go`).
 2. They count only by a difference that lasts.
 3. That drift is as old as the restore's difference (`showsOlder`).
-4. The drift has no replica (`beforeAnyHash`, all in `verdict/guesses.go`).
+4. The drift has no replica (`beforeAnyHash`, all in `verdict/blame_guesses.go`).
 
 **Test.** `TestPinnedLateCaptures` in `internal/lab/truth`. Each seed failed without its fix.
 

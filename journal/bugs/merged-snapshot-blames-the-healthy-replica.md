@@ -6,7 +6,7 @@
 
 **Cause.** The merge's source was guessed, and a lineage that no replica was on any longer counted as healed.
 
-**Fix.** A guessed source convicts nobody and heals nothing: the split is carried over the restore (`carriedOver` in `verdict/guesses.go`).
+**Fix.** A guessed source convicts nobody and heals nothing: the split is carried over the restore (`carriedOver` in `verdict/blame_guesses.go`).
 
 **Test.** `TestAMergedSnapshotHealsNothing` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 

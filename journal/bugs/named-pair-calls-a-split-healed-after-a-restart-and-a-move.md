@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A move was known only by a link to the log's last life. With no `from` the link may go to any place that held that state. And an heir that the query read, if only as a snapshot's source, passed for one that it compared.
 
-**Fix.** `heirs` in `verdict/standin.go` counts every restore with no `from` of a log's last cut and state, and `followHeirs` follows each heir that isn't named. The split also lasts if the heir's lineage has a like one on the same event.
+**Fix.** `heirs` in `verdict/measure_leavers.go` counts every restore with no `from` of a log's last cut and state, and `followHeirs` follows each heir that isn't named. The split also lasts if the heir's lineage has a like one on the same event.
 
 **Test.** `TestANamedReplicasSplitLastsOnItsHeir` in `internal/cli`. Of 3,894 named pairs in generated rooms with moves, 12 called a split healed although their heirs ended unequal, and 3 still do. In those the named replica had rolled the split back, and its heir made it anew, so no named log holds what lasts.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A split heals only at a match, and a busy key has none for long.
 
-**Fix.** `verdict/start.go` looks at whether the replicas really differed at the range's start.
+**Fix.** `verdict/rank_since_states.go` looks at whether the replicas really differed at the range's start.
 
 **Test.** `TestAnOverwrittenSplitOnABusyKeyRefusesNoLaterRange` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The own hashes parted before any record showed the key, so that finding ranked first.
 
-**Fix.** A difference of own hashes is part of a keyed drift whose span covers it (`verdict/owns.go`).
+**Fix.** A difference of own hashes is part of a keyed drift whose span covers it (`verdict/causes_own_hashes.go`).
 
 **Test.** `TestOwnHashesDontHideTheKeyThatDrifted` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 

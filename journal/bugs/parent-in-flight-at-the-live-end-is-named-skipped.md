@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only the sweeper's listing gave a hole at a live end its 10 seconds.
 
-**Fix.** A query gives it the rest of them, in `verdict/inflight.go`. It keeps its range, and reads on in that log until the event comes. A hole is old, and costs no wait, once it is so by the query's clock or by its log's own times. An export that ends in a young hole refuses as `unflushed`.
+**Fix.** A query gives it the rest of them, in `verdict/late_parents_wait.go`. It keeps its range, and reads on in that log until the event comes. A hole is old, and costs no wait, once it is so by the query's clock or by its log's own times. An export that ends in a young hole refuses as `unflushed`.
 
 **Test.** `TestAQueryWaitsForAParentThatIsOnItsWay` and `TestAnExportThatEndsInAYoungHoleNamesNoSkip` in `internal/debug/verdict` fail without the fix. The find's script passes.
 

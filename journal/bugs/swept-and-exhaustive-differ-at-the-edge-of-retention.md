@@ -6,7 +6,7 @@
 
 **Cause.** The sweeper's state was from before the edge, and knew of splits whose records had expired. A pass that starts blind doesn't.
 
-**Fix.** Whether the replicas differed at the start goes by the retained records in both cases (`verdict/start.go`).
+**Fix.** Whether the replicas differed at the start goes by the retained records in both cases (`verdict/rank_since_states.go`).
 
 **Test.** `TestMarksChangeNoAnswerAtTheEdgeOfRetention` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 

@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed.** The log's first record is of an event with no parents, and the hole in its cut shows only past the bound. The whole room agrees.
 
-**Cause.** `doubtStarts` in `verdict/guesses.go` asked for a hole at the range's end.
+**Cause.** `doubtStarts` in `verdict/blame_guesses.go` asked for a hole at the range's end.
 
 **Fix.** The question whether a log began late also takes the origins' first events that it lacks past the range, with their keys from the logs that hold them.
 

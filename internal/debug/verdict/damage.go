@@ -9,7 +9,7 @@ import (
 )
 
 // This file follows a split's damage into the lineages that seem to hold it. That chooses what to name and what to doubt.
-// It proves nothing: what a report says of it comes from healing_proof.go.
+// It proves nothing: what a report says of it comes from heal.go.
 
 // healed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
 // equal with the other side since. Where no side is wrong, it is enough that no two in use still differ by it.

@@ -11,7 +11,7 @@ import (
 )
 
 // This file has the gate's premises about a split that rests on a restore's cut, where no record that changes the state
-// shows that the cut claims too much. premises_snapshot.go has those for which one does.
+// shows that the cut claims too much. gate_snapshot.go has those for which one does.
 
 // noSourceSkippedIt is the premise of a bad load with no `from`. A replica that skips an event and then moves leaves no sign
 // of that in its old log, so its faithful snapshot seems to be a spoiled one of another's.

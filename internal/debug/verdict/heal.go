@@ -11,9 +11,9 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// The judge follows a split between the two lineages that showed it, and healing.go hands that on to their copies.
+// The judge follows a split between the two lineages that showed it, and damage.go hands that on to their copies.
 // That says nothing of a lineage whose start is unknown or guessed, which may have come from either side.
-// So each answer takes a proof: healing_gone.go has those for true, and healing_witness.go those for false.
+// So each answer takes a proof: heal_gone.go has those for true, and heal_lasting.go those for false.
 // This file has what both rest on.
 //
 // A split's damage is the keys that it left different, and any that the difference spread to. In a stretch
