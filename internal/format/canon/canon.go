@@ -199,27 +199,26 @@ func (p *parser) array(depth int) bool {
 	return false
 }
 
-// member is an object's unescaped name, and where that and its value lie in the output.
-type member struct {
-	name       []byte
-	start, end int
-}
-
 func (p *parser) object(depth int) bool {
 	if p.at++; p.take('}') {
 		return true
 	}
-	members, sorted := make([]member, 0, 6), true
+	var members memberList
+	var previous []byte
+	sorted := true
 	for more := true; more; more = p.take(',') {
 		start := p.size()
 		name, ok := p.name()
 		if !ok || !p.value(depth) {
 			return false
 		}
-		sorted = sorted && (len(members) == 0 || bytes.Compare(members[len(members)-1].name, name) < 0)
-		members = append(members, member{name, start, p.size()})
+		sorted = sorted && (members.count == 0 || bytes.Compare(previous, name) < 0)
+		previous = name
+		members.add(member{name, start, p.size()})
 	}
-	return (sorted || p.reorder(members)) && p.closeObject()
+	sorted = sorted || p.reorder(members.all())
+	members.release()
+	return sorted && p.closeObject()
 }
 
 func (p *parser) closeObject() bool { return p.take('}') || p.want("',' or '}'") }
@@ -250,20 +249,4 @@ func (p *parser) plainName() (name []byte, ok bool) {
 	}
 	p.at += end + 2
 	return rest[1:end], true
-}
-
-// reorder sorts the members that end the output, using the room after them.
-func (p *parser) reorder(members []member) bool {
-	p.flush()
-	start, end := members[0].start, len(p.out)
-	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.name, b.name) })
-	for i, m := range members {
-		if i > 0 && bytes.Equal(members[i-1].name, m.name) {
-			return p.fail(fmt.Sprintf("the name %.80q occurs twice in the object that ends", m.name))
-		}
-		p.out = append(append(p.out, p.out[m.start:m.end]...), ',')
-	}
-	copy(p.out[start:end], p.out[end:])
-	p.out = p.out[:end]
-	return true
 }
