@@ -35,10 +35,9 @@ func Append(dst, src []byte) ([]byte, error) { return appendRespelt(dst, src, ni
 
 func appendRespelt(dst, src []byte, respell func(out, number []byte) []byte) ([]byte, error) {
 	p := parser{src: src, out: dst, respell: respell}
-	if !p.value(0) || !p.end() {
+	if !p.whole(0) {
 		return dst, p.err
 	}
-	p.flush()
 	return p.out, nil
 }
 
@@ -100,6 +99,16 @@ type parser struct {
 	copied, at int
 	err        error
 	respell    func(out, number []byte) []byte // if set, it appends each number that a double can hold
+	edit       edit
+}
+
+// whole rewrites all of the source, as one value at a depth.
+func (p *parser) whole(depth int) bool {
+	if !p.value(depth) || !p.end() {
+		return false
+	}
+	p.flush()
+	return true
 }
 
 // size is the length of the output so far.
@@ -191,7 +200,7 @@ func (p *parser) array(depth int) bool {
 	if p.at++; p.take(']') {
 		return true
 	}
-	for p.value(depth) {
+	for p.inner(depth) {
 		if !p.take(',') {
 			return p.take(']') || p.want("',' or ']'")
 		}
@@ -209,7 +218,7 @@ func (p *parser) object(depth int) bool {
 	for more := true; more; more = p.take(',') {
 		start := p.size()
 		name, ok := p.name()
-		if !ok || !p.value(depth) {
+		if !ok || !p.inner(depth) {
 			return false
 		}
 		sorted = sorted && (members.count == 0 || bytes.Compare(previous, name) < 0)

@@ -65,5 +65,6 @@ func (p *parser) reorder(members []member) bool {
 	}
 	copy(p.out[start:end], p.out[end:])
 	p.out = p.out[:end]
+	p.edit.follow(members, start)
 	return true
 }

@@ -38,15 +38,12 @@ func ValidID(id history.ID) bool {
 type canonicaliser struct {
 	values []byte // what the last record's JSON points into
 	err    error
-	append func(dst, src []byte) ([]byte, error)
+	rounds bool
 }
 
 // rewrite rounds numbers in a run of the first release, which may have sent the same record already.
 func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
-	c.values, c.err, c.append = c.values[:0], nil, canon.Append
-	if history.RoundedIn(epoch) {
-		c.append = canon.AppendRounded
-	}
+	c.values, c.err, c.rounds = c.values[:0], nil, history.RoundedIn(epoch)
 	slices.SortFunc(r.Parents, history.ID.Compare)
 	r.Parents = slices.Compact(r.Parents)
 	if r.Kind == history.Event {
@@ -61,7 +58,7 @@ func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
 		if !utf8.ValidString(change.Key) || (i > 0 && change.Key == r.Changes[i-1].Key) {
 			return Invalid("the key %.80q is listed twice, or is not UTF-8", change.Key)
 		}
-		change.Before, change.After = c.value(change.Key, change.Before), c.value(change.Key, change.After)
+		c.change(change)
 	}
 	if r.Extra != nil {
 		c.rewriteExtra(r)
@@ -94,11 +91,36 @@ func (c *canonicaliser) rewriteExtra(r *history.Record) {
 
 var null = []byte("null")
 
+// pairedBytes is the size from which finding where two values differ is cheaper than parsing both.
+const pairedBytes = 128
+
+func (c *canonicaliser) change(change *history.Change) {
+	if !c.rounds && min(len(change.Before), len(change.After)) >= pairedBytes {
+		values, middle, ok := canon.AppendPair(c.values, change.Before, change.After)
+		if ok { // or else value finds the cause
+			change.Before, change.After = present(values[len(c.values):middle]), present(values[middle:])
+			c.values = values
+			return
+		}
+	}
+	change.Before, change.After = c.value(change.Key, change.Before), c.value(change.Key, change.After)
+}
+
+func present(value []byte) []byte {
+	if canon.IsNull(value) {
+		return nil
+	}
+	return value
+}
+
 // value returns a value's canonical form, which is nil for an absent one.
 func (c *canonicaliser) value(name string, src []byte) []byte {
-	start := len(c.values)
+	start, appendCanonical := len(c.values), canon.Append
+	if c.rounds {
+		appendCanonical = canon.AppendRounded
+	}
 	var err error
-	if c.values, err = AppendValue(c.values, src, c.append); err != nil {
+	if c.values, err = AppendValue(c.values, src, appendCanonical); err != nil {
 		c.err = Invalid("the JSON of %.80q: %v", name, err)
 	}
 	if len(c.values) == start {
