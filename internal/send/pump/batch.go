@@ -79,7 +79,7 @@ func emptied[T any](list []T) []T {
 // keep copies a record's content into the batch.
 func (b *batch) keep(content []byte) []byte {
 	if len(content) > len(b.free) {
-		if len(content) > len(chunk{})/4 {
+		if len(content) > len(chunk{}) {
 			return slices.Clone(content)
 		}
 		c := chunks.Get().(*chunk)
