@@ -45,7 +45,8 @@ func appendRespelt(dst, src []byte, respell func(out, number []byte) []byte) ([]
 // canonical value. That is quicker than Append and then Members, but the names
 // come in src's order, and repeats among them are the caller's to refuse. They
 // and their values lie in src, or in buffer, which Fields returns for another call.
-func Fields(buffer, src []byte, visit func(name, value []byte)) ([]byte, error) {
+// Sole says that the value is an object of one member, which SoleMember takes apart.
+func Fields(buffer, src []byte, visit func(name, value []byte, sole bool)) ([]byte, error) {
 	p := parser{src: src, out: buffer[:0]}
 	if !p.take('{') {
 		p.want("an object")
@@ -58,11 +59,12 @@ func Fields(buffer, src []byte, visit func(name, value []byte)) ([]byte, error) 
 		if !ok || !p.value(1) {
 			break
 		}
+		sole := src[from] == '{' && p.sole
 		if p.copied == from {
-			visit(name, src[from:p.at:p.at])
+			visit(name, src[from:p.at:p.at], sole)
 		} else {
 			p.flush()
-			visit(name, slices.Clip(p.out[start:]))
+			visit(name, slices.Clip(p.out[start:]), sole)
 		}
 		p.copied = p.at
 	}
@@ -100,6 +102,7 @@ type parser struct {
 	err        error
 	respell    func(out, number []byte) []byte // if set, it appends each number that a double can hold
 	edit       edit
+	sole       bool // the object that ended last had one member
 }
 
 // whole rewrites all of the source, as one value at a depth.
@@ -210,6 +213,7 @@ func (p *parser) array(depth int) bool {
 
 func (p *parser) object(depth int) bool {
 	if p.at++; p.take('}') {
+		p.sole = false
 		return true
 	}
 	var members memberList
@@ -227,6 +231,7 @@ func (p *parser) object(depth int) bool {
 	}
 	sorted = sorted || p.reorder(members.all())
 	members.release()
+	p.sole = members.count == 1
 	return sorted && p.closeObject()
 }
 

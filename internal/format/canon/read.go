@@ -64,6 +64,15 @@ func Members(object []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// SoleMember is Members for an object that is known to have one, whose value it needn't read.
+func SoleMember(object []byte) (name, value []byte) {
+	colon, end := valueEnd(object, 1), len(object)-1
+	if colon >= end {
+		return nil, nil
+	}
+	return Text(object[1:colon]), object[colon+1 : end : end]
+}
+
 // Member returns the value under a name, or nil if there is none.
 func Member(object []byte, name string) []byte {
 	for other, value := range Members(object) {
