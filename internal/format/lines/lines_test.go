@@ -188,6 +188,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || line.Members != nil || line.End {
 			return
 		}
+		line.Record.Pos = max(line.Record.Pos, 1) // a line with none has been given one by the time it is printed
 		content, printed := line.Record.AppendContent(nil), format(line, new(history.StateHash))
 		again, err := new(Parser).Parse([]byte(printed))
 		if err != nil || !slices.Equal(again.Record.AppendContent(nil), content) || new(history.Record).ReadContent(content) != nil {
