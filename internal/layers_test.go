@@ -1,6 +1,7 @@
 package internal_test
 
 import (
+	"go/build"
 	"go/parser"
 	"go/token"
 	"io/fs"
@@ -68,4 +69,15 @@ func TestOnlyTheIndexImportsPebble(t *testing.T) {
 	if !indexImportsIt {
 		t.Errorf("%s doesn't import %s: has either moved?", index, pebble)
 	}
+}
+
+// The checker is a second opinion on a culprit, so it may not use the code that found one.
+func TestTheCheckerOnlyReadsAndReplays(t *testing.T) {
+	var used []string
+	for _, imported := range Must(build.ImportDir("debug/proof", 0)).Imports {
+		if name, isDebug := strings.CutPrefix(imported, "example.com/splitpoint/internal/debug/"); isDebug {
+			used = append(used, name)
+		}
+	}
+	Equal(t, "its imports from debug", used, []string{"replay", "timeline"})
 }

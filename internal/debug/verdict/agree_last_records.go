@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
@@ -54,7 +55,7 @@ func (f *findings) checkLastWords() error {
 	if ends[i].life.Root().Blind() || ends[i+1].life.Root().Blind() {
 		return f.blameRetention(&refusal{reason: source.Earlier, detail: detail})
 	}
-	return unproved(detail)
+	return proof.Unproved(detail)
 }
 
 // lastDifference says in what two lineages end unequal, or nothing.

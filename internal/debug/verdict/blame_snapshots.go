@@ -7,12 +7,13 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 )
 
 // A snapshot passes between two replicas, so a fault in it may be either's. This file decides which one is named, if any.
 
 // attributeDrift takes the replica's name off a drift unless the records convict it.
-func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) error {
+func (f *findings) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
 	convicted, err := f.convicts(found)
 	if err != nil {
 		return err
@@ -35,7 +36,7 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *claim) erro
 
 // dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
 // The snapshot may have come from that one, with those keys unchanged.
-func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *claim) {
+func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
 	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
 	byAnEvent := func(s *judge.Split) bool {
 		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
@@ -215,7 +216,7 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 			}
 			delete(unseen, change.Key)
 			value, err := f.loads.valueLoaded(l, change.Key)
-			if err != nil || value.Hash == lineage.Hash(change.Key, valueIn(e, change.Key, e.Kind == history.Event)) {
+			if err != nil || value.Hash == lineage.Hash(change.Key, proof.ValueFound(e, change.Key)) {
 				return true, err
 			}
 		}
@@ -224,7 +225,7 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 }
 
 // showRival gives as a load's evidence what a rival made of the same values, if both list their states.
-func (f *findings) showRival(l *load, c *Culprit, claim *claim) error {
+func (f *findings) showRival(l *load, c *Culprit, claim *proof.Claim) error {
 	for _, rival := range l.rivals() {
 		theirs, err := f.madeOtherwise(l, rival)
 		if err != nil {
@@ -241,7 +242,7 @@ func (f *findings) showRival(l *load, c *Culprit, claim *claim) error {
 }
 
 // madeOtherwise returns what a rival's restore lists in the keys that it and a load changed from one value to two.
-func (f *findings) madeOtherwise(l, rival *load) (theirs []witness, _ error) {
+func (f *findings) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ error) {
 	restore, err := f.extent.Entry(rival.life.Begins)
 	if err != nil || !restore.Extra.Listed && len(restore.Changes) == 0 {
 		return nil, err
@@ -259,7 +260,7 @@ func (f *findings) madeOtherwise(l, rival *load) (theirs []witness, _ error) {
 			return nil, err
 		}
 		if ours.Known && other.Known && ours.Hash == other.Hash {
-			theirs = append(theirs, witness{Key: key, Value: lineage.After(restore, key)})
+			theirs = append(theirs, proof.Witness{Key: key, Value: lineage.After(restore, key)})
 		}
 	}
 	return theirs, nil

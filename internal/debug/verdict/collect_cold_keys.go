@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -170,7 +171,7 @@ func (f *findings) driftAgainst(key string, side int, finds [2]firstFind) (*judg
 		return nil, err
 	}
 	drift := &judge.Split{Kind: judge.Drift, Side: side, Keys: []string{key}, Change: own.hash - other.hash, Witnessed: true}
-	drift.From = []judge.Given{{Key: key, Value: slices.Clone(valueIn(theirs, key, theirs.Kind == history.Event))}}
+	drift.From = []judge.Given{{Key: key, Value: slices.Clone(proof.ValueFound(theirs, key))}}
 	if drift.At[side], drift.Since[side] = own.at, min(own.stated.Pos, own.at.Pos-1); shown.Kind == history.Event {
 		drift.ID = f.origins.ID(shown.Dot)
 	}
@@ -238,7 +239,7 @@ func (s *firstFinds) take(e *end, r *timeline.Entry) {
 	}
 	find := firstFind{end: e, at: at, stated: s.stated, hashes: s.hashes, sum: s.sum, checks: s.checks}
 	for _, c := range r.Changes {
-		find.hash = lineage.Hash(c.Key, valueIn(r, c.Key, !states))
+		find.hash = lineage.Hash(c.Key, proof.ValueFound(r, c.Key))
 		if _, known := s.keys[c.Key]; !known {
 			s.keys[strings.Clone(c.Key)] = find
 		}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -188,4 +189,6 @@ func (f *findings) nameIfSure(found *finding) (*Culprit, error) {
 	return c, nil
 }
 
-func isDoubt(err error) bool { return errors.Is(err, errUnproved) || errors.As(err, new(*refusal)) }
+func isDoubt(err error) bool {
+	return errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*refusal))
+}

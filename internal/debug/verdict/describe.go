@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -28,7 +29,7 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 		return nil, f.refuseOlder(found)
 	} else if found.Kind == judge.Unexplained {
 		// Only a failed trial shows that the reducer is at fault. The event is just its stretch's first, so it isn't named.
-		if _, err := f.tryReducer(f.extent.Room, &claim{Kind: Order, ID: found.ID, At: found.At}, false); err != nil {
+		if _, err := f.tryReducer(f.extent.Room, &proof.Claim{Kind: Order, ID: found.ID, At: found.At}, false); err != nil {
 			return nil, err
 		}
 		sides := found.sightings[0].incident.Sides
@@ -49,7 +50,7 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 		return nil, err
 	}
 	err = f.prove(f.extent.Room, claim, c)
-	if errors.Is(err, errUnproved) && contentOfALostState(found.Split) {
+	if errors.Is(err, proof.ErrUnproved) && contentOfALostState(found.Split) {
 		return nil, undecided("event %s has two payloads and two outcomes, and no snapshot lets replay say whether the payloads are why", found.ID)
 	} else if err != nil {
 		return c, err
@@ -98,7 +99,7 @@ func (f *findings) trace(found *finding) *finding {
 }
 
 // describe turns a finding into a culprit, and into the claim that the checker is to prove.
-func (f *findings) describe(found *finding) (*Culprit, *claim, error) {
+func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
 	c := &Culprit{Kind: kinds[found.Kind], Replica: found.blamed.Replica, Keys: []string{}, Positions: map[string]history.Pos{}, Healed: f.healing(found)}
 	actual := slices.Index(found.At[:], found.blamed)
 	if found.Side != judge.Neither {
@@ -106,12 +107,12 @@ func (f *findings) describe(found *finding) (*Culprit, *claim, error) {
 	} else if found.blamed.Replica == "" {
 		actual = count(judge.ComparePlaces(found.At[0], found.At[1]) < 0)
 	}
-	claim := &claim{
-		Version: proofVersion, Kind: c.Kind, ID: found.ID, With: found.With, Faint: found.Shared, Replayed: count(found.Replayed == actual),
+	claim := &proof.Claim{
+		Version: proof.Version, Kind: c.Kind, ID: found.ID, With: found.With, Faint: found.Shared, Replayed: count(found.Replayed == actual),
 		At: [2]history.Place{found.At[1-actual], found.At[actual]}, WithAt: [2]history.Place{found.WithAt[1-actual], found.WithAt[actual]},
 	}
 	for _, given := range found.From {
-		claim.From = append(claim.From, witness(given))
+		claim.From = append(claim.From, proof.Witness(given))
 	}
 	others := []string{}
 	for _, s := range found.sightings {
@@ -214,7 +215,7 @@ func (f *findings) place(found *finding, c *Culprit) {
 }
 
 // compareOutcomes groups the replicas that applied a culprit to the same values by what they recorded.
-func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *claim) error {
+func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *proof.Claim) error {
 	places := map[history.Place]bool{found.Shown(): true}
 	for grown := true; grown; {
 		grown = false
@@ -235,7 +236,7 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *claim) err
 		if err != nil {
 			return err
 		}
-		after := claim.outcome(e, c.Keys)
+		after := claim.Outcome(e, c.Keys)
 		text := fmt.Sprintf("%q", after)
 		if _, ok := known[text]; !ok {
 			known[text], c.Outcomes = len(c.Outcomes), append(c.Outcomes, Result{After: after})
@@ -246,7 +247,7 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *claim) err
 	return nil
 }
 
-func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *claim) error {
+func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
 	at := claim.At[1]
 	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
 	switch found.Kind {
@@ -278,7 +279,7 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 	slices.SortFunc(shown, (*judge.Split).Compare)
 	claim.From = nil
 	for _, s := range shown {
-		left := witness{Key: s.Keys[0]}
+		left := proof.Witness{Key: s.Keys[0]}
 		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
 			e, err := f.extent.Entry(s.Left)
 			if err != nil {
@@ -347,7 +348,7 @@ func (f *findings) heldBefore(restore history.Place, keys []string) (since histo
 }
 
 // describeStart names the keys on which two roots' snapshots differ, as far as they list them.
-func (f *findings) describeStart(c *Culprit, claim *claim) error {
+func (f *findings) describeStart(c *Culprit, claim *proof.Claim) error {
 	var states [2]*history.Record
 	for side, at := range claim.At {
 		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
@@ -374,7 +375,7 @@ func (f *findings) describeStart(c *Culprit, claim *claim) error {
 	c.Keys = slices.Compact(c.Keys)
 	for _, key := range c.Keys {
 		if string(value(0, key)) != string(value(1, key)) {
-			claim.From, claim.Left = append(claim.From, witness{Key: key, Value: value(0, key)}), append(claim.Left, history.Place{})
+			claim.From, claim.Left = append(claim.From, proof.Witness{Key: key, Value: value(0, key)}), append(claim.Left, history.Place{})
 		}
 	}
 	return nil
@@ -406,7 +407,7 @@ func (f *findings) firstDispute(candidates []*finding) (*Culprit, error) {
 		return nil, err
 	}
 	c, err := f.dispute(found)
-	if errors.Is(err, errUnproved) {
+	if errors.Is(err, proof.ErrUnproved) {
 		return nil, nil
 	}
 	return c, err

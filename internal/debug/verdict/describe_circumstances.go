@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/jsondiff"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -50,7 +51,7 @@ func (c *Culprit) BuildsByReplica() map[string][]string {
 	return builds
 }
 
-func (f *findings) noteCircumstances(c *Culprit, claim *claim) {
+func (f *findings) noteCircumstances(c *Culprit, claim *proof.Claim) {
 	shown := claim.At[1]
 	switch c.Kind {
 	case Skipped:
@@ -88,7 +89,7 @@ func (c *Circumstances) notePaths(values []Value) {
 	c.PathShapes = slices.Sorted(maps.Keys(shapes))[:min(len(shapes), mostPaths)]
 }
 
-func (f *findings) noteDriftBuilds(c *Culprit, claim *claim) {
+func (f *findings) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 	shown, peer := claim.At[1], claim.At[0]
 	build := f.buildAt(shown)
 	if build == "" { // any other would pass for the one at fault
@@ -195,7 +196,7 @@ func (f *findings) isBlamed(at history.Place) bool {
 }
 
 // valuesBehindHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
-func (f *findings) valuesBehindHash(claim *claim) (values []Value) {
+func (f *findings) valuesBehindHash(claim *proof.Claim) (values []Value) {
 	at := claim.At[1]
 	shown, _ := f.retained(at)
 	life := f.extent.At(at)
@@ -215,7 +216,8 @@ func (f *findings) valuesBehindHash(claim *claim) (values []Value) {
 		}
 		for _, change := range e.Changes {
 			if left, isSought := sought[change.Key]; isSought {
-				values = append(values, Value{Key: strings.Clone(change.Key), Expected: left, Actual: raw(valueIn(e, change.Key, isEvent(e)))})
+				found := append([]byte(nil), proof.ValueFound(e, change.Key)...) // nil if it is absent
+				values = append(values, Value{Key: strings.Clone(change.Key), Expected: left, Actual: found})
 				delete(sought, change.Key)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -158,7 +159,7 @@ func hashFound(e *timeline.Entry, key string) uint64 {
 	if e == nil {
 		return 0
 	}
-	return lineage.Hash(key, valueIn(e, key, e.Kind == history.Event))
+	return lineage.Hash(key, proof.ValueFound(e, key))
 }
 
 // valuesShowTheLack reports whether the lineage gives a key that a skipped event changes, and had nothing unexplained in it.

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -283,7 +284,7 @@ func (f *findings) firstValue(e *end, key string) lineage.Value {
 			break
 		}
 		if r.Change(key) != nil || r.Kind != history.Event && r.Extra.Listed {
-			found := valueIn(r, key, r.Kind == history.Event)
+			found := proof.ValueFound(r, key)
 			return lineage.Value{Hash: lineage.Hash(key, found), At: history.Place{Replica: r.Log.Replica, Pos: r.Pos}, Known: true}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -108,13 +109,13 @@ func reachesWhole(forest *lineage.Forest, state, at history.Place) (bool, error)
 }
 
 // describeLone names the keys that a record didn't find as its lineage had left them, and gives that as the judge would.
-func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, []*judge.Split, error) {
+func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *proof.Claim, []*judge.Split, error) {
 	e, err := forest.Entry(at)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	c := &Culprit{Kind: Drift, Replica: at.Replica, Keys: []string{}, Positions: map[string]history.Pos{at.Replica: at.Pos}, Witnessed: true, Time: timeOf(e)}
-	claim := &claim{Version: proofVersion, Kind: Drift, At: [2]history.Place{1: at}}
+	claim := &proof.Claim{Version: proof.Version, Kind: Drift, At: [2]history.Place{1: at}}
 	var base history.Pos
 	if life := forest.At(at); life != nil {
 		base = min(life.Base, at.Pos-1)
@@ -130,7 +131,7 @@ func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, [
 		if !left.Known || left.Hash == found {
 			continue
 		}
-		w := witness{Key: change.Key}
+		w := proof.Witness{Key: change.Key}
 		if left.At.Pos > 0 {
 			last, err := forest.Entry(left.At)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -43,7 +44,7 @@ const (
 
 // tryReducer makes sure that the reducer is the replicas' own, on the events before a culprit that both
 // sides recorded alike or, if those are too few, on those after it too. It returns how many it reproduces.
-func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool) (int, error) {
+func (in *inquiry) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed bool) (int, error) {
 	var logs [2]*timeline.Log
 	var near [2][]*timeline.Entry
 	for side, at := range claim.At {

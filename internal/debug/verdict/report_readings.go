@@ -71,7 +71,7 @@ func (c *Culprit) reducerGives(result Result) bool {
 		if !listed {
 			after = value.Before
 		}
-		if !bytes.Equal(raw(after), raw(value.Expected)) {
+		if !bytes.Equal(after, value.Expected) {
 			return false
 		}
 	}

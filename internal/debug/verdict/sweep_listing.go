@@ -17,6 +17,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -289,7 +290,7 @@ func (f *findings) reducerIsAtFault() (bool, error) {
 	if len(ends) < 2 {
 		return true, nil
 	}
-	reproduced, err := f.tryReducer(f.extent.Room, &claim{At: [2]history.Place(ends)}, true)
+	reproduced, err := f.tryReducer(f.extent.Room, &proof.Claim{At: [2]history.Place(ends)}, true)
 	if refused, ok := errors.AsType[*refusal](err); ok && refused.reason == source.Reducer {
 		return true, nil
 	}
@@ -338,7 +339,7 @@ func (f *findings) describeBriefly(found *finding, stranger bool) (*Culprit, err
 		describe = f.dispute
 	}
 	c, err := describe(found)
-	if errors.Is(err, errUnproved) {
+	if errors.Is(err, proof.ErrUnproved) {
 		return nil, nil // the marks are an earlier reducer's
 	} else if err != nil {
 		return nil, err
@@ -352,7 +353,7 @@ func abridge(c *Culprit) (*Culprit, error) {
 	for replica, build := range builds {
 		builds[replica] = shorten(build)
 	}
-	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: builds, Shape: shorten(c.Evidence.shape())}, nil
+	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: builds, Shape: shorten(payloadShapes(c.Evidence))}, nil
 	c.Keys = shortenAll(c.Keys[:min(len(c.Keys), listedKeys)])
 	c.Paths, c.PathShapes = nil, shortenAll(c.PathShapes)
 	for replica, ran := range c.Builds {

@@ -21,8 +21,8 @@ var (
 	word = regexp.MustCompile(`^[$@]?[A-Za-z_][A-Za-z_./:-]{0,39}[0-9]?$`)
 )
 
-// shape describes the payloads in an order of its own, since which came first says nothing of the bug.
-func (e Evidence) shape() string {
+// payloadShapes describes the payloads in an order of its own, since which came first says nothing of the bug.
+func payloadShapes(e Evidence) string {
 	var shapes []string
 	for _, payload := range append(slices.Collect(maps.Values(e.Payloads)), e.WithPayload) {
 		if len(payload) > 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -33,7 +34,7 @@ func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, erro
 			continue
 		}
 		split, _, err := g.describe(cmp.Or(found.cause, found))
-		if errors.Is(err, errUnproved) || errors.As(err, new(*refusal)) {
+		if errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*refusal)) {
 			continue
 		} else if err != nil {
 			return nil, err

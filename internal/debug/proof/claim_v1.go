@@ -1,8 +1,7 @@
-package verdict
+package proof
 
 import (
 	"encoding/json"
-	"errors"
 
 	"example.com/splitpoint/history"
 )
@@ -16,43 +15,38 @@ type proofV1 struct {
 		At, WithAt [2]history.Pos
 		Since      history.Pos
 		Keys       []string
-		Witness    []witness
+		Witness    []Witness
 	}
 }
 
-// readProof reads a culprit's proof, of any version.
-func readProof(c *Culprit) (*claim, error) {
-	var k claim
+func readV1(text []byte, kind Kind, cause string) (*Claim, error) {
 	var old proofV1
-	switch err := json.Unmarshal(c.Proof, &k); {
-	case err == nil && k.Version == proofVersion:
-		return &k, nil
-	case err != nil || k.Version != 1 || json.Unmarshal(c.Proof, &old) != nil || old.Finding.Side&^1 != 0:
-		return nil, errors.New("the culprit's proof is missing, or from another version")
+	if json.Unmarshal(text, &old) != nil || old.Finding.Side < 0 || old.Finding.Side > 1 {
+		return nil, errUnreadable
 	}
 	f := old.Finding
-	if c.Kind == Order || c.Kind == Content {
+	if kind == Order || kind == Content {
 		f.Side = 1
 	}
-	k = claim{Version: proofVersion, Kind: c.Kind, ID: f.ID, With: f.With, From: f.Witness, Restored: c.Kind == Order}
+	k := Claim{Version: Version, Kind: kind, ID: f.ID, With: f.With, From: f.Witness, Restored: kind == Order}
 	for i, side := range []int{1 - f.Side, f.Side} {
 		k.At[i], k.WithAt[i] = history.Place{Replica: old.Replicas[side], Pos: f.At[side]}, history.Place{Replica: old.Replicas[side], Pos: f.WithAt[side]}
 	}
 	earlier := history.Place{Replica: old.Replicas[f.Side], Pos: f.Since}
-	switch c.Kind { //nolint:exhaustive // the others need no more
+	switch kind { //nolint:exhaustive // the others need no more
 	case Duplicate:
 		k.Original, k.At[0] = earlier, history.Place{}
 	case Skipped:
 		k.At[1].Pos = 0
 	case Drift:
-		if k.At[0] = (history.Place{}); c.Cause == "" && len(f.Keys) == 1 {
+		k.At[0] = history.Place{}
+		if cause == "" && len(f.Keys) == 1 {
 			// The witness, if there is one, is the value that was left and then the one that was found.
-			k.From, k.Left, k.Unstated = []witness{{Key: f.Keys[0]}}, []history.Place{earlier}, len(f.Witness) == 0
+			k.From, k.Left, k.Unstated = []Witness{{Key: f.Keys[0]}}, []history.Place{earlier}, len(f.Witness) == 0
 			if !k.Unstated {
 				k.From, k.Left = f.Witness[:1], nil
 			}
 		}
 	}
-	c.Witnessed = true
 	return &k, nil
 }
