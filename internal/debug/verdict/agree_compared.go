@@ -253,3 +253,21 @@ func (f *findings) checkDisjoint() error {
 	}
 	return nil
 }
+
+// checkNamed refuses to agree on a replica that was named, though out of use, if it has no match with another.
+func (f *findings) checkNamed() error {
+	ends := f.extent.ends
+	if len(f.Replicas) == 0 || len(f.States) > 0 || !slices.ContainsFunc(ends, func(e *end) bool { return e.lost != nil }) {
+		return nil
+	}
+	if err := each(ends, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+		return err
+	}
+	for _, e := range ends {
+		matches := func(other *end) bool { return other.life.Log != e.life.Log && e.matches(other) }
+		if replica := e.life.Begins.Replica; !e.inUse && !e.continued && e.pos == e.life.Log.End && slices.Contains(f.Replicas, replica) && !slices.ContainsFunc(ends, matches) {
+			return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf("the log of replica %q ends before the others' records begin, so it was never compared", replica)})
+		}
+	}
+	return nil
+}

@@ -5,16 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // A replica joins a room in steps: the others list it, it opens its log, it restores a snapshot,
 // and it applies a first event. Every healthy room passes through these, so none of them is a fault.
-
-// unwritten reports whether a lineage ends before its log's first record. It has then stated nothing, not even that it is empty.
-func unwritten(end history.Place) bool { return end.Replica != "" && end.Pos == 0 }
 
 // checkWritten notes the logs that have no record, and refuses unless two replicas are left to compare.
 func (f *findings) checkWritten() error {

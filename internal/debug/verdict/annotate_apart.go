@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // apart returns the last states of two replicas in use that a split still has apart, or nil.
@@ -89,10 +88,6 @@ func (f *findings) showsBetween(c *Culprit, pair []*end) (bool, error) {
 		return false, err
 	}
 	return untouchedOutside(life, at.Pos, c.Keys, common)
-}
-
-func touches(e *timeline.Entry, keys []string) bool {
-	return slices.ContainsFunc(keys, func(key string) bool { return e.Change(key) != nil })
 }
 
 // givenWithin reports whether the first record from a position on that gives some keys lies in a cut, if it is near. A check may give only a hash.

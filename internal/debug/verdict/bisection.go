@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
@@ -257,4 +258,28 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 		}
 	}
 	return nil
+}
+
+// standsOutsideWindow reports whether a split that bisection has found needs no full pass. It was judged as a page, on a window
+// that hides how its logs began and ended. So a skip stands only if it is far from any seal, and its own records rule out a late start.
+func (in *inquiry) standsOutsideWindow(found *finding) (bool, error) {
+	f := &findings{inquiry: in}
+	lacks, err := f.lacks(found.Split)
+	if len(lacks) == 0 {
+		return err == nil, err
+	}
+	for _, l := range lacks {
+		life := f.extent.At(l.shown)
+		mayHaveLostIt := life.Log.Tail == source.Sealed || life.Log.Tail == source.Excerpt
+		if left, err := f.youth(l); err != nil || mayHaveLostIt && left > 0 {
+			return false, err
+		}
+		if young, err := f.sealedYoung(life, l); young || err != nil {
+			return false, err
+		}
+	}
+	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
+		return provesAny(found, s.restoreLackedIt, s.cameLater, s.hashShowsEmptyStart, s.equalBeforeIt)
+	}
+	return true, nil
 }

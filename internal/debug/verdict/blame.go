@@ -238,16 +238,6 @@ func (f *findings) merge(parties []party, overlapping func(party) []party) {
 	f.all = slices.DeleteFunc(f.all, func(found *finding) bool { return len(found.sightings) == 0 })
 }
 
-// traced reports whether the records say how a lineage came from one place to another. If not, it may be another's copy.
-func (f *findings) traced(from, to history.Place) bool {
-	for life := f.extent.At(to); from.Replica != "" && life != f.extent.At(from); life = life.Source {
-		if life == nil || !life.Sure {
-			return false
-		}
-	}
-	return !f.extent.expired(from)
-}
-
 // keptItsState reports whether a lineage came from one place to another by snapshots of known source, none of which it changed.
 // One that changed its own state, as by a migration, is no witness against another's.
 func (f *findings) keptItsState(from, to history.Place) bool {
@@ -277,4 +267,11 @@ func foundedAlike(life *lineage.Life) []string {
 		}
 	}
 	return replicas
+}
+
+// namedByVote reports whether only the other replicas' agreement can put a drift down to one replica.
+func (f *findings) namedByVote(found *finding) bool {
+	oddLoad := found.load != nil && found.load.standing == outvoted
+	oddFind := found.isCold() && !slices.Contains(f.selfConvicted, found.blamed)
+	return found.Side == judge.Neither || oddLoad || oddFind || f.guessBehind(found) != nil
 }

@@ -82,23 +82,6 @@ func (x *loads) addOpenings(start *finding) {
 	}
 }
 
-// restoreThatShows returns the life whose restore shows a drift, or nil. The next event stands for a whole restore that has no hash.
-func (f *findings) restoreThatShows(found *finding) *lineage.Life {
-	life := f.extent.At(found.blamed)
-	switch {
-	case found.Kind != judge.Drift || life == nil || life.Source == nil:
-		return nil
-	case found.blamed == life.Begins:
-		return life
-	case found.blamed.Pos > life.Base+1 || found.Left == life.Begins:
-		return nil
-	}
-	if whole, _ := life.Whole(); !whole { // the checker meets any error again
-		return nil
-	}
-	return life
-}
-
 // lastToChange returns a lineage's last load that may have changed a key since its last record, or nil. Such a restore gave only a hash.
 func (x *loads) lastToChange(key string, life *lineage.Life, left history.Place) (*load, error) {
 	for ; life != nil && life != x.extent.At(left); life = life.Source {
@@ -150,58 +133,6 @@ func (l *load) take(found *finding) {
 	}
 }
 
-// compareWithSource holds the hash of a life's restore against the one that its source's records give there.
-// It is neither faithful nor changed if either is unknown.
-func (f *findings) compareWithSource(life *lineage.Life) (faithful, changed bool, _ error) {
-	restore, err := f.extent.Entry(life.Begins)
-	if err != nil {
-		return false, false, err
-	}
-	whole, err := life.Whole()
-	if err != nil {
-		return false, false, err
-	}
-	if whole {
-		held, err := f.extent.Left(history.WholeKey, life.From)
-		if err != nil || !held.Known || !restore.Whole() || len(restore.Changes) == 0 {
-			return false, false, err
-		}
-		faithful = held.Hash == lineage.Hash(history.WholeKey, restore.Changes[0].After)
-		return faithful, !faithful, nil
-	}
-	if check, err := f.checkAtSource(life); err != nil {
-		return false, false, err
-	} else if check != nil {
-		faithful = check.Extra.State == restore.Extra.State
-		return faithful, !faithful, nil
-	}
-	held, err := life.Source.Log.ProgressAt(life.From.Pos)
-	if err != nil || f.unhashed(&end{life: life.Source, pos: life.From.Pos}) {
-		return false, false, err
-	}
-	faithful = held.State == restore.Extra.State
-	return faithful, !faithful, nil
-}
-
-// changedLoadBetween returns the last life between two places of a lineage whose restore isn't its source's state, or nil.
-func (f *findings) changedLoadBetween(from, to history.Place) (*lineage.Life, error) {
-	for life := f.extent.At(to); life != nil && life.Source != nil && life != f.extent.At(from); life = life.Source {
-		if _, changed, err := f.compareWithSource(life); changed || err != nil {
-			return life, err
-		}
-	}
-	return nil, nil
-}
-
-// checkAtSource returns the record in which a life's source stated its hash at the snapshot, or nil.
-func (f *findings) checkAtSource(life *lineage.Life) (*timeline.Entry, error) {
-	e, err := f.retained(life.From)
-	if e == nil || e.Kind == history.Event {
-		return nil, err
-	}
-	return e, nil
-}
-
 // valueLoaded returns what a load's snapshot should have held in a key that it changed.
 func (x *loads) valueLoaded(l *load, key string) (lineage.Value, error) {
 	drift := l.changes[key]
@@ -234,46 +165,4 @@ func (l *load) overlaps(other *load) bool {
 // hasFellow reports whether another replica's load may have changed a key of this one's.
 func (x *loads) hasFellow(l *load) bool {
 	return slices.ContainsFunc(x.known, func(other *load) bool { return other.life.Log != l.life.Log && l.overlaps(other) })
-}
-
-// driftedAlike reports whether another lineage in use has come as far as a drift that a restore or a check shows, and doesn't differ
-// by it from one that has it. So it has made that change itself, as all do that migrate a snapshot.
-func (f *findings) driftedAlike(wrong *end, found *finding) bool {
-	if found.load == nil && (found.Kind != judge.Drift || found.ID.Seq != 0) {
-		return false
-	}
-	shown, err := f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
-	if err != nil { // nothing unread heals
-		return false
-	}
-	mayShow := found.showsIn()
-	return slices.ContainsFunc(f.inUse, func(e *end) bool {
-		cut, err := f.cutOf(e)
-		startsAreKnown := e.life.Root() == wrong.life.Root() || !e.life.Root().Blind() && !wrong.life.Root().Blind()
-		if e == wrong || err != nil || !startsAreKnown || !cut.Filled().Contains(shown) {
-			return false
-		}
-		return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return mayShow(i) && f.between(i, e, wrong) })
-	})
-}
-
-// showsIn returns a test of whether an incident still has two lineages apart on what may be a key of this drift.
-func (found *finding) showsIn() func(*judge.Incident) bool {
-	keys, hidden := map[string]bool{}, false
-	for _, s := range found.sightings {
-		if len(s.Keys) == 0 {
-			hidden = true
-		} else {
-			keys[s.Keys[0]] = true
-		}
-	}
-	return func(i *judge.Incident) bool {
-		if i.Healed() || i.Splits[0].Aside {
-			return false
-		}
-		return slices.ContainsFunc(i.Damage, func(key string) bool { return keys[key] }) ||
-			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool {
-				return (s.Kind == judge.Drift || s.Kind == judge.UnequalStart) && (hidden || len(s.Keys) == 0)
-			})
-	}
 }

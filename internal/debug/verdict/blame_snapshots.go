@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"maps"
-	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -11,47 +10,6 @@ import (
 )
 
 // A snapshot passes between two replicas, so a fault in it may be either's. This file decides which one is named, if any.
-
-// attributeDrift takes the replica's name off a drift unless the records convict it.
-func (f *findings) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
-	convicted, err := f.convicts(found)
-	if err != nil {
-		return err
-	}
-	if !convicted {
-		c.Replica = ""
-	}
-	l := found.load
-	if l == nil || found.blamed != l.life.Begins {
-		return nil
-	}
-	if l.life.Guessed {
-		f.dropGuessedKeys(l, c, claim)
-	}
-	if l.standing == upheld { // it is a split only against the replicas that haven't migrated
-		return nil
-	}
-	return f.showRival(l, c, claim)
-}
-
-// dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
-// The snapshot may have come from that one, with those keys unchanged.
-func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
-	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
-	byAnEvent := func(s *judge.Split) bool {
-		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
-		return named && kind != Drift && slices.ContainsFunc(s.At[:], inSource)
-	}
-	guessed := func(key string) bool {
-		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
-	}
-	c.Keys = slices.DeleteFunc(c.Keys, guessed)
-	for i, w := range slices.Backward(claim.From) {
-		if guessed(w.Key) {
-			claim.From, claim.Left = slices.Delete(claim.From, i, i+1), slices.Delete(claim.Left, i, i+1)
-		}
-	}
-}
 
 // convicts reports whether a drift is the fault of the replica whose record shows it.
 func (f *findings) convicts(found *finding) (bool, error) {
@@ -107,24 +65,6 @@ func (f *findings) mayBeInASnapshot(drift *finding) (bool, error) {
 	return false, nil
 }
 
-// mergeLiesWithin reports whether a drift's two records are joined only by the link of what may be a merge. The source may be the one that drifted.
-func (f *findings) mergeLiesWithin(found *finding) bool {
-	if found.Left.Replica == "" || len(found.Keys) == 0 {
-		return false
-	}
-	for life := f.extent.At(found.blamed); life != nil && f.leadsTo(found.Left, life.Begins); life = life.Source {
-		if f.mayBeAMerge(life) && f.mayDifferFromSource(life) {
-			return true
-		}
-	}
-	return false
-}
-
-// awaitsSource reports whether a life's restore names a source in another log that can't be read. Any fault may have arisen there.
-func awaitsSource(life *lineage.Life) bool {
-	return life != nil && life.Awaits.Pos != 0 && life.Awaits.Replica != life.Begins.Replica
-}
-
 // mayBeTheCopy reports whether another replica restored the same state at a load's cut, and no `from` says which had it first.
 func (f *findings) mayBeTheCopy(l *load) (bool, error) {
 	if named, err := f.namesSource(l.life); named || err != nil {
@@ -148,12 +88,6 @@ func (f *findings) hasUnnamedTwin(life *lineage.Life) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// namesSource reports whether a life's restore has a `from`, and is linked by it.
-func (f *findings) namesSource(life *lineage.Life) (bool, error) {
-	restore, err := f.extent.Entry(life.Begins)
-	return err == nil && life.Source != nil && restore.Extra.From == life.From, err
 }
 
 // mayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.
@@ -222,99 +156,4 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// showRival gives as a load's evidence what a rival made of the same values, if both list their states.
-func (f *findings) showRival(l *load, c *Culprit, claim *proof.Claim) error {
-	for _, rival := range l.rivals() {
-		theirs, err := f.madeOtherwise(l, rival)
-		if err != nil {
-			return err
-		} else if len(theirs) == 0 {
-			continue
-		}
-		at := rival.life.Begins
-		claim.From, claim.Left = theirs, slices.Repeat([]history.Place{at}, len(theirs))
-		c.Evidence.Pair[0], c.Positions[at.Replica] = at.Replica, at.Pos
-		break
-	}
-	return nil
-}
-
-// madeOtherwise returns what a rival's restore lists in the keys that it and a load changed from one value to two.
-func (f *findings) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ error) {
-	restore, err := f.extent.Entry(rival.life.Begins)
-	if err != nil || !restore.Extra.Listed && len(restore.Changes) == 0 {
-		return nil, err
-	}
-	for _, key := range slices.Sorted(maps.Keys(l.changes)) {
-		if rival.changes[key] == nil || rival.changes[key].Change == l.changes[key].Change {
-			continue
-		}
-		ours, err := f.loads.valueLoaded(l, key)
-		if err != nil {
-			return nil, err
-		}
-		other, err := f.loads.valueLoaded(rival, key)
-		if err != nil {
-			return nil, err
-		}
-		if ours.Known && other.Known && ours.Hash == other.Hash {
-			theirs = append(theirs, proof.Witness{Key: key, Value: lineage.After(restore, key)})
-		}
-	}
-	return theirs, nil
-}
-
-// whoSkipped returns a skip as it is, unless the replica that first went on without the event applied it in the end.
-// It had then only lent a snapshot while the event was late, and the skip is that of a loader which never got it.
-func (f *findings) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
-	lender := f.extent.At(skip.Shown())
-	if lender == nil || len(lender.Copies) == 0 {
-		return skip, nil
-	}
-	var skippers []history.Place
-	for _, e := range f.extent.ends {
-		if !f.holds(e, incident, skip.Side) {
-			continue
-		}
-		life, err := f.firstNeverToApply(e.life, lender, f.origins.Dot(skip.ID))
-		switch {
-		case err != nil:
-			return nil, err
-		case life == nil:
-		case life.Log == lender.Log:
-			return skip, nil
-		default:
-			skippers = append(skippers, life.Begins)
-		}
-	}
-	if len(skippers) == 0 {
-		return skip, nil
-	}
-	moved := *skip
-	moved.At[skip.Side] = slices.MinFunc(skippers, judge.ComparePlaces)
-	return &moved, nil
-}
-
-// firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
-// There is none if the lineage's last replica does.
-func (f *findings) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
-	hole := history.NewCut(f.origins)
-	hole.Add(dot)
-	sequel := f.sequel()
-	sequel.PastGaps = true // records outside the range can't refuse it
-	for life := last; life != nil; life = life.Source {
-		late, err := sequel.Applies(life, hole)
-		switch {
-		case err != nil || late.Size() > 0 && life == last:
-			return nil, err
-		case late.Size() == 0:
-			first = life
-		}
-		if life == from {
-			return first, nil
-		}
-	}
-	return from, nil
 }

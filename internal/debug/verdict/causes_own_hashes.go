@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // driftIndex finds the drifts that some records show.
@@ -107,133 +104,33 @@ func (f *findings) firstSpanning(own *finding, s ownSide, drifts []*finding) *fi
 	return cmp.Or(drifts[i].cause, f.trace(drifts[i]), drifts[i])
 }
 
-// mayHaveShown reports whether a drift may have come just before two own hashes were first seen to differ.
-func (f *findings) mayHaveShown(own sighting, side int, drift *finding) bool {
-	agreed, apart, at, sound := own.Agreed[side], own.At[side], drift.blamed, drift.sound()
-	return (at == apart || f.leadsTo(apart, at) || f.leadsTo(at, apart) && f.leadsTo(agreed, at)) && (sound.Replica == "" || sound == apart || f.leadsTo(sound, apart))
-}
-
-// earliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
-// that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
-func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
-	// Where own hashes first meet depends on unrelated events, so the search doesn't start from a finding that only echoes a drift.
-	echoes := func(found *finding) int { return count(found.Kind == judge.OwnDrift && found.cause != nil) }
-	candidates = slices.SortedStableFunc(slices.Values(candidates), func(x, y *finding) int { return echoes(x) - echoes(y) })
-	own, err := f.earliest(candidates)
-	if own == nil || own.Kind != judge.OwnDrift || own.cause == nil {
-		return own, err
-	}
-	others := slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool {
-		return found == own.cause || found.cause == own.cause || found.Kind == judge.OwnDrift && found.cause != nil
-	})
-	first, err := f.earliest(append([]*finding{own.cause}, others...))
-	if err != nil || first == own.cause {
-		return own, err
-	}
-	if first.Kind == judge.Drift && slices.ContainsFunc(own.sightings, func(s sighting) bool { return f.mayHaveShown(s, 0, first) || f.mayHaveShown(s, 1, first) }) {
-		return first, nil
-	}
-	alone := *own
-	alone.cause, alone.lasts = nil, own.lasts || !f.healed(own)
-	return &alone, nil
-}
-
-// noVoterDrifted is the premise of a replica that others outvote by their own hashes. Their later records may show that they
-// are the ones that drifted, and the pass finds that only if the outvoted replica has those events too, and hasn't drifted alike by then.
-func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
-	if found.Kind != judge.OwnDrift || f.extent.At(found.blamed) == nil {
-		return nil, nil
-	}
-	for _, side := range orderedSides(found) {
-		voter := side.At[side.index]
-		if voter.Replica == found.blamed.Replica {
-			continue
-		}
-		if sound, err := f.checkedAcross(side.Agreed[side.index], voter); err != nil {
-			return nil, err
-		} else if sound {
-			continue
-		}
-		shown, err := f.driftAcross(voter)
-		if err != nil {
-			return nil, err
-		} else if shown != nil {
-			return undecided("replica %q is outvoted by %q, whose position %d shows a drift that may be why: if the first is behind, ask again once it has caught up",
-				found.blamed.Replica, voter.Replica, shown.Pos), nil
-		}
-	}
-	return nil, nil
-}
-
-// checkedAcross reports whether a life's checks rule out a drift between two places:
-// each has the hash that the records lead to, through the first that isn't before the second place.
-func (f *findings) checkedAcross(since, at history.Place) (bool, error) {
-	life := f.extent.At(at)
-	if life == nil {
-		return false, nil
-	}
-	from := life.Base
-	if f.extent.At(since) == life {
-		from = max(from, since.Pos)
-	}
-	start, err := life.Log.ProgressAt(from)
-	if err != nil {
-		return false, err
-	}
-	running := start.State
-	for e, err := range life.Log.Scan(from+1, life.Stop) {
-		switch {
-		case err != nil || e.Whole():
-			return false, err
-		case e.Kind == history.Event:
-			running = running.After(e.Record)
-		case e.Extra.State != running:
-			return false, nil
-		case e.Pos >= at.Pos:
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// driftAcross returns the first record after a place that doesn't find a key as it had been left there, or nil.
-func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
-	life := f.extent.At(at)
-	if life == nil {
-		return nil, nil
-	}
-	state, givenSince := lineage.State{Values: map[string]uint64{}}, map[string]bool{}
-	here, err := f.retained(at)
-	if err != nil {
-		return nil, err
-	}
-	from, whole := life.FirstRecord(), here != nil && here.Whole() && len(here.Changes) > 0
-	if whole { // its record gives the only key
-		from = at.Pos
-	}
-	if life.Source == nil && from == life.FirstRecord() { // then a key that no record has given may be known to be absent
-		state = *f.extent.Beginning(at)
-	}
-	for e, err := range life.Log.Scan(from, life.Stop) {
-		if err != nil {
-			return nil, err
-		}
-		state.Take(e, func(key string, _, _ uint64) {
-			if e.Pos > at.Pos && !givenSince[key] {
-				shown = e
+// explainOwnHashesAtRestores puts own hashes that first differ at a restore down to what its recorded state differs by.
+// A running hash takes no notice of a restore, so the judge saw only the own hashes differ.
+func (f *findings) explainOwnHashesAtRestores() {
+	shown := map[history.Place]*finding{}
+	for _, incident := range f.incidents {
+		for _, s := range incident.Splits {
+			found, life := f.bySplit[s], f.extent.At(s.Shown())
+			if s.Kind != judge.Drift || s.Aside || found == nil {
+				continue
 			}
-		})
-		if shown != nil || e.Pos > at.Pos && e.Kind != history.Event && e.Extra.Listed {
-			break
-		}
-		for _, c := range e.Changes {
-			key := strings.Clone(c.Key)
-			givenSince[key] = e.Pos > at.Pos
-			state.Values[key] = lineage.Hash(key, c.After) // Take passes over a whole state's restore
-		}
-		if whole && givenSince[history.WholeKey] {
-			break
+			first := shown[s.Shown()] == nil || found.Compare(shown[s.Shown()].Split) < 0
+			if life != nil && life.Begins == s.Shown() && first {
+				shown[s.Shown()] = found
+			}
 		}
 	}
-	return shown, nil
+	for _, own := range f.all {
+		if own.Kind != judge.OwnDrift {
+			continue
+		}
+		first := count(judge.ComparePlaces(own.At[0], own.At[1]) > 0) // which side is which depends on the pass's rounds
+		cause := cmp.Or(shown[own.At[first]], shown[own.At[1-first]], shown[f.guessSinceAgreed(own, first)], shown[f.guessSinceAgreed(own, 1-first)])
+		if cause == nil {
+			continue
+		}
+		if outlasts := f.lasts(own) && !f.lasts(cause); !outlasts {
+			own.cause = cmp.Or(f.trace(own), cause.cause, f.trace(cause), cause)
+		}
+	}
 }

@@ -2,7 +2,7 @@ package verdict
 
 import (
 	"bytes"
-	"cmp"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -38,47 +38,6 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 		return f.beforeTheLoader(split, incident, life)
 	}
 	return split, nil
-}
-
-// explainOwnHashesAtRestores puts own hashes that first differ at a restore down to what its recorded state differs by.
-// A running hash takes no notice of a restore, so the judge saw only the own hashes differ.
-func (f *findings) explainOwnHashesAtRestores() {
-	shown := map[history.Place]*finding{}
-	for _, incident := range f.incidents {
-		for _, s := range incident.Splits {
-			found, life := f.bySplit[s], f.extent.At(s.Shown())
-			if s.Kind != judge.Drift || s.Aside || found == nil {
-				continue
-			}
-			first := shown[s.Shown()] == nil || found.Compare(shown[s.Shown()].Split) < 0
-			if life != nil && life.Begins == s.Shown() && first {
-				shown[s.Shown()] = found
-			}
-		}
-	}
-	for _, own := range f.all {
-		if own.Kind != judge.OwnDrift {
-			continue
-		}
-		first := count(judge.ComparePlaces(own.At[0], own.At[1]) > 0) // which side is which depends on the pass's rounds
-		cause := cmp.Or(shown[own.At[first]], shown[own.At[1-first]], shown[f.guessSinceAgreed(own, first)], shown[f.guessSinceAgreed(own, 1-first)])
-		if cause == nil {
-			continue
-		}
-		if outlasts := f.lasts(own) && !f.lasts(cause); !outlasts {
-			own.cause = cmp.Or(f.trace(own), cause.cause, f.trace(cause), cause)
-		}
-	}
-}
-
-// guessSinceAgreed returns the restore with a guessed source by which one side has gone on since the own hashes were last equal, or nothing.
-// If that gave no own hash, the next record is the first that can differ.
-func (f *findings) guessSinceAgreed(own *finding, side int) history.Place {
-	life := f.extent.At(own.At[side])
-	if life == nil || !life.Guessed || life == f.extent.At(own.Agreed[side]) {
-		return history.Place{}
-	}
-	return life.Begins
 }
 
 // beforeTheWholeLoad returns the drift of a whole state at a restore as it is, unless the loader holds just what the reducer
@@ -189,4 +148,57 @@ func (f *findings) lastReplayed(life *lineage.Life, through history.Pos) (_ *tim
 		}
 	}
 	return nil, false, nil
+}
+
+// whoSkipped returns a skip as it is, unless the replica that first went on without the event applied it in the end.
+// It had then only lent a snapshot while the event was late, and the skip is that of a loader which never got it.
+func (f *findings) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
+	lender := f.extent.At(skip.Shown())
+	if lender == nil || len(lender.Copies) == 0 {
+		return skip, nil
+	}
+	var skippers []history.Place
+	for _, e := range f.extent.ends {
+		if !f.holds(e, incident, skip.Side) {
+			continue
+		}
+		life, err := f.firstNeverToApply(e.life, lender, f.origins.Dot(skip.ID))
+		switch {
+		case err != nil:
+			return nil, err
+		case life == nil:
+		case life.Log == lender.Log:
+			return skip, nil
+		default:
+			skippers = append(skippers, life.Begins)
+		}
+	}
+	if len(skippers) == 0 {
+		return skip, nil
+	}
+	moved := *skip
+	moved.At[skip.Side] = slices.MinFunc(skippers, judge.ComparePlaces)
+	return &moved, nil
+}
+
+// firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
+// There is none if the lineage's last replica does.
+func (f *findings) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
+	hole := history.NewCut(f.origins)
+	hole.Add(dot)
+	sequel := f.sequel()
+	sequel.PastGaps = true // records outside the range can't refuse it
+	for life := last; life != nil; life = life.Source {
+		late, err := sequel.Applies(life, hole)
+		switch {
+		case err != nil || late.Size() > 0 && life == last:
+			return nil, err
+		case late.Size() == 0:
+			first = life
+		}
+		if life == from {
+			return first, nil
+		}
+	}
+	return from, nil
 }

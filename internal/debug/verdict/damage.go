@@ -95,29 +95,6 @@ func (f *findings) carriedOn(s sighting) bool {
 	})
 }
 
-// damagers returns the incidents that have left a key different.
-func (f *findings) damagers(key string) []*judge.Incident {
-	if f.damaging == nil {
-		f.damaging = map[string][]*judge.Incident{}
-		for _, incident := range f.incidents {
-			for _, key := range incident.Damage {
-				f.damaging[key] = append(f.damaging[key], incident)
-			}
-		}
-	}
-	return f.damaging[key]
-}
-
-// inSight reports whether one side of an incident is a lineage in use, or may be for all that is known.
-func (f *findings) inSight(incident *judge.Incident, side int) bool {
-	return f.owners(incident, side).inUse || f.outOfSight(incident.Sides[side])
-}
-
-// outOfSight reports whether a lineage runs into a gap, and nothing has told since where that replica stands.
-func (f *findings) outOfSight(at history.Place) bool {
-	return slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().FollowsGap() && e.life.Root().Begins.Replica == at.Replica }) && f.cutShort(at)
-}
-
 // alike reports whether another replica has come as far as a split, and is on no other side of it.
 func (f *findings) alike(wrong *end, found *finding) bool {
 	if _, known := found.alike[wrong]; !known {
@@ -154,15 +131,6 @@ func (f *findings) seekAlike(wrong *end, found *finding) bool {
 			return s.side != judge.Neither && !s.Aside && f.holds(e, s.incident, 1-s.side)
 		}) && reached(e)
 	})
-}
-
-// parted reports whether some incident still has two lineages apart.
-func (f *findings) parted(x, y *end) bool {
-	return len(f.differences(x, y)) > 0
-}
-
-func (f *findings) between(i *judge.Incident, x, y *end) bool {
-	return f.holds(x, i, 0) && f.holds(y, i, 1) || f.holds(x, i, 1) && f.holds(y, i, 0)
 }
 
 // endAlike reports whether two lineages' records leave the same in each of some keys.
@@ -225,4 +193,9 @@ func (f *findings) keepUnequalEnds() {
 			}
 		}
 	}
+}
+
+// keptByTheLoader reports whether a fault that only a loader's drift shows still has the two apart on one key. Each key heals by itself.
+func (f *findings) keptByTheLoader(s sighting) bool {
+	return (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate) && s.Change != 0 && f.inSight(s.incident, 0) && f.inSight(s.incident, 1)
 }

@@ -12,7 +12,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -187,8 +186,4 @@ func (f *findings) nameIfSure(found *finding) (*Culprit, error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-func isDoubt(err error) bool {
-	return errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*refusal))
 }

@@ -2,13 +2,12 @@ package verdict
 
 import (
 	"fmt"
+	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
-
-// endsEarly reports whether the logs may go on past the range.
-func (q *Query) endsEarly() bool { return !q.Until.IsZero() || len(q.States) > 0 }
 
 // checkNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
 // Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
@@ -50,4 +49,21 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 	f.mayHaveComeLate = append(f.mayHaveComeLate, found)
 	report.Notes = append(report.Notes, r.detail+". It is assumed to have skipped it")
 	return nil
+}
+
+// noteLateParents gives the other reading to each of a page's splits that rests on a parent which may have come later.
+func (f *findings) noteLateParents() {
+	for _, c := range []*Culprit{f.report.Culprit, f.report.Lasting} {
+		if c != nil && slices.ContainsFunc(f.mayHaveComeLate, c.describes) {
+			c.addReading(OrLateParent)
+		}
+	}
+}
+
+func (c *Culprit) describes(found *finding) bool {
+	var event history.ID // a drift has none
+	if c.ID != nil {
+		event = *c.ID
+	}
+	return c.Kind == kinds[found.Kind] && event == found.ID && c.Replica == found.blamed.Replica
 }

@@ -7,21 +7,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
-	"example.com/splitpoint/internal/debug/timeline"
 )
-
-var kinds = map[judge.Kind]Kind{
-	judge.UnequalStart: Drift, judge.Drift: Drift, judge.OwnDrift: Drift, judge.Content: Content, judge.Misapplied: Misapplied,
-	judge.Disputed: Disputed, judge.Skip: Skipped, judge.Duplicate: Duplicate, judge.Order: Order,
-}
-
-func timeOf(e *timeline.Entry) time.Time { return time.Unix(0, e.Time).UTC() }
 
 // name writes a split up, once the checker has proved it and the reducer has passed its trial.
 func (f *findings) name(found *finding) (*Culprit, error) {
@@ -65,37 +55,6 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 // contentOfALostState reports whether two payloads were told apart by their records alone, since the whole state before them is unknown.
 func contentOfALostState(s *judge.Split) bool {
 	return s.Kind == judge.Content && len(s.From) == 1 && s.From[0].Key == history.WholeKey && s.From[0].State == nil
-}
-
-// trace takes a drift that a snapshot may have held back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
-func (f *findings) trace(found *finding) *finding {
-	if found.Kind == judge.OwnDrift {
-		return f.recordedDrift(found)
-	}
-	life := f.extent.At(found.blamed)
-	if found.Kind != judge.Drift || life == nil || life.Source == nil {
-		return nil
-	}
-	restored := life.Begins == found.blamed
-	if !restored && (len(found.Keys) == 0 || life.Restarts() || found.Left.Replica != "" && !life.Source.Through(life.From.Pos, found.Left)) {
-		return nil
-	}
-	changes := map[uint64]bool{}
-	for _, s := range found.sightings {
-		changes[s.Change] = true
-	}
-	same := func(s sighting) bool { return changes[s.Change] }
-	for _, other := range f.all {
-		at := other.blamed
-		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
-			continue
-		}
-		// The source must have found it at its first look after the snapshot.
-		if later := f.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
-			return other
-		}
-	}
-	return nil
 }
 
 // describe turns a finding into a culprit, and into the claim that the checker is to prove.
@@ -247,140 +206,6 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *proof.Clai
 	return nil
 }
 
-func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
-	at := claim.At[1]
-	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
-	switch found.Kind {
-	case judge.OwnDrift:
-		claim.Own, c.Positions[claim.At[0].Replica] = true, claim.At[0].Pos
-		return nil
-	case judge.UnequalStart:
-		return f.describeStart(c, claim)
-	}
-	var shown []*judge.Split // one for each key
-	keys := map[string]bool{}
-	for _, s := range found.sightings {
-		if found.isCold() && f.extent.expired(s.Left) { // only the marks know of that record
-			continue
-		}
-		// One check can show many keys to have changed, each at any time since its last use.
-		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !keys[s.Keys[0]] {
-			shown, keys[s.Keys[0]] = append(shown, s.Split), true
-		}
-	}
-	for _, check := range f.all {
-		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && f.mayBePart(found, check) {
-			c.Between[0] = min(c.Between[0], check.Since[check.Side])
-		}
-	}
-	if err := cmp.Or(f.noteLastCheck(at, c), f.noteHeldSince(at, c)); err != nil {
-		return err
-	}
-	slices.SortFunc(shown, (*judge.Split).Compare)
-	claim.From = nil
-	for _, s := range shown {
-		left := proof.Witness{Key: s.Keys[0]}
-		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
-			e, err := f.extent.Entry(s.Left)
-			if err != nil {
-				return err
-			}
-			left.Value = lineage.After(e, left.Key)
-		} else if len(s.From) > 0 {
-			left.Value = s.From[0].Value
-		}
-		claim.From, claim.Left = append(claim.From, left), append(claim.Left, s.Left)
-	}
-	return f.attributeDrift(found, c, claim)
-}
-
-// noteLastCheck says when the state that a check found wrong was last seen itself. Events may be recorded on a copy of it.
-func (f *findings) noteLastCheck(at history.Place, c *Culprit) error {
-	life := f.extent.At(at)
-	if shown, err := f.retained(at); shown == nil || shown.Kind != history.Check || life == nil {
-		return err
-	}
-	c.Checked = new(min(life.Base, c.Between[0]))
-	for _, known := range readListed(f.book.Listing).Splits { // the sweeper has read back already
-		if known.Checked != nil && known.Evidence.Pair[1] == at.Replica && *known.Between == *c.Between {
-			*c.Checked = max(*c.Checked, *known.Checked)
-			return nil
-		}
-	}
-	for e, err := range life.Log.Backward(life.Base+1, c.Between[0]) {
-		if err != nil {
-			return err
-		} else if e.Kind != history.Event {
-			*c.Checked = e.Pos
-			break
-		}
-	}
-	return nil
-}
-
-// noteHeldSince follows a restore's wrong values back through the replica's own log, which its lineage leaves there.
-func (f *findings) noteHeldSince(at history.Place, c *Culprit) error {
-	for since := f.heldBefore(at, c.Keys); since > 0; since = f.heldBefore(at, c.Keys) {
-		c.HeldSince, at.Pos = since, since
-	}
-	return f.ctx.Err()
-}
-
-// heldBefore returns the position from which a log already had the values that its restore gives some keys, or zero.
-// Those records lie outside the lineage, so one that can't be read refuses nothing.
-func (f *findings) heldBefore(restore history.Place, keys []string) (since history.Pos) {
-	life, before := f.extent.At(restore), history.Place{Replica: restore.Replica, Pos: restore.Pos - 1}
-	if life == nil || life.Begins != restore || restore.Pos <= 1 || f.extent.At(before) == nil {
-		return 0
-	}
-	for _, key := range keys {
-		given, err := f.extent.Left(key, restore)
-		if err != nil || given.At != restore {
-			return 0
-		}
-		held, err := f.extent.Left(key, before)
-		if err != nil || held.At.Replica != restore.Replica || held.Hash != given.Hash {
-			return 0
-		}
-		since = max(since, held.At.Pos)
-	}
-	return since
-}
-
-// describeStart names the keys on which two roots' snapshots differ, as far as they list them.
-func (f *findings) describeStart(c *Culprit, claim *proof.Claim) error {
-	var states [2]*history.Record
-	for side, at := range claim.At {
-		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
-			e, err := f.extent.Entry(at)
-			if err != nil {
-				return err
-			}
-			states[side] = e.Record
-		}
-	}
-	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 || states[1].Whole() && len(states[1].Changes) == 0 { // the next record shows it
-		c.Between[1]++
-	}
-	if !states[0].Extra.Listed || !states[1].Extra.Listed {
-		return nil
-	}
-	value := func(side int, key string) []byte { return lineage.After(&timeline.Entry{Record: states[side]}, key) }
-	for _, change := range slices.Concat(states[0].Changes, states[1].Changes) {
-		if string(value(0, change.Key)) != string(value(1, change.Key)) {
-			c.Keys = append(c.Keys, change.Key)
-		}
-	}
-	slices.Sort(c.Keys)
-	c.Keys = slices.Compact(c.Keys)
-	for _, key := range c.Keys {
-		if string(value(0, key)) != string(value(1, key)) {
-			claim.From, claim.Left = append(claim.From, proof.Witness{Key: key, Value: value(0, key)}), append(claim.Left, history.Place{})
-		}
-	}
-	return nil
-}
-
 // dispute writes a split up as the records alone show it, for when the reducer can't be trusted.
 func (f *findings) dispute(found *finding) (*Culprit, error) {
 	if found.Kind == judge.Misapplied {
@@ -411,4 +236,29 @@ func (f *findings) firstDispute(candidates []*finding) (*Culprit, error) {
 		return nil, nil
 	}
 	return c, err
+}
+
+// noteLateStart gives the other reading to a split that the gate passes, though no record shows the state that its log began with:
+// a skip long after the log's start, or a drift at a first check whose cut rules out any event before the log.
+func (f *findings) noteLateStart(found *finding, c *Culprit) error {
+	searches, err := f.assumedEmpty(found)
+	if err != nil {
+		return err
+	}
+	var proofs []startProof
+	for _, s := range searches {
+		proofs = append(proofs, s.hashShowsEmptyStart)
+	}
+	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
+		proofs = append(proofs, s.showsTheLack)
+	}
+	for _, proves := range proofs {
+		proved, err := proves(found)
+		if err != nil {
+			return err
+		} else if !proved {
+			c.addReading(OrLateStart)
+		}
+	}
+	return nil
 }

@@ -107,8 +107,6 @@ func (f *findings) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 	c.noteBuild(peer.Replica, f.buildAt(peer))
 }
 
-func isEvent(e *timeline.Entry) bool { return e.Kind == history.Event }
-
 // buildAt returns the build that a replica ran at a record, or "". A check or a restore need not name one.
 func (f *findings) buildAt(at history.Place) string {
 	naming := f.nearest(at, func(e *timeline.Entry) bool { return isEvent(e) || e.Build() != history.DefaultBuild })

@@ -168,3 +168,16 @@ func (x *extent) isRestore(at history.Place) bool {
 	life := x.At(at)
 	return life != nil && life.Start == timeline.Restored && life.Begins == at
 }
+
+// find passes over the range, and again if that changes a lineage.
+func (in *inquiry) find() (*findings, error) {
+	found, err := in.examine()
+	for again := true; again && err == nil; {
+		if again, err = found.doubtLinks(); again && err == nil {
+			if err = in.measure(in.extent.Room.Head()); err == nil {
+				found, err = in.examine()
+			}
+		}
+	}
+	return found, err
+}

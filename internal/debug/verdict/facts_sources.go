@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
@@ -99,26 +98,6 @@ func (f *findings) mayStay() []*end {
 		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
 		return e.inUse || !slices.ContainsFunc(e.life.Copies, mergeFitsIt)
 	})
-}
-
-// standsFor returns the lineage that may stay, if this one's restore has the hash of its last state, and nothing has gone wrong since.
-// The two are equal, and one in use descends from that state, whether the restore loaded it or merged it.
-func (f *findings) standsFor(e *end) *end {
-	if !f.mayBeAMerge(e.life) {
-		return nil
-	}
-	sources := f.mayStay()
-	i := slices.IndexFunc(sources, func(source *end) bool { return source.place() == e.life.From })
-	if i < 0 || f.mayDifferFromSource(e.life) {
-		return nil
-	}
-	later := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica && at.Pos >= e.life.Base }
-	for _, found := range f.all {
-		if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
-			return nil
-		}
-	}
-	return sources[i]
 }
 
 // mayDifferFromSource reports whether no hash ties a restore to the place that it is linked to.

@@ -72,87 +72,6 @@ func (f *findings) doubt(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// checkPremises refuses the report's splits if either rests on a guess, or if a guess hides one that would be named in their place.
-func (f *findings) checkPremises(first, lasting *finding) error {
-	f.reported = cmp.Or(lasting, first)
-	r, err := f.doubt(first)
-	if err != nil {
-		return err
-	} else if r != nil { // the lasting one is no lead, since it may rest on the same guess
-		r.suspect = f.report.Culprit
-		return r
-	}
-	r, err = f.doubtRank(first)
-	switch {
-	case r != nil || err != nil:
-	case lasting != nil:
-		r, err = f.doubt(lasting)
-		if r != nil {
-			r.suspect = f.report.Lasting
-		}
-	case f.report.Culprit.Healed == Healed: // such a report says that no split lasts
-		r, err = f.doubtEquality()
-	}
-	if r == nil || err != nil {
-		return err
-	}
-	r.lead = f.report.Culprit
-	return r
-}
-
-// checkStarts refuses to agree where a split may lie before the records.
-func (f *findings) checkStarts() error {
-	if err := f.checkInherited(); err != nil {
-		return err
-	}
-	r, err := f.doubtEquality()
-	if r == nil && err == nil {
-		r, err = f.doubtLateSnapshots()
-	}
-	if r == nil && err == nil {
-		r, err = f.doubtIgnored(f.lacksItsEffect)
-	}
-	if r == nil && err == nil {
-		r, err = f.doubtUnreachedRepeats()
-	}
-	if r == nil || err != nil {
-		return err
-	}
-	return r
-}
-
-// standsOutsideWindow reports whether a split that bisection has found needs no full pass. It was judged as a page, on a window
-// that hides how its logs began and ended. So a skip stands only if it is far from any seal, and its own records rule out a late start.
-func (in *inquiry) standsOutsideWindow(found *finding) (bool, error) {
-	f := &findings{inquiry: in}
-	lacks, err := f.lacks(found.Split)
-	if len(lacks) == 0 {
-		return err == nil, err
-	}
-	for _, l := range lacks {
-		life := f.extent.At(l.shown)
-		mayHaveLostIt := life.Log.Tail == source.Sealed || life.Log.Tail == source.Excerpt
-		if left, err := f.youth(l); err != nil || mayHaveLostIt && left > 0 {
-			return false, err
-		}
-		if young, err := f.sealedYoung(life, l); young || err != nil {
-			return false, err
-		}
-	}
-	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
-		return provesAny(found, s.restoreLackedIt, s.cameLater, s.hashShowsEmptyStart, s.equalBeforeIt)
-	}
-	return true, nil
-}
-
-func undecided(format string, args ...any) *refusal {
-	return &refusal{reason: source.Undecided, detail: fmt.Sprintf(format, args...)}
-}
-
-func earlier(format string, args ...any) *refusal {
-	return &refusal{reason: source.Earlier, detail: fmt.Sprintf(format, args...)}
-}
-
 // reducerAccepts is the premise of a misapplied event that no record from the same inputs contradicts.
 // That rests on the reducer's outcome, and a rejection is none: the replica's build may have understood the payload.
 func (f *findings) reducerAccepts(found *finding) (*refusal, error) {
@@ -218,11 +137,4 @@ func (f *findings) doubtEachHolder(found *finding, doubt func(*end, lack) (*refu
 		}
 	}
 	return told, nil
-}
-
-func (f *findings) checkInherited() error {
-	if w := f.extent.Room.Window; w != nil && w.Inherits {
-		return &refusal{reason: source.Earlier, detail: "a split may lie before the file's range: ask its source, or export with the reducer and an earlier --since"}
-	}
-	return nil
 }

@@ -14,23 +14,6 @@ import (
 // the first record. An event from then looks skipped, the value that it left looks like a drift, its redelivery looks
 // misapplied, and a difference in a key that no record gives doesn't show at all.
 
-// unstarted returns the root of a place's lineage if no restore says which events that began with, or else nil.
-func (f *findings) unstarted(at history.Place) *lineage.Life {
-	life := f.extent.At(at)
-	if life == nil {
-		return nil
-	}
-	if root := life.Root(); root.Attached || root.Start == timeline.Born {
-		return root
-	}
-	return nil
-}
-
-// capturedLate reports whether some log is known to have begun in a running room. Then any with no opening restore may have.
-func (f *findings) capturedLate() bool {
-	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Attached })
-}
-
 // lackedItAtTheStart is the premise of a skip that the replica hadn't applied the event before its log began.
 func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
 	s := f.searchStart(found.Shown())

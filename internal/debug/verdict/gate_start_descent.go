@@ -127,14 +127,6 @@ func (s *startSearch) testCaptured(dot history.Dot) error {
 	return nil
 }
 
-// parentsOf lists an event's parents, with its origin's previous event.
-func parentsOf(e *timeline.Entry) []history.Dot {
-	if e.Dot.Seq == 1 {
-		return e.ParentDots
-	}
-	return append(slices.Clone(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
-}
-
 // followsStart reports whether an event descends from a captured one.
 func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
 	if s.early != nil && s.early.Has(dot) { // its ancestors are no later, and may be thousands

@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -154,14 +153,6 @@ func (s *startSearch) beganWith(keys []string, other history.Place) (bool, error
 	}), nil
 }
 
-// hashFound returns the hash of what a record finds in a key. It is zero for an absent key, and for no record.
-func hashFound(e *timeline.Entry, key string) uint64 {
-	if e == nil {
-		return 0
-	}
-	return lineage.Hash(key, proof.ValueFound(e, key))
-}
-
 // valuesShowTheLack reports whether the lineage gives a key that a skipped event changes, and had nothing unexplained in it.
 // The event would have left its mark there, had it come before the log began.
 func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
@@ -259,10 +250,6 @@ func (s *startSearch) goesBackToTheStart(found *finding, keys []string) bool {
 		return s.unstarted(seen.At[side]) == s.root && driftsFromTheStart(seen.Split, side, s.root)
 	}
 	return slices.ContainsFunc(found.sightings, func(seen sighting) bool { return shows(seen, 0) || shows(seen, 1) })
-}
-
-func overlap(keys, others []string) bool {
-	return slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(others, key) })
 }
 
 // hashShowsEmptyStart reports whether the first hash of the root's state, in a check or a snapshot,

@@ -223,16 +223,6 @@ func (s *startSearch) withoutRefuted(events []*timeline.Entry, drift *finding) (
 	}), nil
 }
 
-func keysOf(events []*timeline.Entry) (keys []string) {
-	for _, e := range events {
-		for _, c := range e.Changes {
-			keys = append(keys, c.Key)
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
 // couldLeave reports whether some choice among events, applied to the empty state, adds to its hash just what a drift did.
 func (s *startSearch) couldLeave(events []*timeline.Entry, drift *finding) (bool, error) {
 	keys := drift.Keys

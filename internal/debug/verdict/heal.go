@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // The judge follows a split between the two lineages that showed it, and damage.go hands that on to their copies.
@@ -50,11 +51,6 @@ func (f *findings) healing(found *finding) Healing {
 		return Unhealed
 	}
 	return HealingUnknown
-}
-
-// statesInUse returns the lineages in use that have a record.
-func (f *findings) statesInUse() []*end {
-	return slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return unwritten(e.place()) })
 }
 
 // placed reports whether the records say how a lineage stands to a split: which side it descends from, if either.
@@ -157,23 +153,6 @@ func (f *findings) hasUnrecordedReplica() bool {
 	return slices.ContainsFunc(room.Logs, expired) || slices.ContainsFunc(room.Members, unrecorded)
 }
 
-// differences returns the incidents that still have two lineages apart.
-func (f *findings) differences(x, y *end) []*judge.Incident {
-	pair := [2]*end{x, y}
-	if _, known := f.differing[pair]; !known {
-		if f.differing == nil {
-			f.differing = map[[2]*end][]*judge.Incident{}
-		}
-		f.differing[pair] = nil
-		for _, i := range f.incidents {
-			if !i.Healed() && !i.Splits[0].Aside && f.between(i, x, y) {
-				f.differing[pair] = append(f.differing[pair], i)
-			}
-		}
-	}
-	return f.differing[pair]
-}
-
 // onlyHashesShow reports whether an incident that hasn't healed has no key to its damage.
 func onlyHashesShow(i *judge.Incident) bool { return strings.HasPrefix(i.Damage[0], anyKey) }
 
@@ -186,4 +165,25 @@ func (s sighting) unhealedSides() []int {
 		return []int{0, 1}
 	}
 	return []int{s.side}
+}
+
+// awaitsAReplica reports whether a split's damage is in use, and a running replica has yet to show which side it takes.
+func (f *findings) awaitsAReplica(found *finding) bool {
+	damageInUse := func(s sighting) bool {
+		return f.unmended(found, s) && (s.side == judge.Neither || f.inSight(s.incident, s.side))
+	}
+	if len(f.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
+		return false
+	}
+	return slices.ContainsFunc(f.extent.logs, func(l *log) bool {
+		open := l.Running || l.Tail == source.Silent && f.extent.listerOf(l.Replica) != nil
+		return open && !f.hasComeAsFar(l, found.Shown())
+	})
+}
+
+// hasComeAsFar reports whether a log's part of the range has all the events that another had at some place.
+func (f *findings) hasComeAsFar(l *log, at history.Place) bool {
+	theirs, failed := f.extent.cutAt(at.Replica, at.Pos)
+	ours, err := f.extent.cutAt(l.Replica, l.stop)
+	return cmp.Or(failed, err) == nil && ours.Contains(theirs) // nothing unread heals
 }

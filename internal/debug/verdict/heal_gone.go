@@ -295,13 +295,6 @@ func (f *findings) hashesCompared(x, y *end) bool {
 	return x.matches(y) && !f.unstated(x, y) && !f.unstated(y, x)
 }
 
-// unhashed reports whether nothing says what a lineage's state hash is. It began in a running room, and has had no check or restore.
-func (f *findings) unhashed(e *end) bool {
-	root := e.life.Root()
-	checked := slices.ContainsFunc(f.gauges, func(check history.Place) bool { return e.life.Through(e.pos, check) })
-	return root.Attached && root.Start == timeline.Born && !checked
-}
-
 // unstated reports whether a lineage goes back to the restore of a whole state whose hash and source
 // are both unknown, and has no record since of an event that another lineage has too.
 func (f *findings) unstated(e, other *end) bool {
@@ -319,4 +312,24 @@ func (f *findings) unstated(e, other *end) bool {
 		}
 	}
 	return true
+}
+
+// standsFor returns the lineage that may stay, if this one's restore has the hash of its last state, and nothing has gone wrong since.
+// The two are equal, and one in use descends from that state, whether the restore loaded it or merged it.
+func (f *findings) standsFor(e *end) *end {
+	if !f.mayBeAMerge(e.life) {
+		return nil
+	}
+	sources := f.mayStay()
+	i := slices.IndexFunc(sources, func(source *end) bool { return source.place() == e.life.From })
+	if i < 0 || f.mayDifferFromSource(e.life) {
+		return nil
+	}
+	later := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica && at.Pos >= e.life.Base }
+	for _, found := range f.all {
+		if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
+			return nil
+		}
+	}
+	return sources[i]
 }

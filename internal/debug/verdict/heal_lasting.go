@@ -302,3 +302,22 @@ func (f *findings) abandonedAt(incident *judge.Incident, side int) history.Place
 	}
 	return incident.Sides[side]
 }
+
+// lastsInAKey reports whether a change that only a hash showed needs no running hash to be followed: two lineages
+// in use first found values in one key that differ by just that change, and have differed there ever since.
+func (f *findings) lastsInAKey(s sighting) bool {
+	wrong, other := f.holderInUse(s.incident, s.Side), f.holderInUse(s.incident, 1-s.Side)
+	if wrong == nil || other == nil {
+		return false
+	}
+	holdsTheChange := func(key string) bool {
+		ours, theirs := f.firstValue(wrong, key), f.firstValue(other, key)
+		return ours.Known && theirs.Known && ours.Hash-theirs.Hash == s.Change && f.leadsTo(s.Shown(), ours.At)
+	}
+	return slices.ContainsFunc(f.differences(wrong, other), func(i *judge.Incident) bool {
+		return len(i.Doubted) == 0 && slices.ContainsFunc(i.Splits, func(start *judge.Split) bool {
+			ofAFirstUse := start.Kind == judge.Earlier && start.ID.Seq == 0 && len(start.Keys) == 1
+			return ofAFirstUse && slices.Contains(i.Damage, start.Keys[0]) && holdsTheChange(start.Keys[0])
+		})
+	})
+}

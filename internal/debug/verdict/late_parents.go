@@ -5,47 +5,11 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // The pass takes each hole at the end of a lineage for a skip. It is none if the replica goes on
 // to apply the event: past the range, after a rollback, under another name, or in a moment.
-
-// lack is an event that one side of a split had gone on without. If it only came late, there is no split.
-type lack struct {
-	side int
-	dot  history.Dot
-	// shown is that side's record which shows the hole, and held the other's which shows the event.
-	shown, held history.Place
-}
-
-// lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.
-func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
-	if s.Kind == judge.Skip {
-		return []lack{{s.Side, f.origins.Dot(s.ID), s.At[s.Side], s.At[1-s.Side]}}, nil
-	}
-	if s.Kind != judge.OwnDrift || s.Lacking == [2]bool{} || f.extent.expired(s.At[0]) || f.extent.expired(s.At[1]) {
-		return nil, nil
-	}
-	var cuts [2]*history.Cut
-	for side, at := range s.At {
-		if cuts[side], err = f.extent.cutAt(at.Replica, at.Pos); err != nil {
-			return nil, err
-		}
-	}
-	for side, cut := range cuts {
-		events := cuts[1-side].Without(cut)
-		for _, dot := range slices.AppendSeq(slices.Collect(events.Tops()), events.Firsts()) {
-			if events.Has(dot) {
-				lacks = append(lacks, lack{side, dot, s.At[side], s.At[1-side]})
-			}
-		}
-	}
-	return lacks, nil
-}
 
 // lateness finds the splits that rest on an event which only came late.
 type lateness struct {
@@ -190,40 +154,4 @@ func (x *lateness) comes(e *end, side history.Place, dot history.Dot) (bool, err
 		x.late[key] = late
 	}
 	return x.late[key].Has(dot), nil
-}
-
-// sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
-func (f *findings) sequel() *scope.Sequel {
-	s := &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
-	if f.endsEarly() && f.members != nil { // which lineages are in use in the range says nothing of who stayed
-		s.Stays = f.staysListed
-	}
-	return s
-}
-
-// staysListed reports whether the others' last members lines still list a log's replica.
-func (f *findings) staysListed(l *timeline.Log) (bool, error) {
-	current, err := f.members()
-	if err != nil {
-		return false, err
-	}
-	listed, said := current(&log{Log: l, stop: l.End})
-	return listed && said && slices.Contains(f.extent.Room.Members, l.Replica), nil
-}
-
-// readings returns what the pass's last cuts say of the lives that led to them.
-func (x *extent) readings(cuts map[history.Place]*history.Cut) map[*lineage.Life]scope.Reading {
-	read := map[*lineage.Life]scope.Reading{}
-	for at, cut := range cuts {
-		for life, pos := x.At(at), at.Pos; life != nil && read[life].Through < pos; life, pos = life.Source, life.From.Pos {
-			read[life] = scope.Reading{Through: pos, Cut: cut}
-		}
-	}
-	return read
-}
-
-// staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.
-// One may pass for in use only because its heir isn't compared.
-func (f *findings) staysAt(e *end) bool {
-	return e.inUse && (e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica))
 }

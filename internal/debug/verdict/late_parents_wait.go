@@ -17,58 +17,6 @@ import (
 
 var errNoTimeForALead = errors.New("a hole's grace would outlast the question's wait")
 
-// youth returns how much of holeGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
-func (f *findings) youth(l lack) (time.Duration, error) {
-	shown, err := f.retained(l.shown)
-	if shown == nil || f.hasLasted(l) {
-		return 0, err
-	}
-	return holeGrace - max(shown.Log.Time.Sub(timeOf(shown)), 0), nil
-}
-
-// hasLasted reports whether a sweeper saw a hole outlast its grace.
-func (f *findings) hasLasted(l lack) bool {
-	if f.lasted == nil {
-		f.lasted = map[string]history.Pos{}
-		for _, h := range readListed(f.book.Listing).Holes {
-			if h.Lasted {
-				f.lasted[h.At.Replica] = max(f.lasted[h.At.Replica], h.At.Pos)
-			}
-		}
-	}
-	return l.shown.Pos <= f.lasted[l.shown.Replica]
-}
-
-// retained returns the record at a place, or nil if there is none any more.
-func (f *findings) retained(at history.Place) (*timeline.Entry, error) {
-	if at.Pos == 0 || f.extent.expired(at) {
-		return nil, nil
-	}
-	return f.extent.Entry(at)
-}
-
-// pastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
-// In an idle log only a sweeper can have seen it last.
-func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
-	if !slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Sealed }) {
-		return nil, nil
-	}
-	logs, err := f.goesOnIn(e, source.Sealed)
-	if len(logs) == 0 || err != nil {
-		return nil, err
-	}
-	if f.hasLasted(l) {
-		return nil, nil
-	}
-	shown, err := f.retained(l.shown)
-	for _, log := range logs {
-		if shown != nil && log.Time.Sub(timeOf(shown)) < holeGrace {
-			missing = append(missing, scope.Tail(log, 0))
-		}
-	}
-	return missing, err
-}
-
 // leftBeforeRange reports whether a lineage is out of use, and has no event in the range.
 func (f *findings) leftBeforeRange(e *end) (bool, error) {
 	if e.inUse || f.extent.since == nil {
@@ -76,17 +24,6 @@ func (f *findings) leftBeforeRange(e *end) (bool, error) {
 	}
 	cut, err := f.cutOf(e)
 	return err == nil && f.extent.since.Contains(cut), err
-}
-
-// goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.
-func (f *findings) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
-	if e.life.Log.Tail == tail {
-		return []*timeline.Log{e.life.Log}, nil
-	} else if !f.endsEarly() && f.staysAt(e) {
-		return nil, nil
-	}
-	logs, err := f.sequel().Logs(e.life)
-	return slices.DeleteFunc(logs, func(l *timeline.Log) bool { return l.Tail != tail }), err
 }
 
 // arrivedFor returns the events that a lineage's replica applied while the query waited.
@@ -250,20 +187,4 @@ func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.T
 		}
 	}
 	return nil
-}
-
-// cutOff returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
-func (f *findings) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
-	w := f.extent.Room.Window
-	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
-		return nil, nil
-	}
-	if left, err := f.youth(l); left <= 0 || err != nil {
-		return nil, err
-	}
-	logs, err := f.goesOnIn(e, source.Excerpt)
-	for _, log := range logs {
-		missing = append(missing, unflushedFrom(log.Replica, log.End+1))
-	}
-	return missing, err
 }

@@ -1,158 +1,11 @@
 package verdict
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
 )
-
-// decide fills in the verdict.
-func (in *inquiry) decide(f *findings) error {
-	r := in.report
-	r.Culprit, r.Lasting = nil, nil
-	if r.Background.Examined > 0 && !in.book.SignedOnlyBy(in.Reducer.Name()) {
-		r.Notes = append(r.Notes, "the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
-	}
-	current, older, err := f.sortOut()
-	if err != nil {
-		return err
-	}
-	first, err := f.earliestSure(current)
-	if err != nil {
-		return err
-	} else if first == nil {
-		return f.agree(older)
-	}
-	lasting, err := f.lastingBehind(first, current, older)
-	if err != nil {
-		return err
-	}
-	for _, found := range []*finding{first, lasting} {
-		if found == nil {
-			continue
-		} else if err := f.checkNeverCame(found, r); err != nil {
-			return err
-		}
-	}
-	r.Outcome = Split
-	if r.Culprit, err = f.name(first); err == nil && lasting != nil {
-		r.Lasting, err = f.name(lasting)
-	}
-	if refused, ok := err.(*refusal); ok && len(refused.missing) == 0 { //nolint:errorlint // it is never wrapped here
-		refused.lead, err = f.firstDispute(current)
-		if err == nil {
-			return refused
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return f.checkPremises(first, lasting)
-}
-
-// agree gives the verdict on a range with no split of its own.
-func (f *findings) agree(older []*finding) error {
-	for _, found := range older {
-		if differed, err := f.differedAtStart(found); err != nil {
-			return err
-		} else if differed {
-			return cmp.Or(f.checkPlaced(), f.refuseOlder(found))
-		}
-	}
-	f.report.Outcome = Agree
-	if err := cmp.Or(f.checkPlaced(), f.checkCompared(), f.checkBehindLateParents()); err != nil {
-		return err
-	}
-	return f.checkLastWords()
-}
-
-// checkBehindLateParents refuses if a late parent has hidden an older difference. Past an unknown start only hashes show one
-// on an idle key, and the pass compares none while two lineages differ anyway. So they are compared here, without that parent.
-func (f *findings) checkBehindLateParents() error {
-	compared := map[[2]*end]bool{}
-	for _, incident := range f.incidents {
-		cameLate := func(s *judge.Split) bool {
-			return f.bySplit[s] == nil && (s.Kind == judge.Skip || s.Kind == judge.OwnDrift)
-		}
-		if incident.Healed() || !slices.ContainsFunc(incident.Splits, cameLate) {
-			continue
-		}
-		pair := [2]*end{f.holderInUse(incident, 0), f.holderInUse(incident, 1)}
-		if pair[0] == nil || pair[1] == nil || compared[pair] {
-			continue
-		}
-		compared[pair] = true
-		x, y := pair[0].life.Root(), pair[1].life.Root()
-		if x == y || !x.Blind() && !y.Blind() {
-			continue
-		}
-		p, err := f.construct(pair, allEvents, (*history.Cut).Clone)
-		if err != nil {
-			return err
-		} else if p.sure() && !p.equal() {
-			sums := &judge.Split{Kind: judge.Earlier, Side: judge.Neither}
-			return f.refuseOlder(&finding{Split: sums, sightings: []sighting{{sums, incident, judge.Neither}}})
-		}
-	}
-	return nil
-}
-
-// lastingBehind returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit
-// that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
-func (f *findings) lastingBehind(first *finding, current, older []*finding) (*finding, error) {
-	healing := f.healing(first)
-	if healing == Unhealed || !f.healed(first) {
-		return nil, nil
-	}
-	if healing == HealingUnknown && f.mayHaveMissedAKey(first) {
-		return nil, nil
-	}
-	mayLast := func(found *finding) bool { return !f.healed(found) || f.mayLiveOn(cmp.Or(found.cause, found)) }
-	if !slices.ContainsFunc(current, mayLast) {
-		if lasting, err := f.lastingBefore(older); lasting != nil || err != nil {
-			return lasting, f.withLead(err, first)
-		}
-	}
-	return f.earliestSure(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool {
-		later := f.healing(found)
-		return later == Healed || later == healing
-	}))
-}
-
-// lastingBefore is for a range whose own splits all seem healed. If two replicas still differ, it returns the older split that is why, or refuses.
-func (f *findings) lastingBefore(older []*finding) (*finding, error) {
-	older = slices.DeleteFunc(older, f.healed)
-	if i := slices.IndexFunc(older, f.blind); i >= 0 {
-		return nil, f.refuseOlder(older[i])
-	} else if len(older) > 0 {
-		return f.earliest(older)
-	}
-	if err := cmp.Or(f.checkPlaced(), f.checkInherited(), f.checkBehindLateParents()); err != nil {
-		return nil, err
-	}
-	return nil, f.checkLastWords()
-}
-
-// withLead keeps a proved split in a refusal that only doubts whether all has healed since.
-func (f *findings) withLead(outcome error, found *finding) error {
-	r, refused := errors.AsType[*refusal](outcome)
-	if !refused || r.reason != source.Expired && r.reason != source.Earlier {
-		return outcome
-	}
-	if doubt, err := f.doubt(found); doubt != nil || err != nil {
-		return r
-	}
-	if lead, err := f.name(found); err == nil { // the refusal stands without one
-		r.lead = lead
-	}
-	return r
-}
 
 // sortOut parts the splits in the range from the differences that are older.
 func (f *findings) sortOut() (current, older []*finding, err error) {
@@ -182,93 +35,11 @@ func (f *findings) sortOut() (current, older []*finding, err error) {
 	return current, older, nil
 }
 
-// mayBePart reports whether a drift may be part of what an earlier check's hash showed.
-func (f *findings) mayBePart(drift, check *finding) bool {
-	return drift.Kind == judge.Drift && len(drift.Keys) > 0 && f.leadsTo(check.blamed, drift.blamed) && (drift.Left.Replica == "" || f.leadsTo(drift.Left, check.blamed))
-}
-
 // blind reports whether the records that would show a split's cause are gone, or never were.
 func (f *findings) blind(found *finding) bool {
 	life := f.extent.At(found.Shown())
 	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !f.extent.Intact()
 	return found.Kind == judge.Earlier || inherited || f.expired(found) || f.showsOlder(found)
-}
-
-// expired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.
-func (f *findings) expired(found *finding) bool {
-	gone := func(s *judge.Split) bool {
-		return slices.ContainsFunc([]history.Place{s.At[0], s.At[1], s.WithAt[0], s.WithAt[1], s.Left}, f.extent.expired)
-	}
-	for _, s := range found.sightings {
-		if gone(found.Split) && !gone(s.Split) {
-			found.Split = s.Split
-		}
-	}
-	return gone(found.Split)
-}
-
-func (x *extent) expired(at history.Place) bool {
-	if at.Replica == "" {
-		return false
-	}
-	l, err := x.Log(at.Replica)
-	return err != nil || l.Expired > 0 && at.Pos <= l.Expired
-}
-
-// refuseOlder refuses for a difference whose cause the range doesn't show. It may also have arisen unseen within the range, so the words don't say when.
-func (f *findings) refuseOlder(found *finding) error {
-	sides := found.sightings[0].incident.Sides
-	detail := fmt.Sprintf("replicas %q and %q aren't known to be equal where the range begins", sides[0].Replica, sides[1].Replica)
-	switch at := found.Shown(); {
-	case found.Rounded:
-		detail = fmt.Sprintf("position %d of replica %q differs from records of the first release, perhaps only in numbers which that rounded", at.Pos, at.Replica)
-	case len(found.Keys) > 0 && judge.IsVeil(found.Keys[0]):
-		detail += ", on a key whose records have expired"
-	case len(found.Keys) > 0:
-		detail += fmt.Sprintf(", on key %q", found.Keys[0])
-	case found.bySumsAlone():
-		detail += ": their hashes differ, and no record in the range says in which key. " +
-			"They may differ, or a drift that has healed since has left its trace in a hash, or one is behind and replay lacked a key: with the same events, a check on each settles it"
-	}
-	return f.blameRetention(&refusal{reason: source.Earlier, detail: detail})
-}
-
-// bySumsAlone reports whether a difference is only that of two lineages' hashes, with no key and no record that shows a change.
-func (found *finding) bySumsAlone() bool {
-	return found.Kind == judge.Earlier && found.Side == judge.Neither && len(found.Keys) == 0
-}
-
-// blameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
-// It blames a gap if a lineage rests on a snapshot whose log was never captured.
-func (f *findings) blameRetention(r *refusal) error {
-	for _, e := range f.inUse {
-		from := e.life.Root().Awaits
-		if _, err := f.extent.Log(from.Replica); err != nil && from.Pos > 0 && f.Since.IsZero() && f.extent.Intact() && r.reason == source.Earlier {
-			r.reason, r.missing = source.Gap, []source.Missing{{Range: source.Range{Replica: from.Replica, From: 1, To: from.Pos}, Reason: source.Gap}}
-		}
-	}
-	for _, l := range f.extent.logs {
-		if l.Expired > 0 && f.Since.IsZero() {
-			r.missing = append(r.missing, l.Lacks(1, 1)[0])
-		}
-	}
-	if f.Since.IsZero() && slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Expired > 0 }) {
-		r.reason = source.Expired
-	}
-	return r
-}
-
-// cutOf returns the events that a lineage has applied.
-func (f *findings) cutOf(e *end) (*history.Cut, error) {
-	if e.cut != nil {
-		return e.cut, nil
-	}
-	progress, err := e.life.Log.ProgressAt(e.pos)
-	if err != nil {
-		return nil, err
-	}
-	e.cut = progress.Cut
-	return e.cut, nil
 }
 
 // earliest picks a split that has no other's culprit among its causal ancestors.
@@ -337,10 +108,6 @@ func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (boo
 	return err == nil && before.Contains(cut) && (chosen.pivot().Seq != 0 || !cut.Contains(before) || f.leadsTo(at, chosen.Shown())), err
 }
 
-func (f *findings) leadsTo(earlier, later history.Place) bool {
-	return earlier != later && f.extent.At(later).Through(later.Pos, earlier)
-}
-
 // ancestry returns a cut that holds all of a split's ancestors, and none of its descendants.
 func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 	if found.pivot().Seq == 0 {
@@ -372,7 +139,37 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 	return f.gatherAncestors(places[0])
 }
 
-// original finds the first application of a duplicate's event, or nothing if that isn't on record.
-func (f *findings) original(found *finding) (history.Place, error) {
-	return locate(f.extent.At(found.Shown()), found.ID, found.Shown().Pos)
+// earliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
+// that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
+func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
+	// Where own hashes first meet depends on unrelated events, so the search doesn't start from a finding that only echoes a drift.
+	echoes := func(found *finding) int { return count(found.Kind == judge.OwnDrift && found.cause != nil) }
+	candidates = slices.SortedStableFunc(slices.Values(candidates), func(x, y *finding) int { return echoes(x) - echoes(y) })
+	own, err := f.earliest(candidates)
+	if own == nil || own.Kind != judge.OwnDrift || own.cause == nil {
+		return own, err
+	}
+	others := slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool {
+		return found == own.cause || found.cause == own.cause || found.Kind == judge.OwnDrift && found.cause != nil
+	})
+	first, err := f.earliest(append([]*finding{own.cause}, others...))
+	if err != nil || first == own.cause {
+		return own, err
+	}
+	if first.Kind == judge.Drift && slices.ContainsFunc(own.sightings, func(s sighting) bool { return f.mayHaveShown(s, 0, first) || f.mayHaveShown(s, 1, first) }) {
+		return first, nil
+	}
+	alone := *own
+	alone.cause, alone.lasts = nil, own.lasts || !f.healed(own)
+	return &alone, nil
+}
+
+// showsOlder reports whether two own hashes may differ only by what a restore since their last equal pair has shown, and that is older than a blind start.
+func (f *findings) showsOlder(own *finding) bool {
+	return own.Kind == judge.OwnDrift && slices.ContainsFunc(own.At[:], func(at history.Place) bool {
+		agreed := own.Agreed[slices.Index(own.At[:], at)]
+		return slices.ContainsFunc(f.older, func(older *finding) bool {
+			return f.leadsTo(agreed, older.blamed) && (older.blamed == at || f.leadsTo(older.blamed, at))
+		})
+	})
 }

@@ -1,72 +1,18 @@
 package verdict
 
 import (
-	"errors"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
 )
-
-// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
-// to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
-func (in *inquiry) decideAcrossSince(f *findings) error {
-	in.judged, in.agreedBefore = f, false
-	err := in.decide(f)
-	refused, ok := errors.AsType[*refusal](err)
-	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
-	differed, passed := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasRetained()
-	if !differed && !passed || !in.agreesBefore() {
-		return err
-	} else if excerpt {
-		return &refusal{reason: source.Earlier, detail: "a split lies before the file's range, and only records in it show that"}
-	}
-	in.agreedBefore = true
-	return in.decide(f)
-}
 
 func (f *findings) hasRetained() bool { return slices.ContainsFunc(f.all, f.isRetained) }
 
 func (f *findings) isRetained(found *finding) bool {
 	return !f.blind(found) && !f.extent.expired(found.Shown())
-}
-
-// agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
-func (in *inquiry) agreesBefore() bool {
-	if len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
-		return false
-	}
-	before := in.rangeBefore()
-	err := in.judgeBefore(before)
-	refused, ok := errors.AsType[*refusal](err)
-	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
-}
-
-// rangeBefore returns the inquiry into the range that ends just before --since.
-func (in *inquiry) rangeBefore() *inquiry {
-	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace, Clocks: in.Clocks}
-	if q.Until.Replica == "" {
-		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
-	} else {
-		q.Until.Pos--
-	}
-	before := newInquiry(in.ctx, in.src, q)
-	before.replayer, before.asked, before.holesDue = in.replayer, in.asked, in.holesDue
-	return before
-}
-
-// judgeBefore gives the verdict on the range before, from the same head as this one's.
-func (in *inquiry) judgeBefore(before *inquiry) error {
-	_ = before.readBook(nil) // it can do without marks
-	in.sat += before.sat
-	if err := before.measure(in.extent.Room.Head()); err != nil {
-		return err
-	}
-	return before.judge()
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
@@ -201,12 +147,4 @@ func (f *findings) goneBefore(at history.Place) (bool, error) {
 
 func replacedInRange(next *lineage.Life) bool {
 	return next != nil && next.Start == timeline.Restored && next.Compared
-}
-
-// beforeRange reports whether a record has expired, or lies before --since.
-func (f *findings) beforeRange(at history.Place) (bool, error) {
-	if expired := f.extent.expired(at); expired || f.Since.IsZero() {
-		return expired, nil
-	}
-	return f.extent.bounds.Precedes(at)
 }

@@ -2,13 +2,11 @@ package verdict
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // A --since position stands for a cut. On the other logs, later events may have overtaken
@@ -31,23 +29,6 @@ func (f *findings) skipPrecedes(s sighting) (bool, error) {
 		sameLineage := other.Shown() == s.Shown() || f.leadsTo(s.Shown(), other.Shown())
 		return other.Kind == judge.Skip && other.ID == s.ID && sameLineage
 	}), err
-}
-
-// findSplitsBefore returns all the splits of the range before --since, if its verdict is a split.
-func (in *inquiry) findSplitsBefore() ([]*finding, error) {
-	if len(in.States) > 0 {
-		return nil, nil
-	}
-	before := in.rangeBefore()
-	before.needsEverySplit = true
-	switch err := in.judgeBefore(before); {
-	case errors.As(err, new(*refusal)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
-		return nil, nil
-	case err != nil || before.report.Outcome != Split:
-		return nil, err
-	}
-	splits, _, err := before.judged.sortOut()
-	return splits, err
 }
 
 // healedByTheCut reports whether the events before a --since position healed an incident, although later ones had overtaken them.

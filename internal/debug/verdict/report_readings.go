@@ -3,9 +3,6 @@ package verdict
 import (
 	"bytes"
 	"slices"
-
-	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/judge"
 )
 
 // Reading is one way to explain a split whose event is sure. No record decides between a culprit's readings.
@@ -76,53 +73,4 @@ func (c *Culprit) reducerGives(result Result) bool {
 		}
 	}
 	return len(c.Evidence.Values) > 0 || !slices.Contains(result.Replicas, c.Replica)
-}
-
-// namedByVote reports whether only the other replicas' agreement can put a drift down to one replica.
-func (f *findings) namedByVote(found *finding) bool {
-	oddLoad := found.load != nil && found.load.standing == outvoted
-	oddFind := found.isCold() && !slices.Contains(f.selfConvicted, found.blamed)
-	return found.Side == judge.Neither || oddLoad || oddFind || f.guessBehind(found) != nil
-}
-
-// noteLateParents gives the other reading to each of a page's splits that rests on a parent which may have come later.
-func (f *findings) noteLateParents() {
-	for _, c := range []*Culprit{f.report.Culprit, f.report.Lasting} {
-		if c != nil && slices.ContainsFunc(f.mayHaveComeLate, c.describes) {
-			c.addReading(OrLateParent)
-		}
-	}
-}
-
-func (c *Culprit) describes(found *finding) bool {
-	var event history.ID // a drift has none
-	if c.ID != nil {
-		event = *c.ID
-	}
-	return c.Kind == kinds[found.Kind] && event == found.ID && c.Replica == found.blamed.Replica
-}
-
-// noteLateStart gives the other reading to a split that the gate passes, though no record shows the state that its log began with:
-// a skip long after the log's start, or a drift at a first check whose cut rules out any event before the log.
-func (f *findings) noteLateStart(found *finding, c *Culprit) error {
-	searches, err := f.assumedEmpty(found)
-	if err != nil {
-		return err
-	}
-	var proofs []startProof
-	for _, s := range searches {
-		proofs = append(proofs, s.hashShowsEmptyStart)
-	}
-	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
-		proofs = append(proofs, s.showsTheLack)
-	}
-	for _, proves := range proofs {
-		proved, err := proves(found)
-		if err != nil {
-			return err
-		} else if !proved {
-			c.addReading(OrLateStart)
-		}
-	}
-	return nil
 }

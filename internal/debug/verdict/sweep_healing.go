@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -17,27 +16,6 @@ import (
 // healsByDeparture reports whether some two lineages were last seen to differ by a split.
 func (f *findings) healsByDeparture(found *finding) bool {
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.unmended(found, s) })
-}
-
-// awaitsAReplica reports whether a split's damage is in use, and a running replica has yet to show which side it takes.
-func (f *findings) awaitsAReplica(found *finding) bool {
-	damageInUse := func(s sighting) bool {
-		return f.unmended(found, s) && (s.side == judge.Neither || f.inSight(s.incident, s.side))
-	}
-	if len(f.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
-		return false
-	}
-	return slices.ContainsFunc(f.extent.logs, func(l *log) bool {
-		open := l.Running || l.Tail == source.Silent && f.extent.listerOf(l.Replica) != nil
-		return open && !f.hasComeAsFar(l, found.Shown())
-	})
-}
-
-// hasComeAsFar reports whether a log's part of the range has all the events that another had at some place.
-func (f *findings) hasComeAsFar(l *log, at history.Place) bool {
-	theirs, failed := f.extent.cutAt(at.Replica, at.Pos)
-	ours, err := f.extent.cutAt(l.Replica, l.stop)
-	return cmp.Or(failed, err) == nil && ours.Contains(theirs) // nothing unread heals
 }
 
 // listedHealing is findings.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,

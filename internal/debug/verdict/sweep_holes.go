@@ -7,13 +7,9 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
-
-// holeGrace is how long a hole at a live end must last to be listed, since the event may only be late.
-const holeGrace = scope.Grace
 
 // hole says since when, by a sweeper's clock, a live log has shown the events that it seems to have skipped up to some place.
 type hole struct {

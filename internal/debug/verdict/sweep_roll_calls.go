@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -108,8 +109,6 @@ func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refus
 	return silent
 }
 
-func (f *finding) listedAs() identity { return identify(cmp.Or(f.cause, f).Split) }
-
 // skipInDoubt reports whether such a run may have applied a finding's skipped event, and how much silence then holds it back.
 func (r *sweptRoom) skipInDoubt(f *findings, found *finding) (inDoubt bool, holding source.Silence, _ error) {
 	holding = source.MemberMissing
@@ -133,4 +132,29 @@ func (r *sweptRoom) skipInDoubt(f *findings, found *finding) (inDoubt bool, hold
 	}
 	log, _, err := r.openLogOf(f, found)
 	return inDoubt || log != nil && log.Unwritten(), holding, err
+}
+
+// mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
+func (r *sweptRoom) mayRestOnLostRun(f *findings, found *finding) (bool, error) {
+	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
+		return false, nil
+	}
+	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed) {
+		return r.lostRunAt(unflushedFrom(cause.blamed.Replica, cause.blamed.Pos)) != nil, nil
+	}
+	for _, s := range found.sightings {
+		lacks, err := f.lacks(s.Split)
+		if err != nil {
+			return false, err
+		}
+		for _, lack := range lacks {
+			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
+			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
+			mayHaveGoneOn := after != nil && after.Silence() >= r.refusingHole(lack.shown, lack.dot)
+			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }

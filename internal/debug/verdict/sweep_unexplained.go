@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // The sweeper pages for replicas that differ though no split can be named. It goes only by a key, or by hashes that
@@ -33,22 +32,6 @@ func (g listingGate) provesDifference(found *finding) bool {
 		}
 		return g.endApart(x, y, s.incident.Damage) && !g.mayBeNoMatch(s.incident)
 	})
-}
-
-// holderInUse returns the first lineage in use on one side of an incident, or nil.
-// A page's state may descend from the other, and so pass through both sides. One that is on this side alone comes first.
-func (f *findings) holderInUse(incident *judge.Incident, side int) *end {
-	var onBoth *end
-	for _, e := range f.inUse {
-		switch {
-		case !f.holds(e, incident, side):
-		case !f.holds(e, incident, 1-side):
-			return e
-		case onBoth == nil:
-			onBoth = e
-		}
-	}
-	return onBoth
 }
 
 // endApart reports whether two lineages' last records differ: those at their ends, or those of one of some keys.
@@ -136,43 +119,6 @@ func (f *findings) healedSinceLastCheck(x, y *end) bool {
 	return slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
 		return i.Healed() && slices.ContainsFunc(i.By[:], follows) && f.between(i, x, y)
 	})
-}
-
-// checkedEqual reports whether a lineage's last check is that of each other in use.
-func (f *findings) checkedEqual(e *end) bool {
-	return !slices.ContainsFunc(f.inUse, func(other *end) bool {
-		if other == e || unwritten(other.place()) {
-			return false
-		}
-		equal, sameEvents := f.compareLastChecks(e, other)
-		return !sameEvents || !equal
-	})
-}
-
-func (f *findings) compareLastChecks(x, y *end) (equal, sameEvents bool) {
-	ours, ourCut := f.recentCheck(x)
-	theirs, theirCut := f.recentCheck(y)
-	if ours == nil || theirs == nil || ours.Rounded != theirs.Rounded {
-		return false, false
-	}
-	return ours.Extra.State == theirs.Extra.State, ourCut.Contains(theirCut) && theirCut.Contains(ourCut)
-}
-
-// recentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
-func (f *findings) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
-	for record, err := range e.life.Log.Backward(max(e.life.Base, e.pos-min(e.pos, lastRecords))+1, e.pos) {
-		if err != nil {
-			break
-		} else if record.Kind != history.Check {
-			continue
-		}
-		cut, err := f.extent.cutAt(record.Log.Replica, record.Pos)
-		if err != nil {
-			break
-		}
-		return record, cut
-	}
-	return nil, nil
 }
 
 // describeDifference says what provesDifference has shown. An event that one side lacks may lie in records that weren't saved.

@@ -1,9 +1,6 @@
 package verdict
 
 import (
-	"cmp"
-	"slices"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -88,29 +85,4 @@ func mayHaveApplied(life *lineage.Life, pos, shown history.Pos, event history.Do
 	}
 	hasBlankWriter := pos > life.Log.End && life.Log.Running // whose idling shows nothing
 	return hasBlankWriter || !holeLasted(life, shown, event)
-}
-
-// mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
-func (r *sweptRoom) mayRestOnLostRun(f *findings, found *finding) (bool, error) {
-	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
-		return false, nil
-	}
-	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed) {
-		return r.lostRunAt(unflushedFrom(cause.blamed.Replica, cause.blamed.Pos)) != nil, nil
-	}
-	for _, s := range found.sightings {
-		lacks, err := f.lacks(s.Split)
-		if err != nil {
-			return false, err
-		}
-		for _, lack := range lacks {
-			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
-			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
-			mayHaveGoneOn := after != nil && after.Silence() >= r.refusingHole(lack.shown, lack.dot)
-			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
-				return true, nil
-			}
-		}
-	}
-	return false, nil
 }

@@ -1,0 +1,89 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+)
+
+// excuse turns the split of an event that left a key alone into the drift of that key, if it was next found changed.
+func (f *findings) excuse() error {
+	drifts := map[string][]*finding{}
+	for _, found := range f.all {
+		for _, s := range found.sightings {
+			if found.Kind == judge.Drift && len(s.Keys) > 0 {
+				drifts[s.Keys[0]] = append(drifts[s.Keys[0]], &finding{Split: s.Split, cause: found})
+			}
+		}
+	}
+	for _, found := range f.all {
+		for side, keys := range found.Unlisted {
+			if found.Kind == judge.Misapplied && side != found.Side { // its own record convicts it, whatever the other side held
+				continue
+			}
+			for i := 0; i < len(keys) && found.cause == nil; i++ {
+				at := found.At[side]
+				for _, drift := range drifts[keys[i]] {
+					shown := drift.Shown()
+					if f.extent.expired(shown) || f.extent.expired(at) || !f.leadsTo(at, shown) && (drift.ID.Seq != 0 || !f.leadsTo(shown, at)) {
+						continue
+					}
+					if last, err := f.extent.Recall(keys[i], at); err != nil {
+						return err
+					} else if last.At == drift.Left || last.At == shown || f.leadsTo(shown, last.At) && assumesOtherwise(found.Split, keys[i], last) {
+						found.cause = drift.cause
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// assumesOtherwise reports whether a misapplied event was replayed on another value of a key than the last that its log gave.
+func assumesOtherwise(s *judge.Split, key string, last lineage.Value) bool {
+	return s.Kind == judge.Misapplied && slices.ContainsFunc(s.From, func(given judge.Given) bool {
+		return given.Key == key && lineage.Hash(key, given.Value) != last.Hash
+	})
+}
+
+// trace takes a drift that a snapshot may have held back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
+func (f *findings) trace(found *finding) *finding {
+	if found.Kind == judge.OwnDrift {
+		return f.recordedDrift(found)
+	}
+	life := f.extent.At(found.blamed)
+	if found.Kind != judge.Drift || life == nil || life.Source == nil {
+		return nil
+	}
+	restored := life.Begins == found.blamed
+	if !restored && (len(found.Keys) == 0 || life.Restarts() || found.Left.Replica != "" && !life.Source.Through(life.From.Pos, found.Left)) {
+		return nil
+	}
+	changes := map[uint64]bool{}
+	for _, s := range found.sightings {
+		changes[s.Change] = true
+	}
+	same := func(s sighting) bool { return changes[s.Change] }
+	for _, other := range f.all {
+		at := other.blamed
+		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
+			continue
+		}
+		// The source must have found it at its first look after the snapshot.
+		if later := f.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
+			return other
+		}
+	}
+	return nil
+}
+
+// causesItself reports whether a finding's causes lead back to it. They must hold no other circle.
+func (found *finding) causesItself() bool {
+	cause := found.cause
+	for cause != nil && cause != found {
+		cause = cause.cause
+	}
+	return cause == found
+}

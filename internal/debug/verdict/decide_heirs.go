@@ -1,0 +1,95 @@
+package verdict
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/marks"
+)
+
+// followHeirs keeps a split from passing for healed only because a named replica has moved to one that isn't named.
+// It passes over the range again, with those too. If that can't be done, nothing shows that the split healed.
+func (f *findings) followHeirs() error {
+	x := f.extent
+	if len(f.Replicas) == 0 || len(f.States) > 0 || len(f.all) == 0 {
+		return nil
+	}
+	var moved []*end
+	for _, e := range x.ends {
+		if e.inUse || e.pos < e.life.Log.End {
+			continue
+		}
+		if heirs, _, err := x.heirs(e.life); err != nil {
+			return err
+		} else if slices.ContainsFunc(heirs, func(heir string) bool { return !slices.Contains(f.Replicas, heir) }) {
+			moved = append(moved, e)
+		}
+	}
+	retired := slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool {
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.goesOn(s, moved) }) || !f.healed(found)
+	})
+	if len(retired) == 0 {
+		return nil
+	}
+	q := Query{Room: f.Room, Replicas: slices.Clone(f.Replicas), Since: f.Since, Until: f.Until, Reducer: f.Reducer, Exhaustive: f.Exhaustive, Oracle: f.Oracle, Pace: f.Pace, Clocks: f.Clocks}
+	linked := true // a file may have left out an heir's restore
+	for i := 0; i < len(q.Replicas); i++ {
+		if lives := x.Of(q.Replicas[i]); len(lives) > 0 {
+			heirs, _, err := x.heirs(lives[len(lives)-1])
+			if err != nil {
+				return err
+			}
+			for _, heir := range heirs {
+				if !slices.Contains(q.Replicas, heir) {
+					q.Replicas = append(q.Replicas, heir)
+				}
+			}
+		}
+		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
+	}
+	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(f.ctx, f.src, q)
+	wider.replayer, wider.asked, wider.holesDue = f.replayer, f.asked, f.holesDue
+	_ = wider.readBook(nil) // it can do without marks
+	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
+		wider.lasting = 0 // or the judge would make haste
+		all, err := wider.findSurely()
+		if errors.Is(err, marks.ErrUnusable) {
+			wider.book = marks.New(f.src, f.Room)
+			all, err = wider.findSurely()
+		}
+		if err != nil {
+			return err
+		}
+		for _, found := range all.all {
+			healings[identify(found.Split)] = all.healing(found)
+		}
+		// An heir with no `from` may be linked to another replica that got the same event wrong in the same way.
+		own := map[identity]bool{}
+		for _, found := range f.all {
+			own[identify(found.Split)] = true
+		}
+		for _, found := range all.all {
+			if id := identify(found.Split); healings[id] != Healed && !own[id] && found.ID.Seq != 0 {
+				alike[identity{kind: found.Kind, x: found.ID}] = healings[id]
+			}
+		}
+	}
+	for _, found := range retired {
+		healing, followed := healings[identify(found.Split)]
+		if !followed {
+			healing = HealingUnknown
+		}
+		if other, exists := alike[identity{kind: found.Kind, x: found.ID}]; exists {
+			healing = healing.And(other)
+		}
+		found.lasts, found.onHeirs = healing != Healed, &healing
+	}
+	return nil
+}
+
+// goesOn reports whether a side that was never seen to heal is held by one of some lineages.
+func (f *findings) goesOn(s sighting, moved []*end) bool {
+	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *end) bool {
+		return s.side != 1 && f.holds(e, s.incident, 0) || s.side != 0 && f.holds(e, s.incident, 1)
+	})
+}

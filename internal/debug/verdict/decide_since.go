@@ -1,0 +1,76 @@
+package verdict
+
+import (
+	"errors"
+	"time"
+
+	"example.com/splitpoint/internal/format/source"
+)
+
+// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
+// to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
+func (in *inquiry) decideAcrossSince(f *findings) error {
+	in.judged, in.agreedBefore = f, false
+	err := in.decide(f)
+	refused, ok := errors.AsType[*refusal](err)
+	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
+	differed, passed := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasRetained()
+	if !differed && !passed || !in.agreesBefore() {
+		return err
+	} else if excerpt {
+		return &refusal{reason: source.Earlier, detail: "a split lies before the file's range, and only records in it show that"}
+	}
+	in.agreedBefore = true
+	return in.decide(f)
+}
+
+// agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
+func (in *inquiry) agreesBefore() bool {
+	if len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
+		return false
+	}
+	before := in.rangeBefore()
+	err := in.judgeBefore(before)
+	refused, ok := errors.AsType[*refusal](err)
+	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
+}
+
+// rangeBefore returns the inquiry into the range that ends just before --since.
+func (in *inquiry) rangeBefore() *inquiry {
+	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace, Clocks: in.Clocks}
+	if q.Until.Replica == "" {
+		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
+	} else {
+		q.Until.Pos--
+	}
+	before := newInquiry(in.ctx, in.src, q)
+	before.replayer, before.asked, before.holesDue = in.replayer, in.asked, in.holesDue
+	return before
+}
+
+// judgeBefore gives the verdict on the range before, from the same head as this one's.
+func (in *inquiry) judgeBefore(before *inquiry) error {
+	_ = before.readBook(nil) // it can do without marks
+	in.sat += before.sat
+	if err := before.measure(in.extent.Room.Head()); err != nil {
+		return err
+	}
+	return before.judge()
+}
+
+// findSplitsBefore returns all the splits of the range before --since, if its verdict is a split.
+func (in *inquiry) findSplitsBefore() ([]*finding, error) {
+	if len(in.States) > 0 {
+		return nil, nil
+	}
+	before := in.rangeBefore()
+	before.needsEverySplit = true
+	switch err := in.judgeBefore(before); {
+	case errors.As(err, new(*refusal)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
+		return nil, nil
+	case err != nil || before.report.Outcome != Split:
+		return nil, err
+	}
+	splits, _, err := before.judged.sortOut()
+	return splits, err
+}

@@ -1,0 +1,230 @@
+package verdict
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
+	at := claim.At[1]
+	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
+	switch found.Kind {
+	case judge.OwnDrift:
+		claim.Own, c.Positions[claim.At[0].Replica] = true, claim.At[0].Pos
+		return nil
+	case judge.UnequalStart:
+		return f.describeStart(c, claim)
+	}
+	var shown []*judge.Split // one for each key
+	keys := map[string]bool{}
+	for _, s := range found.sightings {
+		if found.isCold() && f.extent.expired(s.Left) { // only the marks know of that record
+			continue
+		}
+		// One check can show many keys to have changed, each at any time since its last use.
+		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !keys[s.Keys[0]] {
+			shown, keys[s.Keys[0]] = append(shown, s.Split), true
+		}
+	}
+	for _, check := range f.all {
+		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && f.mayBePart(found, check) {
+			c.Between[0] = min(c.Between[0], check.Since[check.Side])
+		}
+	}
+	if err := cmp.Or(f.noteLastCheck(at, c), f.noteHeldSince(at, c)); err != nil {
+		return err
+	}
+	slices.SortFunc(shown, (*judge.Split).Compare)
+	claim.From = nil
+	for _, s := range shown {
+		left := proof.Witness{Key: s.Keys[0]}
+		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
+			e, err := f.extent.Entry(s.Left)
+			if err != nil {
+				return err
+			}
+			left.Value = lineage.After(e, left.Key)
+		} else if len(s.From) > 0 {
+			left.Value = s.From[0].Value
+		}
+		claim.From, claim.Left = append(claim.From, left), append(claim.Left, s.Left)
+	}
+	return f.attributeDrift(found, c, claim)
+}
+
+// describeStart names the keys on which two roots' snapshots differ, as far as they list them.
+func (f *findings) describeStart(c *Culprit, claim *proof.Claim) error {
+	var states [2]*history.Record
+	for side, at := range claim.At {
+		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
+			e, err := f.extent.Entry(at)
+			if err != nil {
+				return err
+			}
+			states[side] = e.Record
+		}
+	}
+	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 || states[1].Whole() && len(states[1].Changes) == 0 { // the next record shows it
+		c.Between[1]++
+	}
+	if !states[0].Extra.Listed || !states[1].Extra.Listed {
+		return nil
+	}
+	value := func(side int, key string) []byte { return lineage.After(&timeline.Entry{Record: states[side]}, key) }
+	for _, change := range slices.Concat(states[0].Changes, states[1].Changes) {
+		if string(value(0, change.Key)) != string(value(1, change.Key)) {
+			c.Keys = append(c.Keys, change.Key)
+		}
+	}
+	slices.Sort(c.Keys)
+	c.Keys = slices.Compact(c.Keys)
+	for _, key := range c.Keys {
+		if string(value(0, key)) != string(value(1, key)) {
+			claim.From, claim.Left = append(claim.From, proof.Witness{Key: key, Value: value(0, key)}), append(claim.Left, history.Place{})
+		}
+	}
+	return nil
+}
+
+// noteLastCheck says when the state that a check found wrong was last seen itself. Events may be recorded on a copy of it.
+func (f *findings) noteLastCheck(at history.Place, c *Culprit) error {
+	life := f.extent.At(at)
+	if shown, err := f.retained(at); shown == nil || shown.Kind != history.Check || life == nil {
+		return err
+	}
+	c.Checked = new(min(life.Base, c.Between[0]))
+	for _, known := range readListed(f.book.Listing).Splits { // the sweeper has read back already
+		if known.Checked != nil && known.Evidence.Pair[1] == at.Replica && *known.Between == *c.Between {
+			*c.Checked = max(*c.Checked, *known.Checked)
+			return nil
+		}
+	}
+	for e, err := range life.Log.Backward(life.Base+1, c.Between[0]) {
+		if err != nil {
+			return err
+		} else if e.Kind != history.Event {
+			*c.Checked = e.Pos
+			break
+		}
+	}
+	return nil
+}
+
+// noteHeldSince follows a restore's wrong values back through the replica's own log, which its lineage leaves there.
+func (f *findings) noteHeldSince(at history.Place, c *Culprit) error {
+	for since := f.heldBefore(at, c.Keys); since > 0; since = f.heldBefore(at, c.Keys) {
+		c.HeldSince, at.Pos = since, since
+	}
+	return f.ctx.Err()
+}
+
+// heldBefore returns the position from which a log already had the values that its restore gives some keys, or zero.
+// Those records lie outside the lineage, so one that can't be read refuses nothing.
+func (f *findings) heldBefore(restore history.Place, keys []string) (since history.Pos) {
+	life, before := f.extent.At(restore), history.Place{Replica: restore.Replica, Pos: restore.Pos - 1}
+	if life == nil || life.Begins != restore || restore.Pos <= 1 || f.extent.At(before) == nil {
+		return 0
+	}
+	for _, key := range keys {
+		given, err := f.extent.Left(key, restore)
+		if err != nil || given.At != restore {
+			return 0
+		}
+		held, err := f.extent.Left(key, before)
+		if err != nil || held.At.Replica != restore.Replica || held.Hash != given.Hash {
+			return 0
+		}
+		since = max(since, held.At.Pos)
+	}
+	return since
+}
+
+// attributeDrift takes the replica's name off a drift unless the records convict it.
+func (f *findings) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
+	convicted, err := f.convicts(found)
+	if err != nil {
+		return err
+	}
+	if !convicted {
+		c.Replica = ""
+	}
+	l := found.load
+	if l == nil || found.blamed != l.life.Begins {
+		return nil
+	}
+	if l.life.Guessed {
+		f.dropGuessedKeys(l, c, claim)
+	}
+	if l.standing == upheld { // it is a split only against the replicas that haven't migrated
+		return nil
+	}
+	return f.showRival(l, c, claim)
+}
+
+// dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
+// The snapshot may have come from that one, with those keys unchanged.
+func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
+	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
+	byAnEvent := func(s *judge.Split) bool {
+		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
+		return named && kind != Drift && slices.ContainsFunc(s.At[:], inSource)
+	}
+	guessed := func(key string) bool {
+		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
+	}
+	c.Keys = slices.DeleteFunc(c.Keys, guessed)
+	for i, w := range slices.Backward(claim.From) {
+		if guessed(w.Key) {
+			claim.From, claim.Left = slices.Delete(claim.From, i, i+1), slices.Delete(claim.Left, i, i+1)
+		}
+	}
+}
+
+// showRival gives as a load's evidence what a rival made of the same values, if both list their states.
+func (f *findings) showRival(l *load, c *Culprit, claim *proof.Claim) error {
+	for _, rival := range l.rivals() {
+		theirs, err := f.madeOtherwise(l, rival)
+		if err != nil {
+			return err
+		} else if len(theirs) == 0 {
+			continue
+		}
+		at := rival.life.Begins
+		claim.From, claim.Left = theirs, slices.Repeat([]history.Place{at}, len(theirs))
+		c.Evidence.Pair[0], c.Positions[at.Replica] = at.Replica, at.Pos
+		break
+	}
+	return nil
+}
+
+// madeOtherwise returns what a rival's restore lists in the keys that it and a load changed from one value to two.
+func (f *findings) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ error) {
+	restore, err := f.extent.Entry(rival.life.Begins)
+	if err != nil || !restore.Extra.Listed && len(restore.Changes) == 0 {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(l.changes)) {
+		if rival.changes[key] == nil || rival.changes[key].Change == l.changes[key].Change {
+			continue
+		}
+		ours, err := f.loads.valueLoaded(l, key)
+		if err != nil {
+			return nil, err
+		}
+		other, err := f.loads.valueLoaded(rival, key)
+		if err != nil {
+			return nil, err
+		}
+		if ours.Known && other.Known && ours.Hash == other.Hash {
+			theirs = append(theirs, proof.Witness{Key: key, Value: lineage.After(restore, key)})
+		}
+	}
+	return theirs, nil
+}

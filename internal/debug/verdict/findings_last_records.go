@@ -1,0 +1,170 @@
+package verdict
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// lastRecords is how far it reads a log, beyond the spacing of the checkpoints.
+const lastRecords = 8 * history.DefaultInterval
+
+// lastWords is what a lineage's last records say of the events that it shares with another.
+type lastWords struct {
+	at      *timeline.Entry            // its last record at just those events, if it passed through them
+	writers map[string]*timeline.Entry // each key's last record; nil where another event has touched it
+	tied    bool                       // some event lists several keys
+}
+
+// lastDifference says in what two lineages end unequal, or nothing.
+func (f *findings) lastDifference(x, y *end) (string, error) {
+	heard := [2]*history.Cut{x.cut.Filled(), y.cut.Filled()}
+	common := heard[0].Intersect(heard[1])
+	if f.extent.until != nil {
+		common = common.Intersect(f.extent.until)
+	}
+	for _, e := range []*end{x, y} {
+		arrived, err := f.arrivedFor(e)
+		if err != nil {
+			return "", err
+		}
+		if len(f.sealedHoles) > 0 {
+			if sealed, err := f.goesOnIn(e, source.Sealed); err != nil {
+				return "", err
+			} else if len(sealed) > 0 {
+				arrived = e.cut.Filled().Without(e.cut)
+			}
+		}
+		if common = common.Without(arrived); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
+			late, err := f.sequel().Applies(e.life, e.cut.Filled().Without(e.cut))
+			if err != nil {
+				return "", err
+			}
+			common = common.Without(late)
+		}
+	}
+	// A late log may have had any event that the other has only heard of.
+	if x.life.Root().Attached {
+		common = common.Union(heard[1].Without(y.cut).Without(heard[0]))
+	}
+	if y.life.Root().Attached {
+		common = common.Union(heard[0].Without(x.cut).Without(heard[1]))
+	}
+	ours, err := x.lastWords(common)
+	if err != nil {
+		return "", err
+	}
+	theirs, err := y.lastWords(common)
+	if err != nil {
+		return "", err
+	}
+	level := common.Contains(heard[0]) && common.Contains(heard[1])
+	// With other events, one that lists several keys may have done otherwise.
+	for _, key := range slices.Sorted(maps.Keys(ours.writers)) {
+		if a, b := ours.writers[key], theirs.writers[key]; a != nil && b != nil && (level || !ours.tied && !theirs.tied) && !sameValue(a, b, key) {
+			return fmt.Sprintf("on key %q", key), nil
+		}
+	}
+	a, b := ours.at, theirs.at
+	what := ""
+	switch {
+	case !level && len(f.all) > 0: // one may have stopped before a split healed
+	case a == nil || b == nil || a.Extra == nil || b.Extra == nil:
+	case (!level || x.life.Root().Attached || y.life.Root().Attached) && (f.skips(x, y, common) || f.skips(y, x, common)):
+	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
+		what = "in the product's own hash"
+	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),
+		a.Kind != history.Event && b.Kind != history.Event && !a.Whole() && !b.Whole() && a.Rounded == b.Rounded && a.Extra.State != b.Extra.State:
+		what = "in the hash of the state"
+	}
+	for i, at := range []*timeline.Entry{a, b} {
+		if what == "" {
+			break
+		}
+		// A restore's cut may have claimed a parent that came only after that record.
+		e := [2]*end{x, y}[i]
+		if holes, err := f.sequel().Holes(e.life, at.Pos); err != nil || holes.Intersect(e.cut).Intersect(common).Size() > 0 {
+			return "", err
+		}
+		// A drift that a later record shows may have come at these very events.
+		if shown, err := f.driftAcross(e.life.Place(at.Pos)); shown != nil || err != nil {
+			return "", err
+		}
+	}
+	return what, nil
+}
+
+// skips reports whether a lineage has gone on without one of some events that another has, which a hash may count.
+// What a log with no opening restore lacks of an origin's first events came before it. So may what it lacks
+// after a repeat of one of those, and with no split found, nothing else says that it doesn't.
+func (f *findings) skips(e, other *end, events *history.Cut) bool {
+	before := history.NewCut(events.Origins())
+	for first, last := range e.cut.Holes() {
+		if e.life.Root().Attached && (first.Seq == 1 || len(f.all) == 0) {
+			before.AddThrough(history.Dot{Origin: first.Origin, Seq: last})
+		}
+	}
+	return !e.cut.Union(before).Contains(other.cut.Intersect(events))
+}
+
+// sameValue allows for the numbers that the first release rounded.
+func sameValue(a, b *timeline.Entry, key string) bool {
+	x, y := a.Change(key).After, b.Change(key).After
+	return bytes.Equal(x, y) || a.Rounded != b.Rounded && canon.RoundAlike(x, y)
+}
+
+// lastWords reads a lineage's last life from its last checkpoint short of some events.
+func (e *end) lastWords(common *history.Cut) (w lastWords, _ error) {
+	from, err := e.life.Seek(min(e.pos, e.life.Base+history.Pos(common.Size()-min(common.Size(), e.life.Size))), func(c *history.Cut) bool {
+		return !common.Contains(c) || c.Contains(e.cut.Intersect(common))
+	})
+	if err != nil || !common.Contains(from.Cut) {
+		return w, err
+	}
+	applied, lacking, beyond := from.Cut.Clone(), e.cut.Intersect(common).CountOutside(from.Cut), false
+	through := min(e.pos, from.Pos+history.Pos(lastRecords+from.Spacing(history.DefaultInterval)))
+	if lacking == 0 && from.Pos == e.life.Base && e.life.Start == timeline.Restored {
+		if w.at, err = e.life.Log.At(from.Pos); err != nil {
+			return w, err
+		}
+	}
+	w.writers = map[string]*timeline.Entry{}
+	foreign := map[string]bool{}
+	for r, err := range e.life.Log.Scan(from.Pos+1, through) {
+		if err != nil {
+			return w, err
+		}
+		if r.Kind != history.Event {
+			clear(w.writers) // it may show a drift
+		} else {
+			first, shared := applied.Add(r.Dot), common.Has(r.Dot)
+			if beyond = beyond || !shared; first && shared {
+				lacking--
+			}
+			for _, c := range r.Changes {
+				// A repeat that does nothing may show a drift too.
+				if foreign[c.Key] = foreign[c.Key] || !shared; foreign[c.Key] || !first && bytes.Equal(c.Before, c.After) {
+					delete(w.writers, c.Key)
+				} else {
+					w.writers[c.Key] = r
+				}
+			}
+			w.tied = w.tied || len(r.Changes) > 1
+		}
+		if lacking == 0 && !beyond {
+			w.at = r
+		}
+	}
+	if through < e.pos {
+		if w.writers = nil; !beyond {
+			w.at = nil
+		}
+	}
+	return w, nil
+}

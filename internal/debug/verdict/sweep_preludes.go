@@ -1,0 +1,76 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// duePreludes returns the roots whose preludes the sweeper is to store.
+func (r *sweptRoom) duePreludes() []*lineage.Life {
+	return slices.DeleteFunc(slices.Clone(r.extent.Lives), func(life *lineage.Life) bool {
+		due := r.preludeDue(life)
+		return life.Start != timeline.Born || due == 0 || life.End < due
+	})
+}
+
+// preludeDue is Book.PreludeDue, but a stored prelude is also due at the end of a life that has stopped growing.
+// A query then has no records to settle, and so reads no keys.
+func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
+	stored, due := r.book.Preludes[life.Log.Replica].Through, r.book.PreludeDue(life.Log.Replica)
+	stopped := life.End < life.Log.End || ended(life.Log)
+	if stopped && 0 < stored && stored < life.End {
+		return min(due, life.End)
+	}
+	return due
+}
+
+// extendPreludes reads those that are due through a position of each log.
+func (r *sweptRoom) extendPreludes(through map[string]history.Pos) error {
+	for _, root := range r.duePreludes() {
+		if err := r.prelude(root.Log).Extend(root.Log, min(root.End, through[root.Log.Replica])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storePreludes puts those that are due in the book, and drops those whose logs have begun to expire.
+func (r *sweptRoom) storePreludes() error {
+	for _, root := range r.duePreludes() {
+		l := root.Log
+		if p := r.prelude(l); !p.Ended && p.Through < r.preludeDue(root) {
+			continue
+		}
+		if err := r.settle(l, anyFind); err != nil {
+			return err
+		}
+		if err := r.book.PutPrelude(r.ctx, l.Replica, r.prelude(l)); err != nil {
+			return err
+		}
+		l.Prelude = nil // its lists of keys have changed
+	}
+	r.preludesDue = map[string]history.Pos{}
+	for _, life := range r.extent.Lives {
+		switch replica := life.Log.Replica; {
+		case life.Start != timeline.Born:
+		case life.End < life.Log.End: // it grows no more
+			r.preludesDue[replica] = 0
+		default:
+			r.preludesDue[replica] = r.book.PreludeDue(replica)
+		}
+	}
+	r.book.KeepPreludes(r.preludesDue)
+	return nil
+}
+
+// owesAPrelude reports whether a log has been followed to where its prelude is due.
+func (r *sweptRoom) owesAPrelude() bool {
+	return slices.ContainsFunc(r.logs, func(s source.Sequel) bool {
+		due := r.preludesDue[s.Replica]
+		return due > 0 && s.From > due
+	})
+}
