@@ -11,7 +11,7 @@ import (
 )
 
 // checkPlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
-func (f *findings) checkPlaced() error {
+func (f *facts) checkPlaced() error {
 	for _, e := range f.extent.ends {
 		root := e.life.Root()
 		if !root.FollowsGap() {
@@ -34,7 +34,7 @@ func refuseAfterGap(root *lineage.Life) *refusal {
 }
 
 // checkTied refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
-func (f *findings) checkTied() error {
+func (f *facts) checkTied() error {
 	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
@@ -84,7 +84,7 @@ func (e *end) matches(other *end) bool {
 
 // checkOrphans refuses if a donor's records show that a lineage lacks a parent of an event which it has lost.
 // A cut doesn't say what its events descend from, so that skip would pass for being behind.
-func (f *findings) checkOrphans(e, donor *end) error {
+func (f *facts) checkOrphans(e, donor *end) error {
 	lacking := donor.cut.Without(e.cut.Filled())
 	if lacking.Size() == 0 {
 		return nil
@@ -125,34 +125,34 @@ func (f *findings) checkOrphans(e, donor *end) error {
 
 // checkSealed refuses where the answer rests on a sealed replica that lacks events: one that was named, or without which
 // fewer than two remain. It may have applied them in the part of its log that was lost.
-func (f *findings) checkSealed() error {
+func (d *decision) checkSealed() error {
 	remaining := 0
-	for _, e := range f.inUse {
+	for _, e := range d.inUse {
 		remaining += count(e.life.Log.Tail != source.Sealed || e.pos < e.life.Log.End)
 	}
-	if lost := scope.Sort(f.sealedHoles); len(lost) > 0 {
+	if lost := scope.Sort(d.lateness.sealedHoles); len(lost) > 0 {
 		return &refusal{reason: source.Gap, missing: lost, detail: fmt.Sprintf("the log of replica %q was sealed while a parent may have been on its way", lost[0].Replica)}
 	}
-	if len(f.Replicas) == 0 && remaining >= 2 {
+	if len(d.Replicas) == 0 && remaining >= 2 {
 		return nil
 	}
 	var lost []source.Missing
-	for _, l := range f.extent.logs {
-		last := slices.IndexFunc(f.extent.ends, func(e *end) bool { return e.life.Log == l.Log && e.pos == l.End })
-		if !l.sealed() || last < 0 || f.extent.ends[last].continued {
+	for _, l := range d.extent.logs {
+		last := slices.IndexFunc(d.extent.ends, func(e *end) bool { return e.life.Log == l.Log && e.pos == l.End })
+		if !l.sealed() || last < 0 || d.extent.ends[last].continued {
 			continue
 		}
-		own, err := f.cutOf(f.extent.ends[last])
+		own, err := d.cutOf(d.extent.ends[last])
 		if err != nil {
 			return err
 		}
-		for _, other := range f.extent.ends {
-			cut, err := f.cutOf(other)
+		for _, other := range d.extent.ends {
+			cut, err := d.cutOf(other)
 			if err != nil {
 				return err
 			}
-			if f.extent.until != nil {
-				cut = cut.Intersect(f.extent.until)
+			if d.extent.until != nil {
+				cut = cut.Intersect(d.extent.until)
 			}
 			if other.life.Log != l.Log && !own.Filled().Contains(cut) {
 				lost = append(lost, scope.Tail(l.Log, 0))
@@ -167,8 +167,8 @@ func (f *findings) checkSealed() error {
 }
 
 // checkCompared refuses to agree where a replica wasn't really compared.
-func (f *findings) checkCompared() error {
-	x := f.extent
+func (d *decision) checkCompared() error {
+	x := d.extent
 	if !slices.ContainsFunc(x.ends, func(e *end) bool { return e.pos > e.life.Log.Expired }) {
 		var expired []source.Missing
 		for _, l := range x.logs {
@@ -178,27 +178,27 @@ func (f *findings) checkCompared() error {
 		}
 		if len(expired) > 0 {
 			return &refusal{reason: source.Expired, missing: expired, detail: "all of the range has expired, so nothing was compared"}
-		} else if len(x.ends) == 0 || !f.Until.IsZero() {
+		} else if len(x.ends) == 0 || !d.Until.IsZero() {
 			return &refusal{reason: source.Disjoint, detail: "no replica has a record in the range, so nothing was compared"}
 		}
 	}
-	if err := f.checkSealed(); err != nil {
+	if err := d.checkSealed(); err != nil {
 		return err
-	} else if err := f.checkOpaque(); err != nil {
-		return err
-	}
-	if len(f.States) == 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
-		return f.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})
-	}
-	if err := f.checkWritten(); err != nil {
+	} else if err := d.checkOpaque(); err != nil {
 		return err
 	}
-	return f.checkDisjoint()
+	if len(d.States) == 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
+		return d.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})
+	}
+	if err := d.checkWritten(); err != nil {
+		return err
+	}
+	return d.checkDisjoint()
 }
 
 // checkDisjoint refuses if some replica's lineage has events, and shares none with another's.
-func (f *findings) checkDisjoint() error {
-	x := f.extent
+func (d *decision) checkDisjoint() error {
+	x := d.extent
 	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
 	roots := make([]*lineage.Life, len(x.ends))
 	for i, e := range x.ends {
@@ -208,7 +208,7 @@ func (f *findings) checkDisjoint() error {
 		}
 		if other, seen := trees[root]; !seen {
 			trees[root] = e
-		} else if other != nil && (other.life.Log != e.life.Log || len(f.States) > 0) {
+		} else if other != nil && (other.life.Log != e.life.Log || len(d.States) > 0) {
 			trees[root] = nil
 		}
 		roots[i] = root
@@ -226,7 +226,7 @@ func (f *findings) checkDisjoint() error {
 		if !slices.ContainsFunc(x.replicas, func(replica string) bool { return !tied[replica] }) {
 			return nil
 		}
-		cut, err := f.cutOf(e)
+		cut, err := d.cutOf(e)
 		if err != nil {
 			return err
 		}
@@ -235,10 +235,10 @@ func (f *findings) checkDisjoint() error {
 		}
 		cuts[e.life.Begins.Replica] = cut
 	}
-	if f.othersJustLoaded() {
+	if d.othersJustLoaded() {
 		return nil
 	}
-	once, twice = history.NewCut(f.origins), history.NewCut(f.origins)
+	once, twice = history.NewCut(d.origins), history.NewCut(d.origins)
 	for _, cut := range cuts {
 		once, twice = once.Union(cut), twice.Union(once.Intersect(cut))
 	}
@@ -255,18 +255,18 @@ func (f *findings) checkDisjoint() error {
 }
 
 // checkNamed refuses to agree on a replica that was named, though out of use, if it has no match with another.
-func (f *findings) checkNamed() error {
-	ends := f.extent.ends
-	if len(f.Replicas) == 0 || len(f.States) > 0 || !slices.ContainsFunc(ends, func(e *end) bool { return e.lost != nil }) {
+func (d *decision) checkNamed() error {
+	ends := d.extent.ends
+	if len(d.Replicas) == 0 || len(d.States) > 0 || !slices.ContainsFunc(ends, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
-	if err := each(ends, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+	if err := each(ends, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
 		return err
 	}
 	for _, e := range ends {
 		matches := func(other *end) bool { return other.life.Log != e.life.Log && e.matches(other) }
-		if replica := e.life.Begins.Replica; !e.inUse && !e.continued && e.pos == e.life.Log.End && slices.Contains(f.Replicas, replica) && !slices.ContainsFunc(ends, matches) {
-			return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf("the log of replica %q ends before the others' records begin, so it was never compared", replica)})
+		if replica := e.life.Begins.Replica; !e.inUse && !e.continued && e.pos == e.life.Log.End && slices.Contains(d.Replicas, replica) && !slices.ContainsFunc(ends, matches) {
+			return d.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf("the log of replica %q ends before the others' records begin, so it was never compared", replica)})
 		}
 	}
 	return nil

@@ -13,10 +13,10 @@ import (
 // and it applies a first event. Every healthy room passes through these, so none of them is a fault.
 
 // checkWritten notes the logs that have no record, and refuses unless two replicas are left to compare.
-func (f *findings) checkWritten() error {
+func (d *decision) checkWritten() error {
 	var blank []string
 	written := map[string]bool{}
-	for _, e := range f.extent.ends {
+	for _, e := range d.extent.ends {
 		if at := e.place(); unwritten(at) {
 			blank = append(blank, at.Replica)
 		} else {
@@ -28,20 +28,20 @@ func (f *findings) checkWritten() error {
 		if len(written) < 2 {
 			return &refusal{reason: source.Disjoint, detail: detail}
 		}
-		f.report.Notes = append(f.report.Notes, detail)
+		d.report.Notes = append(d.report.Notes, detail)
 	}
 	return nil
 }
 
 // othersJustLoaded reports whether one replica alone has events, and another in use holds the snapshot that it began with.
 // That one shares no event with it, but is only behind. The cuts must be known.
-func (f *findings) othersJustLoaded() bool {
-	for _, ahead := range f.extent.ends {
+func (d *decision) othersJustLoaded() bool {
+	for _, ahead := range d.extent.ends {
 		if ahead.cut.Size() == 0 {
 			continue
 		}
 		snapshotIsShared := false
-		for _, other := range f.extent.ends {
+		for _, other := range d.extent.ends {
 			switch {
 			case other.life.Log == ahead.life.Log:
 			case other.cut.Size() > 0:

@@ -12,37 +12,37 @@ import (
 
 // checkOpaque refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
-func (f *findings) checkOpaque() error {
-	if err := f.checkHashlessMerges(); err != nil {
+func (d *decision) checkOpaque() error {
+	if err := d.checkHashlessMerges(); err != nil {
 		return err
 	}
-	sweptWhatIsGone := f.report.Background.Examined > 0 && !f.extent.Intact()
-	someCutIsUnknown := slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached })
+	sweptWhatIsGone := d.report.Background.Examined > 0 && !d.extent.Intact()
+	someCutIsUnknown := slices.ContainsFunc(d.inUse, func(e *end) bool { return e.life.Root().Attached })
 	if sweptWhatIsGone || someCutIsUnknown {
 		return nil
 	}
 	var met map[*lineage.Life]bool
-	for _, e := range f.inUse {
+	for _, e := range d.inUse {
 		if e.lost == nil {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(f.inUse), func(other *end) bool { return other.life.Log == e.life.Log })
+		others := slices.DeleteFunc(slices.Clone(d.inUse), func(other *end) bool { return other.life.Log == e.life.Log })
 		whole, err := e.life.Whole()
 		if whole && len(others) > 0 && met == nil {
-			met, err = f.extent.rootsThatMeet()
+			met, err = d.extent.rootsThatMeet()
 		}
 		if err != nil {
 			return err
 		}
 		compared := !whole || len(others) == 0 || met[e.life.Root()]
 		for i := 0; i < len(others) && !compared; i++ {
-			p, err := f.probe([2]*end{e, others[i]}, ^uint64(0)>>2)
+			p, err := d.inquiry.probe([2]*end{e, others[i]}, ^uint64(0)>>2)
 			if compared = p.sure(); err != nil {
 				return err
 			}
 		}
 		if !compared {
-			return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
+			return d.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
 				"the records of replica %q never have the same events as another's, and no snapshot lets replay bring it there", e.life.Begins.Replica)})
 		}
 	}
@@ -50,13 +50,13 @@ func (f *findings) checkOpaque() error {
 }
 
 // checkHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.
-func (f *findings) checkHashlessMerges() error {
-	for _, e := range f.inUse {
+func (d *decision) checkHashlessMerges() error {
+	for _, e := range d.inUse {
 		for life, pos := e.life, e.pos; life != nil && pos == life.Base; life, pos = life.Source, life.From.Pos {
-			if !f.mayBeAMerge(life) {
+			if !d.mayBeAMerge(life) {
 				continue
 			}
-			restore, err := f.extent.Entry(life.Begins)
+			restore, err := d.extent.Entry(life.Begins)
 			if err != nil {
 				return err
 			} else if restore.Whole() && len(restore.Changes) == 0 {

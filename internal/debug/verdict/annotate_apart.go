@@ -10,18 +10,18 @@ import (
 
 // apart returns the last states of two replicas in use that a split still has apart, or nil.
 // They needn't be the two that showed it, since a wrong state may live on only in a copy.
-func (f *findings) apart() ([]history.Place, error) {
-	c := cmp.Or(f.report.Incident, f.report.Lasting, f.report.Culprit)
+func (d *decision) apart() ([]history.Place, error) {
+	c := cmp.Or(d.report.Incident, d.report.Lasting, d.report.Culprit)
 	if c == nil || c.Healed == Healed {
 		return nil, nil
 	}
-	repeat, err := f.repeatsCut(c)
+	repeat, err := d.repeatsCut(c)
 	if err != nil {
 		return nil, err
 	}
 	var best []history.Place
 	merit, useless := -1, map[[2]*end]bool{}
-	for _, incident := range f.incidents {
+	for _, incident := range d.incidents {
 		if incident.Healed() {
 			continue
 		}
@@ -29,11 +29,11 @@ func (f *findings) apart() ([]history.Place, error) {
 		own := 0
 		for side := range incident.Sides {
 			for _, replica := range []string{c.Evidence.Pair[0], c.Evidence.Pair[1], ""} {
-				i := slices.IndexFunc(f.inUse, func(e *end) bool {
-					return (replica == "" || e.life.Begins.Replica == replica) && f.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
+				i := slices.IndexFunc(d.inUse, func(e *end) bool {
+					return (replica == "" || e.life.Begins.Replica == replica) && d.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
 				})
 				if i >= 0 {
-					sides, own = append(sides, f.inUse[i]), own+count(replica != "")
+					sides, own = append(sides, d.inUse[i]), own+count(replica != "")
 					break
 				}
 			}
@@ -44,7 +44,7 @@ func (f *findings) apart() ([]history.Place, error) {
 		if len(sides) < 2 || sides[0].life.Log == sides[1].life.Log || own <= merit || useless[[2]*end(sides)] {
 			continue
 		}
-		if shows, err := f.showsBetween(c, sides); err != nil {
+		if shows, err := d.showsBetween(c, sides); err != nil {
 			return nil, err
 		} else if useless[[2]*end(sides)] = !shows; shows {
 			best, merit = []history.Place{sides[0].place(), sides[1].place()}, own
@@ -57,16 +57,16 @@ func (f *findings) apart() ([]history.Place, error) {
 }
 
 // showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
-func (f *findings) showsBetween(c *Culprit, pair []*end) (bool, error) {
-	if err := each(pair, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
+	if err := each(pair, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
 		return false, err
 	}
 	common := pair[0].cut.Filled().Intersect(pair[1].cut.Filled())
-	if f.extent.until != nil {
-		common = common.Intersect(f.extent.until)
+	if d.extent.until != nil {
+		common = common.Intersect(d.extent.until)
 	}
 	for _, id := range []*history.ID{c.ID, c.With} {
-		if id != nil && !common.Has(f.origins.Dot(*id)) {
+		if id != nil && !common.Has(d.origins.Dot(*id)) {
 			return false, nil
 		}
 	}
@@ -75,12 +75,12 @@ func (f *findings) showsBetween(c *Culprit, pair []*end) (bool, error) {
 		replica = c.Evidence.Pair[1]
 	}
 	at := history.Place{Replica: replica, Pos: c.Positions[replica]}
-	life := f.extent.At(at)
+	life := d.extent.At(at)
 	if life == nil || at.Pos < life.FirstRecord() || c.Kind != Misapplied && c.Kind != Drift {
 		return true, nil
 	}
 	if c.Cause == "restore" { // it lies where its cut does
-		if cut, err := f.extent.cutAt(at.Replica, at.Pos); err != nil || !common.Contains(cut) {
+		if cut, err := d.extent.cutAt(at.Replica, at.Pos); err != nil || !common.Contains(cut) {
 			return false, err
 		}
 	}
@@ -124,12 +124,12 @@ func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *h
 
 // repeatsCut returns the events that a replica had when it applied one again, or nil for any other split.
 // A repeat lies where its cut does, so it shows only beside a replica that has those too.
-func (f *findings) repeatsCut(c *Culprit) (*history.Cut, error) {
+func (d *decision) repeatsCut(c *Culprit) (*history.Cut, error) {
 	if c.Kind != Duplicate {
 		return nil, nil
 	}
-	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+	if err := each(d.inUse, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
 		return nil, err
 	}
-	return f.extent.cutAt(c.Replica, c.Positions[c.Replica])
+	return d.extent.cutAt(c.Replica, c.Positions[c.Replica])
 }

@@ -46,7 +46,7 @@ func (f *findings) behind() ([]Behind, error) {
 			if err != nil {
 				return nil, err
 			}
-			arrived, err := f.arrivedFor(e) // after the head was read, so no sequel has those
+			arrived, err := f.lateness.arrivedFor(e) // after the head was read, so no sequel has those
 			if err != nil {
 				return nil, err
 			}
@@ -102,7 +102,7 @@ func (l ladder) beyond(cut *history.Cut) (ends []*end) {
 }
 
 // firstLacked returns the first of some events that some donors among others have, and when one of those first applied it.
-func (f *findings) firstLacked(lacking *history.Cut, donors, others []*end) (id history.ID, since time.Time, _ error) {
+func (f *facts) firstLacked(lacking *history.Cut, donors, others []*end) (id history.ID, since time.Time, _ error) {
 	var found []history.Place // a lineage that passes through one of these has that for its first too
 	for _, other := range donors {
 		if slices.ContainsFunc(found, func(at history.Place) bool { return other.life.Through(other.pos, at) }) || other.cut.Intersect(lacking).Size() == 0 {
@@ -130,7 +130,7 @@ func (f *findings) firstLacked(lacking *history.Cut, donors, others []*end) (id 
 }
 
 // brought returns the events that a restore with no `from` claims, and that its supposed source had skipped but another lineage has.
-func (f *findings) brought(e *end) (*history.Cut, error) {
+func (f *facts) brought(e *end) (*history.Cut, error) {
 	brought := history.NewCut(f.origins)
 	first, err := e.life.First()
 	if err != nil || e.life.Sure || e.cut.Contains(first.Cut) {

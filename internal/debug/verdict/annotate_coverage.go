@@ -32,10 +32,10 @@ type Beginning struct {
 	Pos     *history.Pos `json:"pos"` // nil if it doesn't get that far in the range
 }
 
-func (f *findings) describeCoverage() {
-	f.report.Begins = f.beginnings()
-	if f.report.Outcome == Agree {
-		f.report.LastChecks = fromEach(f.inUse, f.lastCheck)
+func (d *decision) describeCoverage() {
+	d.report.Begins = d.beginnings()
+	if d.report.Outcome == Agree {
+		d.report.LastChecks = fromEach(d.inUse, d.lastCheck)
 	}
 }
 
@@ -58,12 +58,12 @@ func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
 	return answers
 }
 
-func (f *findings) lastCheck(e *end) *LastCheck {
+func (d *decision) lastCheck(e *end) *LastCheck {
 	first := e.life.FirstRecord()
 	if e.pos < first {
 		return nil
 	}
-	checked, known := f.lastChecks[e.place()]
+	checked, known := d.lastChecks[e.place()]
 	if !known {
 		records, err := e.life.Log.Suffix(max(first, e.pos-min(e.pos, checkSearch-1)), e.pos)
 		if err != nil || len(records) == 0 {
@@ -94,18 +94,18 @@ func givesWholeState(e *timeline.Entry) bool {
 }
 
 // beginnings returns nothing unless it is retention that bounds the range.
-func (f *findings) beginnings() []Beginning {
-	lost, reachesExpiry := history.NewCut(f.origins), false
-	for _, e := range f.extent.ends {
+func (d *decision) beginnings() []Beginning {
+	lost, reachesExpiry := history.NewCut(d.origins), false
+	for _, e := range d.extent.ends {
 		if root := e.life.Root(); root.Start == timeline.AfterExpiry && e.lost != nil {
-			first, err := f.extent.bounds.First(root.Log)
+			first, err := d.extent.bounds.First(root.Log)
 			lost, reachesExpiry = lost.Union(e.lost), reachesExpiry || err == nil && first <= root.FirstRecord()
 		}
 	}
 	if !reachesExpiry {
 		return nil
 	}
-	all := fromEach(f.inUse, func(e *end) *Beginning {
+	all := fromEach(d.inUse, func(e *end) *Beginning {
 		at, err := firstHolding(e.life, e.pos, lost)
 		switch {
 		case err != nil:

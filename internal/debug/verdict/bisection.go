@@ -57,7 +57,7 @@ func (in *inquiry) probe(pair [2]*end, events uint64) (probe, error) {
 }
 
 // construct is a probe that isn't reported. Its cut is the one that choose makes of the events that both had.
-func (in *inquiry) construct(pair [2]*end, events uint64, choose func(*history.Cut) *history.Cut) (p probe, err error) {
+func (in *input) construct(pair [2]*end, events uint64, choose func(*history.Cut) *history.Cut) (p probe, err error) {
 	var cuts [2]*history.Cut
 	var hints [2]history.Pos
 	err = each([]int{0, 1}, func(side int) error {
@@ -263,7 +263,7 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 // standsOutsideWindow reports whether a split that bisection has found needs no full pass. It was judged as a page, on a window
 // that hides how its logs began and ended. So a skip stands only if it is far from any seal, and its own records rule out a late start.
 func (in *inquiry) standsOutsideWindow(found *finding) (bool, error) {
-	f := &findings{inquiry: in}
+	f := in.newAnalysis(&findings{facts: &facts{input: &in.input}})
 	lacks, err := f.lacks(found.Split)
 	if len(lacks) == 0 {
 		return err == nil, err
@@ -274,11 +274,11 @@ func (in *inquiry) standsOutsideWindow(found *finding) (bool, error) {
 		if left, err := f.youth(l); err != nil || mayHaveLostIt && left > 0 {
 			return false, err
 		}
-		if young, err := f.sealedYoung(life, l); young || err != nil {
+		if young, err := f.gate.sealedYoung(life, l); young || err != nil {
 			return false, err
 		}
 	}
-	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
+	if s := f.gate.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
 		return provesAny(found, s.restoreLackedIt, s.cameLater, s.hashShowsEmptyStart, s.equalBeforeIt)
 	}
 	return true, nil

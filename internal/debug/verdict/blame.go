@@ -10,24 +10,36 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// blame says which replica is at fault in a split, if any is.
+type blame struct {
+	*findings
+	loads *loads
+}
+
+// assign gives each finding its side at fault, and each load its standing.
+func (b *blame) assign() error {
+	b.vote()
+	return b.pollLoaders()
+}
+
 // party is one side of a split that convicts neither by itself.
 type party struct {
 	*finding
 	side int
 }
 
-// blame finds each split's side at fault. Where no log's own records show it,
+// vote finds each split's side at fault. Where no log's own records show it,
 // that is a replica against which all the others, at least two, agree.
-func (f *findings) blame() {
+func (b *blame) vote() {
 	var open []*finding
-	for _, found := range f.all {
+	for _, found := range b.all {
 		if found.Side != judge.Neither {
 			found.blamed = found.At[found.Side]
-		} else if (found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift) && !f.expired(found) {
+		} else if (found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift) && !b.expired(found) {
 			open = append(open, found)
 		}
 	}
-	overlapping := f.overlapping(open)
+	overlapping := b.overlapping(open)
 	// opponents yields the other sides of the splits that one side of a split has at the same time.
 	opponents := func(p party) (found []party) {
 		for _, other := range overlapping(p) {
@@ -39,7 +51,7 @@ func (f *findings) blame() {
 	for _, found := range open {
 		for side := range 2 {
 			p := party{found, side}
-			if f.mayBeOutvoted(p) && f.outvote(p, opponents) && !f.seconded(p) {
+			if b.mayBeOutvoted(p) && b.outvote(p, opponents) && !b.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -50,18 +62,18 @@ func (f *findings) blame() {
 			p.sightings[j].side = slices.Index(s.At[:], p.blamed)
 		}
 	}
-	f.merge(convicted, overlapping)
+	b.merge(convicted, overlapping)
 	var unsure []party
 	for _, found := range open {
 		if found.Kind == judge.OwnDrift && found.blamed.Replica == "" {
 			unsure = append(unsure, party{found, 0}, party{found, 1})
 		}
 	}
-	f.merge(unsure, overlapping)
+	b.merge(unsure, overlapping)
 }
 
 // outvote reports whether a party's opponents speak for two other replicas or more, and have no other opponent.
-func (f *findings) outvote(accused party, opponents func(party) []party) bool {
+func (b *blame) outvote(accused party, opponents func(party) []party) bool {
 	against, splits := opponents(accused), map[*finding]bool{}
 	for _, p := range against {
 		splits[p.finding] = true
@@ -70,19 +82,19 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 	// So have two of one replica, whose snapshots may both be from before its records.
 	heard, voices := map[history.Place]bool{}, map[string]bool{}
 	// Hashes that were equal only by way of an inferred snapshot may never have been, so then any common past counts.
-	neverEqual := accused.Kind == judge.OwnDrift && !f.traced(accused.Agreed[accused.side], accused.At[accused.side])
+	neverEqual := accused.Kind == judge.OwnDrift && !b.traced(accused.Agreed[accused.side], accused.At[accused.side])
 	for _, p := range against {
 		since := cmp.Or(p.Agreed[p.side], p.At[p.side])
 		if neverEqual {
-			since = f.sureStart(since)
+			since = b.sureStart(since)
 		}
-		if !heard[since] && !voices[p.At[p.side].Replica] && !f.mayHaveLoadedItsHash(p) {
+		if !heard[since] && !voices[p.At[p.side].Replica] && !b.mayHaveLoadedItsHash(p) {
 			heard[since] = true
-			for _, replica := range f.voices(p) {
+			for _, replica := range b.voices(p) {
 				voices[replica] = true
 			}
 		}
-		if !f.keptItsState(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
+		if !b.keptItsState(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
 			return false
 		}
 	}
@@ -91,23 +103,23 @@ func (f *findings) outvote(accused party, opponents func(party) []party) bool {
 }
 
 // mayHaveLoadedItsHash reports whether a party's own hashes have differed since a snapshot of unknown source, which may be another voter's.
-func (f *findings) mayHaveLoadedItsHash(p party) bool {
-	life := f.extent.At(p.At[p.side])
+func (b *blame) mayHaveLoadedItsHash(p party) bool {
+	life := b.extent.At(p.At[p.side])
 	return p.Kind == judge.OwnDrift && life != nil && life.Root().Restored() && p.Agreed[p.side] == life.Root().Begins
 }
 
 // seconded reports whether a third replica may hold what one side of an unequal start does, though it began at another cut.
 // Its log then opens with a state that this side held, or it differs from the other side too.
-func (f *findings) seconded(p party) bool {
+func (b *blame) seconded(p party) bool {
 	if p.Kind != judge.UnequalStart {
 		return false
 	}
-	through := func(end, at history.Place) bool { return f.extent.At(end).Through(end.Pos, at) }
+	through := func(end, at history.Place) bool { return b.extent.At(end).Through(end.Pos, at) }
 	own, other := p.At[p.side], p.At[1-p.side]
 	opensAlike := func(life *lineage.Life) bool {
 		return life.Compared && life.Base == 1 && life.Source != nil && !life.Sure && !life.Guessed && through(life.From, own)
 	}
-	return slices.ContainsFunc(f.extent.Lives, opensAlike) || slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
+	return slices.ContainsFunc(b.extent.Lives, opensAlike) || slices.ContainsFunc(b.incidents, func(i *judge.Incident) bool {
 		opposes := func(side int) bool {
 			return through(i.Sides[side], other) && !through(i.Sides[1-side], own) && !through(i.Sides[1-side], other)
 		}
@@ -116,8 +128,8 @@ func (f *findings) seconded(p party) bool {
 }
 
 // sureStart returns the earliest place from which a record is known to descend.
-func (f *findings) sureStart(at history.Place) history.Place {
-	for life := f.extent.At(at); life != nil; life = life.Source {
+func (b *blame) sureStart(at history.Place) history.Place {
+	for life := b.extent.At(at); life != nil; life = life.Source {
 		at = life.Begins
 		if !life.Sure {
 			break
@@ -127,46 +139,46 @@ func (f *findings) sureStart(at history.Place) history.Place {
 }
 
 // mayBeOutvoted reports whether a party stands alone, and every replica has been heard on it.
-func (f *findings) mayBeOutvoted(p party) bool {
+func (b *blame) mayBeOutvoted(p party) bool {
 	at := p.At[p.side]
-	life := f.extent.At(at)
+	life := b.extent.At(at)
 	if p.Kind == judge.UnequalStart {
 		return len(foundedAlike(life)) == 1
 	}
-	if life != nil && life.Root().Restored() && f.cameRoundByItself(p) {
+	if life != nil && life.Root().Restored() && b.cameRoundByItself(p) {
 		return false
 	}
 	if life == nil || p.Agreed[p.side] != life.Root().Begins {
 		return true
 	}
 	// It may have differed since it began.
-	shown, err := f.extent.cutAt(at.Replica, at.Pos)
-	return err == nil && !f.awaitsAVoteAt(life, shown) // nothing unread convicts
+	shown, err := b.extent.cutAt(at.Replica, at.Pos)
+	return err == nil && !b.awaitsAVoteAt(life, shown) // nothing unread convicts
 }
 
 // cameRoundByItself reports whether a party's own hash became the other side's again, with no restore on either. It may then only
 // have been the last to take a change that all did. After a snapshot from before capture, the voters' records needn't show theirs.
-func (f *findings) cameRoundByItself(p party) bool {
+func (b *blame) cameRoundByItself(p party) bool {
 	return slices.ContainsFunc(p.sightings, func(s sighting) bool {
-		sameLife := func(side int) bool { return f.extent.At(s.incident.Sides[side]) == f.extent.At(s.At[side]) }
+		sameLife := func(side int) bool { return b.extent.At(s.incident.Sides[side]) == b.extent.At(s.At[side]) }
 		return s.incident.Healed() && sameLife(0) && sameLife(1)
 	})
 }
 
 // awaitsAVoteAt reports whether another replica in use has yet to reach some events of a life. It may come to agree with it there.
-func (f *findings) awaitsAVoteAt(life *lineage.Life, events *history.Cut) bool {
-	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+func (b *blame) awaitsAVoteAt(life *lineage.Life, events *history.Cut) bool {
+	return slices.ContainsFunc(b.inUse, func(e *end) bool {
 		if e.life.Log == life.Log || unwritten(e.place()) {
 			return false
 		}
-		cut, err := f.extent.cutAt(e.life.Begins.Replica, e.pos)
+		cut, err := b.extent.cutAt(e.life.Begins.Replica, e.pos)
 		return err != nil || !cut.Filled().Contains(events)
 	})
 }
 
 // overlapping returns a function that lists the parties to some splits which overlap one, itself included.
 // It looks only at those that lie between a party's two records, so that many splits don't take their square.
-func (f *findings) overlapping(open []*finding) func(party) []party {
+func (b *blame) overlapping(open []*finding) func(party) []party {
 	type record struct {
 		kind judge.Kind
 		at   history.Place
@@ -188,19 +200,19 @@ func (f *findings) overlapping(open []*finding) func(party) []party {
 	for _, found := range open {
 		for side := 0; side < 2 && found.Kind == judge.OwnDrift; side++ {
 			p, agreed := party{found, side}, found.Agreed[side]
-			for life, through := f.extent.At(p.At[side]), p.At[side].Pos; life != nil; life, through = life.Source, life.From.Pos {
+			for life, through := b.extent.At(p.At[side]), p.At[side].Pos; life != nil; life, through = life.Source, life.From.Pos {
 				from, list := life.Base, positions[life.Begins.Replica]
-				if life == f.extent.At(agreed) {
+				if life == b.extent.At(agreed) {
 					from = agreed.Pos
 				}
 				for i, _ := slices.BinarySearch(list, from); i < len(list) && list[i] <= through; i++ {
 					for _, q := range shown[record{judge.OwnDrift, life.Place(list[i])}] {
-						if of(q) != of(p) && f.overlap(p, q) {
+						if of(q) != of(p) && b.overlap(p, q) {
 							others[p], others[q] = append(others[p], q), append(others[q], p)
 						}
 					}
 				}
-				if life == f.extent.At(agreed) {
+				if life == b.extent.At(agreed) {
 					break
 				}
 			}
@@ -210,15 +222,15 @@ func (f *findings) overlapping(open []*finding) func(party) []party {
 }
 
 // overlap reports whether two pairs may have seen one drift. Each shows that of an own hash at records of its own.
-func (f *findings) overlap(p, q party) bool {
+func (b *blame) overlap(p, q party) bool {
 	within := func(p, q party) bool {
-		return f.leadsTo(q.At[q.side], p.At[p.side]) && f.leadsTo(p.Agreed[p.side], q.At[q.side]) && f.traced(q.At[q.side], p.At[p.side])
+		return b.leadsTo(q.At[q.side], p.At[p.side]) && b.leadsTo(p.Agreed[p.side], q.At[q.side]) && b.traced(q.At[q.side], p.At[p.side])
 	}
 	return p.Kind == q.Kind && (p.At[p.side] == q.At[q.side] || p.Kind == judge.OwnDrift && (within(p, q) || within(q, p)))
 }
 
 // merge makes one finding of each drift: the first to show it.
-func (f *findings) merge(parties []party, overlapping func(party) []party) {
+func (b *blame) merge(parties []party, overlapping func(party) []party) {
 	slices.SortStableFunc(parties, func(p, q party) int { return judge.ComparePlaces(p.At[p.side], q.At[q.side]) })
 	ranks := map[party]int{}
 	for i, p := range parties {
@@ -230,25 +242,25 @@ func (f *findings) merge(parties []party, overlapping func(party) []party) {
 		}
 		if ranks[p] = i; j < i {
 			for _, s := range p.sightings {
-				f.bySplit[s.Split] = parties[j].finding
+				b.bySplit[s.Split] = parties[j].finding
 			}
 			parties[j].sightings, p.sightings = append(parties[j].sightings, p.sightings...), nil
 		}
 	}
-	f.all = slices.DeleteFunc(f.all, func(found *finding) bool { return len(found.sightings) == 0 })
+	b.all = slices.DeleteFunc(b.all, func(found *finding) bool { return len(found.sightings) == 0 })
 }
 
 // keptItsState reports whether a lineage came from one place to another by snapshots of known source, none of which it changed.
 // One that changed its own state, as by a migration, is no witness against another's.
-func (f *findings) keptItsState(from, to history.Place) bool {
-	loader, err := f.changedLoadBetween(from, to)
-	return f.traced(from, to) && loader == nil && err == nil // nothing unread convicts
+func (b *blame) keptItsState(from, to history.Place) bool {
+	loader, err := b.changedLoadBetween(from, to)
+	return b.traced(from, to) && loader == nil && err == nil // nothing unread convicts
 }
 
 // voices returns the replicas for which one side of a split speaks.
-func (f *findings) voices(p party) []string {
+func (b *blame) voices(p party) []string {
 	if p.Kind == judge.UnequalStart {
-		return foundedAlike(f.extent.At(p.At[p.side]))
+		return foundedAlike(b.extent.At(p.At[p.side]))
 	}
 	return []string{p.At[p.side].Replica}
 }
@@ -270,8 +282,8 @@ func foundedAlike(life *lineage.Life) []string {
 }
 
 // namedByVote reports whether only the other replicas' agreement can put a drift down to one replica.
-func (f *findings) namedByVote(found *finding) bool {
+func (b *blame) namedByVote(found *finding) bool {
 	oddLoad := found.load != nil && found.load.standing == outvoted
-	oddFind := found.isCold() && !slices.Contains(f.selfConvicted, found.blamed)
-	return found.Side == judge.Neither || oddLoad || oddFind || f.guessBehind(found) != nil
+	oddFind := found.isCold() && !slices.Contains(b.selfConvicted, found.blamed)
+	return found.Side == judge.Neither || oddLoad || oddFind || b.guessBehind(found) != nil
 }

@@ -33,11 +33,11 @@ type poll struct {
 }
 
 // pollLoaders gives each load its standing.
-func (f *findings) pollLoaders() error {
-	if err := f.findLoads(); err != nil || len(f.loads.known) == 0 {
+func (b *blame) pollLoaders() error {
+	if err := b.findLoads(); err != nil || len(b.loads.known) == 0 {
 		return err
 	}
-	p := &poll{f.loads, map[*judge.Incident][2]*load{}, map[history.Place]*history.Cut{}}
+	p := &poll{b.loads, map[*judge.Incident][2]*load{}, map[history.Place]*history.Cut{}}
 	if err := cmp.Or(p.compareChanges(), p.compareStates()); err != nil {
 		return err
 	}
@@ -54,15 +54,15 @@ func (f *findings) pollLoaders() error {
 			p.convict(l)
 		}
 	}
-	for _, found := range f.all {
+	for _, found := range b.all {
 		// The others only began as the old build did, if they went on to migrate too.
 		if found.Kind == judge.UnequalStart && found.load != nil && (found.load.standing == contested || found.upheld()) {
 			found.blamed = history.Place{}
 		}
 	}
-	f.all = slices.DeleteFunc(f.all, func(found *finding) bool { return len(found.sightings) == 0 })
+	b.all = slices.DeleteFunc(b.all, func(found *finding) bool { return len(found.sightings) == 0 })
 	// The search for the earliest split begins with the first, so the odd load is chosen among concurrent ones.
-	slices.SortStableFunc(f.all, func(x, y *finding) int { return count(odd[y.Shown().Replica]) - count(odd[x.Shown().Replica]) })
+	slices.SortStableFunc(b.all, func(x, y *finding) int { return count(odd[y.Shown().Replica]) - count(odd[x.Shown().Replica]) })
 	return nil
 }
 

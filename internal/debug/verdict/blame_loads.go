@@ -30,18 +30,18 @@ type loads struct {
 }
 
 // findLoads gives each drift the load that it shows, if any.
-func (f *findings) findLoads() error {
-	x := &loads{findings: f, byLife: map[*lineage.Life]*load{}}
-	f.loads = x
-	for _, found := range f.all {
+func (b *blame) findLoads() error {
+	x := &loads{findings: b.findings, byLife: map[*lineage.Life]*load{}}
+	b.loads = x
+	for _, found := range b.all {
 		if found.Kind == judge.UnequalStart {
 			x.addOpenings(found)
 		}
-		life := f.restoreThatShows(found)
+		life := b.restoreThatShows(found)
 		if life == nil {
 			continue
 		}
-		if faithful, _, err := f.compareWithSource(life); err != nil {
+		if faithful, _, err := b.compareWithSource(life); err != nil {
 			return err
 		} else if faithful { // it lists what its source's hash hid
 			continue
@@ -51,11 +51,11 @@ func (f *findings) findLoads() error {
 		}
 		x.byLife[life].take(found)
 	}
-	for _, found := range f.all {
+	for _, found := range b.all {
 		if found.Kind != judge.Drift || found.load != nil || len(found.Keys) == 0 {
 			continue
 		}
-		l, err := x.lastToChange(found.Keys[0], f.extent.At(found.blamed), found.Left)
+		l, err := x.lastToChange(found.Keys[0], b.extent.At(found.blamed), found.Left)
 		if err != nil {
 			return err
 		} else if l != nil {

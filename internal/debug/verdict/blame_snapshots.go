@@ -12,46 +12,46 @@ import (
 // A snapshot passes between two replicas, so a fault in it may be either's. This file decides which one is named, if any.
 
 // convicts reports whether a drift is the fault of the replica whose record shows it.
-func (f *findings) convicts(found *finding) (bool, error) {
+func (b *blame) convicts(found *finding) (bool, error) {
 	l := found.load
 	switch {
-	case f.mergeLiesWithin(found):
+	case b.mergeLiesWithin(found):
 		return false, nil
 	case l == nil:
-		if carried, err := f.mayBeInASnapshot(found); carried || err != nil {
+		if carried, err := b.mayBeInASnapshot(found); carried || err != nil {
 			return false, err
 		}
-		copied := f.restoreThatShows(found) // faithfully, since it is no load
-		return !f.unconvicted(found) && (copied == nil || copied.Source.Log == copied.Log), nil
+		copied := b.restoreThatShows(found) // faithfully, since it is no load
+		return !b.unconvicted(found) && (copied == nil || copied.Source.Log == copied.Log), nil
 	case found.blamed.Replica != l.life.Begins.Replica: // it may have copied what that load's hash hid
 		return false, nil
 	case l.life.Guessed && awaitsSource(l.life):
 		return false, nil
 	case l.standing != unopposed:
 		return l.standing == outvoted, nil
-	case f.unconvicted(found):
+	case b.unconvicted(found):
 		return false, nil
-	case l.life.Guessed && f.loads.hasFellow(l): // then not all the others agree with its source
+	case l.life.Guessed && b.loads.hasFellow(l): // then not all the others agree with its source
 		return false, nil
 	}
-	if copied, err := f.mayBeTheCopy(l); copied || err != nil {
+	if copied, err := b.mayBeTheCopy(l); copied || err != nil {
 		return false, err
 	}
-	inherited, err := f.mayBeTheSources(l)
+	inherited, err := b.mayBeTheSources(l)
 	return !inherited, err
 }
 
 // mayBeInASnapshot reports whether another replica's snapshot lies between a key's two records, and has a hash
 // that its source's events don't lead to. The key's drift may be part of that difference.
-func (f *findings) mayBeInASnapshot(drift *finding) (bool, error) {
+func (b *blame) mayBeInASnapshot(drift *finding) (bool, error) {
 	if drift.Kind != judge.Drift || drift.ID.Seq == 0 {
 		return false, nil
 	}
-	for life := f.extent.At(drift.blamed); life != nil && life.Source != nil && life != f.extent.At(drift.Left); life = life.Source {
+	for life := b.extent.At(drift.blamed); life != nil && life.Source != nil && life != b.extent.At(drift.Left); life = life.Source {
 		if life.Source.Log == life.Log {
 			continue
 		}
-		check, err := f.checkAtSource(life)
+		check, err := b.checkAtSource(life)
 		if err != nil {
 			return false, err
 		} else if check == nil || check.Kind != history.Check || check.Whole() || check.Extra.Listed {
@@ -66,24 +66,24 @@ func (f *findings) mayBeInASnapshot(drift *finding) (bool, error) {
 }
 
 // mayBeTheCopy reports whether another replica restored the same state at a load's cut, and no `from` says which had it first.
-func (f *findings) mayBeTheCopy(l *load) (bool, error) {
-	if named, err := f.namesSource(l.life); named || err != nil {
+func (b *blame) mayBeTheCopy(l *load) (bool, error) {
+	if named, err := b.namesSource(l.life); named || err != nil {
 		return false, err
 	}
-	return f.hasUnnamedTwin(l.life)
+	return b.hasUnnamedTwin(l.life)
 }
 
 // hasUnnamedTwin reports whether another replica's restore with no `from` is linked to a life's first state, or to a restart of that.
-func (f *findings) hasUnnamedTwin(life *lineage.Life) (bool, error) {
+func (b *blame) hasUnnamedTwin(life *lineage.Life) (bool, error) {
 	for _, twin := range life.Copies {
 		if twin.Size != life.Size || !twin.Needed {
 			continue
 		}
 		if twin.Log == life.Log {
-			if found, err := f.hasUnnamedTwin(twin); found || err != nil {
+			if found, err := b.hasUnnamedTwin(twin); found || err != nil {
 				return true, err
 			}
-		} else if named, err := f.namesSource(twin); !named || err != nil {
+		} else if named, err := b.namesSource(twin); !named || err != nil {
 			return true, err
 		}
 	}
@@ -91,12 +91,12 @@ func (f *findings) hasUnnamedTwin(life *lineage.Life) (bool, error) {
 }
 
 // mayBeTheSources reports whether the replica that gave a load its snapshot may have drifted just before, unseen.
-func (f *findings) mayBeTheSources(l *load) (bool, error) {
+func (b *blame) mayBeTheSources(l *load) (bool, error) {
 	source := l.life.Source
 	if source.Log == l.life.Log {
 		return false, nil
 	}
-	if sound, err := f.sourceWentOnSound(l); sound || err != nil {
+	if sound, err := b.sourceWentOnSound(l); sound || err != nil {
 		return false, err
 	}
 	for _, next := range source.Copies {
@@ -104,14 +104,14 @@ func (f *findings) mayBeTheSources(l *load) (bool, error) {
 		if !next.Needed || next.From.Pos <= l.life.From.Pos {
 			continue
 		}
-		named, err := f.namesSource(next)
+		named, err := b.namesSource(next)
 		if err != nil {
 			return false, err
 		} else if !named && !next.Restarts() {
 			continue
 		}
 		// A later snapshot that is just what the records left had no drift in it.
-		if faithful, _, err := f.compareWithSource(next); faithful || err != nil {
+		if faithful, _, err := b.compareWithSource(next); faithful || err != nil {
 			return false, err
 		}
 	}
@@ -119,7 +119,7 @@ func (f *findings) mayBeTheSources(l *load) (bool, error) {
 }
 
 // sourceWentOnSound reports whether a source's own records, from the snapshot on, show that it didn't hold what a load changed.
-func (f *findings) sourceWentOnSound(l *load) (bool, error) {
+func (b *blame) sourceWentOnSound(l *load) (bool, error) {
 	source, taken := l.life.Source, l.life.From.Pos
 	at, err := source.Log.ProgressAt(taken)
 	if err != nil {
@@ -127,13 +127,13 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 	}
 	running, unseen := at.State, maps.Clone(l.changes)
 	through := source.End
-	if !f.Until.IsZero() { // an export has no later records, and must give the same answer
+	if !b.Until.IsZero() { // an export has no later records, and must give the same answer
 		through = source.Stop
 	}
 	for e, err := range source.Log.Scan(max(taken, source.FirstRecord()), through) {
 		switch {
 		case err != nil && source.Stop < through: // records outside the range can't refuse it
-			return false, f.ctx.Err()
+			return false, b.ctx.Err()
 		case err != nil:
 			return false, err
 		case e.Kind == history.Event && e.Pos == taken:
@@ -149,7 +149,7 @@ func (f *findings) sourceWentOnSound(l *load) (bool, error) {
 				continue
 			}
 			delete(unseen, change.Key)
-			value, err := f.loads.valueLoaded(l, change.Key)
+			value, err := b.loads.valueLoaded(l, change.Key)
 			if err != nil || value.Hash == lineage.Hash(change.Key, proof.ValueFound(e, change.Key)) {
 				return true, err
 			}

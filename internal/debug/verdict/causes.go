@@ -1,23 +1,52 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
+// causes finds the splits that only echo a drift, which is then named in their place.
+type causes struct {
+	*findings
+	damage *damage
+	drifts *driftIndex
+}
+
+// link gives each such finding its cause, and each cause its effects.
+func (c *causes) link() error {
+	if err := c.excuse(); err != nil {
+		return err
+	}
+	c.explainOwnHashesAtRestores()
+	for _, found := range c.all {
+		if found.isAside() {
+			continue
+		}
+		found.cause = cmp.Or(found.cause, c.trace(found))
+		if found.causesItself() { // as two loaders' drifts may, if each lies past the other's snapshot
+			found.cause = nil
+		}
+		if found.cause != nil {
+			found.cause.effects = append(found.cause.effects, found)
+		}
+	}
+	return nil
+}
+
 // excuse turns the split of an event that left a key alone into the drift of that key, if it was next found changed.
-func (f *findings) excuse() error {
+func (c *causes) excuse() error {
 	drifts := map[string][]*finding{}
-	for _, found := range f.all {
+	for _, found := range c.all {
 		for _, s := range found.sightings {
 			if found.Kind == judge.Drift && len(s.Keys) > 0 {
 				drifts[s.Keys[0]] = append(drifts[s.Keys[0]], &finding{Split: s.Split, cause: found})
 			}
 		}
 	}
-	for _, found := range f.all {
+	for _, found := range c.all {
 		for side, keys := range found.Unlisted {
 			if found.Kind == judge.Misapplied && side != found.Side { // its own record convicts it, whatever the other side held
 				continue
@@ -26,12 +55,12 @@ func (f *findings) excuse() error {
 				at := found.At[side]
 				for _, drift := range drifts[keys[i]] {
 					shown := drift.Shown()
-					if f.extent.expired(shown) || f.extent.expired(at) || !f.leadsTo(at, shown) && (drift.ID.Seq != 0 || !f.leadsTo(shown, at)) {
+					if c.extent.expired(shown) || c.extent.expired(at) || !c.leadsTo(at, shown) && (drift.ID.Seq != 0 || !c.leadsTo(shown, at)) {
 						continue
 					}
-					if last, err := f.extent.Recall(keys[i], at); err != nil {
+					if last, err := c.extent.Recall(keys[i], at); err != nil {
 						return err
-					} else if last.At == drift.Left || last.At == shown || f.leadsTo(shown, last.At) && assumesOtherwise(found.Split, keys[i], last) {
+					} else if last.At == drift.Left || last.At == shown || c.leadsTo(shown, last.At) && assumesOtherwise(found.Split, keys[i], last) {
 						found.cause = drift.cause
 					}
 				}
@@ -49,11 +78,11 @@ func assumesOtherwise(s *judge.Split, key string, last lineage.Value) bool {
 }
 
 // trace takes a drift that a snapshot may have held back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
-func (f *findings) trace(found *finding) *finding {
+func (c *causes) trace(found *finding) *finding {
 	if found.Kind == judge.OwnDrift {
-		return f.recordedDrift(found)
+		return c.recordedDrift(found)
 	}
-	life := f.extent.At(found.blamed)
+	life := c.extent.At(found.blamed)
 	if found.Kind != judge.Drift || life == nil || life.Source == nil {
 		return nil
 	}
@@ -66,13 +95,13 @@ func (f *findings) trace(found *finding) *finding {
 		changes[s.Change] = true
 	}
 	same := func(s sighting) bool { return changes[s.Change] }
-	for _, other := range f.all {
+	for _, other := range c.all {
 		at := other.blamed
-		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
+		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || c.extent.expired(at) || c.leadsTo(found.blamed, at) {
 			continue
 		}
 		// The source must have found it at its first look after the snapshot.
-		if later := f.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
+		if later := c.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
 			return other
 		}
 	}

@@ -38,18 +38,18 @@ func (found *finding) sound() history.Place {
 
 // recordedDrift returns the drift of a recorded key that the own hashes were only the first to show, or nil.
 // A running hash misses a drift, so until the key's next use it looks as if the own hashes alone differed.
-func (f *findings) recordedDrift(own *finding) *finding {
-	if f.drifts == nil {
-		f.drifts = indexDrifts(f.all)
+func (c *causes) recordedDrift(own *finding) *finding {
+	if c.drifts == nil {
+		c.drifts = indexDrifts(c.all)
 	}
 	sides := orderedSides(own)
 	for _, s := range sides {
-		if drift := f.firstSpanning(own, s, f.drifts.inLog(s)); drift != nil {
+		if drift := c.firstSpanning(own, s, c.drifts.inLog(s)); drift != nil {
 			return drift
 		}
 	}
 	for _, s := range sides {
-		if drift := f.firstSpanning(own, s, f.drifts.crossing); drift != nil {
+		if drift := c.firstSpanning(own, s, c.drifts.crossing); drift != nil {
 			return drift
 		}
 	}
@@ -86,31 +86,31 @@ func (x *driftIndex) inLog(s ownSide) []*finding {
 }
 
 // firstSpanning returns the first of some drifts that accounts for a side's own hashes, or its cause, or nil.
-func (f *findings) firstSpanning(own *finding, s ownSide, drifts []*finding) *finding {
+func (c *causes) firstSpanning(own *finding, s ownSide, drifts []*finding) *finding {
 	i := slices.IndexFunc(drifts, func(drift *finding) bool {
 		switch {
-		case !f.mayHaveShown(s.sighting, s.index, drift):
+		case !c.mayHaveShown(s.sighting, s.index, drift):
 			return false
 		case s.incident.Healed() && drift.isAside(): // the other side has it too, and may have had it first
 			return false
 		case s.incident.Healed():
-			return !f.leadsTo(s.incident.By[s.index], drift.blamed)
+			return !c.leadsTo(s.incident.By[s.index], drift.blamed)
 		}
-		return f.lasts(drift) || !f.lasts(own)
+		return c.damage.lasts(drift) || !c.damage.lasts(own)
 	})
 	if i < 0 {
 		return nil
 	}
-	return cmp.Or(drifts[i].cause, f.trace(drifts[i]), drifts[i])
+	return cmp.Or(drifts[i].cause, c.trace(drifts[i]), drifts[i])
 }
 
 // explainOwnHashesAtRestores puts own hashes that first differ at a restore down to what its recorded state differs by.
 // A running hash takes no notice of a restore, so the judge saw only the own hashes differ.
-func (f *findings) explainOwnHashesAtRestores() {
+func (c *causes) explainOwnHashesAtRestores() {
 	shown := map[history.Place]*finding{}
-	for _, incident := range f.incidents {
+	for _, incident := range c.incidents {
 		for _, s := range incident.Splits {
-			found, life := f.bySplit[s], f.extent.At(s.Shown())
+			found, life := c.bySplit[s], c.extent.At(s.Shown())
 			if s.Kind != judge.Drift || s.Aside || found == nil {
 				continue
 			}
@@ -120,17 +120,17 @@ func (f *findings) explainOwnHashesAtRestores() {
 			}
 		}
 	}
-	for _, own := range f.all {
+	for _, own := range c.all {
 		if own.Kind != judge.OwnDrift {
 			continue
 		}
 		first := count(judge.ComparePlaces(own.At[0], own.At[1]) > 0) // which side is which depends on the pass's rounds
-		cause := cmp.Or(shown[own.At[first]], shown[own.At[1-first]], shown[f.guessSinceAgreed(own, first)], shown[f.guessSinceAgreed(own, 1-first)])
+		cause := cmp.Or(shown[own.At[first]], shown[own.At[1-first]], shown[c.guessSinceAgreed(own, first)], shown[c.guessSinceAgreed(own, 1-first)])
 		if cause == nil {
 			continue
 		}
-		if outlasts := f.lasts(own) && !f.lasts(cause); !outlasts {
-			own.cause = cmp.Or(f.trace(own), cause.cause, f.trace(cause), cause)
+		if outlasts := c.damage.lasts(own) && !c.damage.lasts(cause); !outlasts {
+			own.cause = cmp.Or(c.trace(own), cause.cause, c.trace(cause), cause)
 		}
 	}
 }

@@ -3,118 +3,109 @@ package verdict
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/marks"
-	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// gather adds the incidents that a snapshot keeps in pages, and keeps those between compared lineages.
-func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[history.Place]*history.Cut) (*findings, error) {
-	closed := tally.Closed
-	if from != nil {
-		paged, err := in.book.Incidents(in.ctx, from.Pages)
-		if closed = append(paged, closed...); err != nil {
-			return nil, err
+// collector makes one finding of each split, however many pairs of lineages have seen it.
+type collector struct {
+	*findings
+	known    map[identity]*finding
+	private  []*judge.Incident                 // those between two lives of one replica
+	spoilers map[history.Place]*timeline.Entry // the answers of spoiler
+}
+
+// collect returns the splits between compared lineages, without those that rest on a parent which only came late.
+func collect(f *facts, late *lateness) (*findings, error) {
+	c := &collector{findings: &findings{facts: f, lateness: late, bySplit: map[*judge.Split]*finding{}}, known: map[identity]*finding{}}
+	var paired, repeats []*judge.Incident
+	for _, incident := range f.closed {
+		if incident.Unpaired {
+			repeats = append(repeats, incident)
+		} else {
+			paired = append(paired, incident)
 		}
 	}
-	f := &findings{inquiry: in, gauges: tally.Gauges, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
-	for _, e := range in.extent.ends {
-		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
-			f.inUse = append(f.inUse, e)
-		}
-		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) || root.Start == timeline.AfterExpiry && root.Size > 0 {
-			first, err := root.First()
-			if err != nil {
-				return nil, err
-			}
-			e.lost = first.Cut
-		}
+	if err := c.takeIncidents(paired); err != nil {
+		return nil, err
 	}
-	f.read, f.members = in.extent.readings(cuts), sync.OnceValues(in.extent.members)
-	lateness, err := f.latenessOf(closed)
+	unjudged, err := c.lateRepeats(repeats)
 	if err != nil {
 		return nil, err
 	}
-	known := map[identity]*finding{}
-	var own []*judge.Incident // between two lives of one replica
-	for incident, err := range f.withLateRepeats(closed, known) {
-		if err != nil {
-			return nil, err
-		}
-		x, y := f.owners(incident, 0), f.owners(incident, 1)
-		if x.count == 0 || y.count == 0 || unwritten(incident.Sides[0]) || unwritten(incident.Sides[1]) {
+	if err := c.takeIncidents(unjudged); err != nil {
+		return nil, err
+	}
+	c.completeRepeats(repeats)
+	slices.SortFunc(c.all, func(x, y *finding) int { return cmp.Or(x.Compare(y.Split), compareSightings(x.Split, y.Split)) })
+	c.addPrivateSightings()
+	return c.findings, nil
+}
+
+func (c *collector) takeIncidents(incidents []*judge.Incident) error {
+	for _, incident := range incidents {
+		x, y := c.owners(incident, 0), c.owners(incident, 1)
+		ofOneReplica := x.count == 1 && y.count == 1 && x.replica == y.replica
+		switch {
+		case x.count == 0 || y.count == 0: // a side isn't compared
 			continue
-		} else if x.count+y.count == 2 && x.replica == y.replica && len(in.States) == 0 {
-			own = append(own, incident)
+		case slices.ContainsFunc(incident.Sides[:], unwritten):
+			continue
+		case ofOneReplica && len(c.States) == 0:
+			c.private = append(c.private, incident)
 			continue
 		}
-		f.incidents = append(f.incidents, incident)
+		c.incidents = append(c.incidents, incident)
 		for _, split := range incident.Splits {
-			if split.Kind == judge.Rounding || f.premature(split, incident) {
-				continue
-			}
-			if late, err := lateness.excuses(split, incident); err != nil {
-				return nil, err
-			} else if late {
-				continue
-			}
-			shown := split
-			if split, err = f.whereItArose(shown, incident); err != nil {
-				return nil, err
-			}
-			id := identify(split)
-			if known[id] == nil {
-				known[id] = &finding{Split: split}
-				f.all = append(f.all, known[id])
-			}
-			found := known[id]
-			if found.sightings, f.bySplit[shown] = append(found.sightings, sighting{split, incident, split.Side}), found; compareSightings(split, found.Split) < 0 {
-				found.Split = split
+			if err := c.takeSplit(split, incident); err != nil {
+				return err
 			}
 		}
 	}
-	f.completeRepeats(closed, known)
-	slices.SortFunc(f.all, func(x, y *finding) int { return cmp.Or(x.Compare(y.Split), compareSightings(x.Split, y.Split)) })
-	for _, incident := range own {
+	return nil
+}
+
+func (c *collector) takeSplit(shown *judge.Split, incident *judge.Incident) error {
+	if shown.Kind == judge.Rounding || c.premature(shown, incident) {
+		return nil
+	}
+	if cameLate, err := c.lateness.excuses(shown, incident); cameLate || err != nil {
+		return err
+	}
+	split, err := c.whereItArose(shown, incident)
+	if err != nil {
+		return err
+	}
+	id := identify(split)
+	found := c.known[id]
+	if found == nil {
+		found = &finding{Split: split}
+		c.known[id], c.all = found, append(c.all, found)
+	}
+	found.sightings = append(found.sightings, sighting{split, incident, split.Side})
+	c.bySplit[shown] = found
+	if compareSightings(split, found.Split) < 0 {
+		found.Split = split
+	}
+	return nil
+}
+
+func (c *collector) addPrivateSightings() {
+	for _, incident := range c.private {
 		for _, split := range incident.Splits {
-			if found := known[identify(split)]; found != nil {
+			if found := c.known[identify(split)]; found != nil {
 				found.private = append(found.private, sighting{split, incident, split.Side})
 			}
 		}
 	}
-	f.blame()
-	if err := cmp.Or(f.pollLoaders(), f.excuse()); err != nil {
-		return nil, err
-	}
-	f.explainOwnHashesAtRestores()
-	for _, found := range f.all {
-		if found.isAside() {
-			continue
-		}
-		found.cause = cmp.Or(found.cause, f.trace(found))
-		if found.causesItself() { // as two loaders' drifts may, if each lies past the other's snapshot
-			found.cause = nil
-		}
-		if found.cause != nil {
-			found.cause.effects = append(found.cause.effects, found)
-		}
-	}
-	f.all = slices.DeleteFunc(f.all, (*finding).isAside)
-	f.hidden = slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool { return found.Kind != judge.Drift || len(found.Keys) > 0 })
-	f.older = slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool { return found.Kind != judge.Earlier || found.Side == judge.Neither })
-	f.keepUnequalEnds()
-	return f, nil
 }
 
 // premature reports whether only the end of a lineage shows a split, though its log runs into a gap and the range goes on past that.
-func (f *findings) premature(split *judge.Split, incident *judge.Incident) bool {
+func (c *collector) premature(split *judge.Split, incident *judge.Incident) bool {
 	cutShort := func(side int) bool {
-		return f.cutShort(incident.Sides[side]) && !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return f.holds(e, incident, side) && !f.cutShort(e.place()) })
+		return c.cutShort(incident.Sides[side]) && !slices.ContainsFunc(c.extent.ends, func(e *end) bool { return c.holds(e, incident, side) && !c.cutShort(e.place()) })
 	}
 	if split.Kind == judge.Skip {
 		return cutShort(split.Side)

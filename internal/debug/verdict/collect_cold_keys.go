@@ -63,46 +63,46 @@ func (found *finding) sideIsGuessed() bool { return found.isCold() && found.Shar
 
 // coldDrift returns a difference whose key has no earlier record as it is, unless the two lineages began alike.
 // Then it is a drift of the one that a later hash convicts, or else of the one with fewer on its side.
-func (f *findings) coldDrift(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
+func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
 	ofAStart := split.ID.Seq == 0 && split.Side == judge.Neither
 	if len(split.Keys) != 1 || split.Aside || split.Kind == judge.Earlier && !ofAStart {
 		return split, nil
 	}
 	key := split.Keys[0]
-	all, err := f.firstFindsOf(key)
+	all, err := c.firstFindsOf(key)
 	if err != nil {
 		return nil, err
 	}
-	finds := [2]firstFind{f.findIn(incident, 0, all), f.findIn(incident, 1, all)}
+	finds := [2]firstFind{c.findIn(incident, 0, all), c.findIn(incident, 1, all)}
 	if !beganAlike(finds[0], finds[1]) || finds[0].hash == finds[1].hash {
 		return split, nil
 	}
-	side, err := f.convictedByNextHash(finds)
+	side, err := c.convictedByNextHash(finds)
 	if err != nil {
 		return nil, err
 	} else if side != judge.Neither {
-		f.selfConvicted = append(f.selfConvicted, finds[side].at)
-		return f.driftAgainst(key, side, finds)
+		c.selfConvicted = append(c.selfConvicted, finds[side].at)
+		return c.driftAgainst(key, side, finds)
 	}
 	camps := campsOf(slices.DeleteFunc(all, func(find firstFind) bool { return !beganAlike(find, finds[0]) && !beganAlike(find, finds[1]) }))
 	x, y := camps[finds[0].hash], camps[finds[1].hash]
 	side = count(cmp.Or(cmp.Compare(len(y.finds), len(x.finds)), judge.ComparePlaces(x.finds[0], y.finds[0])) < 0)
-	drift, err := f.driftAgainst(key, side, finds)
+	drift, err := c.driftAgainst(key, side, finds)
 	if err == nil {
 		wrong, right := camps[finds[side].hash], camps[finds[1-side].hash]
-		drift.Shared = len(camps) > 2 || len(wrong.finds) > 1 || !f.twoVoices(right, finds[side].at)
+		drift.Shared = len(camps) > 2 || len(wrong.finds) > 1 || !c.twoVoices(right, finds[side].at)
 	}
 	return drift, err
 }
 
 // firstFindsOf returns a key's first find by each lineage that gives it, and starts from a snapshot or where retention begins.
-func (f *findings) firstFindsOf(key string) (finds []firstFind, _ error) {
-	for _, e := range f.extent.ends {
+func (c *collector) firstFindsOf(key string) (finds []firstFind, _ error) {
+	for _, e := range c.extent.ends {
 		start := e.life.Root().Start
-		if start != timeline.AfterExpiry && (start != timeline.Restored || !f.extent.Intact()) {
+		if start != timeline.AfterExpiry && (start != timeline.Restored || !c.extent.Intact()) {
 			continue
 		}
-		find, err := f.firstFind(e, key)
+		find, err := c.firstFind(e, key)
 		if err != nil {
 			return nil, err
 		} else if find.end != nil {
@@ -113,13 +113,13 @@ func (f *findings) firstFindsOf(key string) (finds []firstFind, _ error) {
 }
 
 // findIn returns the find that one side of an incident made while that lasted, or nothing.
-func (f *findings) findIn(incident *judge.Incident, side int, finds []firstFind) firstFind {
+func (c *collector) findIn(incident *judge.Incident, side int, finds []firstFind) firstFind {
 	through := incident.Sides[side]
 	if incident.Healed() {
 		through = cmp.Or(incident.By[side], through)
 	}
 	for _, find := range finds {
-		if f.holds(find.end, incident, side) && f.extent.At(through).Through(through.Pos, find.at) {
+		if c.holds(find.end, incident, side) && c.extent.At(through).Through(through.Pos, find.at) {
 			return find
 		}
 	}
@@ -141,13 +141,13 @@ func campsOf(finds []firstFind) map[uint64]*camp {
 }
 
 // convictedByNextHash returns the side whose next hash shows just its difference from the other, or whose opponent's shows no change.
-func (f *findings) convictedByNextHash(finds [2]firstFind) (int, error) {
+func (c *collector) convictedByNextHash(finds [2]firstFind) (int, error) {
 	for side, find := range finds {
 		if !find.checks { // it would be read to its end
 			continue
 		}
 		clean := func(s *firstFinds) bool { return s.stated != find.stated }
-		switch s, err := f.readFirstFinds(find.end, clean); {
+		switch s, err := c.readFirstFinds(find.end, clean); {
 		case err != nil:
 			return 0, err
 		case clean(s):
@@ -160,33 +160,33 @@ func (f *findings) convictedByNextHash(finds [2]firstFind) (int, error) {
 }
 
 // driftAgainst makes a drift of what one side first found in a key, from what the other did.
-func (f *findings) driftAgainst(key string, side int, finds [2]firstFind) (*judge.Split, error) {
+func (c *collector) driftAgainst(key string, side int, finds [2]firstFind) (*judge.Split, error) {
 	own, other := finds[side], finds[1-side]
-	shown, err := f.extent.Entry(own.at)
+	shown, err := c.extent.Entry(own.at)
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := f.extent.Entry(other.at)
+	theirs, err := c.extent.Entry(other.at)
 	if err != nil {
 		return nil, err
 	}
 	drift := &judge.Split{Kind: judge.Drift, Side: side, Keys: []string{key}, Change: own.hash - other.hash, Witnessed: true}
 	drift.From = []judge.Given{{Key: key, Value: slices.Clone(proof.ValueFound(theirs, key))}}
 	if drift.At[side], drift.Since[side] = own.at, min(own.stated.Pos, own.at.Pos-1); shown.Kind == history.Event {
-		drift.ID = f.origins.ID(shown.Dot)
+		drift.ID = c.origins.ID(shown.Dot)
 	}
 	return drift, nil
 }
 
 // twoVoices reports whether two replicas of a camp can't have one drift between them: neither is a copy of what the other did apart from some record's lineage.
-func (f *findings) twoVoices(c *camp, against history.Place) bool {
+func (c *collector) twoVoices(voters *camp, against history.Place) bool {
 	var first *end
-	for _, e := range c.ends {
+	for _, e := range voters.ends {
 		if e.life.Begins.Replica == against.Replica {
 			continue
 		} else if first == nil {
 			first = e
-		} else if e.life.Log != first.life.Log && f.partedAt(e, against) != f.partedAt(first, against) {
+		} else if e.life.Log != first.life.Log && c.partedAt(e, against) != c.partedAt(first, against) {
 			return true
 		}
 	}
@@ -194,9 +194,9 @@ func (f *findings) twoVoices(c *camp, against history.Place) bool {
 }
 
 // partedAt returns the life in which a lineage applied its first event that another record's lineage has no part in.
-func (f *findings) partedAt(e *end, other history.Place) (parted *lineage.Life) {
+func (c *collector) partedAt(e *end, other history.Place) (parted *lineage.Life) {
 	for life, through := e.life, e.pos; life != nil; life, through = life.Source, life.From.Pos {
-		if through > life.Base && !f.extent.At(other).Through(other.Pos, life.Place(through)) {
+		if through > life.Base && !c.extent.At(other).Through(other.Pos, life.Place(through)) {
 			parted = life
 		}
 	}
@@ -204,18 +204,18 @@ func (f *findings) partedAt(e *end, other history.Place) (parted *lineage.Life) 
 }
 
 // firstFind returns nothing if a lineage never gives a key, or if a hash has shown a change before it does.
-func (f *findings) firstFind(e *end, key string) (firstFind, error) {
-	s, err := f.readFirstFinds(e, func(s *firstFinds) bool { return s.keys[key].end != nil })
+func (c *collector) firstFind(e *end, key string) (firstFind, error) {
+	s, err := c.readFirstFinds(e, func(s *firstFinds) bool { return s.keys[key].end != nil })
 	return s.keys[key], err
 }
 
 // readFirstFinds reads on in a lineage until enough is known, or a hash has shown a change.
-func (f *findings) readFirstFinds(e *end, enough func(*firstFinds) bool) (*firstFinds, error) {
+func (c *collector) readFirstFinds(e *end, enough func(*firstFinds) bool) (*firstFinds, error) {
 	if e.finds == nil {
 		e.finds = &firstFinds{keys: map[string]firstFind{}}
 	}
 	s := e.finds
-	for r, err := range f.extent.Between(s.read, e.place()) {
+	for r, err := range c.extent.Between(s.read, e.place()) {
 		if err != nil || s.done || enough(s) {
 			return s, err
 		}

@@ -1,61 +1,37 @@
 package verdict
 
 import (
-	"iter"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 )
 
-// withLateRepeats yields the incidents between two lineages and then, by what has become known of those, the lateRepeats.
-func (f *findings) withLateRepeats(closed []*judge.Incident, known map[identity]*finding) iter.Seq2[*judge.Incident, error] {
-	return func(yield func(*judge.Incident, error) bool) {
-		var repeats []*judge.Incident
-		for _, incident := range closed {
-			if incident.Unpaired {
-				repeats = append(repeats, incident)
-			} else if !yield(incident, nil) {
-				return
-			}
-		}
-		late, err := f.lateRepeats(repeats, known)
-		if err != nil {
-			yield(nil, err)
-		}
-		for _, incident := range late {
-			if !yield(incident, nil) {
-				return
-			}
-		}
-	}
-}
-
 // lateRepeats holds each repeat that the judge made nothing of against the lineages in use that are behind.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
-func (f *findings) lateRepeats(repeats []*judge.Incident, known map[identity]*finding) (late []*judge.Incident, _ error) {
+func (c *collector) lateRepeats(repeats []*judge.Incident) (late []*judge.Incident, _ error) {
 	// One that has left says nothing of whether it lasts.
-	settles := func(s sighting) bool { return s.incident.Healed() || f.owners(s.incident, 1-s.Side).inUse }
+	settles := func(s sighting) bool { return s.incident.Healed() || c.owners(s.incident, 1-s.Side).inUse }
 	places := map[history.ID][]history.Place{}
 	for _, repeat := range repeats {
 		places[repeat.Splits[0].ID] = append(places[repeat.Splits[0].ID], repeat.Splits[0].At[0])
 	}
 	for _, repeat := range repeats {
 		split := repeat.Splits[0]
-		dot := f.origins.Dot(split.ID)
-		if found := known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) || f.extent.until != nil && !f.extent.until.Has(dot) {
+		dot := c.origins.Dot(split.ID)
+		if found := c.known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) || c.extent.until != nil && !c.extent.until.Has(dot) {
 			continue
 		}
-		right, err := f.withoutRepeat(dot, places[split.ID])
+		right, err := c.withoutRepeat(dot, places[split.ID])
 		if err != nil {
 			return nil, err
 		}
-		for i := 0; i < len(f.extent.ends) && right != nil; i++ {
-			wrong := f.extent.ends[i]
+		for i := 0; i < len(c.extent.ends) && right != nil; i++ {
+			wrong := c.extent.ends[i]
 			if wrong.life.Root().FollowsGap() || !wrong.life.Through(wrong.pos, split.At[0]) {
 				continue
 			}
-			cut, err := f.cutOf(wrong)
+			cut, err := c.cutOf(wrong)
 			if err != nil {
 				return nil, err
 			} else if !right.cut.Filled().Contains(cut) {
@@ -69,12 +45,12 @@ func (f *findings) lateRepeats(repeats []*judge.Incident, known map[identity]*fi
 
 // completeRepeats gives each duplicate the other keys that it changed, if they still differ from a lineage that it was held against.
 // Where that one has lost its records of a key, the judge sees only a difference that may be older.
-func (f *findings) completeRepeats(closed []*judge.Incident, known map[identity]*finding) {
-	for _, repeat := range closed {
-		if !repeat.Unpaired || known[identify(repeat.Splits[0])] == nil {
+func (c *collector) completeRepeats(repeats []*judge.Incident) {
+	for _, repeat := range repeats {
+		if c.known[identify(repeat.Splits[0])] == nil {
 			continue
 		}
-		found, at := known[identify(repeat.Splits[0])], repeat.Splits[0].At[0]
+		found, at := c.known[identify(repeat.Splits[0])], repeat.Splits[0].At[0]
 		opponents, named := map[history.Place]bool{}, map[string]bool{}
 		for _, s := range found.sightings {
 			opponents[s.incident.Sides[1-s.Side]] = true
@@ -84,7 +60,7 @@ func (f *findings) completeRepeats(closed []*judge.Incident, known map[identity]
 		}
 		opposes := func(end history.Place) bool {
 			for earlier := range opponents {
-				if f.extent.At(end).Through(end.Pos, earlier) {
+				if c.extent.At(end).Through(end.Pos, earlier) {
 					return true
 				}
 			}
@@ -94,9 +70,9 @@ func (f *findings) completeRepeats(closed []*judge.Incident, known map[identity]
 			if named[key] {
 				continue
 			}
-			for _, incident := range f.damagers(key) {
+			for _, incident := range c.damagers(key) {
 				for side, end := range incident.Sides {
-					if olderThanRecords(incident) && f.extent.At(end).Through(end.Pos, at) && opposes(incident.Sides[1-side]) {
+					if olderThanRecords(incident) && c.extent.At(end).Through(end.Pos, at) && opposes(incident.Sides[1-side]) {
 						split := &judge.Split{Kind: judge.Duplicate, Side: side, ID: found.ID, Keys: []string{key}, Witnessed: true}
 						split.At[side] = at
 						found.sightings = append(found.sightings, sighting{split, incident, side})
@@ -105,24 +81,6 @@ func (f *findings) completeRepeats(closed []*judge.Incident, known map[identity]
 			}
 		}
 	}
-}
-
-// withoutRepeat returns a lineage in use that has a record of an event and none of its repeats, or nil.
-func (f *findings) withoutRepeat(dot history.Dot, repeats []history.Place) (*end, error) {
-	for _, e := range f.inUse {
-		root := e.life.Root()
-		if root.FollowsGap() || slices.ContainsFunc(repeats, func(at history.Place) bool { return e.life.Through(e.stop(), at) }) {
-			continue
-		}
-		first, err := root.First()
-		if err != nil {
-			return nil, err
-		}
-		if cut, err := f.cutOf(e); err != nil || cut.Has(dot) && !first.Cut.Has(dot) {
-			return e, err
-		}
-	}
-	return nil, nil
 }
 
 // olderThanRecords reports whether some of an incident's damage may come from before a blind start.

@@ -15,15 +15,15 @@ import (
 const replayedAtOnce = 256
 
 // whereItArose returns the split to name for one that the judge found. They differ where a snapshot has carried a fault from one replica to another.
-func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
+func (c *collector) whereItArose(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
 	shown := split.Shown()
-	life := f.extent.At(shown)
+	life := c.extent.At(shown)
 	switch {
-	case split.Kind == judge.Earlier, split.Kind == judge.Drift && f.extent.expired(split.Left) && !f.extent.expired(shown):
-		return f.coldDrift(split, incident)
+	case split.Kind == judge.Earlier, split.Kind == judge.Drift && c.extent.expired(split.Left) && !c.extent.expired(shown):
+		return c.coldDrift(split, incident)
 	case split.Kind == judge.Skip:
-		return f.whoSkipped(split, incident)
-	case split.Kind != judge.Drift || f.extent.expired(shown):
+		return c.whoSkipped(split, incident)
+	case split.Kind != judge.Drift || c.extent.expired(shown):
 		return split, nil
 	case life == nil || life.Source == nil || shown.Pos > life.Base+1: // no load shows it
 		return split, nil
@@ -32,10 +32,10 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 	switch {
 	case err != nil:
 		return nil, err
-	case whole && (life.Sure || life.Guessed) && !f.extent.expired(life.From):
-		return f.beforeTheWholeLoad(split, incident, life)
+	case whole && (life.Sure || life.Guessed) && !c.extent.expired(life.From):
+		return c.beforeTheWholeLoad(split, incident, life)
 	case life.Guessed && shown == life.Begins:
-		return f.beforeTheLoader(split, incident, life)
+		return c.beforeTheLoader(split, incident, life)
 	}
 	return split, nil
 }
@@ -43,28 +43,28 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 // beforeTheWholeLoad returns the drift of a whole state at a restore as it is, unless the loader holds just what the reducer
 // makes of its source's events. Then the source misapplied one, and the snapshot left that out. Both lineages share
 // those records, so the judge had no reason to replay them.
-func (f *findings) beforeTheWholeLoad(split *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+func (c *collector) beforeTheWholeLoad(split *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
 	shown := split.Shown()
-	wrong, known := f.spoilers[shown]
+	wrong, known := c.spoilers[shown]
 	if !known {
 		var err error
-		if wrong, err = f.spoiler(life, shown); err != nil {
+		if wrong, err = c.spoiler(life, shown); err != nil {
 			return nil, err
 		}
-		if f.spoilers == nil {
-			f.spoilers = map[history.Place]*timeline.Entry{}
+		if c.spoilers == nil {
+			c.spoilers = map[history.Place]*timeline.Entry{}
 		}
-		f.spoilers[shown] = wrong
+		c.spoilers[shown] = wrong
 	}
 	switch {
 	case wrong == nil && life.Sure:
-		return f.unlessOlder(split, incident, life)
+		return c.unlessOlder(split, incident, life)
 	case wrong == nil:
 		return split, nil
 	}
 	at := history.Place{Replica: wrong.Log.Replica, Pos: wrong.Pos}
 	arose := &judge.Split{Kind: judge.Misapplied, Side: split.Side, ID: wrong.ID, Keys: []string{history.WholeKey}, Witnessed: true, Aside: split.Aside}
-	if other := incident.Sides[1-split.Side]; f.extent.At(other).Through(other.Pos, at) {
+	if other := incident.Sides[1-split.Side]; c.extent.At(other).Through(other.Pos, at) {
 		arose.Side = 1 - split.Side
 	}
 	arose.At[arose.Side] = at
@@ -73,16 +73,16 @@ func (f *findings) beforeTheWholeLoad(split *judge.Split, incident *judge.Incide
 
 // unlessOlder returns the drift of a whole state at a restore as it is, unless the source may have misapplied an event that has
 // expired: replay bears out none of its records that are left. Nothing then says that it had a sound snapshot to give.
-func (f *findings) unlessOlder(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+func (c *collector) unlessOlder(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
 	// Another lineage that came to the source's state by itself bears that out too.
 	other := incident.Sides[1-drift.Side]
-	if life.Source.Start != timeline.AfterExpiry || !f.extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !olderThanRecords(incident) {
+	if life.Source.Start != timeline.AfterExpiry || !c.extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !olderThanRecords(incident) {
 		return drift, nil
 	}
 	if whole, err := life.Whole(); !whole {
 		return drift, err
 	}
-	if decided, _, err := f.lastReplayed(life.Source, life.From.Pos); decided != nil || err != nil {
+	if decided, _, err := c.lastReplayed(life.Source, life.From.Pos); decided != nil || err != nil {
 		return drift, err
 	}
 	older := *drift
@@ -91,8 +91,8 @@ func (f *findings) unlessOlder(drift *judge.Split, incident *judge.Incident, lif
 }
 
 // spoiler returns the source's event that explains what a record found after a restore, or nil.
-func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.Entry, error) {
-	e, err := f.extent.Entry(shown)
+func (c *collector) spoiler(life *lineage.Life, shown history.Place) (*timeline.Entry, error) {
+	e, err := c.extent.Entry(shown)
 	if err != nil || !e.Whole() || len(e.Changes) == 0 {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.E
 	if e.Kind == history.Event {
 		loaded = e.Changes[0].Before
 	}
-	wrong, right, err := f.lastReplayed(life.Source, life.From.Pos)
+	wrong, right, err := c.lastReplayed(life.Source, life.From.Pos)
 	if wrong == nil || right {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.E
 			events = append(events, e)
 		}
 		if len(events) == replayedAtOnce || e.Pos == life.From.Pos {
-			if state, err = f.replayer.ApplyWhole(state, events...); err != nil {
+			if state, err = c.replayer.ApplyWhole(state, events...); err != nil {
 				return nil, err
 			}
 			events = nil
@@ -126,14 +126,14 @@ func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.E
 }
 
 // lastReplayed returns a life's last event up to a position that replay either reproduces or finds at fault, or nil.
-func (f *findings) lastReplayed(life *lineage.Life, through history.Pos) (_ *timeline.Entry, right bool, _ error) {
+func (c *collector) lastReplayed(life *lineage.Life, through history.Pos) (_ *timeline.Entry, right bool, _ error) {
 	for e, err := range life.Log.Backward(life.Base+1, through) {
 		if err != nil {
 			return nil, false, err
 		} else if e.Kind != history.Event || !e.Changed() {
 			continue
 		}
-		switch verdict, err := f.replayer.Verify(e); {
+		switch verdict, err := c.replayer.Verify(e); {
 		case err != nil:
 			return nil, false, err
 		case verdict == replay.Right:
@@ -141,7 +141,7 @@ func (f *findings) lastReplayed(life *lineage.Life, through history.Pos) (_ *tim
 		case verdict == replay.Unknown:
 			continue
 		}
-		if doubts, err := f.replayer.Doubts(e); err != nil {
+		if doubts, err := c.replayer.Doubts(e); err != nil {
 			return nil, false, err
 		} else if !doubts {
 			return e, false, nil
@@ -152,17 +152,17 @@ func (f *findings) lastReplayed(life *lineage.Life, through history.Pos) (_ *tim
 
 // whoSkipped returns a skip as it is, unless the replica that first went on without the event applied it in the end.
 // It had then only lent a snapshot while the event was late, and the skip is that of a loader which never got it.
-func (f *findings) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
-	lender := f.extent.At(skip.Shown())
+func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*judge.Split, error) {
+	lender := c.extent.At(skip.Shown())
 	if lender == nil || len(lender.Copies) == 0 {
 		return skip, nil
 	}
 	var skippers []history.Place
-	for _, e := range f.extent.ends {
-		if !f.holds(e, incident, skip.Side) {
+	for _, e := range c.extent.ends {
+		if !c.holds(e, incident, skip.Side) {
 			continue
 		}
-		life, err := f.firstNeverToApply(e.life, lender, f.origins.Dot(skip.ID))
+		life, err := c.firstNeverToApply(e.life, lender, c.origins.Dot(skip.ID))
 		switch {
 		case err != nil:
 			return nil, err
@@ -183,10 +183,10 @@ func (f *findings) whoSkipped(skip *judge.Split, incident *judge.Incident) (*jud
 
 // firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
 // There is none if the lineage's last replica does.
-func (f *findings) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
-	hole := history.NewCut(f.origins)
+func (c *collector) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
+	hole := history.NewCut(c.origins)
 	hole.Add(dot)
-	sequel := f.sequel()
+	sequel := c.sequel()
 	sequel.PastGaps = true // records outside the range can't refuse it
 	for life := last; life != nil; life = life.Source {
 		late, err := sequel.Applies(life, hole)

@@ -16,8 +16,8 @@ import (
 
 // beforeTheLoader returns a drift as it is, unless it is that of a snapshot whose source is a guess, and
 // the loader holds just what the source would have but for a fault. Then that fault is the split.
-func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
-	mended, err := f.mend(life)
+func (c *collector) beforeTheLoader(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+	mended, err := c.mend(life)
 	if err != nil {
 		return nil, err
 	}
@@ -29,14 +29,14 @@ func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident,
 		} else if m.Status != replay.Sure {
 			return drift, nil
 		}
-		if change += lineage.Hash(key, m.Seen) - m.recorded; first == nil || f.leadsTo(m.fault.at, first.at) {
+		if change += lineage.Hash(key, m.Seen) - m.recorded; first == nil || c.leadsTo(m.fault.at, first.at) {
 			first = m.fault
 		}
 	}
 	if first == nil || change != drift.Change {
 		return drift, nil
 	}
-	at, err := f.sameFault(first, incident.Sides[1-drift.Side])
+	at, err := c.sameFault(first, incident.Sides[1-drift.Side])
 	if at.Pos == 0 || err != nil {
 		return drift, err
 	}
@@ -46,8 +46,8 @@ func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident,
 }
 
 // sameFault returns a lineage's record of a fault, or nothing. It may have got the event just as wrong by itself, since the source is a guess.
-func (f *findings) sameFault(wrong *fault, end history.Place) (history.Place, error) {
-	life := f.extent.At(end)
+func (c *collector) sameFault(wrong *fault, end history.Place) (history.Place, error) {
+	life := c.extent.At(end)
 	switch {
 	case life.Through(end.Pos, wrong.at):
 		return wrong.at, nil
@@ -58,8 +58,8 @@ func (f *findings) sameFault(wrong *fault, end history.Place) (history.Place, er
 	if at.Pos == 0 || err != nil {
 		return history.Place{}, err
 	}
-	own, failed := f.extent.Entry(at)
-	theirs, err := f.extent.Entry(wrong.at)
+	own, failed := c.extent.Entry(at)
+	theirs, err := c.extent.Entry(wrong.at)
 	alike := func(x, y history.Change) bool {
 		return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
 	}

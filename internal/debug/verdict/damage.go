@@ -6,64 +6,71 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 )
 
 // This file follows a split's damage into the lineages that seem to hold it. That chooses what to name and what to doubt.
 // It proves nothing: what a report says of it comes from heal.go.
 
-// healed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
-// equal with the other side since. Where no side is wrong, it is enough that no two in use still differ by it.
-func (f *findings) healed(found *finding) bool {
-	found = cmp.Or(found.cause, found)
-	return !f.lasts(found) && !slices.ContainsFunc(found.effects, f.lasts)
+// damage says where a split's damage is still seen.
+type damage struct {
+	*findings
+	unsourced map[*lineage.Life]map[string]bool // by snapshot of unknown source, the keys that still differ from there on
 }
 
-func (f *findings) lasts(found *finding) bool {
+// healed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
+// equal with the other side since. Where no side is wrong, it is enough that no two in use still differ by it.
+func (d *damage) healed(found *finding) bool {
+	found = cmp.Or(found.cause, found)
+	return !d.lasts(found) && !slices.ContainsFunc(found.effects, d.lasts)
+}
+
+func (d *damage) lasts(found *finding) bool {
 	return found.lasts || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		// What still differs on a sound loader's keys is the odd loader's.
-		return f.unmended(found, s) && (!found.upheld() && f.mayGoOn(found, s) || f.stillHeld(found, s))
+		return d.unmended(found, s) && (!found.upheld() && d.mayGoOn(found, s) || d.stillHeld(found, s))
 	})
 }
 
 // unmended reports whether the two lineages of a sighting were never seen to be rid of it.
-func (f *findings) unmended(found *finding, s sighting) bool {
-	return !s.incident.Healed() && !s.Aside && !f.overwritten(found, s.Split, s.incident)
+func (d *damage) unmended(found *finding, s sighting) bool {
+	return !s.incident.Healed() && !s.Aside && !d.overwritten(found, s.Split, s.incident)
 }
 
 // mayGoOn reports whether a sighting's damage may be part of another difference that lasts. That is a guess.
-func (f *findings) mayGoOn(found *finding, s sighting) bool {
-	return s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found) || f.carriedOver(s)
+func (d *damage) mayGoOn(found *finding, s sighting) bool {
+	return s.Kind == judge.Drift && len(s.Keys) == 0 && d.driftsOn(found) || d.carriedOver(s)
 }
 
 // stillHeld reports whether lineages in use are known to descend from a sighting's wrong side or, with none, from both sides.
-func (f *findings) stillHeld(found *finding, s sighting) bool {
+func (d *damage) stillHeld(found *finding, s sighting) bool {
 	switch {
 	case s.side == judge.Neither:
-		return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
-	case f.outOfSight(s.incident.Sides[s.side]), f.keptByTheLoader(s):
+		return d.inSight(s.incident, 0) && d.inSight(s.incident, 1) || d.carriedOn(s)
+	case d.outOfSight(s.incident.Sides[s.side]), d.keptByTheLoader(s):
 		return true
 	}
-	return f.owners(s.incident, s.side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
-		return f.holds(e, s.incident, s.side) && !f.mended(e, found, s.Split, 0) && (f.inSight(s.incident, 1-s.side) || !f.alike(e, found))
+	return d.owners(s.incident, s.side).inUse && slices.ContainsFunc(d.inUse, func(e *end) bool {
+		return d.holds(e, s.incident, s.side) && !d.mended(e, found, s.Split, 0) && (d.inSight(s.incident, 1-s.side) || !d.alike(e, found))
 	})
 }
 
 // driftsOn reports whether a drift that only a hash showed may be part of a later one that lasts.
-func (f *findings) driftsOn(check *finding) bool {
+func (d *damage) driftsOn(check *finding) bool {
 	return !slices.ContainsFunc(check.sightings, func(s sighting) bool { return len(s.Keys) > 0 }) &&
-		slices.ContainsFunc(f.all, func(drift *finding) bool { return f.mayBePart(drift, check) && f.lasts(drift) })
+		slices.ContainsFunc(d.all, func(drift *finding) bool { return d.mayBePart(drift, check) && d.lasts(drift) })
 }
 
 // overwritten reports whether another lineage put keys to a hidden change, and this one's next drifts there have healed.
-func (f *findings) overwritten(check *finding, hidden *judge.Split, incident *judge.Incident) bool {
+func (d *damage) overwritten(check *finding, hidden *judge.Split, incident *judge.Incident) bool {
 	if hidden.Kind != judge.Drift || len(hidden.Keys) > 0 {
 		return false
 	}
 	end, rest, seen := incident.Sides[hidden.Side], hidden.Change, map[string]bool{}
 	for _, keyed := range check.sightings {
-		if len(keyed.Keys) > 0 && !seen[keyed.Keys[0]] && slices.ContainsFunc(f.all, func(drift *finding) bool {
+		if len(keyed.Keys) > 0 && !seen[keyed.Keys[0]] && slices.ContainsFunc(d.all, func(drift *finding) bool {
 			onKey := func(s sighting) bool { return slices.Equal(s.Keys, keyed.Keys) }
-			return f.mayBePart(drift, check) && slices.ContainsFunc(drift.sightings, onKey) && f.extent.At(end).Through(end.Pos, drift.blamed) && !f.lasts(drift)
+			return d.mayBePart(drift, check) && slices.ContainsFunc(drift.sightings, onKey) && d.extent.At(end).Through(end.Pos, drift.blamed) && !d.lasts(drift)
 		}) {
 			rest, seen[keyed.Keys[0]] = rest-keyed.Change, true
 		}
@@ -73,84 +80,84 @@ func (f *findings) overwritten(check *finding, hidden *judge.Split, incident *ju
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
 // One that has lost its record may hold either.
-func (f *findings) carriedOn(s sighting) bool {
+func (d *damage) carriedOn(s sighting) bool {
 	if s.Kind != judge.Disputed && s.Kind != judge.Content {
 		return false
 	}
 	holds := func(incident *judge.Incident, side int, at history.Place) bool {
-		return f.extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
+		return d.extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
 	}
 	lost := func(incident *judge.Incident, side int) bool {
-		return slices.ContainsFunc(f.inUse, func(e *end) bool {
-			return e.lost != nil && e.lost.Has(f.origins.Dot(s.ID)) && f.holds(e, incident, side)
+		return slices.ContainsFunc(d.inUse, func(e *end) bool {
+			return e.lost != nil && e.lost.Has(d.origins.Dot(s.ID)) && d.holds(e, incident, side)
 		})
 	}
 	opposed := func(i *judge.Incident, side int) bool {
 		return holds(i, side, s.At[0]) && (holds(i, 1-side, s.At[1]) || lost(i, 1-side)) || holds(i, side, s.At[1]) && lost(i, 1-side)
 	}
 	return slices.ContainsFunc(s.Keys, func(key string) bool {
-		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool {
-			return f.owners(i, 0).inUse && f.owners(i, 1).inUse && (opposed(i, 0) || opposed(i, 1))
+		return slices.ContainsFunc(d.damagers(key), func(i *judge.Incident) bool {
+			return d.owners(i, 0).inUse && d.owners(i, 1).inUse && (opposed(i, 0) || opposed(i, 1))
 		})
 	})
 }
 
 // alike reports whether another replica has come as far as a split, and is on no other side of it.
-func (f *findings) alike(wrong *end, found *finding) bool {
+func (d *damage) alike(wrong *end, found *finding) bool {
 	if _, known := found.alike[wrong]; !known {
 		if found.alike == nil {
 			found.alike = map[*end]bool{}
 		}
-		found.alike[wrong] = f.seekAlike(wrong, found) || f.driftedAlike(wrong, found)
+		found.alike[wrong] = d.seekAlike(wrong, found) || d.driftedAlike(wrong, found)
 	}
 	return found.alike[wrong]
 }
 
-func (f *findings) seekAlike(wrong *end, found *finding) bool {
-	dot := f.origins.Dot(found.ID)
+func (d *damage) seekAlike(wrong *end, found *finding) bool {
+	dot := d.origins.Dot(found.ID)
 	lost := func(e *end) bool { return found.ID.Seq != 0 && e.lost != nil && e.lost.Has(dot) }
 	reached := func(e *end) bool {
 		if inherits := e.life.Through(e.pos, found.blamed); inherits || found.ID.Seq == 0 || e.life.Root().FollowsGap() {
 			return inherits
 		}
-		_, failed := f.cutOf(wrong)
-		cut, err := f.cutOf(e)
+		_, failed := d.cutOf(wrong)
+		cut, err := d.cutOf(e)
 		if failed != nil || err != nil || !e.matches(wrong) { // the list of those behind meets any error again
 			return false
 		} else if lost(e) { // then only the keys can say
-			return e.inUse && !f.parted(e, wrong) && f.endAlike(e, wrong, found.Keys)
+			return e.inUse && !d.parted(e, wrong) && d.endAlike(e, wrong, found.Keys)
 		}
 		return cut.Reaches(dot)
 	}
 	// While another split has two apart, their hashes say nothing of this one's keys.
 	unknown := func(e *end) bool {
-		return e != wrong && lost(e) && !e.life.Through(e.pos, found.blamed) && f.parted(e, wrong) && !f.endAlike(e, wrong, found.Keys)
+		return e != wrong && lost(e) && !e.life.Through(e.pos, found.blamed) && d.parted(e, wrong) && !d.endAlike(e, wrong, found.Keys)
 	}
-	return !slices.ContainsFunc(f.inUse, unknown) && slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+	return !slices.ContainsFunc(d.inUse, unknown) && slices.ContainsFunc(d.extent.ends, func(e *end) bool {
 		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-			return s.side != judge.Neither && !s.Aside && f.holds(e, s.incident, 1-s.side)
+			return s.side != judge.Neither && !s.Aside && d.holds(e, s.incident, 1-s.side)
 		}) && reached(e)
 	})
 }
 
 // endAlike reports whether two lineages' records leave the same in each of some keys.
-func (f *findings) endAlike(x, y *end, keys []string) bool {
+func (d *damage) endAlike(x, y *end, keys []string) bool {
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
-		ours, failed := f.extent.Left(key, x.place())
-		theirs, err := f.extent.Left(key, y.place())
+		ours, failed := d.extent.Left(key, x.place())
+		theirs, err := d.extent.Left(key, y.place())
 		return failed != nil || err != nil || !ours.Known || !theirs.Known || ours.Hash != theirs.Hash // nothing unread heals
 	})
 }
 
 // mended reports whether a lineage was seen to be rid of a split, past some number of records.
-func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
+func (d *damage) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
 	mends := func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
 		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier) && !slices.Equal(s.Keys, part.Keys) {
 			return false
 		}
 		for side := range 2 {
-			if wrong := s.side; (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && f.holds(e, s.incident, side) {
+			if wrong := s.side; (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && d.holds(e, s.incident, side) {
 				return true
 			}
 		}
@@ -172,22 +179,22 @@ func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64
 
 // keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.
 // Each of their splits may have, towards a third that came to be wrong alike.
-func (f *findings) keepUnequalEnds() {
-	if slices.ContainsFunc(f.all, func(found *finding) bool { return !f.healed(found) }) {
+func (d *damage) keepUnequalEnds() {
+	if slices.ContainsFunc(d.all, func(found *finding) bool { return !d.healed(found) }) {
 		return
 	}
-	for _, incident := range f.incidents {
-		found := f.bySplit[incident.Splits[0]]
+	for _, incident := range d.incidents {
+		found := d.bySplit[incident.Splits[0]]
 		// To be equal with a third at a later match shows that a side has moved on. A skip has no place to be later than.
 		differs := func(side int) bool {
-			life := f.extent.At(incident.Sides[side])
-			return (life == nil || !life.Root().FollowsGap()) && f.owners(incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
-				return f.holds(e, incident, side) && (found.Kind == judge.Skip || !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
+			life := d.extent.At(incident.Sides[side])
+			return (life == nil || !life.Root().FollowsGap()) && d.owners(incident, side).inUse && slices.ContainsFunc(d.inUse, func(e *end) bool {
+				return d.holds(e, incident, side) && (found.Kind == judge.Skip || !d.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
 			})
 		}
-		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && !f.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {
+		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && !d.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {
 			for _, split := range incident.Splits {
-				if found := f.bySplit[split]; found != nil {
+				if found := d.bySplit[split]; found != nil {
 					found.lasts = true
 				}
 			}
@@ -196,6 +203,6 @@ func (f *findings) keepUnequalEnds() {
 }
 
 // keptByTheLoader reports whether a fault that only a loader's drift shows still has the two apart on one key. Each key heals by itself.
-func (f *findings) keptByTheLoader(s sighting) bool {
-	return (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate) && s.Change != 0 && f.inSight(s.incident, 0) && f.inSight(s.incident, 1)
+func (d *damage) keptByTheLoader(s sighting) bool {
+	return (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate) && s.Change != 0 && d.inSight(s.incident, 0) && d.inSight(s.incident, 1)
 }

@@ -9,12 +9,12 @@ import (
 
 // carriedOver reports whether a split may live on in a snapshot of unknown source: it is
 // newer than the split, and its lineage still differs from another on the damaged keys.
-func (f *findings) carriedOver(s sighting) bool {
-	if f.unsourced == nil {
-		f.findUnsourced()
+func (d *damage) carriedOver(s sighting) bool {
+	if d.unsourced == nil {
+		d.findUnsourced()
 	}
-	for life, damage := range f.unsourced {
-		if first, err := life.First(); err == nil && s.ID.Seq != 0 && s.Kind != judge.Drift && !first.Cut.Reaches(f.origins.Dot(s.ID)) || life.Begins == s.Shown() {
+	for life, damage := range d.unsourced {
+		if first, err := life.First(); err == nil && s.ID.Seq != 0 && s.Kind != judge.Drift && !first.Cut.Reaches(d.origins.Dot(s.ID)) || life.Begins == s.Shown() {
 			continue
 		}
 		if damage[anyKey] || len(s.Keys) == 0 || slices.ContainsFunc(s.incident.Damage, func(key string) bool { return damage[key] }) {
@@ -28,29 +28,29 @@ func (f *findings) carriedOver(s sighting) bool {
 const anyKey = "\xff"
 
 // findUnsourced notes the snapshots whose source is unknown or a guess, with the keys that still differ from there on.
-func (f *findings) findUnsourced() {
-	f.unsourced = map[*lineage.Life]map[string]bool{}
+func (d *damage) findUnsourced() {
+	d.unsourced = map[*lineage.Life]map[string]bool{}
 	note := func(life *lineage.Life, found *finding, s sighting) {
-		if life == nil || s.incident.Healed() || s.Aside || !f.inSight(s.incident, 0) || !f.inSight(s.incident, 1) {
+		if life == nil || s.incident.Healed() || s.Aside || !d.inSight(s.incident, 0) || !d.inSight(s.incident, 1) {
 			return
 		}
-		if f.unsourced[life] == nil {
-			f.unsourced[life] = map[string]bool{}
+		if d.unsourced[life] == nil {
+			d.unsourced[life] = map[string]bool{}
 		}
-		f.unsourced[life][anyKey] = f.unsourced[life][anyKey] || len(found.Keys) == 0
+		d.unsourced[life][anyKey] = d.unsourced[life][anyKey] || len(found.Keys) == 0
 		for _, key := range s.incident.Damage {
-			f.unsourced[life][key] = true
+			d.unsourced[life][key] = true
 		}
 	}
-	if !f.hasUnsourced() {
+	if !d.hasUnsourced() {
 		return
 	}
-	for _, found := range f.all {
-		guessed := f.guessBehind(found)
+	for _, found := range d.all {
+		guessed := d.guessBehind(found)
 		for _, s := range found.sightings {
 			note(guessed, found, s)
 			for _, at := range s.incident.Sides {
-				if life := f.extent.At(at); found.Kind == judge.Earlier && life != nil && life.Root().Restored() {
+				if life := d.extent.At(at); found.Kind == judge.Earlier && life != nil && life.Root().Restored() {
 					note(life.Root(), found, s)
 				}
 			}
@@ -60,22 +60,22 @@ func (f *findings) findUnsourced() {
 
 // driftedAlike reports whether another lineage in use has come as far as a drift that a restore or a check shows, and doesn't differ
 // by it from one that has it. So it has made that change itself, as all do that migrate a snapshot.
-func (f *findings) driftedAlike(wrong *end, found *finding) bool {
+func (d *damage) driftedAlike(wrong *end, found *finding) bool {
 	if found.load == nil && (found.Kind != judge.Drift || found.ID.Seq != 0) {
 		return false
 	}
-	shown, err := f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
+	shown, err := d.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
 	if err != nil { // nothing unread heals
 		return false
 	}
 	mayShow := found.showsIn()
-	return slices.ContainsFunc(f.inUse, func(e *end) bool {
-		cut, err := f.cutOf(e)
+	return slices.ContainsFunc(d.inUse, func(e *end) bool {
+		cut, err := d.cutOf(e)
 		startsAreKnown := e.life.Root() == wrong.life.Root() || !e.life.Root().Blind() && !wrong.life.Root().Blind()
 		if e == wrong || err != nil || !startsAreKnown || !cut.Filled().Contains(shown) {
 			return false
 		}
-		return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return mayShow(i) && f.between(i, e, wrong) })
+		return !slices.ContainsFunc(d.incidents, func(i *judge.Incident) bool { return mayShow(i) && d.between(i, e, wrong) })
 	})
 }
 

@@ -8,40 +8,53 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// decision turns an analysis into the verdict. It is the only stage that has the report.
+type decision struct {
+	*analysis
+	inquiry *inquiry
+	report  *Report
+	// mayHaveComeLate has a page's splits that rest on the lack of a parent, which missing records after the page may hold.
+	mayHaveComeLate []*finding
+}
+
+func (in *inquiry) newDecision(a *analysis) *decision {
+	return &decision{analysis: a, inquiry: in, report: in.report}
+}
+
 // decide fills in the verdict.
-func (in *inquiry) decide(f *findings) error {
-	r := in.report
+func (d *decision) decide() error {
+	r := d.report
 	r.Culprit, r.Lasting = nil, nil
-	if r.Background.Examined > 0 && !in.book.SignedOnlyBy(in.Reducer.Name()) {
+	if r.Background.Examined > 0 && !d.book.SignedOnlyBy(d.Reducer.Name()) {
 		r.Notes = append(r.Notes, "the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
 	}
-	current, older, err := f.sortOut()
+	current, older, err := d.ranking.sortOut()
 	if err != nil {
 		return err
 	}
-	first, err := f.earliestSure(current)
+	first, err := d.ranking.earliestSure(current)
 	if err != nil {
 		return err
 	} else if first == nil {
-		return f.agree(older)
+		return d.agree(older)
 	}
-	lasting, err := f.lastingBehind(first, current, older)
+	lasting, err := d.lastingBehind(first, current, older)
 	if err != nil {
 		return err
 	}
 	for _, found := range []*finding{first, lasting} {
 		if found == nil {
 			continue
-		} else if err := f.checkNeverCame(found, r); err != nil {
+		} else if err := d.checkNeverCame(found, r); err != nil {
 			return err
 		}
 	}
 	r.Outcome = Split
-	if r.Culprit, err = f.name(first); err == nil && lasting != nil {
-		r.Lasting, err = f.name(lasting)
+	if r.Culprit, err = d.describer.name(first); err == nil && lasting != nil {
+		r.Lasting, err = d.describer.name(lasting)
 	}
 	if refused, ok := err.(*refusal); ok && len(refused.missing) == 0 { //nolint:errorlint // it is never wrapped here
-		refused.lead, err = f.firstDispute(current)
+		refused.lead, err = d.describer.firstDispute(current)
 		if err == nil {
 			return refused
 		}
@@ -49,84 +62,86 @@ func (in *inquiry) decide(f *findings) error {
 	if err != nil {
 		return err
 	}
-	return f.checkPremises(first, lasting)
+	return d.checkPremises(first, lasting)
 }
 
 // lastingBehind returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit
 // that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
-func (f *findings) lastingBehind(first *finding, current, older []*finding) (*finding, error) {
-	healing := f.healing(first)
-	if healing == Unhealed || !f.healed(first) {
+func (d *decision) lastingBehind(first *finding, current, older []*finding) (*finding, error) {
+	healing := d.healer.healing(first)
+	if healing == Unhealed || !d.damage.healed(first) {
 		return nil, nil
 	}
-	if healing == HealingUnknown && f.mayHaveMissedAKey(first) {
+	if healing == HealingUnknown && d.healer.mayHaveMissedAKey(first) {
 		return nil, nil
 	}
-	mayLast := func(found *finding) bool { return !f.healed(found) || f.mayLiveOn(cmp.Or(found.cause, found)) }
+	mayLast := func(found *finding) bool {
+		return !d.damage.healed(found) || d.healer.mayLiveOn(cmp.Or(found.cause, found))
+	}
 	if !slices.ContainsFunc(current, mayLast) {
-		if lasting, err := f.lastingBefore(older); lasting != nil || err != nil {
-			return lasting, f.withLead(err, first)
+		if lasting, err := d.lastingBefore(older); lasting != nil || err != nil {
+			return lasting, d.withLead(err, first)
 		}
 	}
-	return f.earliestSure(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool {
-		later := f.healing(found)
+	return d.ranking.earliestSure(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool {
+		later := d.healer.healing(found)
 		return later == Healed || later == healing
 	}))
 }
 
 // lastingBefore is for a range whose own splits all seem healed. If two replicas still differ, it returns the older split that is why, or refuses.
-func (f *findings) lastingBefore(older []*finding) (*finding, error) {
-	older = slices.DeleteFunc(older, f.healed)
-	if i := slices.IndexFunc(older, f.blind); i >= 0 {
-		return nil, f.refuseOlder(older[i])
+func (d *decision) lastingBefore(older []*finding) (*finding, error) {
+	older = slices.DeleteFunc(older, d.damage.healed)
+	if i := slices.IndexFunc(older, d.ranking.blind); i >= 0 {
+		return nil, d.refuseOlder(older[i])
 	} else if len(older) > 0 {
-		return f.earliest(older)
+		return d.ranking.earliest(older)
 	}
-	if err := cmp.Or(f.checkPlaced(), f.checkInherited(), f.checkBehindLateParents()); err != nil {
+	if err := cmp.Or(d.checkPlaced(), d.checkInherited(), d.checkBehindLateParents()); err != nil {
 		return nil, err
 	}
-	return nil, f.checkLastWords()
+	return nil, d.checkLastWords()
 }
 
 // withLead keeps a proved split in a refusal that only doubts whether all has healed since.
-func (f *findings) withLead(outcome error, found *finding) error {
+func (d *decision) withLead(outcome error, found *finding) error {
 	r, refused := errors.AsType[*refusal](outcome)
 	if !refused || r.reason != source.Expired && r.reason != source.Earlier {
 		return outcome
 	}
-	if doubt, err := f.doubt(found); doubt != nil || err != nil {
+	if doubt, err := d.gate.doubt(found); doubt != nil || err != nil {
 		return r
 	}
-	if lead, err := f.name(found); err == nil { // the refusal stands without one
+	if lead, err := d.describer.name(found); err == nil { // the refusal stands without one
 		r.lead = lead
 	}
 	return r
 }
 
 // checkPremises refuses the report's splits if either rests on a guess, or if a guess hides one that would be named in their place.
-func (f *findings) checkPremises(first, lasting *finding) error {
-	f.reported = cmp.Or(lasting, first)
-	r, err := f.doubt(first)
+func (d *decision) checkPremises(first, lasting *finding) error {
+	d.inquiry.reported = cmp.Or(lasting, first)
+	r, err := d.gate.doubt(first)
 	if err != nil {
 		return err
 	} else if r != nil { // the lasting one is no lead, since it may rest on the same guess
-		r.suspect = f.report.Culprit
+		r.suspect = d.report.Culprit
 		return r
 	}
-	r, err = f.doubtRank(first)
+	r, err = d.gate.doubtRank(first)
 	switch {
 	case r != nil || err != nil:
 	case lasting != nil:
-		r, err = f.doubt(lasting)
+		r, err = d.gate.doubt(lasting)
 		if r != nil {
-			r.suspect = f.report.Lasting
+			r.suspect = d.report.Lasting
 		}
-	case f.report.Culprit.Healed == Healed: // such a report says that no split lasts
-		r, err = f.doubtEquality()
+	case d.report.Culprit.Healed == Healed: // such a report says that no split lasts
+		r, err = d.gate.doubtEquality()
 	}
 	if r == nil || err != nil {
 		return err
 	}
-	r.lead = f.report.Culprit
+	r.lead = d.report.Culprit
 	return r
 }

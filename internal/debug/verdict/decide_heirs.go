@@ -9,9 +9,9 @@ import (
 
 // followHeirs keeps a split from passing for healed only because a named replica has moved to one that isn't named.
 // It passes over the range again, with those too. If that can't be done, nothing shows that the split healed.
-func (f *findings) followHeirs() error {
-	x := f.extent
-	if len(f.Replicas) == 0 || len(f.States) > 0 || len(f.all) == 0 {
+func (d *decision) followHeirs() error {
+	x := d.extent
+	if len(d.Replicas) == 0 || len(d.States) > 0 || len(d.all) == 0 {
 		return nil
 	}
 	var moved []*end
@@ -21,17 +21,17 @@ func (f *findings) followHeirs() error {
 		}
 		if heirs, _, err := x.heirs(e.life); err != nil {
 			return err
-		} else if slices.ContainsFunc(heirs, func(heir string) bool { return !slices.Contains(f.Replicas, heir) }) {
+		} else if slices.ContainsFunc(heirs, func(heir string) bool { return !slices.Contains(d.Replicas, heir) }) {
 			moved = append(moved, e)
 		}
 	}
-	retired := slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool {
-		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.goesOn(s, moved) }) || !f.healed(found)
+	retired := slices.DeleteFunc(slices.Clone(d.all), func(found *finding) bool {
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return d.goesOn(s, moved) }) || !d.damage.healed(found)
 	})
 	if len(retired) == 0 {
 		return nil
 	}
-	q := Query{Room: f.Room, Replicas: slices.Clone(f.Replicas), Since: f.Since, Until: f.Until, Reducer: f.Reducer, Exhaustive: f.Exhaustive, Oracle: f.Oracle, Pace: f.Pace, Clocks: f.Clocks}
+	q := Query{Room: d.Room, Replicas: slices.Clone(d.Replicas), Since: d.Since, Until: d.Until, Reducer: d.Reducer, Exhaustive: d.Exhaustive, Oracle: d.Oracle, Pace: d.Pace, Clocks: d.Clocks}
 	linked := true // a file may have left out an heir's restore
 	for i := 0; i < len(q.Replicas); i++ {
 		if lives := x.Of(q.Replicas[i]); len(lives) > 0 {
@@ -47,25 +47,25 @@ func (f *findings) followHeirs() error {
 		}
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
-	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(f.ctx, f.src, q)
-	wider.replayer, wider.asked, wider.holesDue = f.replayer, f.asked, f.holesDue
+	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(d.ctx, d.src, q)
+	wider.replayer, wider.asked, wider.holesDue = d.replayer, d.inquiry.asked, d.inquiry.holesDue
 	_ = wider.readBook(nil) // it can do without marks
-	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
+	if d.inquiry.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
 		wider.lasting = 0 // or the judge would make haste
 		all, err := wider.findSurely()
 		if errors.Is(err, marks.ErrUnusable) {
-			wider.book = marks.New(f.src, f.Room)
+			wider.book = marks.New(d.src, d.Room)
 			all, err = wider.findSurely()
 		}
 		if err != nil {
 			return err
 		}
 		for _, found := range all.all {
-			healings[identify(found.Split)] = all.healing(found)
+			healings[identify(found.Split)] = all.healer.healing(found)
 		}
 		// An heir with no `from` may be linked to another replica that got the same event wrong in the same way.
 		own := map[identity]bool{}
-		for _, found := range f.all {
+		for _, found := range d.all {
 			own[identify(found.Split)] = true
 		}
 		for _, found := range all.all {
@@ -88,8 +88,8 @@ func (f *findings) followHeirs() error {
 }
 
 // goesOn reports whether a side that was never seen to heal is held by one of some lineages.
-func (f *findings) goesOn(s sighting, moved []*end) bool {
+func (d *decision) goesOn(s sighting, moved []*end) bool {
 	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *end) bool {
-		return s.side != 1 && f.holds(e, s.incident, 0) || s.side != 0 && f.holds(e, s.incident, 1)
+		return s.side != 1 && d.holds(e, s.incident, 0) || s.side != 0 && d.holds(e, s.incident, 1)
 	})
 }

@@ -80,16 +80,16 @@ func (n IncidentName) Fits(c *Culprit) bool {
 func (n IncidentName) tags(c *Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
 
 // nameIncident adds the split that was asked for to a report that has a culprit, if it passes all that a culprit must.
-func (f *findings) nameIncident() error {
-	r := f.report
-	if r.Incident = nil; f.Incident.IsZero() || r.Outcome != Split {
+func (d *decision) nameIncident() error {
+	r := d.report
+	if r.Incident = nil; d.Incident.IsZero() || r.Outcome != Split {
 		return nil
 	}
-	found, err := f.findIncident()
+	found, err := d.findIncident()
 	if found == nil {
 		return err
 	}
-	if r.Incident, err = f.nameIfSure(found); r.Incident == nil {
+	if r.Incident, err = d.nameIfSure(found); r.Incident == nil {
 		return err
 	}
 	for _, named := range []*Culprit{r.Lasting, r.Culprit} {
@@ -98,7 +98,7 @@ func (f *findings) nameIncident() error {
 			return nil
 		}
 	}
-	if f.mayBeExplained(r.Incident) {
+	if d.inquiry.mayBeExplained(r.Incident) {
 		r.Incident = nil
 	}
 	return nil
@@ -106,18 +106,18 @@ func (f *findings) nameIncident() error {
 
 // leadWithIncident makes the split that was asked for a refusal's lead, if two records from the same inputs show it.
 // Any other may rest on the very guess, or the reducer, for which the room is refused.
-func (f *findings) leadWithIncident(outcome error) error {
+func (d *decision) leadWithIncident(outcome error) error {
 	refused, isRefusal := errors.AsType[*refusal](outcome)
-	if !isRefusal || f.Incident.IsZero() {
+	if !isRefusal || d.Incident.IsZero() {
 		return outcome
 	}
-	found, err := f.findIncident()
+	found, err := d.findIncident()
 	if found == nil || !found.SameInputs {
 		return cmp.Or(err, outcome)
 	}
-	name := f.nameIfSure
+	name := d.nameIfSure
 	if refused.reason == source.Reducer {
-		name = f.dispute
+		name = d.describer.dispute
 	}
 	if lead, err := name(found); lead != nil && err == nil { // the refusal stands without one
 		refused.lead = lead
@@ -126,21 +126,21 @@ func (f *findings) leadWithIncident(outcome error) error {
 }
 
 // findIncident returns the range's split that best fits the name, or nil.
-func (f *findings) findIncident() (*finding, error) {
-	current, _, err := f.sortOut()
+func (d *decision) findIncident() (*finding, error) {
+	current, _, err := d.ranking.sortOut()
 	if err != nil {
 		return nil, err
 	}
 	var untagged *finding
-	for _, found := range f.Incident.candidates(current) {
-		c, _, err := f.describe(cmp.Or(found.cause, found))
+	for _, found := range d.Incident.candidates(current) {
+		c, _, err := d.describer.describe(cmp.Or(found.cause, found))
 		switch {
 		case isDoubt(err):
 		case err != nil:
 			return nil, err
-		case f.Incident.Fits(c) && f.Incident.tags(c):
+		case d.Incident.Fits(c) && d.Incident.tags(c):
 			return found, nil
-		case f.Incident.Fits(c):
+		case d.Incident.Fits(c):
 			untagged = cmp.Or(untagged, found)
 		}
 	}
@@ -171,14 +171,14 @@ func (n IncidentName) candidates(all []*finding) []*finding {
 }
 
 // nameIfSure is name, and gives nil for a split that a verdict would refuse.
-func (f *findings) nameIfSure(found *finding) (*Culprit, error) {
-	if doubt, err := f.doubt(found); doubt != nil || err != nil {
+func (d *decision) nameIfSure(found *finding) (*Culprit, error) {
+	if doubt, err := d.gate.doubt(found); doubt != nil || err != nil {
 		return nil, err
 	}
 	var c *Culprit
-	err := f.checkNeverCame(found, new(*f.report))
+	err := d.checkNeverCame(found, new(*d.report))
 	if err == nil {
-		c, err = f.name(found)
+		c, err = d.describer.name(found)
 	}
 	if isDoubt(err) {
 		return nil, nil

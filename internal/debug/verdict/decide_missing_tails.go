@@ -11,26 +11,26 @@ import (
 
 // checkNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
 // Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
-func (f *findings) checkNeverCame(found *finding, report *Report) error {
+func (d *decision) checkNeverCame(found *finding, report *Report) error {
 	var missing []source.Missing
 	var doubted lack
-	sequel := scope.Sequel{Forest: f.extent.Forest, Read: f.read}
+	sequel := scope.Sequel{Forest: d.extent.Forest, Read: d.read}
 	for i := 0; i < len(found.sightings); i++ {
 		s := found.sightings[i]
-		lacks, err := f.lacks(s.Split)
+		lacks, err := d.lacks(s.Split)
 		if len(lacks) == 0 {
 			return err
 		}
 		doubted = lacks[0]
-		for _, e := range f.extent.ends {
-			if !f.holds(e, s.incident, doubted.side) {
+		for _, e := range d.extent.ends {
+			if !d.holds(e, s.incident, doubted.side) {
 				continue
 			}
-			lacking, err := f.cutOff(e, doubted)
+			lacking, err := d.cutOff(e, doubted)
 			if len(lacking) == 0 && err == nil {
-				lacking, err = f.pastSeal(e, doubted)
+				lacking, err = d.pastSeal(e, doubted)
 			}
-			if len(lacking) == 0 && err == nil && (f.endsEarly() || len(f.Replicas) > 0 && !f.staysAt(e)) {
+			if len(lacking) == 0 && err == nil && (d.endsEarly() || len(d.Replicas) > 0 && !d.staysAt(e)) {
 				lacking, err = sequel.MayHold(e.life, doubted.dot)
 			}
 			if missing = append(missing, lacking...); len(lacking) == 0 {
@@ -42,19 +42,19 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 		return nil
 	}
 	r := refuse(scope.Sort(missing))
-	r.detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", f.origins.ID(doubted.dot))
-	if len(f.States) == 0 {
+	r.detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", d.origins.ID(doubted.dot))
+	if len(d.States) == 0 {
 		return r
 	}
-	f.mayHaveComeLate = append(f.mayHaveComeLate, found)
+	d.mayHaveComeLate = append(d.mayHaveComeLate, found)
 	report.Notes = append(report.Notes, r.detail+". It is assumed to have skipped it")
 	return nil
 }
 
 // noteLateParents gives the other reading to each of a page's splits that rests on a parent which may have come later.
-func (f *findings) noteLateParents() {
-	for _, c := range []*Culprit{f.report.Culprit, f.report.Lasting} {
-		if c != nil && slices.ContainsFunc(f.mayHaveComeLate, c.describes) {
+func (d *decision) noteLateParents() {
+	for _, c := range []*Culprit{d.report.Culprit, d.report.Lasting} {
+		if c != nil && slices.ContainsFunc(d.mayHaveComeLate, c.describes) {
 			c.addReading(OrLateParent)
 		}
 	}

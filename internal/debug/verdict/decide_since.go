@@ -9,19 +9,22 @@ import (
 
 // decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
 // to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
-func (in *inquiry) decideAcrossSince(f *findings) error {
-	in.judged, in.agreedBefore = f, false
-	err := in.decide(f)
-	refused, ok := errors.AsType[*refusal](err)
-	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
-	differed, passed := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasRetained()
-	if !differed && !passed || !in.agreesBefore() {
+func (d *decision) decideAcrossSince() error {
+	err := d.decide()
+	refused, isRefusal := errors.AsType[*refusal](err)
+	excerpt := d.extent.Room.Window != nil && !d.extent.Room.Window.Since.IsZero() // which holds only a part of that range
+	saidToHaveDiffered := isRefusal && refused.reason == source.Earlier && !excerpt
+	leftToRangeBefore := err == nil && d.report.Outcome == Agree && d.ranking.hasRetained()
+	switch {
+	case !saidToHaveDiffered && !leftToRangeBefore:
 		return err
-	} else if excerpt {
+	case !d.inquiry.agreesBefore():
+		return err
+	case excerpt:
 		return &refusal{reason: source.Earlier, detail: "a split lies before the file's range, and only records in it show that"}
 	}
-	in.agreedBefore = true
-	return in.decide(f)
+	d.ranking.agreedBefore = true
+	return d.decide()
 }
 
 // agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
@@ -71,6 +74,6 @@ func (in *inquiry) findSplitsBefore() ([]*finding, error) {
 	case err != nil || before.report.Outcome != Split:
 		return nil, err
 	}
-	splits, _, err := before.judged.sortOut()
+	splits, _, err := before.judged.ranking.sortOut()
 	return splits, err
 }

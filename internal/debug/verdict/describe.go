@@ -13,43 +13,53 @@ import (
 	"example.com/splitpoint/internal/debug/proof"
 )
 
+// describer writes a finding up as a culprit, and has the checker prove it.
+type describer struct {
+	*findings
+	blame   *blame
+	damage  *damage
+	ranking *ranking
+	gate    *gate
+	healer  *healer
+}
+
 // name writes a split up, once the checker has proved it and the reducer has passed its trial.
-func (f *findings) name(found *finding) (*Culprit, error) {
-	if found.Kind == judge.Unexplained && !f.extent.Intact() { // a replay may lack a snapshot that is gone
-		return nil, f.refuseOlder(found)
+func (d *describer) name(found *finding) (*Culprit, error) {
+	if found.Kind == judge.Unexplained && !d.extent.Intact() { // a replay may lack a snapshot that is gone
+		return nil, d.refuseOlder(found)
 	} else if found.Kind == judge.Unexplained {
 		// Only a failed trial shows that the reducer is at fault. The event is just its stretch's first, so it isn't named.
-		if _, err := f.tryReducer(f.extent.Room, &proof.Claim{Kind: Order, ID: found.ID, At: found.At}, false); err != nil {
+		if _, err := d.tryReducer(d.extent.Room, &proof.Claim{Kind: Order, ID: found.ID, At: found.At}, false); err != nil {
 			return nil, err
 		}
 		sides := found.sightings[0].incident.Sides
 		return nil, undecided("replicas %q and %q differ on key %q with the same events, and replay can't say why: some state may be missing from the records or from the hash, or the reducer fails on an order that no replica took",
 			sides[0].Replica, sides[1].Replica, found.Keys[0])
 	}
-	if err := f.refuseAcrossSeam(cmp.Or(found.cause, found)); err != nil {
+	if err := d.gate.refuseAcrossSeam(cmp.Or(found.cause, found)); err != nil {
 		return nil, err
 	}
-	c, claim, err := f.describe(cmp.Or(found.cause, found))
+	c, claim, err := d.describe(cmp.Or(found.cause, found))
 	if err != nil {
 		return nil, err
 	}
-	if c.Evidence.Reproduced, err = f.tryReducer(f.extent.Room, claim, c.Witnessed); err != nil {
+	if c.Evidence.Reproduced, err = d.tryReducer(d.extent.Room, claim, c.Witnessed); err != nil {
 		return nil, err
 	}
-	if err := f.tryOnOthers(cmp.Or(found.cause, found), c.Evidence.Reproduced); err != nil {
+	if err := d.tryOnOthers(cmp.Or(found.cause, found), c.Evidence.Reproduced); err != nil {
 		return nil, err
 	}
-	err = f.prove(f.extent.Room, claim, c)
+	err = d.prove(d.extent.Room, claim, c)
 	if errors.Is(err, proof.ErrUnproved) && contentOfALostState(found.Split) {
 		return nil, undecided("event %s has two payloads and two outcomes, and no snapshot lets replay say whether the payloads are why", found.ID)
 	} else if err != nil {
 		return c, err
 	}
-	if err := f.nameSpoiledKey(cmp.Or(found.cause, found), c); err != nil {
+	if err := d.nameSpoiledKey(cmp.Or(found.cause, found), c); err != nil {
 		return nil, err
 	}
-	f.noteCircumstances(c, claim)
-	return c, f.noteLateStart(cmp.Or(found.cause, found), c)
+	d.noteCircumstances(c, claim)
+	return c, d.noteLateStart(cmp.Or(found.cause, found), c)
 }
 
 // contentOfALostState reports whether two payloads were told apart by their records alone, since the whole state before them is unknown.
@@ -58,8 +68,8 @@ func contentOfALostState(s *judge.Split) bool {
 }
 
 // describe turns a finding into a culprit, and into the claim that the checker is to prove.
-func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
-	c := &Culprit{Kind: kinds[found.Kind], Replica: found.blamed.Replica, Keys: []string{}, Positions: map[string]history.Pos{}, Healed: f.healing(found)}
+func (d *describer) describe(found *finding) (*Culprit, *proof.Claim, error) {
+	c := &Culprit{Kind: kinds[found.Kind], Replica: found.blamed.Replica, Keys: []string{}, Positions: map[string]history.Pos{}, Healed: d.healer.healing(found)}
 	actual := slices.Index(found.At[:], found.blamed)
 	if found.Side != judge.Neither {
 		actual = found.Side
@@ -86,15 +96,15 @@ func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
 		c.Evidence.Pair[0] = slices.Min(others)
 	}
 	if shown := found.Shown(); shown.Pos > 0 {
-		e, err := f.extent.Entry(shown)
+		e, err := d.extent.Entry(shown)
 		if err != nil {
 			return nil, nil, err
 		}
 		c.Time = timeOf(e)
 	}
 	if c.Kind == Drift {
-		err := f.describeDrift(found, actual, c, claim)
-		if c.Replica != "" && f.namedByVote(found) {
+		err := d.describeDrift(found, actual, c, claim)
+		if c.Replica != "" && d.blame.namedByVote(found) {
 			c.addReading(OrSharedFault)
 		}
 		return c, claim, err
@@ -104,7 +114,7 @@ func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
 		c.With, c.WithPositions = &claim.With, map[string]history.Pos{}
 	}
 	if c.Kind == Duplicate {
-		original, err := f.original(found)
+		original, err := d.original(found)
 		if claim.Original = original; err != nil {
 			return nil, nil, err
 		}
@@ -112,7 +122,7 @@ func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
 			c.Original = original.Pos
 		}
 	}
-	f.place(found, c)
+	d.place(found, c)
 	if c.Kind != Skipped {
 		c.Positions[claim.At[1].Replica] = claim.At[1].Pos
 	}
@@ -120,13 +130,13 @@ func (f *findings) describe(found *finding) (*Culprit, *proof.Claim, error) {
 		c.Positions[claim.At[0].Replica] = claim.At[0].Pos
 	}
 	if c.Kind == Misapplied || c.Kind == Disputed {
-		return c, claim, f.compareOutcomes(found, c, claim)
+		return c, claim, d.compareOutcomes(found, c, claim)
 	}
 	return c, claim, nil
 }
 
 // place notes where each replica applied a culprit's events, by every split that names one.
-func (f *findings) place(found *finding, c *Culprit) {
+func (d *describer) place(found *finding, c *Culprit) {
 	note := func(id history.ID, at history.Place) {
 		into := c.Positions
 		if id != found.ID {
@@ -137,7 +147,7 @@ func (f *findings) place(found *finding, c *Culprit) {
 		}
 	}
 	sightings := []sighting{{Split: found.Split}} // which of two orders' swaps a pair comes upon is chance
-	for _, other := range f.all {
+	for _, other := range d.all {
 		if other.Kind == found.Kind && other.ID == found.ID && found.Kind != judge.Order {
 			sightings = append(sightings, other.sightings...)
 		}
@@ -150,9 +160,9 @@ func (f *findings) place(found *finding, c *Culprit) {
 			}
 		}
 	}
-	ends := f.inUse
+	ends := d.inUse
 	if found.Kind == judge.Skip {
-		ends = f.extent.ends
+		ends = d.extent.ends
 	} else if found.Kind != judge.Duplicate && found.Kind != judge.Order {
 		return
 	}
@@ -174,11 +184,11 @@ func (f *findings) place(found *finding, c *Culprit) {
 }
 
 // compareOutcomes groups the replicas that applied a culprit to the same values by what they recorded.
-func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *proof.Claim) error {
+func (d *describer) compareOutcomes(found *finding, c *Culprit, claim *proof.Claim) error {
 	places := map[history.Place]bool{found.Shown(): true}
 	for grown := true; grown; {
 		grown = false
-		for _, other := range f.all {
+		for _, other := range d.all {
 			for i := 0; i < len(other.sightings) && other.ID == found.ID; i++ {
 				if s := other.sightings[i]; (s.SameInputs || s.Split == found.Split && c.Kind == Disputed) && places[s.At[0]] != places[s.At[1]] {
 					places[s.At[0]], places[s.At[1]], grown = true, true, true
@@ -188,10 +198,10 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *proof.Clai
 	}
 	known := map[string]int{}
 	for _, at := range slices.SortedFunc(maps.Keys(places), judge.ComparePlaces) {
-		if f.extent.expired(at) {
+		if d.extent.expired(at) {
 			continue
 		}
-		e, err := f.extent.Entry(at)
+		e, err := d.extent.Entry(at)
 		if err != nil {
 			return err
 		}
@@ -207,31 +217,31 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *proof.Clai
 }
 
 // dispute writes a split up as the records alone show it, for when the reducer can't be trusted.
-func (f *findings) dispute(found *finding) (*Culprit, error) {
+func (d *describer) dispute(found *finding) (*Culprit, error) {
 	if found.Kind == judge.Misapplied {
 		split := *found.Split
 		split.Kind, split.Side = judge.Disputed, judge.Neither
-		found = &finding{Split: &split, sightings: found.sightings, lasts: !f.healed(found)}
+		found = &finding{Split: &split, sightings: found.sightings, lasts: !d.damage.healed(found)}
 	}
-	c, claim, err := f.describe(found)
+	c, claim, err := d.describe(found)
 	if err != nil {
 		return nil, err
 	}
 	claim.Recorded = true
-	if err := f.prove(f.extent.Room, claim, c); err != nil {
+	if err := d.prove(d.extent.Room, claim, c); err != nil {
 		return c, err
 	}
-	f.noteCircumstances(c, claim)
+	d.noteCircumstances(c, claim)
 	return c, nil
 }
 
 // firstDispute returns the first event whose records differ from the same inputs, or nil.
-func (f *findings) firstDispute(candidates []*finding) (*Culprit, error) {
-	found, err := f.earliest(slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool { return !found.SameInputs }))
+func (d *describer) firstDispute(candidates []*finding) (*Culprit, error) {
+	found, err := d.ranking.earliest(slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool { return !found.SameInputs }))
 	if found == nil {
 		return nil, err
 	}
-	c, err := f.dispute(found)
+	c, err := d.dispute(found)
 	if errors.Is(err, proof.ErrUnproved) {
 		return nil, nil
 	}
@@ -240,8 +250,8 @@ func (f *findings) firstDispute(candidates []*finding) (*Culprit, error) {
 
 // noteLateStart gives the other reading to a split that the gate passes, though no record shows the state that its log began with:
 // a skip long after the log's start, or a drift at a first check whose cut rules out any event before the log.
-func (f *findings) noteLateStart(found *finding, c *Culprit) error {
-	searches, err := f.assumedEmpty(found)
+func (d *describer) noteLateStart(found *finding, c *Culprit) error {
+	searches, err := d.gate.assumedEmpty(found)
 	if err != nil {
 		return err
 	}
@@ -249,7 +259,7 @@ func (f *findings) noteLateStart(found *finding, c *Culprit) error {
 	for _, s := range searches {
 		proofs = append(proofs, s.hashShowsEmptyStart)
 	}
-	if s := f.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
+	if s := d.gate.searchStart(found.Shown()); s != nil && found.Kind == judge.Skip {
 		proofs = append(proofs, s.showsTheLack)
 	}
 	for _, proves := range proofs {

@@ -51,17 +51,17 @@ func (c *Culprit) BuildsByReplica() map[string][]string {
 	return builds
 }
 
-func (f *findings) noteCircumstances(c *Culprit, claim *proof.Claim) {
+func (d *describer) noteCircumstances(c *Culprit, claim *proof.Claim) {
 	shown := claim.At[1]
 	switch c.Kind {
 	case Skipped:
-		c.noteBuild(shown.Replica, f.buildAt(shown))
+		c.noteBuild(shown.Replica, d.buildAt(shown))
 	case Drift:
 		if c.Cause != ByOwnHash { // checks don't cover state that isn't recorded
-			c.LastSoundCheck = f.lastSoundCheck(c, shown)
+			c.LastSoundCheck = d.lastSoundCheck(c, shown)
 		}
-		f.noteDriftBuilds(c, claim)
-		c.notePaths(slices.Concat(c.Evidence.Values, f.valuesBehindHash(claim)))
+		d.noteDriftBuilds(c, claim)
+		c.notePaths(slices.Concat(c.Evidence.Values, d.valuesBehindHash(claim)))
 	}
 }
 
@@ -89,9 +89,9 @@ func (c *Circumstances) notePaths(values []Value) {
 	c.PathShapes = slices.Sorted(maps.Keys(shapes))[:min(len(shapes), mostPaths)]
 }
 
-func (f *findings) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
+func (d *describer) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 	shown, peer := claim.At[1], claim.At[0]
-	build := f.buildAt(shown)
+	build := d.buildAt(shown)
 	if build == "" { // any other would pass for the one at fault
 		return
 	}
@@ -99,17 +99,17 @@ func (f *findings) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 	if c.LastSoundCheck != nil {
 		sound.Pos = max(sound.Pos, c.LastSoundCheck.Pos)
 	}
-	c.noteBuild(shown.Replica, f.buildAt(sound))
+	c.noteBuild(shown.Replica, d.buildAt(sound))
 	c.noteBuild(shown.Replica, build)
 	if peer.Replica == "" {
-		peer = f.sameEventOn(c.Evidence.Pair[0], shown)
+		peer = d.sameEventOn(c.Evidence.Pair[0], shown)
 	}
-	c.noteBuild(peer.Replica, f.buildAt(peer))
+	c.noteBuild(peer.Replica, d.buildAt(peer))
 }
 
 // buildAt returns the build that a replica ran at a record, or "". A check or a restore need not name one.
-func (f *findings) buildAt(at history.Place) string {
-	naming := f.nearest(at, func(e *timeline.Entry) bool { return isEvent(e) || e.Build() != history.DefaultBuild })
+func (d *describer) buildAt(at history.Place) string {
+	naming := d.nearest(at, func(e *timeline.Entry) bool { return isEvent(e) || e.Build() != history.DefaultBuild })
 	if naming == nil {
 		return ""
 	}
@@ -118,10 +118,10 @@ func (f *findings) buildAt(at history.Place) string {
 
 // nearest returns the last wanted record up to a place, or else the first after it, or nil.
 // It stays within one life, since a new build begins with a restore.
-func (f *findings) nearest(at history.Place, wanted func(*timeline.Entry) bool) *timeline.Entry {
+func (d *describer) nearest(at history.Place, wanted func(*timeline.Entry) bool) *timeline.Entry {
 	at.Pos = max(at.Pos, 1)
-	life := f.extent.At(at)
-	if life == nil || f.extent.expired(at) {
+	life := d.extent.At(at)
+	if life == nil || d.extent.expired(at) {
 		return nil
 	}
 	for e, err := range life.Log.Backward(max(life.FirstRecord(), at.Pos-min(at.Pos, buildSearch)), at.Pos) {
@@ -138,9 +138,9 @@ func (f *findings) nearest(at history.Place, wanted func(*timeline.Entry) bool) 
 }
 
 // sameEventOn returns where a replica applied the event that is nearest to a place in another's log, or no place.
-func (f *findings) sameEventOn(replica string, at history.Place) history.Place {
-	event := f.nearest(at, isEvent)
-	for _, e := range f.extent.ends {
+func (d *describer) sameEventOn(replica string, at history.Place) history.Place {
+	event := d.nearest(at, isEvent)
+	for _, e := range d.extent.ends {
 		if event == nil || e.life.Log.Replica != replica {
 			continue
 		}
@@ -153,12 +153,12 @@ func (f *findings) sameEventOn(replica string, at history.Place) history.Place {
 }
 
 // lastSoundCheck returns the last before any check in a drift's window that found a change, or nil.
-func (f *findings) lastSoundCheck(c *Culprit, shown history.Place) (sound *SoundCheck) {
+func (d *describer) lastSoundCheck(c *Culprit, shown history.Place) (sound *SoundCheck) {
 	last := history.Place{Replica: shown.Replica, Pos: max(shown.Pos, 1) - 1}
 	if c.Checked != nil && *c.Checked == c.Between[0] { // however far back that is
 		last.Pos = *c.Checked
 	}
-	life := f.extent.At(last)
+	life := d.extent.At(last)
 	if life == nil || last.Pos < life.FirstRecord() {
 		return nil
 	}
@@ -179,7 +179,7 @@ func (f *findings) lastSoundCheck(c *Culprit, shown history.Place) (sound *Sound
 		isRestore := e.Kind == history.Restore
 		switch {
 		case isEvent(e):
-		case (isRestore || e.Extra.State == state) && !f.isBlamed(life.Place(e.Pos)):
+		case (isRestore || e.Extra.State == state) && !d.isBlamed(life.Place(e.Pos)):
 			sound = &SoundCheck{e.Pos, timeOf(e), isRestore}
 		case e.Pos > c.Between[0]: // it may have taken this drift in, and later ones would then find nothing new
 			return sound
@@ -189,15 +189,15 @@ func (f *findings) lastSoundCheck(c *Culprit, shown history.Place) (sound *Sound
 	return sound
 }
 
-func (f *findings) isBlamed(at history.Place) bool {
-	return slices.ContainsFunc(f.all, func(found *finding) bool { return found.blamed == at })
+func (d *describer) isBlamed(at history.Place) bool {
+	return slices.ContainsFunc(d.all, func(found *finding) bool { return found.blamed == at })
 }
 
 // valuesBehindHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
-func (f *findings) valuesBehindHash(claim *proof.Claim) (values []Value) {
+func (d *describer) valuesBehindHash(claim *proof.Claim) (values []Value) {
 	at := claim.At[1]
-	shown, _ := f.retained(at)
-	life := f.extent.At(at)
+	shown, _ := d.retained(at)
+	life := d.extent.At(at)
 	if shown == nil || life == nil || len(claim.From) == 0 {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
+func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
 	at := claim.At[1]
 	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
 	switch found.Kind {
@@ -20,12 +20,12 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 		claim.Own, c.Positions[claim.At[0].Replica] = true, claim.At[0].Pos
 		return nil
 	case judge.UnequalStart:
-		return f.describeStart(c, claim)
+		return d.describeStart(c, claim)
 	}
 	var shown []*judge.Split // one for each key
 	keys := map[string]bool{}
 	for _, s := range found.sightings {
-		if found.isCold() && f.extent.expired(s.Left) { // only the marks know of that record
+		if found.isCold() && d.extent.expired(s.Left) { // only the marks know of that record
 			continue
 		}
 		// One check can show many keys to have changed, each at any time since its last use.
@@ -33,20 +33,20 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 			shown, keys[s.Keys[0]] = append(shown, s.Split), true
 		}
 	}
-	for _, check := range f.all {
-		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && f.mayBePart(found, check) {
+	for _, check := range d.all {
+		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && d.mayBePart(found, check) {
 			c.Between[0] = min(c.Between[0], check.Since[check.Side])
 		}
 	}
-	if err := cmp.Or(f.noteLastCheck(at, c), f.noteHeldSince(at, c)); err != nil {
+	if err := cmp.Or(d.noteLastCheck(at, c), d.noteHeldSince(at, c)); err != nil {
 		return err
 	}
 	slices.SortFunc(shown, (*judge.Split).Compare)
 	claim.From = nil
 	for _, s := range shown {
 		left := proof.Witness{Key: s.Keys[0]}
-		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
-			e, err := f.extent.Entry(s.Left)
+		if s.Left.Replica != "" && !d.extent.expired(s.Left) {
+			e, err := d.extent.Entry(s.Left)
 			if err != nil {
 				return err
 			}
@@ -56,15 +56,15 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 		}
 		claim.From, claim.Left = append(claim.From, left), append(claim.Left, s.Left)
 	}
-	return f.attributeDrift(found, c, claim)
+	return d.attributeDrift(found, c, claim)
 }
 
 // describeStart names the keys on which two roots' snapshots differ, as far as they list them.
-func (f *findings) describeStart(c *Culprit, claim *proof.Claim) error {
+func (d *describer) describeStart(c *Culprit, claim *proof.Claim) error {
 	var states [2]*history.Record
 	for side, at := range claim.At {
 		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
-			e, err := f.extent.Entry(at)
+			e, err := d.extent.Entry(at)
 			if err != nil {
 				return err
 			}
@@ -94,13 +94,13 @@ func (f *findings) describeStart(c *Culprit, claim *proof.Claim) error {
 }
 
 // noteLastCheck says when the state that a check found wrong was last seen itself. Events may be recorded on a copy of it.
-func (f *findings) noteLastCheck(at history.Place, c *Culprit) error {
-	life := f.extent.At(at)
-	if shown, err := f.retained(at); shown == nil || shown.Kind != history.Check || life == nil {
+func (d *describer) noteLastCheck(at history.Place, c *Culprit) error {
+	life := d.extent.At(at)
+	if shown, err := d.retained(at); shown == nil || shown.Kind != history.Check || life == nil {
 		return err
 	}
 	c.Checked = new(min(life.Base, c.Between[0]))
-	for _, known := range readListed(f.book.Listing).Splits { // the sweeper has read back already
+	for _, known := range readListed(d.book.Listing).Splits { // the sweeper has read back already
 		if known.Checked != nil && known.Evidence.Pair[1] == at.Replica && *known.Between == *c.Between {
 			*c.Checked = max(*c.Checked, *known.Checked)
 			return nil
@@ -118,26 +118,26 @@ func (f *findings) noteLastCheck(at history.Place, c *Culprit) error {
 }
 
 // noteHeldSince follows a restore's wrong values back through the replica's own log, which its lineage leaves there.
-func (f *findings) noteHeldSince(at history.Place, c *Culprit) error {
-	for since := f.heldBefore(at, c.Keys); since > 0; since = f.heldBefore(at, c.Keys) {
+func (d *describer) noteHeldSince(at history.Place, c *Culprit) error {
+	for since := d.heldBefore(at, c.Keys); since > 0; since = d.heldBefore(at, c.Keys) {
 		c.HeldSince, at.Pos = since, since
 	}
-	return f.ctx.Err()
+	return d.ctx.Err()
 }
 
 // heldBefore returns the position from which a log already had the values that its restore gives some keys, or zero.
 // Those records lie outside the lineage, so one that can't be read refuses nothing.
-func (f *findings) heldBefore(restore history.Place, keys []string) (since history.Pos) {
-	life, before := f.extent.At(restore), history.Place{Replica: restore.Replica, Pos: restore.Pos - 1}
-	if life == nil || life.Begins != restore || restore.Pos <= 1 || f.extent.At(before) == nil {
+func (d *describer) heldBefore(restore history.Place, keys []string) (since history.Pos) {
+	life, before := d.extent.At(restore), history.Place{Replica: restore.Replica, Pos: restore.Pos - 1}
+	if life == nil || life.Begins != restore || restore.Pos <= 1 || d.extent.At(before) == nil {
 		return 0
 	}
 	for _, key := range keys {
-		given, err := f.extent.Left(key, restore)
+		given, err := d.extent.Left(key, restore)
 		if err != nil || given.At != restore {
 			return 0
 		}
-		held, err := f.extent.Left(key, before)
+		held, err := d.extent.Left(key, before)
 		if err != nil || held.At.Replica != restore.Replica || held.Hash != given.Hash {
 			return 0
 		}
@@ -147,8 +147,8 @@ func (f *findings) heldBefore(restore history.Place, keys []string) (since histo
 }
 
 // attributeDrift takes the replica's name off a drift unless the records convict it.
-func (f *findings) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
-	convicted, err := f.convicts(found)
+func (d *describer) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
+	convicted, err := d.blame.convicts(found)
 	if err != nil {
 		return err
 	}
@@ -160,24 +160,24 @@ func (f *findings) attributeDrift(found *finding, c *Culprit, claim *proof.Claim
 		return nil
 	}
 	if l.life.Guessed {
-		f.dropGuessedKeys(l, c, claim)
+		d.dropGuessedKeys(l, c, claim)
 	}
 	if l.standing == upheld { // it is a split only against the replicas that haven't migrated
 		return nil
 	}
-	return f.showRival(l, c, claim)
+	return d.showRival(l, c, claim)
 }
 
 // dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
 // The snapshot may have come from that one, with those keys unchanged.
-func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
+func (d *describer) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
 	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
 	byAnEvent := func(s *judge.Split) bool {
 		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
 		return named && kind != Drift && slices.ContainsFunc(s.At[:], inSource)
 	}
 	guessed := func(key string) bool {
-		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
+		return slices.ContainsFunc(d.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
 	}
 	c.Keys = slices.DeleteFunc(c.Keys, guessed)
 	for i, w := range slices.Backward(claim.From) {
@@ -188,9 +188,9 @@ func (f *findings) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
 }
 
 // showRival gives as a load's evidence what a rival made of the same values, if both list their states.
-func (f *findings) showRival(l *load, c *Culprit, claim *proof.Claim) error {
+func (d *describer) showRival(l *load, c *Culprit, claim *proof.Claim) error {
 	for _, rival := range l.rivals() {
-		theirs, err := f.madeOtherwise(l, rival)
+		theirs, err := d.madeOtherwise(l, rival)
 		if err != nil {
 			return err
 		} else if len(theirs) == 0 {
@@ -205,8 +205,8 @@ func (f *findings) showRival(l *load, c *Culprit, claim *proof.Claim) error {
 }
 
 // madeOtherwise returns what a rival's restore lists in the keys that it and a load changed from one value to two.
-func (f *findings) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ error) {
-	restore, err := f.extent.Entry(rival.life.Begins)
+func (d *describer) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ error) {
+	restore, err := d.extent.Entry(rival.life.Begins)
 	if err != nil || !restore.Extra.Listed && len(restore.Changes) == 0 {
 		return nil, err
 	}
@@ -214,11 +214,11 @@ func (f *findings) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ erro
 		if rival.changes[key] == nil || rival.changes[key].Change == l.changes[key].Change {
 			continue
 		}
-		ours, err := f.loads.valueLoaded(l, key)
+		ours, err := d.blame.loads.valueLoaded(l, key)
 		if err != nil {
 			return nil, err
 		}
-		other, err := f.loads.valueLoaded(rival, key)
+		other, err := d.blame.loads.valueLoaded(rival, key)
 		if err != nil {
 			return nil, err
 		}

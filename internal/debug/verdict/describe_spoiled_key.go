@@ -9,19 +9,19 @@ import (
 
 // nameSpoiledKey gives its key to the drift of a restore by hash. A state's hash is the sum of its keys'. So if what
 // the loader first finds in a key differs from a value on another lineage by just what the snapshot's hash does, the load changed that key alone.
-func (f *findings) nameSpoiledKey(found *finding, c *Culprit) error {
-	if f.sweeps || len(c.Keys) > 0 || found.load == nil { // a sweeper would read the room again for each listing
+func (d *describer) nameSpoiledKey(found *finding, c *Culprit) error {
+	if d.sweeps || len(c.Keys) > 0 || found.load == nil { // a sweeper would read the room again for each listing
 		return nil
 	}
 	life := found.load.life
 	if life.Source == nil || life.Guessed || found.blamed != life.Begins {
 		return nil
 	}
-	check, err := f.checkAtSource(life)
+	check, err := d.checkAtSource(life)
 	if check == nil || check.Whole() {
 		return err
 	}
-	restore, err := f.extent.Entry(life.Begins)
+	restore, err := d.extent.Entry(life.Begins)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (f *findings) nameSpoiledKey(found *finding, c *Culprit) error {
 	if err != nil || len(unspoiled) == 0 {
 		return err
 	}
-	for _, other := range f.extent.Lives {
+	for _, other := range d.extent.Lives {
 		if !other.Needed || other == life {
 			continue
 		}

@@ -51,44 +51,44 @@ func (in *inquiry) hasteFrom(p *pass.Pass) *frontier {
 }
 
 // settled reports whether the answer stands, whatever the judge has missed in its haste.
-func (f *findings) settled() (settled bool, _ error) {
-	if f.frontier == nil {
+func (a *analysis) settled() (settled bool, _ error) {
+	if a.frontier == nil {
 		return true, nil
 	}
-	current, _, err := f.sortOut()
+	current, _, err := a.ranking.sortOut()
 	if err != nil {
 		return false, err
 	}
-	blind := f.extent.startsBlind()
+	blind := a.extent.startsBlind()
 	for _, found := range current {
 		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
-		if abandoned && f.healed(found) && f.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
+		if abandoned && a.damage.healed(found) && a.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
 			return false, nil
-		} else if blind && f.healed(found) { // the last hashes, which haste doesn't compare, may put that in doubt
+		} else if blind && a.damage.healed(found) { // the last hashes, which haste doesn't compare, may put that in doubt
 			return false, nil
-		} else if f.guessBehind(found) != nil { // any split may bear on who is named
+		} else if a.guessBehind(found) != nil { // any split may bear on who is named
 			return false, nil
-		} else if f.healing(found) == HealingUnknown { // or show that it lasts
+		} else if a.healer.healing(found) == HealingUnknown { // or show that it lasts
 			return false, nil
 		} else if found.Kind == judge.OwnDrift && found.cause == nil { // or be the drift that the own hashes showed
 			return false, nil
 		}
-		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
+		if !slices.ContainsFunc(a.frontier.places, func(at history.Place) bool { return shown == at || a.leadsTo(shown, at) }) {
 			continue
 		}
-		needs := history.NewCut(f.origins)
+		needs := history.NewCut(a.origins)
 		if found.pivot().Seq == 0 {
-			needs, err = f.extent.cutAt(shown.Replica, shown.Pos)
+			needs, err = a.extent.cutAt(shown.Replica, shown.Pos)
 		}
 		for _, id := range []history.ID{found.ID, found.With} {
 			if id.Seq != 0 {
-				needs.Add(f.origins.Dot(id))
+				needs.Add(a.origins.Dot(id))
 			}
 		}
-		if common, failed := f.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
+		if common, failed := a.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
 			return false, cmp.Or(err, failed)
 		}
-		settled = settled || !f.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
+		settled = settled || !a.damage.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
 	}
 	return settled, nil
 }

@@ -59,7 +59,7 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 }
 
 // lackedPastTheRange returns the origins' first events that a lineage's root never applies, and only hears of past the end of the range.
-func (f *findings) lackedPastTheRange(e *end) (*history.Cut, error) {
+func (f *facts) lackedPastTheRange(e *end) (*history.Cut, error) {
 	root := e.life.Root()
 	if !f.endsEarly() || e.cut == nil || root.Stop == root.End {
 		return history.NewCut(f.origins), nil
@@ -116,7 +116,7 @@ func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, erro
 }
 
 // followsCapture reports whether a skipped event is a child of one of a root's records, so that it can't precede its capture.
-func (f *findings) followsCapture(skip *judge.Split, root *lineage.Life) (bool, error) {
+func (f *facts) followsCapture(skip *judge.Split, root *lineage.Life) (bool, error) {
 	if life := f.extent.At(skip.Shown()); life == nil || life.Root() != root || root.Start != timeline.Born {
 		return false, nil
 	}

@@ -29,14 +29,8 @@ const (
 	byFixedRounds     // the full pass over logs too long for that: from the start, in rounds that end at the same records on every run
 )
 
-// course is how a query's pass goes, and how its last one ended.
-type course struct {
-	way       way
-	lastLanes []history.Place // where the lanes stood that were left to be judged, once all was read
-}
-
 // findSurely returns findings that don't depend on the way of asking.
-func (in *inquiry) findSurely() (*findings, error) {
+func (in *inquiry) findSurely() (*analysis, error) {
 	f, err := in.findByShortCuts()
 	if err != nil || in.Oracle || in.marksOutliveRecords() {
 		return f, err
@@ -57,7 +51,7 @@ func (in *inquiry) findSurely() (*findings, error) {
 }
 
 // findByShortCuts goes over the tail again if haste may have missed something.
-func (in *inquiry) findByShortCuts() (*findings, error) {
+func (in *inquiry) findByShortCuts() (*analysis, error) {
 	f, err := in.find()
 	if err != nil {
 		return nil, err
@@ -70,7 +64,7 @@ func (in *inquiry) findByShortCuts() (*findings, error) {
 }
 
 // findFully works out the lineages again, since earlier passes' findings have shaped them, and passes over all their records.
-func (in *inquiry) findFully(full way) (*findings, error) {
+func (in *inquiry) findFully(full way) (*analysis, error) {
 	in.way, in.book.Links, in.book.Recalled = full, nil, nil
 	defer func() { in.way = byShortCuts }()
 	if err := in.measure(in.extent.Room.Head()); err != nil {
@@ -112,7 +106,7 @@ func (x *extent) startsBlind() bool {
 }
 
 // judgedAtTheEnd reports whether no lane was ended while another had records to read.
-func (f *findings) judgedAtTheEnd() bool {
+func (f *facts) judgedAtTheEnd() bool {
 	return !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return !slices.Contains(f.lastLanes, e.life.Place(e.stop())) })
 }
 
@@ -145,7 +139,7 @@ func (x *extent) oddStart() string {
 }
 
 // oddSplit says why a split isn't local.
-func (f *findings) oddSplit(split *judge.Split) string {
+func (f *facts) oddSplit(split *judge.Split) string {
 	switch split.Kind {
 	case judge.Skip, judge.Content, judge.Misapplied, judge.Disputed, judge.Duplicate, judge.Order, judge.Rounding:
 		return ""
@@ -170,7 +164,7 @@ func (x *extent) isRestore(at history.Place) bool {
 }
 
 // find passes over the range, and again if that changes a lineage.
-func (in *inquiry) find() (*findings, error) {
+func (in *inquiry) find() (*analysis, error) {
 	found, err := in.examine()
 	for again := true; again && err == nil; {
 		if again, err = found.doubtLinks(); again && err == nil {

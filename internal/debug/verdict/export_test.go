@@ -17,5 +17,5 @@ func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error
 		return err
 	}
 	found.all, found.hidden, found.incidents = nil, nil, nil
-	return in.decide(found)
+	return in.newDecision(found).decide()
 }

@@ -1,15 +1,62 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// facts answers what the records say of the compared lineages, whichever splits there are. Every later stage builds on it.
+type facts struct {
+	*input
+	passResult
+	inUse   []*end
+	endsOf  map[*lineage.Life][]*end
+	repeats []*judge.Split                  // those that changed something, whether or not they are splits
+	read    map[*lineage.Life]scope.Reading // how far the pass has read each life
+
+	// These keep answers that are asked for again and again.
+	members  func() (func(*log) (listed, said bool), error) // of extent.members
+	below    map[*lineage.Life]owners                       // of ownersFrom, for a whole life
+	lasted   map[string]history.Pos                         // by replica, through where the sweeper saw holes last
+	mendings map[*lineage.Life]map[string]*mending          // of mend
+	vouched  wait.Memo[history.Place, bool]                 // of hashIsVouchedFor
+}
+
+// establishFacts gives each compared lineage the events that it has applied, and those whose records it has lost.
+func establishFacts(in *input, passed passResult) (*facts, error) {
+	f := &facts{
+		input: in, passResult: passed, endsOf: map[*lineage.Life][]*end{}, repeats: repeatsAmong(passed.closed),
+		read: in.extent.readings(passed.cuts), members: sync.OnceValues(in.extent.members), below: map[*lineage.Life]owners{},
+	}
+	for _, e := range in.extent.ends {
+		f.endsOf[e.life] = append(f.endsOf[e.life], e)
+		if e.inUse {
+			f.inUse = append(f.inUse, e)
+		}
+		e.cut = cmp.Or(passed.cuts[e.place()], e.cut)
+		root := e.life.Root()
+		someExpired := root.Start == timeline.AfterExpiry && root.Size > 0
+		if someExpired || slices.Contains(passed.blindRoots, root.Begins) {
+			first, err := root.First()
+			if err != nil {
+				return nil, err
+			}
+			e.lost = first.Cut
+		}
+	}
+	return f, nil
+}
+
 // cutOf returns the events that a lineage has applied.
-func (f *findings) cutOf(e *end) (*history.Cut, error) {
+func (f *facts) cutOf(e *end) (*history.Cut, error) {
 	if e.cut != nil {
 		return e.cut, nil
 	}
@@ -22,24 +69,24 @@ func (f *findings) cutOf(e *end) (*history.Cut, error) {
 }
 
 // statesInUse returns the lineages in use that have a record.
-func (f *findings) statesInUse() []*end {
+func (f *facts) statesInUse() []*end {
 	return slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return unwritten(e.place()) })
 }
 
 // retained returns the record at a place, or nil if there is none any more.
-func (f *findings) retained(at history.Place) (*timeline.Entry, error) {
+func (f *facts) retained(at history.Place) (*timeline.Entry, error) {
 	if at.Pos == 0 || f.extent.expired(at) {
 		return nil, nil
 	}
 	return f.extent.Entry(at)
 }
 
-func (f *findings) leadsTo(earlier, later history.Place) bool {
+func (f *facts) leadsTo(earlier, later history.Place) bool {
 	return earlier != later && f.extent.At(later).Through(later.Pos, earlier)
 }
 
 // traced reports whether the records say how a lineage came from one place to another. If not, it may be another's copy.
-func (f *findings) traced(from, to history.Place) bool {
+func (f *facts) traced(from, to history.Place) bool {
 	for life := f.extent.At(to); from.Replica != "" && life != f.extent.At(from); life = life.Source {
 		if life == nil || !life.Sure {
 			return false
@@ -49,7 +96,7 @@ func (f *findings) traced(from, to history.Place) bool {
 }
 
 // beforeRange reports whether a record has expired, or lies before --since.
-func (f *findings) beforeRange(at history.Place) (bool, error) {
+func (f *facts) beforeRange(at history.Place) (bool, error) {
 	if expired := f.extent.expired(at); expired || f.Since.IsZero() {
 		return expired, nil
 	}
@@ -57,12 +104,12 @@ func (f *findings) beforeRange(at history.Place) (bool, error) {
 }
 
 // original finds the first application of a duplicate's event, or nothing if that isn't on record.
-func (f *findings) original(found *finding) (history.Place, error) {
+func (f *facts) original(found *finding) (history.Place, error) {
 	return locate(f.extent.At(found.Shown()), found.ID, found.Shown().Pos)
 }
 
 // unstarted returns the root of a place's lineage if no restore says which events that began with, or else nil.
-func (f *findings) unstarted(at history.Place) *lineage.Life {
+func (f *facts) unstarted(at history.Place) *lineage.Life {
 	life := f.extent.At(at)
 	if life == nil {
 		return nil
@@ -74,12 +121,12 @@ func (f *findings) unstarted(at history.Place) *lineage.Life {
 }
 
 // capturedLate reports whether some log is known to have begun in a running room. Then any with no opening restore may have.
-func (f *findings) capturedLate() bool {
+func (f *facts) capturedLate() bool {
 	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Attached })
 }
 
 // unhashed reports whether nothing says what a lineage's state hash is. It began in a running room, and has had no check or restore.
-func (f *findings) unhashed(e *end) bool {
+func (f *facts) unhashed(e *end) bool {
 	root := e.life.Root()
 	checked := slices.ContainsFunc(f.gauges, func(check history.Place) bool { return e.life.Through(e.pos, check) })
 	return root.Attached && root.Start == timeline.Born && !checked

@@ -10,7 +10,7 @@ import (
 )
 
 // checkedEqual reports whether a lineage's last check is that of each other in use.
-func (f *findings) checkedEqual(e *end) bool {
+func (f *facts) checkedEqual(e *end) bool {
 	return !slices.ContainsFunc(f.inUse, func(other *end) bool {
 		if other == e || unwritten(other.place()) {
 			return false
@@ -20,7 +20,7 @@ func (f *findings) checkedEqual(e *end) bool {
 	})
 }
 
-func (f *findings) compareLastChecks(x, y *end) (equal, sameEvents bool) {
+func (f *facts) compareLastChecks(x, y *end) (equal, sameEvents bool) {
 	ours, ourCut := f.recentCheck(x)
 	theirs, theirCut := f.recentCheck(y)
 	if ours == nil || theirs == nil || ours.Rounded != theirs.Rounded {
@@ -30,7 +30,7 @@ func (f *findings) compareLastChecks(x, y *end) (equal, sameEvents bool) {
 }
 
 // recentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
-func (f *findings) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
+func (f *facts) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
 	for record, err := range e.life.Log.Backward(max(e.life.Base, e.pos-min(e.pos, lastRecords))+1, e.pos) {
 		if err != nil {
 			break
@@ -47,7 +47,7 @@ func (f *findings) recentCheck(e *end) (*timeline.Entry, *history.Cut) {
 }
 
 // driftAcross returns the first record after a place that doesn't find a key as it had been left there, or nil.
-func (f *findings) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
+func (f *facts) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
 	life := f.extent.At(at)
 	if life == nil {
 		return nil, nil

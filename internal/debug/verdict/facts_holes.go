@@ -24,7 +24,7 @@ type lack struct {
 }
 
 // lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.
-func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
+func (f *facts) lacks(s *judge.Split) (lacks []lack, err error) {
 	if s.Kind == judge.Skip {
 		return []lack{{s.Side, f.origins.Dot(s.ID), s.At[s.Side], s.At[1-s.Side]}}, nil
 	}
@@ -49,7 +49,7 @@ func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
 }
 
 // youth returns how much of holeGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
-func (f *findings) youth(l lack) (time.Duration, error) {
+func (f *facts) youth(l lack) (time.Duration, error) {
 	shown, err := f.retained(l.shown)
 	if shown == nil || f.hasLasted(l) {
 		return 0, err
@@ -58,7 +58,7 @@ func (f *findings) youth(l lack) (time.Duration, error) {
 }
 
 // hasLasted reports whether a sweeper saw a hole outlast its grace.
-func (f *findings) hasLasted(l lack) bool {
+func (f *facts) hasLasted(l lack) bool {
 	if f.lasted == nil {
 		f.lasted = map[string]history.Pos{}
 		for _, h := range readListed(f.book.Listing).Holes {
@@ -72,7 +72,7 @@ func (f *findings) hasLasted(l lack) bool {
 
 // pastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
 // In an idle log only a sweeper can have seen it last.
-func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
+func (f *facts) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 	if !slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Sealed }) {
 		return nil, nil
 	}
@@ -93,7 +93,7 @@ func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) 
 }
 
 // cutOff returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
-func (f *findings) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
+func (f *facts) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
 	w := f.extent.Room.Window
 	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
 		return nil, nil
@@ -109,7 +109,7 @@ func (f *findings) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
 }
 
 // goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.
-func (f *findings) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
+func (f *facts) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
 	if e.life.Log.Tail == tail {
 		return []*timeline.Log{e.life.Log}, nil
 	} else if !f.endsEarly() && f.staysAt(e) {
@@ -120,7 +120,7 @@ func (f *findings) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
 }
 
 // sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
-func (f *findings) sequel() *scope.Sequel {
+func (f *facts) sequel() *scope.Sequel {
 	s := &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
 	if f.endsEarly() && f.members != nil { // which lineages are in use in the range says nothing of who stayed
 		s.Stays = f.staysListed
@@ -129,7 +129,7 @@ func (f *findings) sequel() *scope.Sequel {
 }
 
 // staysListed reports whether the others' last members lines still list a log's replica.
-func (f *findings) staysListed(l *timeline.Log) (bool, error) {
+func (f *facts) staysListed(l *timeline.Log) (bool, error) {
 	current, err := f.members()
 	if err != nil {
 		return false, err
@@ -140,7 +140,7 @@ func (f *findings) staysListed(l *timeline.Log) (bool, error) {
 
 // staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.
 // One may pass for in use only because its heir isn't compared.
-func (f *findings) staysAt(e *end) bool {
+func (f *facts) staysAt(e *end) bool {
 	return e.inUse && (e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica))
 }
 

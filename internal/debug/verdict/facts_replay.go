@@ -27,7 +27,7 @@ type fault struct {
 }
 
 // mend replays the lineage of a life's guessed source, and returns the keys that come out otherwise.
-func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
+func (f *facts) mend(life *lineage.Life) (map[string]*mending, error) {
 	if mended, known := f.mendings[life]; known || life.Root().Attached {
 		return mended, nil
 	} else if f.mendings == nil {
@@ -59,7 +59,7 @@ func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
 }
 
 // soundPart returns the record up to which the marks spare a guessed source its replay, if they do, and the events that it had by then.
-func (f *findings) soundPart(life *lineage.Life) (history.Place, *history.Cut, error) {
+func (f *facts) soundPart(life *lineage.Life) (history.Place, *history.Cut, error) {
 	at := life.Sound
 	from, err := life.Root().First()
 	if f.trust != math.MaxUint64 || !f.book.SignedOnlyBy(f.Reducer.Name()) || f.extent.expired(at) || !life.Source.Through(life.From.Pos, at) {
@@ -74,7 +74,7 @@ func (f *findings) soundPart(life *lineage.Life) (history.Place, *history.Cut, e
 }
 
 // mendBy takes one event, which is a first delivery or a repeat.
-func (f *findings) mendBy(e *timeline.Entry, fresh bool, mended map[string]*mending) (err error) {
+func (f *facts) mendBy(e *timeline.Entry, fresh bool, mended map[string]*mending) (err error) {
 	var cause *fault
 	values := replay.Before(e)
 	for i, c := range e.Changes {

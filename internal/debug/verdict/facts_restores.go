@@ -10,7 +10,7 @@ import (
 )
 
 // namesSource reports whether a life's restore has a `from`, and is linked by it.
-func (f *findings) namesSource(life *lineage.Life) (bool, error) {
+func (f *facts) namesSource(life *lineage.Life) (bool, error) {
 	restore, err := f.extent.Entry(life.Begins)
 	return err == nil && life.Source != nil && restore.Extra.From == life.From, err
 }
@@ -20,12 +20,12 @@ func awaitsSource(life *lineage.Life) bool {
 	return life != nil && life.Awaits.Pos != 0 && life.Awaits.Replica != life.Begins.Replica
 }
 
-func (f *findings) hasUnsourced() bool {
+func (f *facts) hasUnsourced() bool {
 	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || life.Blind() && life.Source == nil })
 }
 
 // guessBehind returns the life with a guessed source that begins between a drift's two records, or nil.
-func (f *findings) guessBehind(found *finding) *lineage.Life {
+func (f *facts) guessBehind(found *finding) *lineage.Life {
 	if found.Kind != judge.Drift {
 		return nil
 	}
@@ -41,7 +41,7 @@ func (f *findings) guessBehind(found *finding) *lineage.Life {
 
 // guessSinceAgreed returns the restore with a guessed source by which one side has gone on since the own hashes were last equal, or nothing.
 // If that gave no own hash, the next record is the first that can differ.
-func (f *findings) guessSinceAgreed(own *finding, side int) history.Place {
+func (f *facts) guessSinceAgreed(own *finding, side int) history.Place {
 	life := f.extent.At(own.At[side])
 	if life == nil || !life.Guessed || life == f.extent.At(own.Agreed[side]) {
 		return history.Place{}
@@ -50,7 +50,7 @@ func (f *findings) guessSinceAgreed(own *finding, side int) history.Place {
 }
 
 // restoreThatShows returns the life whose restore shows a drift, or nil. The next event stands for a whole restore that has no hash.
-func (f *findings) restoreThatShows(found *finding) *lineage.Life {
+func (f *facts) restoreThatShows(found *finding) *lineage.Life {
 	life := f.extent.At(found.blamed)
 	switch {
 	case found.Kind != judge.Drift || life == nil || life.Source == nil:
@@ -68,7 +68,7 @@ func (f *findings) restoreThatShows(found *finding) *lineage.Life {
 
 // compareWithSource holds the hash of a life's restore against the one that its source's records give there.
 // It is neither faithful nor changed if either is unknown.
-func (f *findings) compareWithSource(life *lineage.Life) (faithful, changed bool, _ error) {
+func (f *facts) compareWithSource(life *lineage.Life) (faithful, changed bool, _ error) {
 	restore, err := f.extent.Entry(life.Begins)
 	if err != nil {
 		return false, false, err
@@ -100,7 +100,7 @@ func (f *findings) compareWithSource(life *lineage.Life) (faithful, changed bool
 }
 
 // changedLoadBetween returns the last life between two places of a lineage whose restore isn't its source's state, or nil.
-func (f *findings) changedLoadBetween(from, to history.Place) (*lineage.Life, error) {
+func (f *facts) changedLoadBetween(from, to history.Place) (*lineage.Life, error) {
 	for life := f.extent.At(to); life != nil && life.Source != nil && life != f.extent.At(from); life = life.Source {
 		if _, changed, err := f.compareWithSource(life); changed || err != nil {
 			return life, err
@@ -110,7 +110,7 @@ func (f *findings) changedLoadBetween(from, to history.Place) (*lineage.Life, er
 }
 
 // checkAtSource returns the record in which a life's source stated its hash at the snapshot, or nil.
-func (f *findings) checkAtSource(life *lineage.Life) (*timeline.Entry, error) {
+func (f *facts) checkAtSource(life *lineage.Life) (*timeline.Entry, error) {
 	e, err := f.retained(life.From)
 	if e == nil || e.Kind == history.Event {
 		return nil, err
@@ -119,7 +119,7 @@ func (f *findings) checkAtSource(life *lineage.Life) (*timeline.Entry, error) {
 }
 
 // mergeLiesWithin reports whether a drift's two records are joined only by the link of what may be a merge. The source may be the one that drifted.
-func (f *findings) mergeLiesWithin(found *finding) bool {
+func (f *facts) mergeLiesWithin(found *finding) bool {
 	if found.Left.Replica == "" || len(found.Keys) == 0 {
 		return false
 	}

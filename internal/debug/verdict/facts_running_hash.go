@@ -10,7 +10,7 @@ import (
 // it takes the value that an event first finds for the snapshot's. If that had drifted, the hash is of no state from then on.
 
 // hashMayMissADrift reports whether the running hash at a place may be wrong in that way.
-func (f *findings) hashMayMissADrift(at history.Place) bool {
+func (f *facts) hashMayMissADrift(at history.Place) bool {
 	life := f.extent.At(at)
 	if life == nil || life.Root().Start != timeline.Restored {
 		return false
@@ -21,12 +21,12 @@ func (f *findings) hashMayMissADrift(at history.Place) bool {
 
 // hashIsVouchedFor reports whether the running hash at a place takes in every value that events have found.
 // A key's first record after a bare hash may find a drift, and only a later hash would tell.
-func (f *findings) hashIsVouchedFor(at history.Place) bool {
+func (f *facts) hashIsVouchedFor(at history.Place) bool {
 	vouched, err := f.vouched.Get(at, func() (bool, error) { return f.vouchForHash(at) })
 	return vouched && err == nil // nothing unread is a witness
 }
 
-func (f *findings) vouchForHash(at history.Place) (bool, error) {
+func (f *facts) vouchForHash(at history.Place) (bool, error) {
 	state, vouched := f.extent.Beginning(at), true
 	var running history.StateHash
 	for r, err := range f.extent.Between(history.Place{}, at) {

@@ -25,7 +25,7 @@ func (o *owners) add(other owners) {
 	o.count, o.replica, o.inUse = max(o.count, other.count), other.replica, o.inUse || other.inUse
 }
 
-func (f *findings) owners(incident *judge.Incident, side int) owners {
+func (f *facts) owners(incident *judge.Incident, side int) owners {
 	at := incident.Sides[side]
 	life := f.extent.At(at)
 	if life == nil { // it has expired, and the log may have gone on
@@ -37,7 +37,7 @@ func (f *findings) owners(incident *judge.Incident, side int) owners {
 	return f.ownersFrom(life, at.Pos, incident, side)
 }
 
-func (f *findings) ownersFrom(life *lineage.Life, pos history.Pos, incident *judge.Incident, side int) (o owners) {
+func (f *facts) ownersFrom(life *lineage.Life, pos history.Pos, incident *judge.Incident, side int) (o owners) {
 	for _, e := range f.endsOf[life] {
 		if e.stop() >= pos {
 			o.add(owners{1, life.Begins.Replica, e.inUse})
@@ -60,7 +60,7 @@ func judgedApart(copied *lineage.Life, incident *judge.Incident, side int) bool 
 }
 
 // holds reports whether what an incident says of one of its sides is true of a lineage.
-func (f *findings) holds(e *end, incident *judge.Incident, side int) bool {
+func (f *facts) holds(e *end, incident *judge.Incident, side int) bool {
 	at, root := incident.Sides[side], e.life.Root()
 	switch life := f.extent.At(at); {
 	case incident.Ended[side]:
@@ -74,13 +74,13 @@ func (f *findings) holds(e *end, incident *judge.Incident, side int) bool {
 	}
 }
 
-func (f *findings) between(i *judge.Incident, x, y *end) bool {
+func (f *facts) between(i *judge.Incident, x, y *end) bool {
 	return f.holds(x, i, 0) && f.holds(y, i, 1) || f.holds(x, i, 1) && f.holds(y, i, 0)
 }
 
 // holderInUse returns the first lineage in use on one side of an incident, or nil.
 // A page's state may descend from the other, and so pass through both sides. One that is on this side alone comes first.
-func (f *findings) holderInUse(incident *judge.Incident, side int) *end {
+func (f *facts) holderInUse(incident *judge.Incident, side int) *end {
 	var onBoth *end
 	for _, e := range f.inUse {
 		switch {
@@ -95,17 +95,17 @@ func (f *findings) holderInUse(incident *judge.Incident, side int) *end {
 }
 
 // inSight reports whether one side of an incident is a lineage in use, or may be for all that is known.
-func (f *findings) inSight(incident *judge.Incident, side int) bool {
+func (f *facts) inSight(incident *judge.Incident, side int) bool {
 	return f.owners(incident, side).inUse || f.outOfSight(incident.Sides[side])
 }
 
 // outOfSight reports whether a lineage runs into a gap, and nothing has told since where that replica stands.
-func (f *findings) outOfSight(at history.Place) bool {
+func (f *facts) outOfSight(at history.Place) bool {
 	return slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().FollowsGap() && e.life.Root().Begins.Replica == at.Replica }) && f.cutShort(at)
 }
 
 // cutShort reports whether a log runs into a gap after some place, with no more than restarts on the way, and the range goes on past that.
-func (f *findings) cutShort(at history.Place) bool {
+func (f *facts) cutShort(at history.Place) bool {
 	last := f.extent.At(at)
 	for last != nil && last.Heir() != nil {
 		last = last.Heir()
@@ -113,4 +113,22 @@ func (f *findings) cutShort(at history.Place) bool {
 	return last != nil && len(last.Log.Lacks(last.End+1, last.End+1)) > 0 && slices.ContainsFunc(f.extent.Of(at.Replica), func(next *lineage.Life) bool {
 		return next.Compared && next.Base > last.End
 	})
+}
+
+// withoutRepeat returns a lineage in use that has a record of an event and none of its repeats, or nil.
+func (f *facts) withoutRepeat(dot history.Dot, repeats []history.Place) (*end, error) {
+	for _, e := range f.inUse {
+		root := e.life.Root()
+		if root.FollowsGap() || slices.ContainsFunc(repeats, func(at history.Place) bool { return e.life.Through(e.stop(), at) }) {
+			continue
+		}
+		first, err := root.First()
+		if err != nil {
+			return nil, err
+		}
+		if cut, err := f.cutOf(e); err != nil || cut.Has(dot) && !first.Cut.Has(dot) {
+			return e, err
+		}
+	}
+	return nil, nil
 }

@@ -26,7 +26,7 @@ func fromAnUnknownSnapshot(e *end) bool {
 }
 
 // unprovedStart is unknownStart, but it also stops at a link that may be a coincidence.
-func (f *findings) unprovedStart(life *lineage.Life) *lineage.Life {
+func (f *facts) unprovedStart(life *lineage.Life) *lineage.Life {
 	unknown := unknownStart(life)
 	for ; life != unknown; life = life.Source {
 		if f.mayBeMislinked(life) {
@@ -37,7 +37,7 @@ func (f *findings) unprovedStart(life *lineage.Life) *lineage.Life {
 }
 
 // mayBeMislinked reports whether a life's source was worked out from the other logs, and another past fits its restore too.
-func (f *findings) mayBeMislinked(life *lineage.Life) bool {
+func (f *facts) mayBeMislinked(life *lineage.Life) bool {
 	switch {
 	case life.Source == nil || !life.Inferred || !life.Restored():
 		return false
@@ -51,7 +51,7 @@ func (f *findings) mayBeMislinked(life *lineage.Life) bool {
 
 // mayHaveHeldUnseen reports whether a root's lineage may have held a life's first state, with no hash to show it.
 // A log that opens by listing its state, at an earlier cut, shows as much as one that began empty.
-func (f *findings) mayHaveHeldUnseen(root, life *lineage.Life) bool {
+func (f *facts) mayHaveHeldUnseen(root, life *lineage.Life) bool {
 	if !startsBlind(root) {
 		return false
 	} else if !root.Restored() || root.Base != 1 || root.Size >= life.Size {
@@ -69,7 +69,7 @@ func (f *findings) mayHaveHeldUnseen(root, life *lineage.Life) bool {
 func startsBlind(life *lineage.Life) bool { return life.Source == nil && life.Blind() }
 
 // mayBeAMerge reports whether a restore in mid-log names no source, and adds events to those that its log had.
-func (f *findings) mayBeAMerge(life *lineage.Life) bool {
+func (f *facts) mayBeAMerge(life *lineage.Life) bool {
 	if !life.Inferred {
 		return false
 	}
@@ -77,7 +77,7 @@ func (f *findings) mayBeAMerge(life *lineage.Life) bool {
 	return adds || err != nil // nothing unread is a proof
 }
 
-func (f *findings) crossesAMerge(e *end) bool {
+func (f *facts) crossesAMerge(e *end) bool {
 	for life := e.life; life != nil; life = life.Source {
 		if f.mayBeAMerge(life) {
 			return true
@@ -87,13 +87,13 @@ func (f *findings) crossesAMerge(e *end) bool {
 }
 
 // crossesALinkedMerge reports whether the judge has taken a lineage for another's copy, though it may only have merged its way there.
-func (f *findings) crossesALinkedMerge(e *end) bool {
+func (f *facts) crossesALinkedMerge(e *end) bool {
 	start := f.unprovedStart(e.life)
 	return start != nil && start.Source != nil && f.crossesAMerge(e)
 }
 
 // mayStay returns the lineages that are out of use, and whose last record is continued by a restore that may be a merge.
-func (f *findings) mayStay() []*end {
+func (f *facts) mayStay() []*end {
 	return slices.DeleteFunc(slices.Clone(f.extent.ends), func(e *end) bool {
 		mergeFitsIt := func(next *lineage.Life) bool { return next.From == e.life.Place(e.life.Log.End) && f.mayBeAMerge(next) }
 		return e.inUse || !slices.ContainsFunc(e.life.Copies, mergeFitsIt)
@@ -102,7 +102,7 @@ func (f *findings) mayStay() []*end {
 
 // mayDifferFromSource reports whether no hash ties a restore to the place that it is linked to.
 // After a drift, a log's running hash may fit a state that it never held.
-func (f *findings) mayDifferFromSource(life *lineage.Life) bool {
+func (f *facts) mayDifferFromSource(life *lineage.Life) bool {
 	restore, err := f.extent.Entry(life.Begins)
 	switch {
 	case err != nil, life.Source == nil, life.Guessed:

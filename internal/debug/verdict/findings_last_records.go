@@ -30,11 +30,11 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		common = common.Intersect(f.extent.until)
 	}
 	for _, e := range []*end{x, y} {
-		arrived, err := f.arrivedFor(e)
+		arrived, err := f.lateness.arrivedFor(e)
 		if err != nil {
 			return "", err
 		}
-		if len(f.sealedHoles) > 0 {
+		if len(f.lateness.sealedHoles) > 0 {
 			if sealed, err := f.goesOnIn(e, source.Sealed); err != nil {
 				return "", err
 			} else if len(sealed) > 0 {

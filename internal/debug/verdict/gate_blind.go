@@ -13,15 +13,15 @@ import (
 
 // recordedStatesWereEqual is the premise of a drift in unrecorded state, past a blind start. The judge can't
 // see that an event left out a key of unknown value, and then only the running hashes show the difference.
-func (f *findings) recordedStatesWereEqual(found *finding) (*refusal, error) {
-	if found.Kind != judge.OwnDrift || !f.extent.startsBlind() {
+func (g *gate) recordedStatesWereEqual(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift || !g.extent.startsBlind() {
 		return nil, nil
 	}
 	var running [2]history.StateHash
 	for side, at := range found.At {
-		life := f.extent.At(at)
-		leftATrace := func(other *finding) bool { return other.Kind == judge.Drift && f.leadsTo(other.Shown(), at) }
-		if life == nil || life.Root().Attached || slices.ContainsFunc(f.all, leftATrace) {
+		life := g.extent.At(at)
+		leftATrace := func(other *finding) bool { return other.Kind == judge.Drift && g.leadsTo(other.Shown(), at) }
+		if life == nil || life.Root().Attached || slices.ContainsFunc(g.all, leftATrace) {
 			return nil, nil
 		}
 		progress, err := life.Log.ProgressAt(at.Pos)
@@ -35,12 +35,12 @@ func (f *findings) recordedStatesWereEqual(found *finding) (*refusal, error) {
 	}
 	r := earlier("the recorded states of replicas %q and %q differ too, on a key whose earlier value is unknown: a check that lists the state settles it",
 		min(found.At[0].Replica, found.At[1].Replica), max(found.At[0].Replica, found.At[1].Replica))
-	_ = f.blameRetention(r) // it returns r
+	_ = g.blameRetention(r) // it returns r
 	return r, nil
 }
 
 // partedSomeReplica is the premise of a drift that it didn't only make its side like others, which began blind with that change.
-func (f *findings) partedSomeReplica(found *finding) (*refusal, error) {
+func (g *gate) partedSomeReplica(found *finding) (*refusal, error) {
 	counts := func(s sighting) bool { return !s.Aside }
 	if found.Kind != judge.Drift || !slices.ContainsFunc(found.sightings, counts) {
 		return nil, nil
@@ -50,19 +50,19 @@ func (f *findings) partedSomeReplica(found *finding) (*refusal, error) {
 			older := i != s.incident && i.Splits[0].Kind == judge.Earlier && overlap(i.Splits[0].Keys, s.Keys)
 			return older && i.Healed() && i.Sides == s.incident.Sides && i.By[s.Side] == s.Shown()
 		}
-		if counts(s) && (!s.incident.Healed() || !slices.ContainsFunc(f.incidents, endedByIt)) {
+		if counts(s) && (!s.incident.Healed() || !slices.ContainsFunc(g.incidents, endedByIt)) {
 			return nil, nil
 		}
 	}
 	r := earlier("the change at position %d of replica %q only made it like the others, which may have made it too before their records begin",
 		found.Shown().Pos, found.Shown().Replica)
-	_ = f.blameRetention(r) // it returns r
+	_ = g.blameRetention(r) // it returns r
 	return r, nil
 }
 
 // rolledBackToItsStart is the premise of a whole state's drift at a restore of the empty cut: the source's first hash was of that cut.
-func (f *findings) rolledBackToItsStart(found *finding) (*refusal, error) {
-	life := f.restoreThatShows(found)
+func (g *gate) rolledBackToItsStart(found *finding) (*refusal, error) {
+	life := g.restoreThatShows(found)
 	if life == nil || life.Source.Start != timeline.Born || life.From.Pos > 0 {
 		return nil, nil
 	}
@@ -74,18 +74,18 @@ func (f *findings) rolledBackToItsStart(found *finding) (*refusal, error) {
 
 // driftedAlone is the premise of a drift with no key, past a snapshot of unknown source: some other side didn't make the same change.
 // If both next find one value in that key, the judge sees no drift there, and so holds the hash's against one side only.
-func (f *findings) driftedAlone(found *finding) (*refusal, error) {
-	if found.Kind != judge.Drift || len(found.Keys) > 0 || f.extent.expired(found.Shown()) {
+func (g *gate) driftedAlone(found *finding) (*refusal, error) {
+	if found.Kind != judge.Drift || len(found.Keys) > 0 || g.extent.expired(found.Shown()) {
 		return nil, nil
 	}
 	var alike []history.Place
 	for _, s := range found.sightings {
 		if s.Aside {
 			continue
-		} else if !f.followsItsOwnUnknownSnapshot(s) {
+		} else if !g.followsItsOwnUnknownSnapshot(s) {
 			return nil, nil
 		}
-		at, err := f.unreportedDrift(s.incident.Sides[1-s.Side], found.Shown())
+		at, err := g.unreportedDrift(s.incident.Sides[1-s.Side], found.Shown())
 		if at.Pos == 0 || err != nil {
 			return nil, err
 		}
@@ -100,25 +100,25 @@ func (f *findings) driftedAlone(found *finding) (*refusal, error) {
 }
 
 // followsItsOwnUnknownSnapshot reports whether a drift shows past a snapshot with no source, and the other side doesn't descend from that.
-func (f *findings) followsItsOwnUnknownSnapshot(s sighting) bool {
-	start := unknownStart(f.extent.At(s.Shown()))
+func (g *gate) followsItsOwnUnknownSnapshot(s sighting) bool {
+	start := unknownStart(g.extent.At(s.Shown()))
 	if start == nil || !start.Restored() || start.Source != nil {
 		return false
 	}
-	return !f.leadsTo(start.Begins, s.incident.Sides[1-s.Side])
+	return !g.leadsTo(start.Begins, s.incident.Sides[1-s.Side])
 }
 
 // unreportedDrift returns the first record of a side's lineage that shows a drift which is no finding, on a key that a hash may hide. It is zero if none does.
-func (f *findings) unreportedDrift(side, hash history.Place) (history.Place, error) {
-	life := f.extent.At(side)
+func (g *gate) unreportedDrift(side, hash history.Place) (history.Place, error) {
+	life := g.extent.At(side)
 	if life == nil {
 		return history.Place{}, nil
 	}
 	for life.Heir() != nil {
 		life = life.Heir()
 	}
-	state := f.extent.Beginning(side)
-	for e, err := range f.extent.Between(history.Place{}, life.Place(life.Stop)) {
+	state := g.extent.Beginning(side)
+	for e, err := range g.extent.Between(history.Place{}, life.Place(life.Stop)) {
 		if err != nil {
 			return history.Place{}, err
 		}
@@ -126,11 +126,11 @@ func (f *findings) unreportedDrift(side, hash history.Place) (history.Place, err
 		state.Take(e, func(key string, _, _ uint64) { drifted = append(drifted, key) })
 		at := history.Place{Replica: e.Log.Replica, Pos: e.Pos}
 		reports := func(found *finding) bool { return found.Kind == judge.Drift && found.Shown() == at }
-		if len(drifted) == 0 || slices.ContainsFunc(f.all, reports) {
+		if len(drifted) == 0 || slices.ContainsFunc(g.all, reports) {
 			continue
 		}
 		for _, key := range drifted {
-			if left, err := f.extent.Left(key, hash); !left.Known || err != nil {
+			if left, err := g.extent.Left(key, hash); !left.Known || err != nil {
 				return at, err
 			}
 		}
@@ -139,15 +139,15 @@ func (f *findings) unreportedDrift(side, hash history.Place) (history.Place, err
 }
 
 // signOfALateStart says what shows that a log with no opening restore had a state before it, or nothing.
-func (f *findings) signOfALateStart(e *end) (string, error) {
-	if occupied, err := f.findsAValue(e.life.Root(), e.pos); occupied || err != nil {
+func (g *gate) signOfALateStart(e *end) (string, error) {
+	if occupied, err := g.findsAValue(e.life.Root(), e.pos); occupied || err != nil {
 		return "finds a value that its log didn't write", err
 	}
-	cut, err := f.cutOf(e)
+	cut, err := g.cutOf(e)
 	if err != nil {
 		return "", err
 	}
-	unheld, err := f.extent.Unheld(cut)
+	unheld, err := g.extent.Unheld(cut)
 	if unheld.Seq == 0 || err != nil {
 		return "", err
 	}

@@ -15,7 +15,7 @@ import (
 
 // noSourceSkippedIt is the premise of a bad load with no `from`. A replica that skips an event and then moves leaves no sign
 // of that in its old log, so its faithful snapshot seems to be a spoiled one of another's.
-func (f *findings) noSourceSkippedIt(found *finding) (*refusal, error) {
+func (g *gate) noSourceSkippedIt(found *finding) (*refusal, error) {
 	if found.load == nil {
 		return nil, nil
 	}
@@ -29,13 +29,13 @@ func (f *findings) noSourceSkippedIt(found *finding) (*refusal, error) {
 }
 
 // noClaimedEventCameIdly is snapshotsHadTheirCuts for a late parent that changes nothing when it comes, since a later event has done its work.
-func (f *findings) noClaimedEventCameIdly(found *finding) (*refusal, error) {
-	for _, state := range f.equalByCuts(found) {
-		e, err := f.idleArrival(state, found.Keys)
+func (g *gate) noClaimedEventCameIdly(found *finding) (*refusal, error) {
+	for _, state := range g.equalByCuts(found) {
+		e, err := g.idleArrival(state, found.Keys)
 		if err != nil {
 			return nil, err
 		} else if e != nil {
-			return claimedTooSoon(f.origins.ID(e.Dot), history.Place{Replica: e.Log.Replica, Pos: e.Pos}), nil
+			return claimedTooSoon(g.origins.ID(e.Dot), history.Place{Replica: e.Log.Replica, Pos: e.Pos}), nil
 		}
 	}
 	return nil, nil
@@ -43,11 +43,11 @@ func (f *findings) noClaimedEventCameIdly(found *finding) (*refusal, error) {
 
 // noClaimHidItsArrival is the premise of a skip that a snapshot with no known source has ended: its cut didn't claim too much.
 // If the replica goes on to apply the event, that may have been only late.
-func (f *findings) noClaimHidItsArrival(found *finding) (*refusal, error) {
+func (g *gate) noClaimHidItsArrival(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip {
 		return nil, nil
 	}
-	for _, life := range f.extent.Of(found.Shown().Replica) {
+	for _, life := range g.extent.Of(found.Shown().Replica) {
 		claimer := lastUnsourced(life)
 		endedTheSkip := claimer.Log == life.Log && claimer.Base > found.Shown().Pos && claimer.Restored()
 		if !life.Needed || !endedTheSkip {
@@ -58,7 +58,7 @@ func (f *findings) noClaimHidItsArrival(found *finding) (*refusal, error) {
 			return nil, err
 		}
 		for _, e := range records {
-			if e.Dot == f.origins.Dot(found.ID) && e.Pos <= life.Stop {
+			if e.Dot == g.origins.Dot(found.ID) && e.Pos <= life.Stop {
 				return claimedTooSoon(found.ID, life.Place(e.Pos)), nil
 			}
 		}
@@ -67,8 +67,8 @@ func (f *findings) noClaimHidItsArrival(found *finding) (*refusal, error) {
 }
 
 // equalByCuts returns a drift's two states if only their cuts say that they should be equal, or else none.
-func (f *findings) equalByCuts(found *finding) []history.Place {
-	if guessed := f.guessBehind(found); guessed != nil {
+func (g *gate) equalByCuts(found *finding) []history.Place {
+	if guessed := g.guessBehind(found); guessed != nil {
 		return []history.Place{guessed.Begins, guessed.From}
 	} else if found.Kind == judge.UnequalStart {
 		return found.At[:]
@@ -81,8 +81,8 @@ func claimedTooSoon(id history.ID, applied history.Place) *refusal {
 }
 
 // idleArrival returns a record that goes on from a state, and may be the first application of an event which only a restore says it had, or nil.
-func (f *findings) idleArrival(state history.Place, keys []string) (*timeline.Entry, error) {
-	life := f.extent.At(state)
+func (g *gate) idleArrival(state history.Place, keys []string) (*timeline.Entry, error) {
+	life := g.extent.At(state)
 	claimer := lastUnsourced(life)
 	if claimer == nil || !claimer.Restored() {
 		return nil, nil
@@ -92,7 +92,7 @@ func (f *findings) idleArrival(state history.Place, keys []string) (*timeline.En
 		return nil, err
 	}
 	for _, start := range startsOnward(life, state.Pos) {
-		records, err := f.extent.At(start).Redeliveries(start.Pos)
+		records, err := g.extent.At(start).Redeliveries(start.Pos)
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (f *findings) idleArrival(state history.Place, keys []string) (*timeline.En
 			if e.Changed() || !claimed.Cut.Has(e.Dot) {
 				continue
 			}
-			if overtaken, err := f.overtakenSince(state, e, keys); overtaken || err != nil {
+			if overtaken, err := g.overtakenSince(state, e, keys); overtaken || err != nil {
 				return e, err
 			}
 		}
@@ -129,16 +129,16 @@ func lastUnsourced(life *lineage.Life) *lineage.Life {
 
 // overtakenSince reports whether an event that changed nothing might have changed one of some keys in an earlier state.
 // The reducer must do nothing there either, and the key must have been used in between. No keys stand for any.
-func (f *findings) overtakenSince(state history.Place, e *timeline.Entry, keys []string) (bool, error) {
+func (g *gate) overtakenSince(state history.Place, e *timeline.Entry, keys []string) (bool, error) {
 	for _, c := range e.Changes {
 		if len(keys) > 0 && !slices.Contains(keys, c.Key) {
 			continue
 		}
-		left, err := f.extent.Left(c.Key, history.Place{Replica: e.Log.Replica, Pos: e.Pos - 1})
+		left, err := g.extent.Left(c.Key, history.Place{Replica: e.Log.Replica, Pos: e.Pos - 1})
 		if err != nil {
 			return false, err
-		} else if f.leadsTo(state, left.At) {
-			replayed, err := f.replayer.Verify(e)
+		} else if g.leadsTo(state, left.At) {
+			replayed, err := g.replayer.Verify(e)
 			return replayed != replay.Wrong, err
 		}
 	}
@@ -147,17 +147,17 @@ func (f *findings) overtakenSince(state history.Place, e *timeline.Entry, keys [
 
 // noRestartClaimedItsHoles is the premise of a drift between two states that only their cuts say should be equal.
 // A restore whose cut only fills its own log's holes may be a restart that still lacks those events.
-func (f *findings) noRestartClaimedItsHoles(found *finding) (*refusal, error) {
-	for _, state := range f.equalByCuts(found) {
+func (g *gate) noRestartClaimedItsHoles(found *finding) (*refusal, error) {
+	for _, state := range g.equalByCuts(found) {
 		before := history.Place{Replica: state.Replica, Pos: state.Pos - 1}
-		if !f.extent.isRestore(state) || before.Pos == 0 || f.extent.At(before) == nil {
+		if !g.extent.isRestore(state) || before.Pos == 0 || g.extent.At(before) == nil {
 			continue
 		}
-		had, err := f.extent.At(before).Last()
+		had, err := g.extent.At(before).Last()
 		if err != nil {
 			return nil, err
 		}
-		claimed, err := f.extent.At(state).First()
+		claimed, err := g.extent.At(state).First()
 		if err != nil {
 			return nil, err
 		}

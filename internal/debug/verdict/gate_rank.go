@@ -14,14 +14,14 @@ import (
 // This file has the gate's doubts about splits that the judge passes over, since an unknown start would explain them.
 
 // doubtRank returns the refusal to call a split the earliest, if such a split may be among its ancestors.
-func (f *findings) doubtRank(first *finding) (*refusal, error) {
+func (g *gate) doubtRank(first *finding) (*refusal, error) {
 	for _, doubt := range []premise{
-		(*findings).doubtIgnoredAncestors,
-		(*findings).doubtLackedAncestors,
-		(*findings).doubtMaskedRepeats,
-		(*findings).doubtUnsourcedLoads,
+		(*gate).doubtIgnoredAncestors,
+		(*gate).doubtLackedAncestors,
+		(*gate).doubtMaskedRepeats,
+		(*gate).doubtUnsourcedLoads,
 	} {
-		if r, err := doubt(f, first); r != nil || err != nil {
+		if r, err := doubt(g, first); r != nil || err != nil {
 			return r, err
 		}
 	}
@@ -30,21 +30,21 @@ func (f *findings) doubtRank(first *finding) (*refusal, error) {
 
 // doubtUnsourcedLoads refuses if a snapshot in mid-log has no source, differs from another lineage, and precedes the split.
 // Its replica may have changed it as it loaded it, which is an earlier drift.
-func (f *findings) doubtUnsourcedLoads(first *finding) (*refusal, error) {
-	if !f.extent.Intact() || !f.Since.IsZero() {
+func (g *gate) doubtUnsourcedLoads(first *finding) (*refusal, error) {
+	if !g.extent.Intact() || !g.Since.IsZero() {
 		return nil, nil
 	}
-	for _, found := range f.all {
+	for _, found := range g.all {
 		for _, at := range found.At {
-			loadsInMidLog := at.Pos > 1 && f.extent.isRestore(at) && f.extent.At(at).Restored()
+			loadsInMidLog := at.Pos > 1 && g.extent.isRestore(at) && g.extent.At(at).Restored()
 			if found.Kind != judge.Earlier || !loadsInMidLog {
 				continue
 			}
-			before, err := f.ancestry(first)
+			before, err := g.ranking.ancestry(first)
 			if err != nil {
 				return nil, err
 			}
-			loaded, err := f.extent.cutAt(at.Replica, at.Pos)
+			loaded, err := g.extent.cutAt(at.Replica, at.Pos)
 			if err != nil {
 				return nil, err
 			}
@@ -57,22 +57,22 @@ func (f *findings) doubtUnsourcedLoads(first *finding) (*refusal, error) {
 	return nil, nil
 }
 
-func (f *findings) doubtIgnoredAncestors(first *finding) (*refusal, error) {
-	ancestry := sync.OnceValues(func() (*history.Cut, error) { return f.ancestry(first) })
-	return f.doubtIgnored(func(ignored pass.IgnoredEvent) (bool, error) {
+func (g *gate) doubtIgnoredAncestors(first *finding) (*refusal, error) {
+	ancestry := sync.OnceValues(func() (*history.Cut, error) { return g.ranking.ancestry(first) })
+	return g.doubtIgnored(func(ignored pass.IgnoredEvent) (bool, error) {
 		before, err := ancestry()
-		return err == nil && before.Has(f.origins.Dot(ignored.ID)), err
+		return err == nil && before.Has(g.origins.Dot(ignored.ID)), err
 	})
 }
 
 // doubtIgnored returns the refusal for the first event in the range that a late log ignored, and that matters to the answer.
 // That was right if the replica had the event before its log began, and is otherwise a split.
-func (f *findings) doubtIgnored(matters func(pass.IgnoredEvent) (bool, error)) (*refusal, error) {
-	for _, ignored := range f.ignored {
-		if !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Through(e.pos, ignored.At) }) {
+func (g *gate) doubtIgnored(matters func(pass.IgnoredEvent) (bool, error)) (*refusal, error) {
+	for _, ignored := range g.ignored {
+		if !slices.ContainsFunc(g.extent.ends, func(e *end) bool { return e.life.Through(e.pos, ignored.At) }) {
 			continue
 		}
-		if older, err := f.beforeRange(ignored.At); err != nil {
+		if older, err := g.beforeRange(ignored.At); err != nil {
 			return nil, err
 		} else if older {
 			continue
@@ -88,12 +88,12 @@ func (f *findings) doubtIgnored(matters func(pass.IgnoredEvent) (bool, error)) (
 }
 
 // lacksItsEffect reports whether another record of an ignored event leaves other values than the ignoring record found.
-func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
-	own, err := f.retained(ignored.At)
+func (g *gate) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
+	own, err := g.retained(ignored.At)
 	if own == nil {
 		return false, err
 	}
-	for other, err := range f.recordsOf(own.Dot, own.Pos) {
+	for other, err := range g.recordsOf(own.Dot, own.Pos) {
 		if err != nil {
 			return false, err
 		}
@@ -107,21 +107,21 @@ func (f *findings) lacksItsEffect(ignored pass.IgnoredEvent) (bool, error) {
 
 // doubtLackedAncestors refuses if a log is taken to have begun late only for a value that it finds, and another began empty.
 // With a drift that left the value, the ancestors that it lacks were skipped.
-func (f *findings) doubtLackedAncestors(first *finding) (*refusal, error) {
-	if !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return !e.life.Root().Blind() }) {
+func (g *gate) doubtLackedAncestors(first *finding) (*refusal, error) {
+	if !slices.ContainsFunc(g.extent.ends, func(e *end) bool { return !e.life.Root().Blind() }) {
 		return nil, nil
 	}
-	for _, e := range f.extent.ends {
+	for _, e := range g.extent.ends {
 		root := e.life.Root()
 		if !root.Attached || root.Start != timeline.Born {
 			continue
 		}
-		if older, err := f.beforeRange(root.Place(root.FirstRecord())); err != nil {
+		if older, err := g.beforeRange(root.Place(root.FirstRecord())); err != nil {
 			return nil, err
 		} else if older {
 			continue
 		}
-		if r, err := f.searchStart(e.place()).doubtLacked(first); r != nil || err != nil {
+		if r, err := g.searchStart(e.place()).doubtLacked(first); r != nil || err != nil {
 			return r, err
 		}
 	}
@@ -130,7 +130,7 @@ func (f *findings) doubtLackedAncestors(first *finding) (*refusal, error) {
 
 // doubtLacked is doubtLackedAncestors for one log. It has no doubt if that first finds each of their keys as another log does.
 func (s *startSearch) doubtLacked(first *finding) (*refusal, error) {
-	before, err := s.ancestry(first)
+	before, err := s.ranking.ancestry(first)
 	if err != nil {
 		return nil, err
 	}
@@ -155,11 +155,11 @@ func (s *startSearch) doubtLacked(first *finding) (*refusal, error) {
 }
 
 // foundAlike reports whether another log's record of an event finds the same value in a key. The pass has compared a check's.
-func (f *findings) foundAlike(own *timeline.Entry, key string) (bool, error) {
+func (g *gate) foundAlike(own *timeline.Entry, key string) (bool, error) {
 	if own.Kind != history.Event {
 		return true, nil
 	}
-	for other, err := range f.recordsOf(own.Dot, own.Pos) {
+	for other, err := range g.recordsOf(own.Dot, own.Pos) {
 		if err != nil || other.Log != own.Log && hashFound(other, key) == hashFound(own, key) {
 			return err == nil, err
 		}
@@ -169,58 +169,58 @@ func (f *findings) foundAlike(own *timeline.Entry, key string) (bool, error) {
 
 // doubtMaskedRepeats returns the refusal to call a split the earliest, if one of its ancestors was applied again in the range.
 // The judge passes over such a repeat if its keys already differed where the records begin.
-func (f *findings) doubtMaskedRepeats(first *finding) (*refusal, error) {
-	masked := f.maskedRepeats()
+func (g *gate) doubtMaskedRepeats(first *finding) (*refusal, error) {
+	masked := g.maskedRepeats()
 	if len(masked) == 0 {
 		return nil, nil
 	}
-	before, err := f.ancestry(first)
+	before, err := g.ranking.ancestry(first)
 	if err != nil {
 		return nil, err
 	}
 	places := map[history.ID][]history.Place{}
-	for _, repeat := range f.repeats {
+	for _, repeat := range g.repeats {
 		places[repeat.ID] = append(places[repeat.ID], repeat.Shown())
 	}
 	for _, repeat := range masked {
-		dot, at := f.origins.Dot(repeat.ID), repeat.Shown()
+		dot, at := g.origins.Dot(repeat.ID), repeat.Shown()
 		if !before.Has(dot) || repeat.ID == first.ID {
 			continue
 		}
-		if older, err := f.beforeRange(at); err != nil {
+		if older, err := g.beforeRange(at); err != nil {
 			return nil, err
 		} else if older {
 			continue
 		}
-		if sound, err := f.withoutRepeat(dot, places[repeat.ID]); err != nil {
+		if sound, err := g.withoutRepeat(dot, places[repeat.ID]); err != nil {
 			return nil, err
 		} else if sound == nil {
 			continue
 		}
 		r := earlier("replica %q applied event %s again at position %d, which may be an earlier split, on a key that isn't known to be equal where the range begins", at.Replica, repeat.ID, at.Pos)
-		_ = f.blameRetention(r) // it returns r
+		_ = g.blameRetention(r) // it returns r
 		return r, nil
 	}
 	return nil, nil
 }
 
 // maskedRepeats lists the compared lineages' repeats that are no finding, and changed a key whose difference may be older than the records.
-func (f *findings) maskedRepeats() (masked []*judge.Split) {
-	if len(f.repeats) == 0 || !slices.ContainsFunc(f.incidents, olderThanRecords) {
+func (g *gate) maskedRepeats() (masked []*judge.Split) {
+	if len(g.repeats) == 0 || !slices.ContainsFunc(g.incidents, olderThanRecords) {
 		return nil
 	}
 	judged := map[history.Place]bool{}
-	for _, found := range f.all {
+	for _, found := range g.all {
 		if found.Kind == judge.Duplicate {
 			judged[found.Shown()] = true
 		}
 	}
-	differed := func(key string) bool { return slices.ContainsFunc(f.damagers(key), olderThanRecords) }
-	for _, repeat := range f.repeats {
-		if judged[repeat.Shown()] || f.extent.expired(repeat.Shown()) {
+	differed := func(key string) bool { return slices.ContainsFunc(g.damagers(key), olderThanRecords) }
+	for _, repeat := range g.repeats {
+		if judged[repeat.Shown()] || g.extent.expired(repeat.Shown()) {
 			continue
 		}
-		compared := slices.ContainsFunc(f.extent.ends, func(e *end) bool { return e.life.Through(e.pos, repeat.Shown()) })
+		compared := slices.ContainsFunc(g.extent.ends, func(e *end) bool { return e.life.Through(e.pos, repeat.Shown()) })
 		if compared && slices.ContainsFunc(repeat.Keys, differed) {
 			masked = append(masked, repeat)
 		}
@@ -230,23 +230,23 @@ func (f *findings) maskedRepeats() (masked []*judge.Split) {
 
 // doubtUnreachedRepeats returns the refusal to agree over a repeat that changed the state, of an event from before its lineage's records.
 // The judge can hold it only against a lineage that has come as far.
-func (f *findings) doubtUnreachedRepeats() (*refusal, error) {
-	for _, repeat := range f.repeats {
+func (g *gate) doubtUnreachedRepeats() (*refusal, error) {
+	for _, repeat := range g.repeats {
 		at := repeat.Shown()
-		i := slices.IndexFunc(f.inUse, func(e *end) bool { return e.life.Through(e.pos, at) })
-		if i < 0 || !f.inUse[i].life.Root().Restored() {
+		i := slices.IndexFunc(g.inUse, func(e *end) bool { return e.life.Through(e.pos, at) })
+		if i < 0 || !g.inUse[i].life.Root().Restored() {
 			continue
 		}
-		first, err := f.inUse[i].life.Root().First()
+		first, err := g.inUse[i].life.Root().First()
 		if err != nil {
 			return nil, err
-		} else if !first.Cut.Has(f.origins.Dot(repeat.ID)) {
+		} else if !first.Cut.Has(g.origins.Dot(repeat.ID)) {
 			continue
 		}
-		reached, err := f.extent.cutAt(at.Replica, at.Pos)
+		reached, err := g.extent.cutAt(at.Replica, at.Pos)
 		if err != nil {
 			return nil, err
-		} else if f.awaitsAVoteAt(f.inUse[i].life, reached) {
+		} else if g.blame.awaitsAVoteAt(g.inUse[i].life, reached) {
 			return earlier("replica %q applied event %s at position %d, though its opening restore claims that: ask again once the others have caught up", at.Replica, repeat.ID, at.Pos), nil
 		}
 	}

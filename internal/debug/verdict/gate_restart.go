@@ -14,8 +14,8 @@ import (
 
 // noWitnessRestartedWithIt is the premise of a drift: some other side was without it.
 // One that goes on to restore the drifted state, at its own cut and with no `from`, may have held that state already.
-func (f *findings) noWitnessRestartedWithIt(found *finding) (*refusal, error) {
-	life := f.extent.At(found.Shown())
+func (g *gate) noWitnessRestartedWithIt(found *finding) (*refusal, error) {
+	life := g.extent.At(found.Shown())
 	if found.Kind != judge.Drift || found.load != nil || life == nil {
 		return nil, nil
 	}
@@ -24,13 +24,13 @@ func (f *findings) noWitnessRestartedWithIt(found *finding) (*refusal, error) {
 		if s.Aside {
 			continue
 		}
-		restart, err := f.seemingRestart(s.incident.Sides[1-s.Side])
-		if restart == nil || !f.leadsTo(s.Shown(), restart.Begins) {
+		restart, err := g.seemingRestart(s.incident.Sides[1-s.Side])
+		if restart == nil || !g.leadsTo(s.Shown(), restart.Begins) {
 			return nil, err
 		}
 		if !life.Root().Restored() { // past an unknown snapshot, a key's first event may find the drift and show nothing
 			last := history.Place{Replica: restart.Begins.Replica, Pos: restart.Base - 1}
-			if used, err := f.usedKeyPastDrift(last, found); used || err != nil {
+			if used, err := g.usedKeyPastDrift(last, found); used || err != nil {
 				return nil, err
 			}
 		}
@@ -46,13 +46,13 @@ func (f *findings) noWitnessRestartedWithIt(found *finding) (*refusal, error) {
 
 // usedKeyPastDrift reports whether the lineage of a place applied an event to a drift's key, which the drifted side didn't have before it showed.
 // That record gives a value from after the drift. A check proves less, since a like drift may follow it before the key's next event.
-func (f *findings) usedKeyPastDrift(at history.Place, found *finding) (bool, error) {
-	had, err := f.extent.cutAt(found.Shown().Replica, found.Shown().Pos-1)
+func (g *gate) usedKeyPastDrift(at history.Place, found *finding) (bool, error) {
+	had, err := g.extent.cutAt(found.Shown().Replica, found.Shown().Pos-1)
 	if err != nil {
 		return false, err
 	}
 	for _, key := range found.Keys {
-		last, err := f.lastEventOn(key, at)
+		last, err := g.lastEventOn(key, at)
 		if err != nil {
 			return false, err
 		} else if last != nil && !had.Has(last.Dot) {
@@ -63,20 +63,20 @@ func (f *findings) usedKeyPastDrift(at history.Place, found *finding) (bool, err
 }
 
 // lastEventOn returns the last retained event that gives a key in the lineage of a place, or nil.
-func (f *findings) lastEventOn(key string, at history.Place) (*timeline.Entry, error) {
-	value, err := f.extent.Left(key, at)
+func (g *gate) lastEventOn(key string, at history.Place) (*timeline.Entry, error) {
+	value, err := g.extent.Left(key, at)
 	for err == nil && value.At.Pos > 0 {
-		if record, err := f.retained(value.At); record == nil || record.Kind == history.Event {
+		if record, err := g.retained(value.At); record == nil || record.Kind == history.Event {
 			return record, err
 		}
-		value, err = f.extent.Recall(key, value.At)
+		value, err = g.extent.Recall(key, value.At)
 	}
 	return nil, err
 }
 
 // seemingRestart returns the life that replaces a place's, if its restore has no `from` and just the events that the log had. Otherwise it is nil.
-func (f *findings) seemingRestart(at history.Place) (*lineage.Life, error) {
-	life := f.extent.At(at)
+func (g *gate) seemingRestart(at history.Place) (*lineage.Life, error) {
+	life := g.extent.At(at)
 	if life == nil {
 		return nil, nil
 	}

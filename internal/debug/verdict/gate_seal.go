@@ -11,27 +11,27 @@ import (
 // there, that is a missing range (see pastSeal). This file has the gate's premise for a log that went on from a snapshot.
 
 // outlastedTheSeal is the premise of a skip that its hole had lasted before a seal, or is still there after it.
-func (f *findings) outlastedTheSeal(found *finding) (*refusal, error) {
-	if len(f.States) > 0 { // later records can't refuse a page
+func (g *gate) outlastedTheSeal(found *finding) (*refusal, error) {
+	if len(g.States) > 0 { // later records can't refuse a page
 		return nil, nil
 	}
-	if !slices.ContainsFunc(f.extent.logs, func(l *log) bool { return len(l.Seals) > 0 }) {
+	if !slices.ContainsFunc(g.extent.logs, func(l *log) bool { return len(l.Seals) > 0 }) {
 		return nil, nil
 	}
-	return f.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
-		if young, err := f.sealedYoung(e.life, l); !young || err != nil {
+	return g.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
+		if young, err := g.sealedYoung(e.life, l); !young || err != nil {
 			return nil, err
 		}
-		if kept, err := f.keptPastTheSeal(e.life, found); kept || err != nil {
+		if kept, err := g.keptPastTheSeal(e.life, found); kept || err != nil {
 			return nil, err
 		}
 		return undecided("replica %q was sealed after position %d, while event %s may have been on its way: only its lost records could settle it, and a later --since asks about the rest",
-			e.life.Begins.Replica, e.life.End, f.origins.ID(l.dot)), nil
+			e.life.Begins.Replica, e.life.End, g.origins.ID(l.dot)), nil
 	})
 }
 
 // sealedYoung reports whether a life ends at a seal, before its own records or a sweeper had seen a hole last.
-func (f *findings) sealedYoung(life *lineage.Life, l lack) (bool, error) {
+func (g *gate) sealedYoung(life *lineage.Life, l lack) (bool, error) {
 	if !slices.Contains(life.Log.Seals, life.End) {
 		return false, nil
 	}
@@ -39,10 +39,10 @@ func (f *findings) sealedYoung(life *lineage.Life, l lack) (bool, error) {
 	vouches := func(h hole) bool {
 		return h.Lasted && h.At.Replica == l.shown.Replica && h.At.Pos >= l.shown.Pos && life.Through(life.End, h.At)
 	}
-	if slices.ContainsFunc(readListed(f.book.Listing).Holes, vouches) {
+	if slices.ContainsFunc(readListed(g.book.Listing).Holes, vouches) {
 		return false, nil
 	}
-	shown, err := f.retained(l.shown)
+	shown, err := g.retained(l.shown)
 	if shown == nil {
 		return false, err
 	}
@@ -62,17 +62,17 @@ func (x *extent) sealedBetween(at history.Place, later history.Pos) bool {
 }
 
 // keptPastTheSeal reports whether a skip lasts, and the snapshot after the seal has one of its keys just as the sealed life left it.
-func (f *findings) keptPastTheSeal(sealed *lineage.Life, skip *finding) (bool, error) {
+func (g *gate) keptPastTheSeal(sealed *lineage.Life, skip *finding) (bool, error) {
 	next := sealed.Next()
-	if next == nil || f.healed(skip) {
+	if next == nil || g.damage.healed(skip) {
 		return false, nil
 	}
-	uses, err := f.firstUses(next, skip.Keys)
+	uses, err := g.firstUses(next, skip.Keys)
 	if err != nil {
 		return false, err
 	}
 	for key, first := range uses {
-		left, err := f.extent.Left(key, sealed.Place(sealed.End))
+		left, err := g.extent.Left(key, sealed.Place(sealed.End))
 		if err != nil {
 			return false, err
 		} else if left.Known && hashFound(first, key) == left.Hash {

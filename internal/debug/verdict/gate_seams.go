@@ -16,13 +16,13 @@ import (
 // So a value that differs across such a seam is no drift. It tears the seam, which then counts as a gap.
 
 // refuseAcrossSeam returns the refusal that stands for a finding which rests on such a guess, or nil.
-func (f *findings) refuseAcrossSeam(found *finding) error {
-	at, err := f.seamUnder(found)
+func (g *gate) refuseAcrossSeam(found *finding) error {
+	at, err := g.seamUnder(found)
 	if err != nil || at.Pos == 0 {
 		return err
 	}
 	return &refusal{
-		unproved: len(f.extent.At(at).Log.Unproved) > 0,
+		unproved: len(g.extent.At(at).Log.Unproved) > 0,
 		reason:   source.Gap, missing: []source.Missing{{Range: source.Range{Replica: at.Replica, From: at.Pos}, Reason: source.Gap}},
 		detail: fmt.Sprintf("replica %q was opened again at position %d, and nothing shows that no record is missing there. If none is, this is a split of the kind %q on keys %q",
 			at.Replica, at.Pos, kinds[found.Kind], found.Keys[:min(len(found.Keys), 3)]),
@@ -30,44 +30,44 @@ func (f *findings) refuseAcrossSeam(found *finding) error {
 }
 
 // seamUnder returns the first record of a run on whose start a finding rests, or the zero Place.
-func (f *findings) seamUnder(found *finding) (history.Place, error) {
+func (g *gate) seamUnder(found *finding) (history.Place, error) {
 	if found.Kind == judge.Misapplied { // its own record shows it
 		return history.Place{}, nil
 	}
 	for i, at := range slices.Concat(found.At[:], found.WithAt[:]) {
-		life := f.extent.At(at)
+		life := g.extent.At(at)
 		if life == nil || clears(found.Split, i%2) {
 			continue
 		}
-		if seam := f.tornSeams()[life]; seam > 0 && (max(at.Pos, 1) >= seam || found.Kind == judge.Skip) {
+		if seam := g.tornSeams()[life]; seam > 0 && (max(at.Pos, 1) >= seam || found.Kind == judge.Skip) {
 			return life.Place(seam), nil
 		} else if found.Kind == judge.Skip {
-			return f.seamUnderSkip(found, life)
+			return g.seamUnderSkip(found, life)
 		}
 	}
 	return history.Place{}, nil
 }
 
 // tornSeams has each life's first seam that a drift spans.
-func (f *findings) tornSeams() map[*lineage.Life]history.Pos {
-	if f.torn != nil {
-		return f.torn
+func (g *gate) tornSeams() map[*lineage.Life]history.Pos {
+	if g.torn != nil {
+		return g.torn
 	}
-	f.torn = map[*lineage.Life]history.Pos{}
-	for _, found := range f.all {
+	g.torn = map[*lineage.Life]history.Pos{}
+	for _, found := range g.all {
 		for _, s := range found.sightings {
 			for side, at := range s.At {
-				life := f.extent.At(at)
+				life := g.extent.At(at)
 				if life == nil || kinds[s.Kind] != Drift || clears(s.Split, side) {
 					continue
 				}
 				if seam := seamTornBy(life, s.Since[side], at.Pos); seam > 0 {
-					f.torn[life] = min(seam, cmp.Or(f.torn[life], seam))
+					g.torn[life] = min(seam, cmp.Or(g.torn[life], seam))
 				}
 			}
 		}
 	}
-	return f.torn
+	return g.torn
 }
 
 // clears reports whether a split blames the other side than the given one.
@@ -91,7 +91,7 @@ func seamTornBy(life *lineage.Life, since, shown history.Pos) history.Pos {
 }
 
 // seamUnderSkip returns the first seam at which a lost run may have applied the event.
-func (f *findings) seamUnderSkip(found *finding, life *lineage.Life) (history.Place, error) {
+func (g *gate) seamUnderSkip(found *finding, life *lineage.Life) (history.Place, error) {
 	for _, key := range found.Keys {
 		joined := life.Base
 		for _, seam := range life.Log.Seams {
@@ -99,7 +99,7 @@ func (f *findings) seamUnderSkip(found *finding, life *lineage.Life) (history.Pl
 				continue
 			}
 			var err error
-			joined, err = f.joinOn(key, life, seam)
+			joined, err = g.joinOn(key, life, seam)
 			if joined == 0 {
 				return life.Place(seam), err
 			}
@@ -110,8 +110,8 @@ func (f *findings) seamUnderSkip(found *finding, life *lineage.Life) (history.Pl
 
 // joinOn returns the first record of a key from a seam on, if that finds what the log had left in it. Otherwise it returns zero.
 // The pass can't be relied on to report such a change, since it looks for drifts only where the replicas' records differ.
-func (f *findings) joinOn(key string, life *lineage.Life, seam history.Pos) (history.Pos, error) {
-	left, err := f.extent.Recall(key, life.Place(seam))
+func (g *gate) joinOn(key string, life *lineage.Life, seam history.Pos) (history.Pos, error) {
+	left, err := g.extent.Recall(key, life.Place(seam))
 	if err != nil {
 		return 0, err
 	}

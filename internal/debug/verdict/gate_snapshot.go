@@ -14,18 +14,18 @@ import (
 
 // sameSnapshot is the premise of a drift between two logs that both open in a running room, at different cuts.
 // Each may have come there by its own uncaptured events, and any fault among those leaves the same records.
-func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
-	guessed := f.guessBehind(found)
-	if guessed == nil || !f.mayPrecedeCapture(guessed) {
+func (g *gate) sameSnapshot(found *finding) (*refusal, error) {
+	guessed := g.guessBehind(found)
+	if guessed == nil || !g.mayPrecedeCapture(guessed) {
 		return nil, nil
 	}
 	root := guessed.Root()
 	// Others outvote it only by way of the guessed source, and one with no restore may have had more events than it shows.
-	outvoted := root.Start != timeline.Born && !f.unconvicted(found)
+	outvoted := root.Start != timeline.Born && !g.blame.unconvicted(found)
 	if guessed.Size == root.Size || outvoted {
 		return nil, nil
 	}
-	if late, err := f.mayOpenLate(root, found.Keys); !late || err != nil {
+	if late, err := g.mayOpenLate(root, found.Keys); !late || err != nil {
 		return nil, err
 	}
 	r := earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: "+
@@ -37,9 +37,9 @@ func (f *findings) sameSnapshot(found *finding) (*refusal, error) {
 
 // mayPrecedeCapture reports whether a life's snapshot may hold what a replica did before its log:
 // it opens its own, or that began late, or some log opens past it.
-func (f *findings) mayPrecedeCapture(life *lineage.Life) bool {
+func (g *gate) mayPrecedeCapture(life *lineage.Life) bool {
 	opensLater := func(other *lineage.Life) bool { return opensPast(other, life) }
-	return life.Base == 1 || f.extent.Of(life.Begins.Replica)[0].Attached || slices.ContainsFunc(f.extent.Lives, opensLater)
+	return life.Base == 1 || g.extent.Of(life.Begins.Replica)[0].Attached || slices.ContainsFunc(g.extent.Lives, opensLater)
 }
 
 // opensPast reports whether a log opens with a snapshot of unknown source, and more events than a life began with.
@@ -50,11 +50,11 @@ func opensPast(opening, life *lineage.Life) bool {
 }
 
 // mayOpenLate reports whether a root's log opens in a running room, or finds a value in some keys that it hasn't written.
-func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) {
+func (g *gate) mayOpenLate(root *lineage.Life, keys []string) (bool, error) {
 	if root.Attached || root.Start != timeline.Born {
-		return root.Attached || root.Restored() && f.mayPrecedeCapture(root), nil
+		return root.Attached || root.Restored() && g.mayPrecedeCapture(root), nil
 	}
-	s := f.searchStart(root.Begins)
+	s := g.searchStart(root.Begins)
 	if check, fits, err := s.firstHash(); err != nil || check != nil && !fits {
 		return true, err
 	}
@@ -64,49 +64,49 @@ func (f *findings) mayOpenLate(root *lineage.Life, keys []string) (bool, error) 
 // noLateLogGaveIt is the premise of a drift that puts a restore with no `from` down to its own replica. A log
 // that began late with no restore doesn't say which events it had, so it may have held just that snapshot.
 // So may one that opens past it, in a room whose capture began late.
-func (f *findings) noLateLogGaveIt(found *finding) (*refusal, error) {
+func (g *gate) noLateLogGaveIt(found *finding) (*refusal, error) {
 	if found.load == nil {
 		return nil, nil
 	}
 	life := found.load.life
-	i := slices.IndexFunc(f.extent.Lives, func(other *lineage.Life) bool {
+	i := slices.IndexFunc(g.extent.Lives, func(other *lineage.Life) bool {
 		mayHaveHeldIt := other.Attached || life.Root().Restored() && opensPast(other, life)
 		return mayHaveHeldIt && other.Log != life.Log && other != life.Root()
 	})
 	if i < 0 {
 		return nil, nil
 	}
-	if named, err := f.namesSource(life); named || err != nil {
+	if named, err := g.namesSource(life); named || err != nil {
 		return nil, err
 	}
 	return earlier("the snapshot at position %d of replica %q may be that of %q, which may have differed before its log began: `from` on that restore settles it",
-		life.Base, life.Begins.Replica, f.extent.Lives[i].Begins.Replica), nil
+		life.Base, life.Begins.Replica, g.extent.Lives[i].Begins.Replica), nil
 }
 
 // doubtLateSnapshots returns the refusal to agree if a restore isn't the state that a late log checked where it was taken.
 // That log doesn't say which events it had, so the two aren't linked, and the pass may never have compared them.
-func (f *findings) doubtLateSnapshots() (*refusal, error) {
-	if !f.capturedLate() {
+func (g *gate) doubtLateSnapshots() (*refusal, error) {
+	if !g.capturedLate() {
 		return nil, nil
 	}
-	for _, life := range f.extent.Lives {
+	for _, life := range g.extent.Lives {
 		if !life.Needed || !life.Restored() || !life.Inferred {
 			continue
 		}
-		if before, err := f.beforeRange(life.Begins); err != nil {
+		if before, err := g.beforeRange(life.Begins); err != nil {
 			return nil, err
 		} else if before {
 			continue
 		}
-		restore, err := f.extent.Entry(life.Begins)
+		restore, err := g.extent.Entry(life.Begins)
 		if err != nil {
 			return nil, err
 		}
 		taken := restore.Extra.From
-		if source := f.extent.At(taken); source == nil || !source.Needed || !source.Attached {
+		if source := g.extent.At(taken); source == nil || !source.Needed || !source.Attached {
 			continue
 		}
-		check, err := f.retained(taken)
+		check, err := g.retained(taken)
 		if err != nil {
 			return nil, err
 		} else if check != nil && check.Kind == history.Check && check.Extra.State != restore.Extra.State {
@@ -119,18 +119,18 @@ func (f *findings) doubtLateSnapshots() (*refusal, error) {
 
 // snapshotsHadTheirCuts is the premise of a drift between two states that only their cuts say should be equal.
 // If either goes on to change by an event that its restore claimed, that event may have been the difference.
-func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
-	states := f.equalByCuts(found)
+func (g *gate) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
+	states := g.equalByCuts(found)
 	if states == nil {
 		return nil, nil
 	}
-	for _, repeat := range f.repeats {
+	for _, repeat := range g.repeats {
 		at := repeat.Shown()
-		follows := f.leadsTo(states[0], at) || f.leadsTo(states[1], at)
+		follows := g.leadsTo(states[0], at) || g.leadsTo(states[1], at)
 		if !follows || len(found.Keys) > 0 && !overlap(found.Keys, repeat.Keys) {
 			continue
 		}
-		original, err := f.original(&finding{Split: repeat})
+		original, err := g.original(&finding{Split: repeat})
 		if err != nil {
 			return nil, err
 		} else if original.Replica != at.Replica {
@@ -141,22 +141,22 @@ func (f *findings) snapshotsHadTheirCuts(found *finding) (*refusal, error) {
 }
 
 // hadItBefore is the premise of a duplicate that the replica's state had the event already.
-func (f *findings) hadItBefore(found *finding) (*refusal, error) {
+func (g *gate) hadItBefore(found *finding) (*refusal, error) {
 	if found.Kind != judge.Duplicate {
 		return nil, nil
 	}
-	original, err := f.original(found)
+	original, err := g.original(found)
 	if err != nil {
 		return nil, err
 	}
-	at, healed := found.Shown(), f.healed(found) // a late parent that commutes leaves no difference
+	at, healed := found.Shown(), g.damage.healed(found) // a late parent that commutes leaves no difference
 	if original.Replica == "" {
 		r := earlier("only a cut says that replica %q had event %s before position %d, so it may be a parent that came late: the record of its first application would settle it", at.Replica, found.ID, at.Pos)
-		_ = f.blameRetention(r) // it returns r
+		_ = g.blameRetention(r) // it returns r
 		return r, nil
 	}
-	for life := f.extent.At(at); life != nil && life != f.extent.At(original); life = life.Source {
-		lacked, err := f.mayHaveLacked(life, f.origins.Dot(found.ID), healed)
+	for life := g.extent.At(at); life != nil && life != g.extent.At(original); life = life.Source {
+		lacked, err := g.mayHaveLacked(life, g.origins.Dot(found.ID), healed)
 		if err != nil {
 			return nil, err
 		} else if lacked {
@@ -167,7 +167,7 @@ func (f *findings) hadItBefore(found *finding) (*refusal, error) {
 }
 
 // mayHaveLacked reports whether a life's snapshot may be from a place that lacked an event which it went on to apply.
-func (f *findings) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless bool) (bool, error) {
+func (g *gate) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless bool) (bool, error) {
 	unnamed, err := life.SourceUnnamed()
 	if !unnamed || err != nil {
 		return false, err
@@ -181,22 +181,22 @@ func (f *findings) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless b
 
 // repeatedAlone is the premise of a duplicate that has healed: the other side didn't repeat the event too, and so was wrong alike.
 // The judge can't tell that if only the other's opening cut has the event.
-func (f *findings) repeatedAlone(found *finding) (*refusal, error) {
-	if found.Kind != judge.Duplicate || !f.healed(found) {
+func (g *gate) repeatedAlone(found *finding) (*refusal, error) {
+	if found.Kind != judge.Duplicate || !g.damage.healed(found) {
 		return nil, nil
 	}
 	var other history.Place
 	for _, s := range found.sightings {
 		other = s.incident.Sides[1-s.Side]
-		life := f.extent.At(other)
+		life := g.extent.At(other)
 		alike := func(repeat *judge.Split) bool {
 			another := repeat.ID == found.ID && repeat.Shown() != found.Shown() // a guessed link may lead through the suspect's own
 			return another && life.Through(life.End, repeat.Shown())
 		}
-		if life == nil || !slices.ContainsFunc(f.repeats, alike) {
+		if life == nil || !slices.ContainsFunc(g.repeats, alike) {
 			return nil, nil
 		}
-		if first, err := f.extent.Of(other.Replica)[0].First(); err != nil || !first.Cut.Has(f.origins.Dot(found.ID)) {
+		if first, err := g.extent.Of(other.Replica)[0].First(); err != nil || !first.Cut.Has(g.origins.Dot(found.ID)) {
 			return nil, err
 		}
 	}
@@ -205,14 +205,14 @@ func (f *findings) repeatedAlone(found *finding) (*refusal, error) {
 
 // copiedTheHole is the premise of a skip that leaves no difference, and whose hole stays only in snapshots whose cuts claim the event.
 // With no `from` such a snapshot may as well be from a replica that had it.
-func (f *findings) copiedTheHole(found *finding) (*refusal, error) {
+func (g *gate) copiedTheHole(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip {
 		return nil, nil
 	}
-	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed }) && !f.healed(found) {
+	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed }) && !g.damage.healed(found) {
 		return nil, nil
 	}
-	return f.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
+	return g.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
 		for life := e.life; life != nil && life.Through(life.Base, l.shown); life = life.Source {
 			unnamed, err := life.SourceUnnamed()
 			if err != nil {
@@ -230,27 +230,27 @@ func (f *findings) copiedTheHole(found *finding) (*refusal, error) {
 }
 
 // noHeirGotIt is the premise of a skip in a log that has ended: its replica didn't go on under another name, and apply the event there.
-func (f *findings) noHeirGotIt(found *finding) (*refusal, error) {
-	return f.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
+func (g *gate) noHeirGotIt(found *finding) (*refusal, error) {
+	return g.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
 		if e.continued { // the judge has followed it
 			return nil, nil
 		}
-		if stays, err := f.staysListed(e.life.Log); stays || err != nil {
+		if stays, err := g.staysListed(e.life.Log); stays || err != nil {
 			return nil, err
 		}
 		heirs, err := e.life.MayGoOnIn()
 		if err != nil {
 			return nil, err
 		}
-		hole := history.NewCut(f.origins)
+		hole := history.NewCut(g.origins)
 		hole.Add(l.dot)
 		for _, heir := range heirs {
-			late, err := f.sequel().Applies(heir, hole)
+			late, err := g.sequel().Applies(heir, hole)
 			if err != nil {
 				return nil, err
 			} else if late.Size() > 0 {
 				return undecided("replica %q may have moved to %q, which applied event %s: `from` on that restore settles it",
-					e.life.Begins.Replica, heir.Begins.Replica, f.origins.ID(l.dot)), nil
+					e.life.Begins.Replica, heir.Begins.Replica, g.origins.ID(l.dot)), nil
 			}
 		}
 		return nil, nil

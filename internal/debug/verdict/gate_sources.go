@@ -11,9 +11,9 @@ import (
 
 // holeAroseInTheLoad is the premise of a skip that only a restore's cut shows: the snapshot wasn't
 // taken past the end of its source's log. The records up to there may show that the source skipped the event.
-func (f *findings) holeAroseInTheLoad(found *finding) (*refusal, error) {
-	life := f.extent.At(found.Shown())
-	if found.Kind != judge.Skip || !f.outranItsSource(life) || life.Begins != found.Shown() {
+func (g *gate) holeAroseInTheLoad(found *finding) (*refusal, error) {
+	life := g.extent.At(found.Shown())
+	if found.Kind != judge.Skip || !g.outranItsSource(life) || life.Begins != found.Shown() {
 		return nil, nil
 	}
 	return awaitSource(life), nil
@@ -21,14 +21,14 @@ func (f *findings) holeAroseInTheLoad(found *finding) (*refusal, error) {
 
 // onlyOwnHashesDiffer is the premise of a drift in unrecorded state: the recorded states were equal where it shows.
 // A restore and its guessed source have different ones, which would part their own hashes anyway.
-func (f *findings) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
+func (g *gate) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
 	if found.Kind != judge.OwnDrift {
 		return nil, nil
 	}
 	for side := range found.At {
-		if restore := f.guessSinceAgreed(found, side); restore.Pos > 0 {
+		if restore := g.guessSinceAgreed(found, side); restore.Pos > 0 {
 			return undecided("the restore at position %d of replica %q differs from %q in its recorded state, which may be all that the own hashes show: `from` on that restore settles it",
-				restore.Pos, restore.Replica, f.extent.At(restore).From.Replica), nil
+				restore.Pos, restore.Replica, g.extent.At(restore).From.Replica), nil
 		}
 	}
 	return nil, nil
@@ -36,12 +36,12 @@ func (f *findings) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
 
 // noLoadPartedOwnHashes is the premise of a lasting drift in unrecorded state: neither side has changed a snapshot since the
 // own hashes were equal. They may show only that, and the other side may have made the same change since it last gave one.
-func (f *findings) noLoadPartedOwnHashes(found *finding) (*refusal, error) {
-	if found.Kind != judge.OwnDrift || f.healed(found) {
+func (g *gate) noLoadPartedOwnHashes(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift || g.damage.healed(found) {
 		return nil, nil
 	}
 	for side, at := range found.At {
-		loader, err := f.changedLoadBetween(found.Agreed[side], at)
+		loader, err := g.changedLoadBetween(found.Agreed[side], at)
 		if err != nil {
 			return nil, err
 		} else if loader != nil {
@@ -54,16 +54,16 @@ func (f *findings) noLoadPartedOwnHashes(found *finding) (*refusal, error) {
 
 // noLateLogGaveTheHole is the premise of a skip that only the cut of a restore with no `from` shows. A log
 // that began late can't be linked to that snapshot, so if it seems to skip the event too, the skip may be its alone.
-func (f *findings) noLateLogGaveTheHole(found *finding) (*refusal, error) {
-	life := f.extent.At(found.Shown())
+func (g *gate) noLateLogGaveTheHole(found *finding) (*refusal, error) {
+	life := g.extent.At(found.Shown())
 	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() {
 		return nil, nil
 	}
-	i := slices.IndexFunc(f.all, func(other *finding) bool {
+	i := slices.IndexFunc(g.all, func(other *finding) bool {
 		if other.Kind != judge.Skip || other.ID != found.ID || other.Shown().Replica == life.Begins.Replica {
 			return false
 		}
-		root := f.unstarted(other.Shown())
+		root := g.unstarted(other.Shown())
 		return root != nil && root.Attached
 	})
 	if i < 0 {
@@ -73,40 +73,40 @@ func (f *findings) noLateLogGaveTheHole(found *finding) (*refusal, error) {
 		return nil, err
 	}
 	return earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: `from` on that restore settles it",
-		life.Base, life.Begins.Replica, f.all[i].Shown().Replica, found.ID), nil
+		life.Base, life.Begins.Replica, g.all[i].Shown().Replica, found.ID), nil
 }
 
 // noLateLogCopiedIt is the premise of a drift with no key: some other replica is without it.
 // One whose log began afterwards, and has given no hash, may have begun as a copy of the drifted state.
-func (f *findings) noLateLogCopiedIt(found *finding) (*refusal, error) {
-	if found.Kind != judge.Drift || len(found.Keys) > 0 || f.extent.expired(found.Shown()) {
+func (g *gate) noLateLogCopiedIt(found *finding) (*refusal, error) {
+	if found.Kind != judge.Drift || len(found.Keys) > 0 || g.extent.expired(found.Shown()) {
 		return nil, nil
 	}
 	var told *refusal
 	for _, s := range found.sightings {
 		other := s.incident.Sides[1-s.Side]
-		if copied, err := f.mayBeginAsACopy(other, found.Shown()); !copied || err != nil {
+		if copied, err := g.mayBeginAsACopy(other, found.Shown()); !copied || err != nil {
 			return nil, err
 		} else if told == nil {
-			told = f.searchStart(other).refuse("another replica may have begun with the state of %q after its drift", found.Shown().Replica)
+			told = g.searchStart(other).refuse("another replica may have begun with the state of %q after its drift", found.Shown().Replica)
 		}
 	}
 	return told, nil
 }
 
 // mayBeginAsACopy reports whether a place's lineage began late, has given no hash, and has no record of an event that a state had.
-func (f *findings) mayBeginAsACopy(at, state history.Place) (bool, error) {
-	root := f.unstarted(at)
-	if root == nil || !root.Attached || root == f.unstarted(state) {
+func (g *gate) mayBeginAsACopy(at, state history.Place) (bool, error) {
+	root := g.unstarted(at)
+	if root == nil || !root.Attached || root == g.unstarted(state) {
 		return false, nil
 	}
 	if whole, err := root.Whole(); whole || err != nil { // each such record has a hash
 		return false, err
 	}
-	if slices.ContainsFunc(f.gauges, func(check history.Place) bool { return f.unstarted(check) == root }) {
+	if slices.ContainsFunc(g.gauges, func(check history.Place) bool { return g.unstarted(check) == root }) {
 		return false, nil
 	}
-	had, err := f.extent.cutAt(state.Replica, state.Pos)
+	had, err := g.extent.cutAt(state.Replica, state.Pos)
 	if err != nil {
 		return false, err
 	}
@@ -116,7 +116,7 @@ func (f *findings) mayBeginAsACopy(at, state history.Place) (bool, error) {
 
 // noUncapturedStateGaveIt is the premise of a drift between a log's snapshot of unknown source and its later one with no `from`.
 // If another replica passed the second's cut before its log began, that may be its sound state, and the first the wrong one.
-func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
+func (g *gate) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 	if found.load == nil || found.load.life.Source == nil {
 		return nil, nil
 	}
@@ -124,14 +124,14 @@ func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 	if root := life.Root(); root.Log != life.Log || !root.Restored() {
 		return nil, nil
 	}
-	if named, err := f.namesSource(life); named || err != nil {
+	if named, err := g.namesSource(life); named || err != nil {
 		return nil, err
 	}
 	loaded, err := life.First()
 	if err != nil {
 		return nil, err
 	}
-	for _, other := range f.extent.Lives {
+	for _, other := range g.extent.Lives {
 		opensLate := other.Base == 1 && other.Restored() && (other.Source == nil || other.Inferred)
 		if !opensLate || other.Log == life.Log || other.Size < life.Size {
 			continue
@@ -149,18 +149,18 @@ func (f *findings) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 
 // sourceHashWasSound is the premise of a drift with no key, at a snapshot of a log that opens blind: its running hash was of a real state.
 // That may keep the trace of a drift which was overwritten at once, and every other log may have begun as a copy from after that.
-func (f *findings) sourceHashWasSound(found *finding) (*refusal, error) {
+func (g *gate) sourceHashWasSound(found *finding) (*refusal, error) {
 	if found.load == nil || len(found.Keys) > 0 {
 		return nil, nil
 	}
 	life := found.load.life
-	if !life.Root().Restored() || !f.hashMayMissADrift(life.From) {
+	if !life.Root().Restored() || !g.hashMayMissADrift(life.From) {
 		return nil, nil
 	}
-	if convicted, err := f.convicts(found); convicted || err != nil {
+	if convicted, err := g.blame.convicts(found); convicted || err != nil {
 		return nil, err
 	}
-	if sound, err := f.sourceWentOnSound(found.load); sound || err != nil {
+	if sound, err := g.blame.sourceWentOnSound(found.load); sound || err != nil {
 		return nil, err
 	}
 	return earlier("the snapshot at position %d of replica %q isn't what the records of %q lead to, but a drift that all share may be why: a check at each snapshot settles it",

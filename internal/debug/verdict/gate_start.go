@@ -15,8 +15,8 @@ import (
 // misapplied, and a difference in a key that no record gives doesn't show at all.
 
 // lackedItAtTheStart is the premise of a skip that the replica hadn't applied the event before its log began.
-func (f *findings) lackedItAtTheStart(found *finding) (*refusal, error) {
-	s := f.searchStart(found.Shown())
+func (g *gate) lackedItAtTheStart(found *finding) (*refusal, error) {
+	s := g.searchStart(found.Shown())
 	if found.Kind != judge.Skip || s == nil {
 		return nil, nil
 	}
@@ -39,18 +39,18 @@ func (s *startSearch) showsTheLack(skip *finding) (bool, error) {
 }
 
 // wronglyIgnored reports whether a record's event changed nothing, though the reducer has it change something.
-func (f *findings) wronglyIgnored(at history.Place) (bool, error) {
-	e, err := f.retained(at)
+func (g *gate) wronglyIgnored(at history.Place) (bool, error) {
+	e, err := g.retained(at)
 	if e == nil || e.Kind != history.Event || e.Changed() {
 		return false, err
 	}
-	replayed, err := f.replayer.Verify(e)
+	replayed, err := g.replayer.Verify(e)
 	return replayed == replay.Wrong, err
 }
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
-func (f *findings) beganEmpty(found *finding) (*refusal, error) {
-	kept, err := f.startDoubts.Get(found.Split, func() (*refusal, error) { return f.doubtEachStart(found) })
+func (g *gate) beganEmpty(found *finding) (*refusal, error) {
+	kept, err := g.startDoubts.Get(found.Split, func() (*refusal, error) { return g.doubtEachStart(found) })
 	if kept == nil {
 		return nil, err
 	}
@@ -58,11 +58,11 @@ func (f *findings) beganEmpty(found *finding) (*refusal, error) {
 	return &doubt, err
 }
 
-func (f *findings) doubtEachStart(found *finding) (*refusal, error) {
-	if equal, err := f.checkedAlike(found); equal || err != nil {
+func (g *gate) doubtEachStart(found *finding) (*refusal, error) {
+	if equal, err := g.checkedAlike(found); equal || err != nil {
 		return nil, err
 	}
-	for _, s := range f.startsUnder(found) {
+	for _, s := range g.startsUnder(found) {
 		if r, err := s.doubtEmpty(found); r != nil || err != nil {
 			return r, err
 		}
@@ -71,13 +71,13 @@ func (f *findings) doubtEachStart(found *finding) (*refusal, error) {
 }
 
 // checkedAlike reports whether two own hashes differ at checks that give one state. No event from before a log then explains them.
-func (f *findings) checkedAlike(found *finding) (bool, error) {
+func (g *gate) checkedAlike(found *finding) (bool, error) {
 	if found.Kind != judge.OwnDrift {
 		return false, nil
 	}
 	var states [2]history.StateHash
 	for side, at := range found.At {
-		e, err := f.retained(at)
+		e, err := g.retained(at)
 		if e == nil || e.Kind != history.Check || e.Whole() {
 			return false, err
 		}
@@ -87,9 +87,9 @@ func (f *findings) checkedAlike(found *finding) (bool, error) {
 }
 
 // startsUnder returns a search for each lineage whose having begun empty is all that a drift is held against.
-func (f *findings) startsUnder(found *finding) (searches []*startSearch) {
+func (g *gate) startsUnder(found *finding) (searches []*startSearch) {
 	for side, at := range found.At {
-		if s := f.searchStart(at); s != nil && driftsFromTheStart(found.Split, side, s.root) {
+		if s := g.searchStart(at); s != nil && driftsFromTheStart(found.Split, side, s.root) {
 			searches = append(searches, s)
 		}
 	}
@@ -116,8 +116,8 @@ func (s *startSearch) doubtEmpty(drift *finding) (*refusal, error) {
 }
 
 // sourceBeganEmpty is the premise of a drift that only a snapshot's hash shows, if that is the first hash of its source's state.
-func (f *findings) sourceBeganEmpty(found *finding) (*refusal, error) {
-	s := f.searchStart(found.Shown())
+func (g *gate) sourceBeganEmpty(found *finding) (*refusal, error) {
+	s := g.searchStart(found.Shown())
 	if s == nil {
 		return nil, nil
 	}
@@ -142,23 +142,23 @@ func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
 
 // noRedelivery is the premise that a split's records are of first deliveries. If the replica had applied an event before its log began,
 // a record that changed nothing was right, and one that did is a duplicate, which says nothing of the order.
-func (f *findings) noRedelivery(found *finding) (*refusal, error) {
+func (g *gate) noRedelivery(found *finding) (*refusal, error) {
 	if !slices.Contains([]judge.Kind{judge.Misapplied, judge.Disputed, judge.Order}, found.Kind) {
 		return nil, nil
 	}
 	for i, at := range slices.Concat(found.At[:], found.WithAt[:]) {
-		side, s := i%2, f.searchStart(at)
+		side, s := i%2, g.searchStart(at)
 		if s == nil || clears(found.Split, side) {
 			continue
 		}
-		e, err := f.retained(at)
+		e, err := g.retained(at)
 		if err != nil {
 			return nil, err
 		} else if e == nil || e.Changed() && found.Kind != judge.Order {
 			continue
 		}
 		if again, err := s.mayBeRedelivery(e, found, found.At[1-side]); again || err != nil {
-			return s.refuseFor(f.origins.ID(e.Dot)), err
+			return s.refuseFor(g.origins.ID(e.Dot)), err
 		}
 	}
 	return nil, nil
@@ -184,7 +184,7 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 			return false, err
 		}
 	}
-	if marked || s.healed(found) && !e.Whole() {
+	if marked || s.damage.healed(found) && !e.Whole() {
 		other = history.Place{}
 	}
 	return s.beganWith(found.Keys, other)
@@ -206,24 +206,24 @@ func (s *startSearch) findsItsOwnMark(e *timeline.Entry) (bool, error) {
 
 // matchedInTruth is the premise of an order split that has healed, in a log that began late. That may have had an
 // event which the other side applies only afterwards, and then the two never differed with the same events.
-func (f *findings) matchedInTruth(found *finding) (*refusal, error) {
-	if found.Kind != judge.Order || !f.healed(found) {
+func (g *gate) matchedInTruth(found *finding) (*refusal, error) {
+	if found.Kind != judge.Order || !g.damage.healed(found) {
 		return nil, nil
 	}
 	for side, at := range found.At {
-		s, other := f.searchStart(at), found.At[1-side]
-		if s == nil || !s.root.Attached || f.extent.At(other) == nil {
+		s, other := g.searchStart(at), found.At[1-side]
+		if s == nil || !s.root.Attached || g.extent.At(other) == nil {
 			continue
 		}
 		uncaptured, err := s.root.LackedFirsts()
 		if err != nil {
 			return nil, err
 		}
-		then, err := f.extent.At(other).Log.ProgressAt(other.Pos)
+		then, err := g.extent.At(other).Log.ProgressAt(other.Pos)
 		if err != nil {
 			return nil, err
 		}
-		last, err := f.extent.At(other).Last()
+		last, err := g.extent.At(other).Last()
 		if err != nil {
 			return nil, err
 		}
@@ -251,19 +251,19 @@ func driftsFromTheStart(s *judge.Split, side int, root *lineage.Life) bool {
 
 // doubtEquality returns the refusal to call the lineages in use equal, if one began in a running room
 // and no hash of its whole state could be compared. It may differ in any key that its records don't give.
-func (f *findings) doubtEquality() (*refusal, error) {
-	for _, e := range f.inUse {
+func (g *gate) doubtEquality() (*refusal, error) {
+	for _, e := range g.inUse {
 		root := e.life.Root()
 		if root.Start != timeline.Born || unwritten(e.place()) {
 			continue
 		}
-		doubt := f.doubtOccupied
+		doubt := g.doubtOccupied
 		if root.Attached {
-			doubt = f.doubtAttached
+			doubt = g.doubtAttached
 		}
 		r, err := doubt(e)
-		if r == nil && err == nil && !root.Attached && f.capturedLate() { // it may have begun late too
-			r, err = f.doubtBehind(e)
+		if r == nil && err == nil && !root.Attached && g.capturedLate() { // it may have begun late too
+			r, err = g.doubtBehind(e)
 		}
 		if r != nil || err != nil {
 			return r, err
@@ -273,20 +273,20 @@ func (f *findings) doubtEquality() (*refusal, error) {
 }
 
 // doubtAttached is doubtEquality for a lineage whose events show that its log began late.
-func (f *findings) doubtAttached(e *end) (*refusal, error) {
-	hashed, err := f.hashedInRange(e)
+func (g *gate) doubtAttached(e *end) (*refusal, error) {
+	hashed, err := g.hashedInRange(e)
 	if err != nil {
 		return nil, err
 	} else if hashed {
-		return f.doubtBehind(e)
+		return g.doubtBehind(e)
 	}
 	return earlier("replica %q has gone on from events that its log doesn't hold, so it may have begun with any state: "+
 		"a check on each replica settles it, once all have the events before those", e.life.Root().Begins.Replica), nil
 }
 
 // doubtOccupied is doubtEquality for a lineage that the pass takes to have begun empty.
-func (f *findings) doubtOccupied(e *end) (*refusal, error) {
-	if e.life.Source != nil || f.lastChecks[e.place()] > 0 {
+func (g *gate) doubtOccupied(e *end) (*refusal, error) {
+	if e.life.Source != nil || g.lastChecks[e.place()] > 0 {
 		return nil, nil
 	}
 	for _, copied := range e.life.Copies { // a snapshot has a hash too
@@ -297,8 +297,8 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 			return nil, err
 		}
 	}
-	s := f.searchStart(e.place())
-	sign, err := f.signOfALateStart(e)
+	s := g.searchStart(e.place())
+	sign, err := g.signOfALateStart(e)
 	if sign == "" || err != nil {
 		return nil, err
 	}
@@ -310,17 +310,17 @@ func (f *findings) doubtOccupied(e *end) (*refusal, error) {
 
 // doubtBehind returns the refusal to call a late lineage behind by an event that follows none of its own.
 // It may have had that before its log began, and then the two weren't compared at the same events.
-func (f *findings) doubtBehind(e *end) (*refusal, error) {
+func (g *gate) doubtBehind(e *end) (*refusal, error) {
 	if e.life.Source != nil { // a restore has given its cut
 		return nil, nil
 	}
-	own, err := f.cutOf(e)
+	own, err := g.cutOf(e)
 	if err != nil {
 		return nil, err
 	}
-	lacked := history.NewCut(f.origins)
-	for _, other := range f.inUse {
-		cut, err := f.cutOf(other)
+	lacked := history.NewCut(g.origins)
+	for _, other := range g.inUse {
+		cut, err := g.cutOf(other)
 		if err != nil {
 			return nil, err
 		}
@@ -329,46 +329,46 @@ func (f *findings) doubtBehind(e *end) (*refusal, error) {
 	if lacked.Size() == 0 {
 		return nil, nil
 	}
-	s := f.searchStart(e.place())
+	s := g.searchStart(e.place())
 	last, err := s.root.Last() // the pass's cut also has what the lineage is taken to have lost
 	if err != nil {
 		return nil, err
 	}
 	s.capture(last.Cut, s.mayBeIgnoredRepeat)
-	for _, first := range slices.SortedFunc(lacked.Firsts(), func(x, y history.Dot) int { return f.origins.ID(x).Compare(f.origins.ID(y)) }) {
+	for _, first := range slices.SortedFunc(lacked.Firsts(), func(x, y history.Dot) int { return g.origins.ID(x).Compare(g.origins.ID(y)) }) {
 		if follows, err := s.followsStart(first); !follows || err != nil {
-			return s.refuseFor(f.origins.ID(first)), err
+			return s.refuseFor(g.origins.ID(first)), err
 		}
 	}
 	return nil, nil
 }
 
 // hashedInRange reports whether a lineage has given its state's hash at events which all those in use have.
-func (f *findings) hashedInRange(e *end) (bool, error) {
-	last, err := f.retained(e.place())
+func (g *gate) hashedInRange(e *end) (bool, error) {
+	last, err := g.retained(e.place())
 	if err != nil {
 		return false, err
 	} else if last != nil && last.Whole() { // each such record has a hash
 		return true, nil
 	}
-	i := slices.IndexFunc(f.gauges, func(check history.Place) bool { return e.life.Through(e.pos, check) })
+	i := slices.IndexFunc(g.gauges, func(check history.Place) bool { return e.life.Through(e.pos, check) })
 	if i < 0 {
 		return false, nil
 	}
 	// That hash may or may not take in a drift, so the pass no longer goes by it.
 	drifted := func(found *finding) bool { return found.Kind == judge.Drift && e.life.Through(e.pos, found.Shown()) }
-	if slices.ContainsFunc(f.all, drifted) && !f.checkedEqual(e) {
+	if slices.ContainsFunc(g.all, drifted) && !g.checkedEqual(e) {
 		return false, nil
 	}
-	checked, err := f.extent.cutAt(f.gauges[i].Replica, f.gauges[i].Pos)
+	checked, err := g.extent.cutAt(g.gauges[i].Replica, g.gauges[i].Pos)
 	if err != nil {
 		return false, err
 	}
-	for _, other := range f.inUse {
+	for _, other := range g.inUse {
 		if unwritten(other.place()) {
 			continue
 		}
-		cut, err := f.cutOf(other)
+		cut, err := g.cutOf(other)
 		if err != nil || !cut.Filled().Contains(checked) {
 			return false, err
 		}

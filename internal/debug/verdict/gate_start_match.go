@@ -155,8 +155,8 @@ type span struct {
 	cutShort     bool         // the life has other records
 }
 
-func (f *findings) spanAround(at history.Place, cut *history.Cut) (*span, error) {
-	life := f.extent.At(at)
+func (g *gate) spanAround(at history.Place, cut *history.Cut) (*span, error) {
+	life := g.extent.At(at)
 	start, err := life.Log.ProgressAt(max(life.Base, at.Pos-min(at.Pos, spanRecords)))
 	if err != nil {
 		return nil, err
@@ -174,7 +174,7 @@ func (f *findings) spanAround(at history.Place, cut *history.Cut) (*span, error)
 	if err != nil {
 		return nil, err
 	}
-	s.AtCut, err = f.replayer.HashAlong(life.Log, start, life.Log.Scan(start.Pos+1, through), last.Cut, cut)
+	s.AtCut, err = g.replayer.HashAlong(life.Log, start, life.Log.Scan(start.Pos+1, through), last.Cut, cut)
 	return s, err
 }
 

@@ -16,7 +16,7 @@ import (
 // stores each long prelude, so that a query reads only the records since.
 
 // prelude returns a log's prelude, as far as the sweeper or this inquiry has read it.
-func (in *inquiry) prelude(l *timeline.Log) *timeline.Prelude {
+func (in *input) prelude(l *timeline.Log) *timeline.Prelude {
 	if l.Prelude == nil {
 		l.Prelude = in.book.Prelude(in.ctx, l.Replica)
 	}
@@ -24,7 +24,7 @@ func (in *inquiry) prelude(l *timeline.Log) *timeline.Prelude {
 }
 
 // settle is Prelude.Settle for a log's. If the stored keys can't be read, it reads the log again.
-func (in *inquiry) settle(l *timeline.Log, wanted func(timeline.Find) bool) error {
+func (in *input) settle(l *timeline.Log, wanted func(timeline.Find) bool) error {
 	stored := in.prelude(l)
 	err := stored.Settle(wanted)
 	if err == nil || in.sweeps && errors.Is(err, marks.ErrOutOfReach) { // a sweeper can wait for them
@@ -38,8 +38,8 @@ func (in *inquiry) settle(l *timeline.Log, wanted func(timeline.Find) bool) erro
 }
 
 // readPrelude reads a root's prelude through a position. Records that are missing past the range only end the search.
-func (f *findings) readPrelude(root *lineage.Life, through history.Pos) error {
-	p := f.prelude(root.Log)
+func (g *gate) readPrelude(root *lineage.Life, through history.Pos) error {
+	p := g.prelude(root.Log)
 	if err := p.Extend(root.Log, min(through, root.Stop)); err != nil {
 		return err
 	}
@@ -50,15 +50,15 @@ func (f *findings) readPrelude(root *lineage.Life, through history.Pos) error {
 }
 
 // unwrittenValues returns the wanted ones of the values that a root finds through a position, before any hash of its state, and hasn't written.
-func (f *findings) unwrittenValues(root *lineage.Life, through history.Pos, wanted func(timeline.Find) bool) ([]timeline.Find, error) {
+func (g *gate) unwrittenValues(root *lineage.Life, through history.Pos, wanted func(timeline.Find) bool) ([]timeline.Find, error) {
 	counts := func(find timeline.Find) bool { return find.Pos <= through && wanted(find) }
-	if err := f.readPrelude(root, through); err != nil {
+	if err := g.readPrelude(root, through); err != nil {
 		return nil, err
 	}
-	if err := f.settle(root.Log, counts); err != nil {
+	if err := g.settle(root.Log, counts); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slices.Clone(f.prelude(root.Log).Finds), func(find timeline.Find) bool { return !counts(find) }), nil
+	return slices.DeleteFunc(slices.Clone(g.prelude(root.Log).Finds), func(find timeline.Find) bool { return !counts(find) }), nil
 }
 
 // firstHash returns the root's first check of keys, or nil, and whether it fits an empty start.
@@ -78,12 +78,12 @@ func (s *startSearch) firstHash() (check *timeline.Entry, fits bool, _ error) {
 
 // findsAValue reports whether a root finds an unwritten value through some position, or opens with a check of some state.
 // It leaves a value to the judge if another log finds none there, since that is a drift or a difference.
-func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
-	finds, err := f.unwrittenValues(root, through, anyFind)
+func (g *gate) findsAValue(root *lineage.Life, through history.Pos) (bool, error) {
+	finds, err := g.unwrittenValues(root, through, anyFind)
 	if err != nil {
 		return false, err
 	}
-	if p := f.prelude(root.Log); p.Ended && p.Through == 1 {
+	if p := g.prelude(root.Log); p.Ended && p.Through == 1 {
 		e, err := root.Log.At(1)
 		return err == nil && !e.Whole() && e.Extra.State != history.StateHash{}, err
 	}
@@ -96,7 +96,7 @@ func (f *findings) findsAValue(root *lineage.Life, through history.Pos) (bool, e
 			if !find.In(c.Key) {
 				continue
 			}
-			if absent, err := f.absentElsewhere(e, c.Key); !absent || err != nil {
+			if absent, err := g.absentElsewhere(e, c.Key); !absent || err != nil {
 				return err == nil, err
 			}
 		}
@@ -153,7 +153,7 @@ func (s *startSearch) preludeValues(keys []string) (values map[string]*timeline.
 }
 
 // firstUses returns the first of a life's records to give each of some keys. It leaves out those that none gives.
-func (f *findings) firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
+func (g *gate) firstUses(life *lineage.Life, keys []string) (map[string]*timeline.Entry, error) {
 	uses, near := map[string]*timeline.Entry{}, min(life.End, life.Base+firstRecords)
 	if err := noteUses(uses, keys, life.Log, life.FirstRecord(), near); err != nil || near == life.End {
 		return uses, err
@@ -163,7 +163,7 @@ func (f *findings) firstUses(life *lineage.Life, keys []string) (map[string]*tim
 		if uses[key] != nil {
 			continue
 		}
-		last, err := f.extent.Left(key, life.Place(life.End)) // the marks may know that of a key that is long unused
+		last, err := g.extent.Left(key, life.Place(life.End)) // the marks may know that of a key that is long unused
 		if err != nil {
 			return nil, err
 		} else if last.At.Replica == life.Log.Replica && last.At.Pos > near {

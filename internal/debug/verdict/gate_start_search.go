@@ -13,7 +13,7 @@ import (
 
 // startSearch looks for what the records prove about the start of a lineage with no opening restore.
 type startSearch struct {
-	*findings
+	*gate
 	root, life *lineage.Life // where the lineage begins, and where it shows a split, or the last restart of that
 
 	captured *history.Cut         // events of the lineage's whose descendants it can't have had before its log began, unless they are repeats
@@ -25,16 +25,16 @@ type startSearch struct {
 }
 
 // searchStart returns a search for the lineage of a place, or nil if a restore says which events that began with.
-func (f *findings) searchStart(at history.Place) *startSearch {
-	root := f.unstarted(at)
+func (g *gate) searchStart(at history.Place) *startSearch {
+	root := g.unstarted(at)
 	if root == nil {
 		return nil
 	}
-	life := f.extent.At(at)
+	life := g.extent.At(at)
 	for life.Restart() != nil {
 		life = life.Restart()
 	}
-	return &startSearch{findings: f, root: root, life: life}
+	return &startSearch{gate: g, root: root, life: life}
 }
 
 func (s *startSearch) refuseFor(id history.ID) *refusal {
@@ -219,7 +219,7 @@ func surelyFromRoot(life *lineage.Life) (bool, error) {
 
 // mayBeErased reports whether a skip that has healed may have been no more than a key's absence: an event that the lineage lacks removes the key.
 func (s *startSearch) mayBeErased(skip *finding, key string) (bool, error) {
-	if !s.healed(skip) {
+	if !s.damage.healed(skip) {
 		return false, nil
 	}
 	for _, other := range s.all {
@@ -300,35 +300,35 @@ func (s *startSearch) driftsExplain(check *timeline.Entry) (bool, error) {
 }
 
 // roomHadAState reports whether some log's records show a state from before them. Then any log with no opening restore may have had one.
-func (f *findings) roomHadAState() (bool, error) {
-	if f.hadAState == nil {
-		f.hadAState = sync.OnceValues(f.anyLogShowsAState)
+func (g *gate) roomHadAState() (bool, error) {
+	if g.hadAState == nil {
+		g.hadAState = sync.OnceValues(g.anyLogShowsAState)
 	}
-	return f.hadAState()
+	return g.hadAState()
 }
 
-func (f *findings) anyLogShowsAState() (bool, error) {
-	for _, life := range f.extent.Lives {
+func (g *gate) anyLogShowsAState() (bool, error) {
+	for _, life := range g.extent.Lives {
 		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
 		}
-		if held, err := f.showsAState(life); held || err != nil {
+		if held, err := g.showsAState(life); held || err != nil {
 			return held, err
 		}
 	}
 	return false, nil
 }
 
-func (f *findings) showsAState(root *lineage.Life) (bool, error) {
+func (g *gate) showsAState(root *lineage.Life) (bool, error) {
 	switch {
 	case root.Attached:
 		return true, nil
 	case root.Start == timeline.Born:
-		return f.findsAValue(root, root.End)
+		return g.findsAValue(root, root.End)
 	case root.Start != timeline.Restored || root.Base > 1 && root.Restored():
 		return false, nil
 	}
-	restore, err := f.extent.Entry(root.Begins)
+	restore, err := g.extent.Entry(root.Begins)
 	return err == nil && (root.Restored() || restore.Extra.State != history.StateHash{}), err
 }
 
@@ -338,12 +338,12 @@ func (s *startSearch) runningHashIs(stated *timeline.Entry, pos history.Pos) (bo
 }
 
 // absentElsewhere reports whether another log's record of an event finds a key absent. One past a page's state doesn't count.
-func (f *findings) absentElsewhere(own *timeline.Entry, key string) (bool, error) {
-	for other, err := range f.recordsOf(own.Dot, own.Pos) {
+func (g *gate) absentElsewhere(own *timeline.Entry, key string) (bool, error) {
+	for other, err := range g.recordsOf(own.Dot, own.Pos) {
 		if err != nil {
 			return false, err
 		}
-		pastThePage := slices.ContainsFunc(f.States, func(state history.Place) bool { return state.Replica == other.Log.Replica && state.Pos < other.Pos })
+		pastThePage := slices.ContainsFunc(g.States, func(state history.Place) bool { return state.Replica == other.Log.Replica && state.Pos < other.Pos })
 		if !pastThePage && other.Change(key) != nil && hashFound(other, key) == 0 {
 			return true, nil
 		}
@@ -360,10 +360,10 @@ func (s *startSearch) recordOf(dot history.Dot) (*timeline.Entry, error) {
 }
 
 // recordsOf yields each compared lineage's record of an event, if it has one that is retained. The search begins near a position.
-func (f *findings) recordsOf(dot history.Dot, near history.Pos) iter.Seq2[*timeline.Entry, error] {
+func (g *gate) recordsOf(dot history.Dot, near history.Pos) iter.Seq2[*timeline.Entry, error] {
 	return func(yield func(*timeline.Entry, error) bool) {
-		for _, e := range f.extent.ends {
-			record, err := f.recordIn(e.life, dot, near)
+		for _, e := range g.extent.ends {
+			record, err := g.recordIn(e.life, dot, near)
 			if (record != nil || err != nil) && !yield(record, err) {
 				return
 			}
@@ -371,14 +371,14 @@ func (f *findings) recordsOf(dot history.Dot, near history.Pos) iter.Seq2[*timel
 	}
 }
 
-func (f *findings) recordIn(life *lineage.Life, dot history.Dot, near history.Pos) (*timeline.Entry, error) {
+func (g *gate) recordIn(life *lineage.Life, dot history.Dot, near history.Pos) (*timeline.Entry, error) {
 	last, err := life.Last()
 	if err != nil || !last.Cut.Has(dot) {
 		return nil, err
 	}
-	at, err := locate(life, f.origins.ID(dot), near)
+	at, err := locate(life, g.origins.ID(dot), near)
 	if err != nil || at.Pos == 0 {
 		return nil, err
 	}
-	return f.retained(at)
+	return g.retained(at)
 }

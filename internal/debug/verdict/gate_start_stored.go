@@ -9,11 +9,11 @@ import (
 // One first hash that misses its log's running hash is taken for a drift. A second, in another log, shows such a state.
 
 // beganFromNoStoredState is the premise of a drift that is held only against its lineage's having begun empty.
-func (f *findings) beganFromNoStoredState(found *finding) (*refusal, error) {
+func (g *gate) beganFromNoStoredState(found *finding) (*refusal, error) {
 	if found.load != nil && found.load.standing == outvoted { // it differs from the other loaders, however they began
 		return nil, nil
 	}
-	searches, err := f.assumedEmpty(found)
+	searches, err := g.assumedEmpty(found)
 	if err != nil {
 		return nil, err
 	}
@@ -31,8 +31,8 @@ func (f *findings) beganFromNoStoredState(found *finding) (*refusal, error) {
 }
 
 // assumedEmpty returns startsUnder, and the search for the source of a snapshot whose hash alone shows a drift, if that is its first.
-func (f *findings) assumedEmpty(found *finding) ([]*startSearch, error) {
-	searches, source := f.startsUnder(found), f.searchStart(found.Shown())
+func (g *gate) assumedEmpty(found *finding) ([]*startSearch, error) {
+	searches, source := g.startsUnder(found), g.searchStart(found.Shown())
 	if source == nil {
 		return searches, nil
 	}
@@ -45,17 +45,17 @@ func (f *findings) assumedEmpty(found *finding) ([]*startSearch, error) {
 
 // guessedSourceHadNoStoredState is the premise of a drift between a log's opening snapshot and a guess at its source.
 // The link takes that to have begun empty, so its own first hash must not say otherwise.
-func (f *findings) guessedSourceHadNoStoredState(found *finding) (*refusal, error) {
-	guessed := f.guessBehind(found)
+func (g *gate) guessedSourceHadNoStoredState(found *finding) (*refusal, error) {
+	guessed := g.guessBehind(found)
 	if guessed == nil || guessed.Base > 1 {
 		return nil, nil
 	}
-	s := f.searchStart(guessed.Begins)
+	s := g.searchStart(guessed.Begins)
 	if s == nil || s.root.Start != timeline.Born {
 		return nil, nil
 	}
 	if len(found.Keys) > 0 && found.Left.Pos > 0 {
-		left, err := f.retained(found.Left)
+		left, err := g.retained(found.Left)
 		if err != nil || left != nil && left.Kind == history.Event { // that gives the source's value, however it began
 			return nil, err
 		}
@@ -73,7 +73,7 @@ func (s *startSearch) anotherHashShowsAState() (shown bool, _ error) {
 		if root == s.root || root.Start != timeline.Born {
 			continue
 		}
-		other := &startSearch{findings: s.findings, root: root, life: root}
+		other := &startSearch{gate: s.gate, root: root, life: root}
 		if empty, err := other.hashShowsEmptyStart(nil); empty || err != nil {
 			return false, err
 		}

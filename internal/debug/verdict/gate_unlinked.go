@@ -9,17 +9,17 @@ import (
 
 // beganOutsideTheLogs is the premise of two snapshots that start unequal, with no source for either.
 // A log with no opening restore may have held one, with events from before it. Then an event in that log may be why they differ.
-func (f *findings) beganOutsideTheLogs(found *finding) (*refusal, error) {
+func (g *gate) beganOutsideTheLogs(found *finding) (*refusal, error) {
 	if found.Kind != judge.UnequalStart {
 		return nil, nil
 	}
 	for _, at := range found.At {
-		life := f.extent.At(at)
+		life := g.extent.At(at)
 		if life == nil || !life.Restored() {
 			continue
 		}
-		first := f.extent.Of(at.Replica)[0]
-		if first.Start == timeline.Born || f.capturedLate() {
+		first := g.extent.Of(at.Replica)[0]
+		if first.Start == timeline.Born || g.capturedLate() {
 			return earlier("the snapshot at position %d of replica %q may come from a log that began in a running room: an opening restore settles it, with the cut of all that the replica had",
 				at.Pos, at.Replica), nil
 		}
@@ -29,12 +29,12 @@ func (f *findings) beganOutsideTheLogs(found *finding) (*refusal, error) {
 
 // sourcesHaveCome is the premise of two snapshots that start unequal: neither was taken past the end of its source's log.
 // The records up to there may hold the event by which they differ.
-func (f *findings) sourcesHaveCome(found *finding) (*refusal, error) {
+func (g *gate) sourcesHaveCome(found *finding) (*refusal, error) {
 	if found.Kind != judge.UnequalStart {
 		return nil, nil
 	}
 	for _, at := range found.At {
-		if life := f.extent.At(at); f.outranItsSource(life) {
+		if life := g.extent.At(at); g.outranItsSource(life) {
 			return awaitSource(life), nil
 		}
 	}
@@ -42,11 +42,11 @@ func (f *findings) sourcesHaveCome(found *finding) (*refusal, error) {
 }
 
 // outranItsSource reports whether a life's snapshot was taken past the end of another replica's log.
-func (f *findings) outranItsSource(life *lineage.Life) bool {
+func (g *gate) outranItsSource(life *lineage.Life) bool {
 	if !awaitsSource(life) {
 		return false
 	}
-	log, err := f.extent.Log(life.Awaits.Replica)
+	log, err := g.extent.Log(life.Awaits.Replica)
 	return err == nil && log.End < life.Awaits.Pos
 }
 
@@ -57,19 +57,19 @@ func awaitSource(life *lineage.Life) *refusal {
 
 // assumedNoGuessedValue is the premise of a cascade that seems to stop short: the replica held the key that its record leaves out.
 // A value from before a snapshot whose source is a guess doesn't show that.
-func (f *findings) assumedNoGuessedValue(found *finding) (*refusal, error) {
+func (g *gate) assumedNoGuessedValue(found *finding) (*refusal, error) {
 	if found.Kind != judge.Misapplied || len(found.Keys) == 0 {
 		return nil, nil
 	}
-	guessed := lastUnsourced(f.extent.At(found.Shown()))
+	guessed := lastUnsourced(g.extent.At(found.Shown()))
 	if guessed == nil || !guessed.Guessed {
 		return nil, nil
 	}
 	for _, key := range found.Keys {
-		left, err := f.extent.Left(key, found.Shown())
+		left, err := g.extent.Left(key, found.Shown())
 		if err != nil {
 			return nil, err
-		} else if left.At == guessed.Begins || f.leadsTo(guessed.Begins, left.At) {
+		} else if left.At == guessed.Begins || g.leadsTo(guessed.Begins, left.At) {
 			return nil, nil
 		}
 	}
@@ -79,14 +79,14 @@ func (f *findings) assumedNoGuessedValue(found *finding) (*refusal, error) {
 
 // inferredSourceKeptItsKey is the premise of a drift from a value in another log, which an opening restore with no `from` is linked to.
 // A running hash misses a drift, so it fits that restore also if the key had drifted in the other log, and the snapshot was never there.
-func (f *findings) inferredSourceKeptItsKey(found *finding) (*refusal, error) {
-	source := f.extent.At(found.Left)
+func (g *gate) inferredSourceKeptItsKey(found *finding) (*refusal, error) {
+	source := g.extent.At(found.Left)
 	acrossLogs := source != nil && found.Left.Replica != found.blamed.Replica
 	if found.Kind != judge.Drift || len(found.Keys) == 0 || !acrossLogs {
 		return nil, nil
 	}
-	opensLate := f.extent.Of(found.blamed.Replica)[0].Restored()
-	if !opensLate || f.traced(found.Left, found.blamed) || f.unconvicted(found) {
+	opensLate := g.extent.Of(found.blamed.Replica)[0].Restored()
+	if !opensLate || g.traced(found.Left, found.blamed) || g.blame.unconvicted(found) {
 		return nil, nil
 	}
 	key := found.Keys[0]

@@ -7,12 +7,12 @@ import (
 
 // noSourceIsOnItsWay is the premise of two snapshots that start unequal: no open log has yet to reach their cut.
 // Its next records may lead to one of them, by way of the event by which they differ.
-func (f *findings) noSourceIsOnItsWay(found *finding) (*refusal, error) {
-	life := f.extent.At(found.Shown())
+func (g *gate) noSourceIsOnItsWay(found *finding) (*refusal, error) {
+	life := g.extent.At(found.Shown())
 	if found.Kind != judge.UnequalStart || life == nil || !life.Restored() {
 		return nil, nil
 	}
-	behind, err := f.openLogBehind(life)
+	behind, err := g.openLogBehind(life)
 	if behind == "" {
 		return nil, err
 	}
@@ -21,12 +21,12 @@ func (f *findings) noSourceIsOnItsWay(found *finding) (*refusal, error) {
 }
 
 // openLogBehind returns a replica whose open log has only some of the events that a life began with, or none.
-func (f *findings) openLogBehind(life *lineage.Life) (string, error) {
+func (g *gate) openLogBehind(life *lineage.Life) (string, error) {
 	first, err := life.First()
 	if err != nil {
 		return "", err
 	}
-	for _, other := range f.extent.Lives {
+	for _, other := range g.extent.Lives {
 		if ended(other.Log) || other.Log.End == 0 || other.End < other.Log.End {
 			continue
 		}
@@ -43,8 +43,8 @@ func (f *findings) openLogBehind(life *lineage.Life) (string, error) {
 
 // namedSourceHasCome is the premise of a drift from a guessed source: the restore names no other, whose records can't be read.
 // Those may show that it never had some event which its cut claims, or how it came to differ.
-func (f *findings) namedSourceHasCome(found *finding) (*refusal, error) {
-	if guessed := f.guessBehind(found); awaitsSource(guessed) {
+func (g *gate) namedSourceHasCome(found *finding) (*refusal, error) {
+	if guessed := g.guessBehind(found); awaitsSource(guessed) {
 		return awaitSource(guessed), nil
 	}
 	return nil, nil

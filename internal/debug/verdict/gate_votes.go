@@ -7,8 +7,8 @@ import (
 
 // noVoterDrifted is the premise of a replica that others outvote by their own hashes. Their later records may show that they
 // are the ones that drifted, and the pass finds that only if the outvoted replica has those events too, and hasn't drifted alike by then.
-func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
-	if found.Kind != judge.OwnDrift || f.extent.At(found.blamed) == nil {
+func (g *gate) noVoterDrifted(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift || g.extent.At(found.blamed) == nil {
 		return nil, nil
 	}
 	for _, side := range orderedSides(found) {
@@ -16,12 +16,12 @@ func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
 		if voter.Replica == found.blamed.Replica {
 			continue
 		}
-		if sound, err := f.checkedAcross(side.Agreed[side.index], voter); err != nil {
+		if sound, err := g.checkedAcross(side.Agreed[side.index], voter); err != nil {
 			return nil, err
 		} else if sound {
 			continue
 		}
-		shown, err := f.driftAcross(voter)
+		shown, err := g.driftAcross(voter)
 		if err != nil {
 			return nil, err
 		} else if shown != nil {
@@ -34,13 +34,13 @@ func (f *findings) noVoterDrifted(found *finding) (*refusal, error) {
 
 // checkedAcross reports whether a life's checks rule out a drift between two places:
 // each has the hash that the records lead to, through the first that isn't before the second place.
-func (f *findings) checkedAcross(since, at history.Place) (bool, error) {
-	life := f.extent.At(at)
+func (g *gate) checkedAcross(since, at history.Place) (bool, error) {
+	life := g.extent.At(at)
 	if life == nil {
 		return false, nil
 	}
 	from := life.Base
-	if f.extent.At(since) == life {
+	if g.extent.At(since) == life {
 		from = max(from, since.Pos)
 	}
 	start, err := life.Log.ProgressAt(from)

@@ -39,60 +39,72 @@ import (
 // Replicas aren't wrong alike while a running one has yet to apply the culprit. A cluster's sweeper says that
 // a side has gone out of use only once every member has a record, and their recorders have vouched.
 
+// healer proves that a split has healed, or that it lasts.
+type healer struct {
+	*findings
+	blame  *blame
+	damage *damage
+	gate   *gate
+
+	edges     map[[2]*lineage.Life][]*timeline.Entry // the answers of tiesAtTheEdge
+	equalEnds map[[2]*end]bool                       // of endEqual
+	movers    map[*end]bool                          // and of mayHaveMoved
+}
+
 // healing says what the records prove of a split's damage. Reports and listings both take it from here.
-func (f *findings) healing(found *finding) Healing {
+func (h *healer) healing(found *finding) Healing {
 	found = cmp.Or(found.cause, found)
 	switch {
 	case found.onHeirs != nil && *found.onHeirs != Healed:
 		return *found.onHeirs
-	case f.healed(found) && !f.mayLiveOn(found) && !f.awaitsAReplica(found):
+	case h.damage.healed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
 		return Healed
-	case f.seenToLast(found):
+	case h.seenToLast(found):
 		return Unhealed
 	}
 	return HealingUnknown
 }
 
 // placed reports whether the records say how a lineage stands to a split: which side it descends from, if either.
-func (f *findings) placed(e *end, found *finding) bool {
-	start := f.unprovedStart(e.life)
-	return start == nil || f.beganBefore(start, found) || f.beganAfter(start, found)
+func (h *healer) placed(e *end, found *finding) bool {
+	start := h.unprovedStart(e.life)
+	return start == nil || h.beganBefore(start, found) || h.beganAfter(start, found)
 }
 
 // beganBefore reports whether a life began too early for its snapshot to have a split's damage.
-func (f *findings) beganBefore(life *lineage.Life, found *finding) bool {
-	descends := func(at history.Place) bool { return at.Replica != "" && f.extent.At(at).Through(at.Pos, life.Begins) }
+func (h *healer) beganBefore(life *lineage.Life, found *finding) bool {
+	descends := func(at history.Place) bool { return at.Replica != "" && h.extent.At(at).Through(at.Pos, life.Begins) }
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
 		if life.Source != nil { // the incident may have been handed on by that very link
 			return slices.ContainsFunc(s.At[:], descends)
 		}
 		return slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {
-			expired := side.Replica == life.Begins.Replica && f.extent.At(side) == nil
+			expired := side.Replica == life.Begins.Replica && h.extent.At(side) == nil
 			return expired || descends(side)
 		})
-	}) || f.beganWithout(life, found.Split)
+	}) || h.beganWithout(life, found.Split)
 }
 
 // beganAfter reports whether a life began too late for its snapshot to have a split's damage: with the events that healed it.
-func (f *findings) beganAfter(life *lineage.Life, found *finding) bool {
+func (h *healer) beganAfter(life *lineage.Life, found *finding) bool {
 	first, err := life.First()
 	covered := func(i *judge.Incident, side int) bool {
-		events := f.healingEvents(i, side)
+		events := h.healingEvents(i, side)
 		return events != nil && first.Cut.Filled().Contains(events)
 	}
 	return err == nil && !life.Attached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		return !s.incident.Healed() || !covered(s.incident, 0) || !covered(s.incident, 1) || f.matchMayDeceive(s)
+		return !s.incident.Healed() || !covered(s.incident, 0) || !covered(s.incident, 1) || h.matchMayDeceive(s)
 	})
 }
 
 // healingEvents returns what one side had applied when an incident healed, or nil if the other side never got them all.
 // That match was then constructed at its end, and a snapshot that goes on from there may get the rest in another order.
-func (f *findings) healingEvents(i *judge.Incident, side int) *history.Cut {
-	other, by := f.extent.At(i.Sides[1-side]), i.By[side]
-	if other == nil || by.Pos == 0 || f.extent.expired(by) {
+func (h *healer) healingEvents(i *judge.Incident, side int) *history.Cut {
+	other, by := h.extent.At(i.Sides[1-side]), i.By[side]
+	if other == nil || by.Pos == 0 || h.extent.expired(by) {
 		return nil
 	}
-	events, failed := f.extent.cutAt(by.Replica, by.Pos)
+	events, failed := h.extent.cutAt(by.Replica, by.Pos)
 	last, err := other.Reached()
 	if cmp.Or(failed, err) != nil || !last.Cut.Filled().Contains(events) {
 		return nil
@@ -101,13 +113,13 @@ func (f *findings) healingEvents(i *judge.Incident, side int) *history.Cut {
 }
 
 // ownValue returns what a lineage's records leave in a key. What only a guessed source gives is unknown, and so is what can't be read.
-func (f *findings) ownValue(e *end, key string) lineage.Value {
+func (h *healer) ownValue(e *end, key string) lineage.Value {
 	if strings.HasPrefix(key, anyKey) {
 		return lineage.Value{}
 	}
-	value, err := f.extent.Left(key, e.place())
+	value, err := h.extent.Left(key, e.place())
 	start := unknownStart(e.life)
-	guessed := start != nil && start.Guessed && !f.extent.At(value.At).Through(value.At.Pos, start.Begins)
+	guessed := start != nil && start.Guessed && !h.extent.At(value.At).Through(value.At.Pos, start.Begins)
 	if err != nil || guessed {
 		return lineage.Value{}
 	}
@@ -115,27 +127,27 @@ func (f *findings) ownValue(e *end, key string) lineage.Value {
 }
 
 // beganWithout reports whether a life's first cut lacks a split's event. A drift may be older than the event that showed it.
-func (f *findings) beganWithout(life *lineage.Life, split *judge.Split) bool {
+func (h *healer) beganWithout(life *lineage.Life, split *judge.Split) bool {
 	skipAtACut := split.Kind == judge.Skip && split.Descendant.Seq == 0
 	if split.ID.Seq == 0 || split.Kind == judge.Drift || split.Kind == judge.Earlier || skipAtACut {
 		return false
 	}
 	first, err := life.First()
-	reaches := func(id history.ID) bool { return id.Seq != 0 && first.Cut.Reaches(f.origins.Dot(id)) }
+	reaches := func(id history.ID) bool { return id.Seq != 0 && first.Cut.Reaches(h.origins.Dot(id)) }
 	return err == nil && !life.Attached && !reaches(split.ID) && !reaches(split.Descendant)
 }
 
 // mayBeNoMatch reports whether a side of an incident seems to be behind by an event that it may have had before its log began.
-func (f *findings) mayBeNoMatch(incident *judge.Incident) bool {
-	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached && !unwritten(e.place()) }) {
+func (h *healer) mayBeNoMatch(incident *judge.Incident) bool {
+	if !slices.ContainsFunc(h.inUse, func(e *end) bool { return e.life.Root().Attached && !unwritten(e.place()) }) {
 		return false
 	}
 	for side := range 2 {
-		e := f.holderInUse(incident, side)
+		e := h.holderInUse(incident, side)
 		if e == nil || e.life.Root().Start != timeline.Born {
 			continue
 		}
-		if doubt, err := f.doubtBehind(e); doubt != nil || err != nil {
+		if doubt, err := h.gate.doubtBehind(e); doubt != nil || err != nil {
 			return true
 		}
 	}
@@ -143,11 +155,11 @@ func (f *findings) mayBeNoMatch(incident *judge.Incident) bool {
 }
 
 // hasUnrecordedReplica reports whether some log has expired whole, or a member has no record. A page asks about neither.
-func (f *findings) hasUnrecordedReplica() bool {
-	if len(f.States) > 0 {
+func (h *healer) hasUnrecordedReplica() bool {
+	if len(h.States) > 0 {
 		return false
 	}
-	room := f.extent.Room
+	room := h.extent.Room
 	expired := func(l *timeline.Log) bool { return l.End > 0 && l.End <= l.Expired }
 	unrecorded := func(member string) bool { l, err := room.Log(member); return err != nil || l.End == 0 }
 	return slices.ContainsFunc(room.Logs, expired) || slices.ContainsFunc(room.Members, unrecorded)
@@ -168,22 +180,22 @@ func (s sighting) unhealedSides() []int {
 }
 
 // awaitsAReplica reports whether a split's damage is in use, and a running replica has yet to show which side it takes.
-func (f *findings) awaitsAReplica(found *finding) bool {
+func (h *healer) awaitsAReplica(found *finding) bool {
 	damageInUse := func(s sighting) bool {
-		return f.unmended(found, s) && (s.side == judge.Neither || f.inSight(s.incident, s.side))
+		return h.damage.unmended(found, s) && (s.side == judge.Neither || h.inSight(s.incident, s.side))
 	}
-	if len(f.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
+	if len(h.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
 		return false
 	}
-	return slices.ContainsFunc(f.extent.logs, func(l *log) bool {
-		open := l.Running || l.Tail == source.Silent && f.extent.listerOf(l.Replica) != nil
-		return open && !f.hasComeAsFar(l, found.Shown())
+	return slices.ContainsFunc(h.extent.logs, func(l *log) bool {
+		open := l.Running || l.Tail == source.Silent && h.extent.listerOf(l.Replica) != nil
+		return open && !h.hasComeAsFar(l, found.Shown())
 	})
 }
 
 // hasComeAsFar reports whether a log's part of the range has all the events that another had at some place.
-func (f *findings) hasComeAsFar(l *log, at history.Place) bool {
-	theirs, failed := f.extent.cutAt(at.Replica, at.Pos)
-	ours, err := f.extent.cutAt(l.Replica, l.stop)
+func (h *healer) hasComeAsFar(l *log, at history.Place) bool {
+	theirs, failed := h.extent.cutAt(at.Replica, at.Pos)
+	ours, err := h.extent.cutAt(l.Replica, l.stop)
 	return cmp.Or(failed, err) == nil && ours.Contains(theirs) // nothing unread heals
 }

@@ -14,21 +14,21 @@ import (
 // That is the pair's edge. A match that the judge finds inside it may be none.
 
 // healedInsideTheEdge reports whether an event at the edge ties a sighting's key to another, after the match that healed it.
-func (f *findings) healedInsideTheEdge(s sighting) bool {
-	if !f.differsAgain(s) {
+func (h *healer) healedInsideTheEdge(s sighting) bool {
+	if !h.differsAgain(s) {
 		return false
 	}
-	ties, err := f.tiesAtTheEdge(s.incident.Sides)
+	ties, err := h.tiesAtTheEdge(s.incident.Sides)
 	return err != nil || slices.ContainsFunc(ties, func(tie *timeline.Entry) bool { // nothing unread heals
 		at := history.Place{Replica: tie.Log.Replica, Pos: tie.Pos}
-		return touches(tie, s.Keys) && (f.leadsTo(s.incident.By[0], at) || f.leadsTo(s.incident.By[1], at))
+		return touches(tie, s.Keys) && (h.leadsTo(s.incident.By[0], at) || h.leadsTo(s.incident.By[1], at))
 	})
 }
 
 // tiesAtTheEdge returns the records with several keys at the edge of two lives' lineages.
-func (f *findings) tiesAtTheEdge(sides [2]history.Place) ([]*timeline.Entry, error) {
-	lives := [2]*lineage.Life{f.extent.At(sides[0]), f.extent.At(sides[1])}
-	if ties, known := f.edges[lives]; known || lives[0] == nil || lives[1] == nil {
+func (h *healer) tiesAtTheEdge(sides [2]history.Place) ([]*timeline.Entry, error) {
+	lives := [2]*lineage.Life{h.extent.At(sides[0]), h.extent.At(sides[1])}
+	if ties, known := h.edges[lives]; known || lives[0] == nil || lives[1] == nil {
 		return ties, nil
 	}
 	if !lives[0].Root().Blind() && !lives[1].Root().Blind() {
@@ -44,7 +44,7 @@ func (f *findings) tiesAtTheEdge(sides [2]history.Place) ([]*timeline.Entry, err
 		if err != nil {
 			return nil, err
 		}
-		next, stop := iter.Pull2(f.extent.Between(history.Place{}, life.Place(life.Stop)))
+		next, stop := iter.Pull2(h.extent.Between(history.Place{}, life.Place(life.Stop)))
 		defer stop()
 		readers[side] = &edgeReader{next: next, lost: first.Cut, applied: last.Cut, links: map[history.Dot]edgeLink{}, lastUse: map[string]history.Dot{}}
 	}
@@ -73,10 +73,10 @@ func (f *findings) tiesAtTheEdge(sides [2]history.Place) ([]*timeline.Entry, err
 			queue = append(queue, link.follows...)
 		}
 	}
-	if f.edges == nil {
-		f.edges = map[[2]*lineage.Life][]*timeline.Entry{}
+	if h.edges == nil {
+		h.edges = map[[2]*lineage.Life][]*timeline.Entry{}
 	}
-	f.edges[lives] = ties
+	h.edges[lives] = ties
 	return ties, nil
 }
 

@@ -16,125 +16,125 @@ import (
 //   - By a peer. It isn't placed, but its whole state ends equal to that of one which has a proof.
 
 // mayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
-func (f *findings) mayLiveOn(found *finding) bool {
-	if slices.ContainsFunc(found.effects, f.mayLiveOn) || f.mayGoOnUnseen(found) || f.sideMayStay(found) {
+func (h *healer) mayLiveOn(found *finding) bool {
+	if slices.ContainsFunc(found.effects, h.mayLiveOn) || h.mayGoOnUnseen(found) || h.sideMayStay(found) {
 		return true
 	}
-	if f.causeMayLast(found) {
+	if h.causeMayLast(found) {
 		return true
 	}
 	if found.upheld() { // the loaders' poll has put what still differs down to the odd one
 		return false
 	}
 	var cleared, doubted []*end
-	for _, e := range f.statesInUse() {
-		if f.clearByDescent(e, found) || f.clearByState(e, found) {
+	for _, e := range h.statesInUse() {
+		if h.clearByDescent(e, found) || h.clearByState(e, found) {
 			cleared = append(cleared, e)
 		} else {
 			doubted = append(doubted, e)
 		}
 	}
 	return slices.ContainsFunc(doubted, func(e *end) bool {
-		if f.placed(e, found) {
+		if h.placed(e, found) {
 			return true
 		}
-		if source := f.standsFor(e); source != nil && (f.clearByDescent(source, found) || f.clearByState(source, found)) {
+		if source := h.standsFor(e); source != nil && (h.clearByDescent(source, found) || h.clearByState(source, found)) {
 			return false
 		}
-		return !slices.ContainsFunc(cleared, func(other *end) bool { return f.endEqual(e, other) })
+		return !slices.ContainsFunc(cleared, func(other *end) bool { return h.endEqual(e, other) })
 	})
 }
 
 // causeMayLast reports whether earliestSure has parted own hashes from their likely cause, and that isn't proved to have healed.
-func (f *findings) causeMayLast(found *finding) bool {
+func (h *healer) causeMayLast(found *finding) bool {
 	if found.Kind != judge.OwnDrift || found.cause != nil {
 		return false
 	}
-	original := f.bySplit[found.Split]
-	return original != nil && original.cause != nil && f.healing(original) != Healed
+	original := h.bySplit[found.Split]
+	return original != nil && original.cause != nil && h.healing(original) != Healed
 }
 
 // mayGoOnUnseen reports whether a lineage that ended with a split's damage may only seem to be out of use.
-func (f *findings) mayGoOnUnseen(found *finding) bool {
-	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+func (h *healer) mayGoOnUnseen(found *finding) bool {
+	return slices.ContainsFunc(h.extent.ends, func(e *end) bool {
 		return !e.inUse && slices.ContainsFunc(found.sightings, func(s sighting) bool {
-			if !f.endsDamaged(e, found, s) {
+			if !h.endsDamaged(e, found, s) {
 				return false
 			}
-			if !e.continued && !e.life.Replaced && f.hasUnrecordedReplica() {
+			if !e.continued && !e.life.Replaced && h.hasUnrecordedReplica() {
 				return true
 			}
 			guessedMove := func(next *lineage.Life) bool {
 				if next.From != e.life.Place(e.life.Log.End) {
 					return false
 				}
-				return next.Guessed || next.Inferred && !f.mayShareOwnHash(next.From, next.Begins)
+				return next.Guessed || next.Inferred && !h.mayShareOwnHash(next.From, next.Begins)
 			}
-			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || f.badlyReplaced(e.life, s.incident)
+			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || h.badlyReplaced(e.life, s.incident)
 		})
 	})
 }
 
 // sideMayStay reports whether a split's healing needs some lineage to be out of use, and one is so only by a restore that may be a merge.
 // If it ends equal to one in use, it makes no difference whether it stays.
-func (f *findings) sideMayStay(found *finding) bool {
-	unmended := func(s sighting) bool { return f.unmended(found, s) }
-	return slices.ContainsFunc(found.sightings, unmended) && slices.ContainsFunc(f.mayStay(), func(e *end) bool {
-		return !slices.ContainsFunc(f.statesInUse(), func(other *end) bool { return f.standsFor(other) == e })
+func (h *healer) sideMayStay(found *finding) bool {
+	unmended := func(s sighting) bool { return h.damage.unmended(found, s) }
+	return slices.ContainsFunc(found.sightings, unmended) && slices.ContainsFunc(h.mayStay(), func(e *end) bool {
+		return !slices.ContainsFunc(h.statesInUse(), func(other *end) bool { return h.standsFor(other) == e })
 	})
 }
 
 // endsDamaged reports whether a lineage is on a side of a sighting that may be wrong, and was never seen to be rid of it.
-func (f *findings) endsDamaged(e *end, found *finding, s sighting) bool {
+func (h *healer) endsDamaged(e *end, found *finding, s sighting) bool {
 	held := slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
-		return f.holds(e, s.incident, side) || e.inUse && e.life.Through(e.pos, s.At[side])
+		return h.holds(e, s.incident, side) || e.inUse && e.life.Through(e.pos, s.At[side])
 	})
-	return held && f.unmended(found, s) && !f.mended(e, found, s.Split, 0)
+	return held && h.damage.unmended(found, s) && !h.damage.mended(e, found, s.Split, 0)
 }
 
 // badlyReplaced reports whether a life ended in a restore that was wrong on a damaged key too, and so on up to one whose drift lasts.
-func (f *findings) badlyReplaced(life *lineage.Life, incident *judge.Incident) bool {
+func (h *healer) badlyReplaced(life *lineage.Life, incident *judge.Incident) bool {
 	damaged := func(s sighting) bool {
 		return !s.incident.Healed() && (len(s.Keys) == 0 || onlyHashesShow(incident) || slices.Contains(incident.Damage, s.Keys[0]))
 	}
 	for life = life.Next(); life != nil; life = life.Next() {
-		i := slices.IndexFunc(f.all, func(drift *finding) bool {
+		i := slices.IndexFunc(h.all, func(drift *finding) bool {
 			return drift.Kind == judge.Drift && drift.blamed == life.Begins && slices.ContainsFunc(drift.sightings, damaged)
 		})
 		if i < 0 {
 			return false
-		} else if !f.healed(f.all[i]) || f.all[i].upheld() { // what is left of that one was put down to an odd loader
+		} else if !h.damage.healed(h.all[i]) || h.all[i].upheld() { // what is left of that one was put down to an odd loader
 			return true
 		}
 	}
 	return false
 }
 
-func (f *findings) clearByDescent(e *end, found *finding) bool {
+func (h *healer) clearByDescent(e *end, found *finding) bool {
 	if found.Kind == judge.Drift && len(found.Keys) == 0 { // it has no keys to follow, so it may go on under another name
 		return false
 	}
-	return f.placed(e, found) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		if f.mayHaveCopiedUnseen(e, s) {
+	return h.placed(e, found) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		if h.mayHaveCopiedUnseen(e, s) {
 			return true
 		} else if !s.incident.Healed() {
-			return f.endsDamaged(e, found, s) || f.stillOpposed(e, found, s)
+			return h.endsDamaged(e, found, s) || h.stillOpposed(e, found, s)
 		}
-		wasWrong := func(side int) bool { return s.side != 1-side && f.holds(e, s.incident, side) }
-		return (wasWrong(0) || wasWrong(1)) && f.matchMayDeceive(s)
+		wasWrong := func(side int) bool { return s.side != 1-side && h.holds(e, s.incident, side) }
+		return (wasWrong(0) || wasWrong(1)) && h.matchMayDeceive(s)
 	})
 }
 
 // mayHaveCopiedUnseen reports whether a lineage may hold a drift without the record that showed it:
 // it forks off between the key's two records, and one of its hashes shows a change with no key.
-func (f *findings) mayHaveCopiedUnseen(e *end, s sighting) bool {
-	if s.Kind != judge.Drift || len(s.Keys) == 0 || len(f.hidden) == 0 || e.life.Through(e.pos, s.Shown()) {
+func (h *healer) mayHaveCopiedUnseen(e *end, s sighting) bool {
+	if s.Kind != judge.Drift || len(s.Keys) == 0 || len(h.hidden) == 0 || e.life.Through(e.pos, s.Shown()) {
 		return false
 	}
 	for life := e.life; life.Source != nil; life = life.Source {
-		if f.leadsTo(life.From, s.Shown()) {
+		if h.leadsTo(life.From, s.Shown()) {
 			inherited := func(check *finding) bool { return e.life.Through(e.pos, check.Shown()) }
-			return !f.leadsTo(life.From, s.Left) && slices.ContainsFunc(f.hidden, inherited)
+			return !h.leadsTo(life.From, s.Left) && slices.ContainsFunc(h.hidden, inherited)
 		}
 	}
 	return false
@@ -142,88 +142,88 @@ func (f *findings) mayHaveCopiedUnseen(e *end, s sighting) bool {
 
 // stillOpposed reports whether a lineage on a sighting's wrong side still differs by it from one in use that has the same events.
 // To have been equal with a third proves nothing then, since that may have come to be wrong alike.
-func (f *findings) stillOpposed(e *end, found *finding, s sighting) bool {
-	return f.unmended(found, s) && slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
-		return f.holds(e, s.incident, side) && slices.ContainsFunc(f.inUse, func(other *end) bool {
-			_, failed := f.cutOf(e)
-			_, err := f.cutOf(other)
+func (h *healer) stillOpposed(e *end, found *finding, s sighting) bool {
+	return h.damage.unmended(found, s) && slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
+		return h.holds(e, s.incident, side) && slices.ContainsFunc(h.inUse, func(other *end) bool {
+			_, failed := h.cutOf(e)
+			_, err := h.cutOf(other)
 			unread := failed != nil || err != nil // nothing unread heals
-			return f.holds(other, s.incident, 1-side) && (unread || level(e, other))
+			return h.holds(other, s.incident, 1-side) && (unread || level(e, other))
 		})
 	})
 }
 
 // matchMayDeceive reports whether the match that healed a sighting may be none, or may have left out some of its damage.
-func (f *findings) matchMayDeceive(s sighting) bool {
-	return f.mayHaveBegunLate(s) || len(f.unlistedKeys(s)) > 0 || f.healedAtADeadEnd(s) || f.healedInsideTheEdge(s)
+func (h *healer) matchMayDeceive(s sighting) bool {
+	return h.mayHaveBegunLate(s) || len(h.unlistedKeys(s)) > 0 || h.healedAtADeadEnd(s) || h.healedInsideTheEdge(s)
 }
 
 // healedAtADeadEnd reports whether a sighting healed only on the events of a side that has gone out of use.
-func (f *findings) healedAtADeadEnd(s sighting) bool {
+func (h *healer) healedAtADeadEnd(s sighting) bool {
 	deadEnd := func(side int) bool {
-		return !f.inSight(s.incident, side) && f.healingEvents(s.incident, 1-side) == nil
+		return !h.inSight(s.incident, side) && h.healingEvents(s.incident, 1-side) == nil
 	}
-	return f.differsAgain(s) && (deadEnd(0) || deadEnd(1))
+	return h.differsAgain(s) && (deadEnd(0) || deadEnd(1))
 }
 
 // differsAgain reports whether some incident has left one of a sighting's keys different.
 // If none has, the end is a match that heals it, whatever the earlier one was worth.
-func (f *findings) differsAgain(s sighting) bool {
-	return slices.ContainsFunc(s.Keys, func(key string) bool { return len(f.damagers(key)) > 0 })
+func (h *healer) differsAgain(s sighting) bool {
+	return slices.ContainsFunc(s.Keys, func(key string) bool { return len(h.damagers(key)) > 0 })
 }
 
 // mayHaveBegunLate reports whether a side's log has no opening restore, and shows a sign of events before it. No match takes those into account.
-func (f *findings) mayHaveBegunLate(s sighting) bool {
-	return f.mayBeNoMatch(s.incident) || slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {
-		life := f.extent.At(side)
-		return life != nil && life.Root().Start == timeline.Born && (life.Root().Attached || f.mayHaveBegunWithAValue(life.Root()))
+func (h *healer) mayHaveBegunLate(s sighting) bool {
+	return h.mayBeNoMatch(s.incident) || slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {
+		life := h.extent.At(side)
+		return life != nil && life.Root().Start == timeline.Born && (life.Root().Attached || h.mayHaveBegunWithAValue(life.Root()))
 	})
 }
 
 // mayHaveBegunWithAValue reports whether a log first finds a key written, and that isn't proved to be a drift.
-func (f *findings) mayHaveBegunWithAValue(root *lineage.Life) bool {
-	return slices.ContainsFunc(f.all, func(drift *finding) bool {
-		if drift.Kind != judge.Drift || drift.Left.Replica != "" || f.extent.At(drift.Shown()) != root {
+func (h *healer) mayHaveBegunWithAValue(root *lineage.Life) bool {
+	return slices.ContainsFunc(h.all, func(drift *finding) bool {
+		if drift.Kind != judge.Drift || drift.Left.Replica != "" || h.extent.At(drift.Shown()) != root {
 			return false
 		}
-		doubt, err := f.doubt(drift)
+		doubt, err := h.gate.doubt(drift)
 		return doubt != nil || err != nil
 	})
 }
 
-func (f *findings) clearByState(e *end, found *finding) bool {
+func (h *healer) clearByState(e *end, found *finding) bool {
 	var keys []string
 	for _, s := range found.sightings {
-		keys = slices.Concat(keys, s.Keys, s.incident.Damage, f.unlistedKeys(s))
+		keys = slices.Concat(keys, s.Keys, s.incident.Damage, h.unlistedKeys(s))
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	others := slices.DeleteFunc(f.statesInUse(), func(other *end) bool { return other == e })
-	if slices.ContainsFunc(others, func(other *end) bool { return f.mayDifferBy(keys, e, other) }) {
+	others := slices.DeleteFunc(h.statesInUse(), func(other *end) bool { return other == e })
+	if slices.ContainsFunc(others, func(other *end) bool { return h.mayDifferBy(keys, e, other) }) {
 		return false
 	}
-	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.mayHaveCopiedUnseen(e, s) }) { // its records of the key may be stale
-		return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !f.endEqual(e, other) })
+	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return h.mayHaveCopiedUnseen(e, s) }) { // its records of the key may be stale
+		return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !h.endEqual(e, other) })
 	}
-	unseen := func(key string) bool { return !f.ownValue(e, key).Known }
+	unseen := func(key string) bool { return !h.ownValue(e, key).Known }
 	uncompared := func(s sighting) bool {
-		if len(s.Keys) == 0 && f.unhashed(e) { // only a hash could show it
+		if len(s.Keys) == 0 && h.unhashed(e) { // only a hash could show it
 			return true
 		}
-		mayBeWrong := s.Side == judge.Neither || f.holds(e, s.incident, s.Side)
-		return f.mayBeNoMatch(s.incident) || mayBeWrong && slices.ContainsFunc(f.unlistedKeys(s), unseen)
+		mayBeWrong := s.Side == judge.Neither || h.holds(e, s.incident, s.Side)
+		return h.mayBeNoMatch(s.incident) || mayBeWrong && slices.ContainsFunc(h.unlistedKeys(s), unseen)
 	}
-	mislinked := slices.ContainsFunc(others, func(other *end) bool { return f.crossesALinkedMerge(other) && !f.placed(other, found) })
-	if f.placed(e, found) && !mislinked && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference
+	mislinked := slices.ContainsFunc(others, func(other *end) bool { return h.crossesALinkedMerge(other) && !h.placed(other, found) })
+	if h.placed(e, found) && !mislinked && !slices.ContainsFunc(found.sightings, uncompared) { // the judge would have seen a difference
 		return true
 	}
-	return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !f.seenEqualOn(keys, e, other) })
+	return len(others) > 0 && !slices.ContainsFunc(others, func(other *end) bool { return !h.seenEqualOn(keys, e, other) })
 }
 
 // mayDifferBy reports whether two lineages still differ on one of some keys, or in a way of unknown cause, which may have spread from those.
-func (f *findings) mayDifferBy(keys []string, x, y *end) bool {
-	return slices.ContainsFunc(f.differences(x, y), func(i *judge.Incident) bool {
-		if first := f.bySplit[i.Splits[0]]; first != nil && f.overwritten(first, i.Splits[0], i) {
+func (h *healer) mayDifferBy(keys []string, x, y *end) bool {
+	return slices.ContainsFunc(h.differences(x, y), func(i *judge.Incident) bool {
+		if first := h.bySplit[i.Splits[0]]; first != nil && h.damage.overwritten(first, i.Splits[0], i) {
 			return false
 		}
 		mayBeItsOwn := len(keys) == 0 || !onlyHashesShow(i) // an event that spreads a difference lists the key
@@ -232,33 +232,33 @@ func (f *findings) mayDifferBy(keys []string, x, y *end) bool {
 }
 
 // seenEqualOn reports whether two lineages end with equal hashes, or with the same recorded values in some keys.
-func (f *findings) seenEqualOn(keys []string, x, y *end) bool {
-	if f.endEqual(x, y) {
+func (h *healer) seenEqualOn(keys []string, x, y *end) bool {
+	if h.endEqual(x, y) {
 		return true
-	} else if f.crossesAMerge(x) || f.crossesAMerge(y) { // events with no record may have spread the damage to any key
+	} else if h.crossesAMerge(x) || h.crossesAMerge(y) { // events with no record may have spread the damage to any key
 		return false
 	}
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
-		ours, theirs := f.ownValue(x, key), f.ownValue(y, key)
+		ours, theirs := h.ownValue(x, key), h.ownValue(y, key)
 		return !ours.Known || !theirs.Known || ours.Hash != theirs.Hash
 	})
 }
 
 // endEqual reports whether two lineages' whole states were equal at their last match.
-func (f *findings) endEqual(x, y *end) bool {
+func (h *healer) endEqual(x, y *end) bool {
 	pair := [2]*end{x, y}
-	if _, known := f.equalEnds[pair]; !known {
-		if f.equalEnds == nil {
-			f.equalEnds = map[[2]*end]bool{}
+	if _, known := h.equalEnds[pair]; !known {
+		if h.equalEnds == nil {
+			h.equalEnds = map[[2]*end]bool{}
 		}
-		f.equalEnds[pair] = !f.parted(x, y) && f.hashesCompared(x, y) && f.hashesEndEqual(pair) && f.lastWordsAgree(x, y)
+		h.equalEnds[pair] = !h.parted(x, y) && h.hashesCompared(x, y) && h.hashesEndEqual(pair) && h.lastWordsAgree(x, y)
 	}
-	return f.equalEnds[pair]
+	return h.equalEnds[pair]
 }
 
 // lastWordsAgree reports whether two lineages' own last records bear out the judge's silence.
-func (f *findings) lastWordsAgree(x, y *end) bool {
-	difference, err := f.lastDifference(x, y)
+func (h *healer) lastWordsAgree(x, y *end) bool {
+	difference, err := h.lastDifference(x, y)
 	return err == nil && difference == "" // nothing unread heals
 }
 
@@ -270,43 +270,43 @@ func level(x, y *end) bool {
 
 // hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference
 // is enough only if they are level, since it says nothing of an end that it can't construct.
-func (f *findings) hashesEndEqual(pair [2]*end) bool {
+func (h *healer) hashesEndEqual(pair [2]*end) bool {
 	if level(pair[0], pair[1]) {
 		return true
-	} else if slices.ContainsFunc(pair[:], f.crossesALinkedMerge) { // the link would lend the hash
+	} else if slices.ContainsFunc(pair[:], h.crossesALinkedMerge) { // the link would lend the hash
 		return false
 	}
 	// Whether a constructed hash counts a drift or a repeat depends on where the checkpoints lie.
 	inNoCut := func(found *finding) bool { return found.Kind == judge.Drift || found.Kind == judge.Duplicate }
-	if len(f.older) > 0 || len(f.repeats) > 0 || slices.ContainsFunc(f.all, inNoCut) {
+	if len(h.older) > 0 || len(h.repeats) > 0 || slices.ContainsFunc(h.all, inNoCut) {
 		return false
 	}
-	p, err := f.construct(pair, allEvents, (*history.Cut).Filled)
+	p, err := h.construct(pair, allEvents, (*history.Cut).Filled)
 	return err == nil && p.sure() && p.equal()
 }
 
 // hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.
-func (f *findings) hashesCompared(x, y *end) bool {
+func (h *healer) hashesCompared(x, y *end) bool {
 	for _, e := range []*end{x, y} {
-		if _, err := f.cutOf(e); err != nil || f.unhashed(e) || e.life.Root().FollowsGap() { // nothing unread heals
+		if _, err := h.cutOf(e); err != nil || h.unhashed(e) || e.life.Root().FollowsGap() { // nothing unread heals
 			return false
 		}
 	}
-	return x.matches(y) && !f.unstated(x, y) && !f.unstated(y, x)
+	return x.matches(y) && !h.unstated(x, y) && !h.unstated(y, x)
 }
 
 // unstated reports whether a lineage goes back to the restore of a whole state whose hash and source
 // are both unknown, and has no record since of an event that another lineage has too.
-func (f *findings) unstated(e, other *end) bool {
-	life := f.unprovedStart(e.life)
+func (h *healer) unstated(e, other *end) bool {
+	life := h.unprovedStart(e.life)
 	holdsWholeStates := func(life *lineage.Life) bool { whole, err := life.Whole(); return whole || err != nil }
-	if life == nil || !life.Restored() || !slices.ContainsFunc(f.extent.Lives, holdsWholeStates) {
+	if life == nil || !life.Restored() || !slices.ContainsFunc(h.extent.Lives, holdsWholeStates) {
 		return false
 	}
-	if restore, err := f.extent.Entry(life.Begins); err == nil && restore.Whole() && len(restore.Changes) > 0 {
+	if restore, err := h.extent.Entry(life.Begins); err == nil && restore.Whole() && len(restore.Changes) > 0 {
 		return false
 	}
-	for record, err := range f.extent.Between(life.Begins, e.place()) {
+	for record, err := range h.extent.Between(life.Begins, e.place()) {
 		if err != nil || record.Kind == history.Event {
 			return err != nil || !other.cut.Has(record.Dot) // nothing unread heals
 		}
@@ -316,17 +316,17 @@ func (f *findings) unstated(e, other *end) bool {
 
 // standsFor returns the lineage that may stay, if this one's restore has the hash of its last state, and nothing has gone wrong since.
 // The two are equal, and one in use descends from that state, whether the restore loaded it or merged it.
-func (f *findings) standsFor(e *end) *end {
-	if !f.mayBeAMerge(e.life) {
+func (h *healer) standsFor(e *end) *end {
+	if !h.mayBeAMerge(e.life) {
 		return nil
 	}
-	sources := f.mayStay()
+	sources := h.mayStay()
 	i := slices.IndexFunc(sources, func(source *end) bool { return source.place() == e.life.From })
-	if i < 0 || f.mayDifferFromSource(e.life) {
+	if i < 0 || h.mayDifferFromSource(e.life) {
 		return nil
 	}
 	later := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica && at.Pos >= e.life.Base }
-	for _, found := range f.all {
+	for _, found := range h.all {
 		if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
 			return nil
 		}

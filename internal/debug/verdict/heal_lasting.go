@@ -19,52 +19,52 @@ import (
 //   - A snapshot of unknown source has just the value that one side left, and has differed from the other side ever since.
 
 // seenToLast reports whether some sighting of a split, or of its effects, proves that it hasn't healed.
-func (f *findings) seenToLast(found *finding) bool {
-	if f.allMadeItsChange(found) {
+func (h *healer) seenToLast(found *finding) bool {
+	if h.allMadeItsChange(found) {
 		return false
 	}
 	shows := func(effect *finding) bool { // own hashes may stay apart for any other key
 		ofOneKey := found.Kind == judge.Drift && found.ID.Seq != 0
-		return (effect.Kind != judge.OwnDrift || !ofOneKey) && f.seenToLast(effect)
+		return (effect.Kind != judge.OwnDrift || !ofOneKey) && h.seenToLast(effect)
 	}
 	return slices.ContainsFunc(found.effects, shows) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
-		if !f.unmended(found, s) || f.masked(found, s) || f.mayBeNoMatch(s.incident) || f.sourceMayShare(found) {
+		if !h.damage.unmended(found, s) || h.masked(found, s) || h.mayBeNoMatch(s.incident) || h.sourceMayShare(found) {
 			return false
 		}
-		if f.witnessMayHaveLoadedAlike(found, s) || !f.recordsBearOut(s) {
+		if h.witnessMayHaveLoadedAlike(found, s) || !h.recordsBearOut(s) {
 			return false
 		}
-		held := found.lasts || f.stillHeld(found, s)
-		return held && (f.bothSidesStay(found, s) || f.wrongSideStays(found, s)) || f.snapshotKeepsIt(found, s)
+		held := found.lasts || h.damage.stillHeld(found, s)
+		return held && (h.bothSidesStay(found, s) || h.wrongSideStays(found, s)) || h.snapshotKeepsIt(found, s)
 	})
 }
 
 // masked reports whether what still differs between a sighting's sides may be another fault's doing.
-func (f *findings) masked(found *finding, s sighting) bool {
-	startIsUnknown := func(side history.Place) bool { return f.unprovedStart(f.extent.At(side)) != nil }
+func (h *healer) masked(found *finding, s sighting) bool {
+	startIsUnknown := func(side history.Place) bool { return h.unprovedStart(h.extent.At(side)) != nil }
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case s.incident.MayHaveHealed(), f.lastsOnlyByALink(found, s):
+	case s.incident.MayHaveHealed(), h.lastsOnlyByALink(found, s):
 		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
-	case s.Kind != judge.OwnDrift && f.mayHaveBegunLate(s): // its running hash lacks its start
+	case s.Kind != judge.OwnDrift && h.mayHaveBegunLate(s): // its running hash lacks its start
 		return true
-	case s.Kind == judge.UnequalStart && !f.hashesEndApart(s.incident):
+	case s.Kind == judge.UnequalStart && !h.hashesEndApart(s.incident):
 		return true
-	case s.Kind == judge.Drift && !f.lastsInAKey(s) && slices.ContainsFunc(s.incident.Sides[:], f.hashMayMissADrift):
+	case s.Kind == judge.Drift && !h.lastsInAKey(s) && slices.ContainsFunc(s.incident.Sides[:], h.hashMayMissADrift):
 		return true
 	}
-	return slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.cause != found && f.movesHashes(other, s) })
+	return slices.ContainsFunc(h.all, func(other *finding) bool { return other != found && other.cause != found && h.movesHashes(other, s) })
 }
 
 // lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.
 // That replica may have come to the same state by itself, once the damage was overwritten.
-func (f *findings) lastsOnlyByALink(found *finding, s sighting) bool {
+func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 	linked := func(side int) bool {
-		origin := f.extent.At(s.At[side])
-		for life := f.extent.At(s.incident.Sides[side]); life != nil && life != origin; life = life.Source {
+		origin := h.extent.At(s.At[side])
+		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != origin; life = life.Source {
 			if life.Inferred && life.Source != nil && !life.Restarts() {
 				return true
 			}
@@ -75,21 +75,21 @@ func (f *findings) lastsOnlyByALink(found *finding, s sighting) bool {
 	if !slices.ContainsFunc(s.unhealedSides(), linked) || !slices.ContainsFunc(found.sightings, healed) {
 		return false
 	}
-	isAnother := func(split *judge.Split) bool { return f.bySplit[split] != found }
+	isAnother := func(split *judge.Split) bool { return h.bySplit[split] != found }
 	hasAnother := func(i *judge.Incident) bool {
 		return i.Sides == s.incident.Sides && slices.ContainsFunc(i.Splits, isAnother)
 	}
-	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(f.damagers(key), hasAnother) })
+	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(h.damagers(key), hasAnother) })
 }
 
 // allMadeItsChange reports whether every lineage in use has made a load's very change. Their last match may only lie before one of those loads.
-func (f *findings) allMadeItsChange(found *finding) bool {
-	if found.load == nil || len(found.Keys) == 0 || len(found.load.changes) == 0 || len(f.statesInUse()) < 2 {
+func (h *healer) allMadeItsChange(found *finding) bool {
+	if found.load == nil || len(found.Keys) == 0 || len(found.load.changes) == 0 || len(h.statesInUse()) < 2 {
 		return false
 	}
 	for key, made := range found.load.changes {
-		for _, e := range f.statesInUse() {
-			if !slices.Equal(f.changesOnLoad(e, key), []uint64{made.Change}) {
+		for _, e := range h.statesInUse() {
+			if !slices.Equal(h.changesOnLoad(e, key), []uint64{made.Change}) {
 				return false
 			}
 		}
@@ -98,9 +98,9 @@ func (f *findings) allMadeItsChange(found *finding) bool {
 }
 
 // changesOnLoad returns what each of a lineage's loads changed a key by.
-func (f *findings) changesOnLoad(e *end, key string) (changes []uint64) {
+func (h *healer) changesOnLoad(e *end, key string) (changes []uint64) {
 	for life := e.life; life != nil; life = life.Source {
-		if l, err := f.loads.of(life); err == nil && l != nil && l.changes[key] != nil {
+		if l, err := h.blame.loads.of(life); err == nil && l != nil && l.changes[key] != nil {
 			changes = append(changes, l.changes[key].Change)
 		}
 	}
@@ -108,65 +108,65 @@ func (f *findings) changesOnLoad(e *end, key string) (changes []uint64) {
 }
 
 // movesHashes reports whether a change outside any event may keep a sighting's hashes apart, whether that healed or not.
-func (f *findings) movesHashes(other *finding, s sighting) bool {
+func (h *healer) movesHashes(other *finding, s sighting) bool {
 	if other.Kind != judge.Drift && other.Kind != judge.Duplicate {
 		return false
 	} else if s.Kind == judge.OwnDrift { // the own hashes keep no trace of an earlier one
-		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return f.leadsTo(at, other.Shown()) })
+		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.leadsTo(at, other.Shown()) })
 	}
-	onASide := func(side history.Place) bool { return f.extent.At(side).Through(side.Pos, other.Shown()) }
+	onASide := func(side history.Place) bool { return h.extent.At(side).Through(side.Pos, other.Shown()) }
 	return other.load == nil || slices.ContainsFunc(s.incident.Sides[:], onASide) // loads are compared with each other
 }
 
 // hashesEndApart reports whether the two sides in use have unequal hashes at the events that both have.
 // A change that makes up for an unequal start is no split, so nothing else would show it.
-func (f *findings) hashesEndApart(incident *judge.Incident) bool {
-	x, y := f.holderInUse(incident, 0), f.holderInUse(incident, 1)
+func (h *healer) hashesEndApart(incident *judge.Incident) bool {
+	x, y := h.holderInUse(incident, 0), h.holderInUse(incident, 1)
 	if x == nil || y == nil {
 		return false
 	}
-	p, err := f.construct([2]*end{x, y}, allEvents, (*history.Cut).Filled)
+	p, err := h.construct([2]*end{x, y}, allEvents, (*history.Cut).Filled)
 	if err != nil || !p.sure() || p.equal() {
 		return false
 	}
-	return f.hashIsVouchedFor(x.place()) && f.hashIsVouchedFor(y.place())
+	return h.hashIsVouchedFor(x.place()) && h.hashIsVouchedFor(y.place())
 }
 
 // sourceMayShare reports whether a snapshot drifts only from a guessed source, which may have had that change too with no record to show it yet.
 // One that opens a log is taken at its word, unless a drift outside any restore shows that the room's states change unseen.
-func (f *findings) sourceMayShare(found *finding) bool {
-	guessed := f.guessBehind(found)
+func (h *healer) sourceMayShare(found *finding) bool {
+	guessed := h.guessBehind(found)
 	if guessed == nil {
 		return false
 	}
-	if slices.ContainsFunc(f.all, func(other *finding) bool { return other != found && other.Kind == judge.Drift && other.load == nil }) {
+	if slices.ContainsFunc(h.all, func(other *finding) bool { return other != found && other.Kind == judge.Drift && other.load == nil }) {
 		return true
 	} else if found.load == nil || guessed.Base == 1 {
 		return false
 	}
-	if convicted, err := f.convicts(found); convicted && err == nil {
+	if convicted, err := h.blame.convicts(found); convicted && err == nil {
 		return false
 	}
-	shared, err := f.mayBeTheSources(found.load)
+	shared, err := h.blame.mayBeTheSources(found.load)
 	return shared || err != nil // nothing unread is a witness
 }
 
 // witnessMayHaveLoadedAlike reports whether a changed snapshot lasts only against a log that may have begun with the same:
 // that has no opening restore, no check, and no record of one of the snapshot's events or of a changed key.
-func (f *findings) witnessMayHaveLoadedAlike(found *finding, s sighting) bool {
+func (h *healer) witnessMayHaveLoadedAlike(found *finding, s sighting) bool {
 	if found.load == nil || s.side == judge.Neither {
 		return false
 	}
 	witness := s.incident.Sides[1-s.side]
-	root := f.unstarted(witness)
-	if root == nil || root != f.extent.At(witness) {
+	root := h.unstarted(witness)
+	if root == nil || root != h.extent.At(witness) {
 		return false
 	}
 	given := func(key string) bool {
-		left, err := f.extent.Left(key, witness)
+		left, err := h.extent.Left(key, witness)
 		return err == nil && left.At.Pos > 0
 	}
-	if check, _, _ := f.searchStart(witness).firstHash(); check != nil || slices.ContainsFunc(s.Keys, given) {
+	if check, _, _ := h.gate.searchStart(witness).firstHash(); check != nil || slices.ContainsFunc(s.Keys, given) {
 		return false
 	}
 	loaded, failed := found.load.life.First()
@@ -175,59 +175,59 @@ func (f *findings) witnessMayHaveLoadedAlike(found *finding, s sighting) bool {
 }
 
 // stayer returns a lineage that is surely in use, and surely on one side of a sighting, or nil.
-func (f *findings) stayer(found *finding, s sighting, side int) *end {
-	for _, e := range f.inUse {
-		if !f.holds(e, s.incident, side) {
+func (h *healer) stayer(found *finding, s sighting, side int) *end {
+	for _, e := range h.inUse {
+		if !h.holds(e, s.incident, side) {
 			continue
 		}
-		source := f.standsFor(e)
-		placed := f.placed(e, found) || source != nil && f.placed(source, found)
-		if (side == 1-s.side || placed) && !f.mayHaveMoved(e) {
+		source := h.standsFor(e)
+		placed := h.placed(e, found) || source != nil && h.placed(source, found)
+		if (side == 1-s.side || placed) && !h.mayHaveMoved(e) {
 			return e
 		}
 	}
 	return nil
 }
 
-func (f *findings) bothSidesStay(found *finding, s sighting) bool {
-	stays := func(side int) bool { return f.stayer(found, s, side) != nil || f.outOfSight(s.incident.Sides[side]) }
-	return stays(0) && stays(1) || f.carriedOn(s) && f.allPlaced(found)
+func (h *healer) bothSidesStay(found *finding, s sighting) bool {
+	stays := func(side int) bool { return h.stayer(found, s, side) != nil || h.outOfSight(s.incident.Sides[side]) }
+	return stays(0) && stays(1) || h.damage.carriedOn(s) && h.allPlaced(found)
 }
 
-func (f *findings) allPlaced(found *finding) bool {
-	return !slices.ContainsFunc(f.statesInUse(), func(e *end) bool { return !f.placed(e, found) })
+func (h *healer) allPlaced(found *finding) bool {
+	return !slices.ContainsFunc(h.statesInUse(), func(e *end) bool { return !h.placed(e, found) })
 }
 
-func (f *findings) wrongSideStays(found *finding, s sighting) bool {
-	if s.side == judge.Neither || !f.sideIsSure(found) {
+func (h *healer) wrongSideStays(found *finding, s sighting) bool {
+	if s.side == judge.Neither || !h.sideIsSure(found) {
 		return false
 	}
 	blank := func(l *timeline.Log) bool { return l.End == 0 }
-	if f.hasUnrecordedReplica() || slices.ContainsFunc(f.extent.Room.Logs, blank) {
+	if h.hasUnrecordedReplica() || slices.ContainsFunc(h.extent.Room.Logs, blank) {
 		return false
 	}
-	wrong := f.stayer(found, s, s.side)
-	if wrong == nil || !f.allPlaced(found) {
+	wrong := h.stayer(found, s, s.side)
+	if wrong == nil || !h.allPlaced(found) {
 		return false
 	}
-	shown, err := f.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
-	return err == nil && !slices.ContainsFunc(f.statesInUse(), func(peer *end) bool {
+	shown, err := h.extent.cutAt(s.At[s.side].Replica, s.At[s.side].Pos)
+	return err == nil && !slices.ContainsFunc(h.statesInUse(), func(peer *end) bool {
 		if peer == wrong {
 			return false
 		}
-		cut, err := f.cutOf(peer)
-		return err != nil || cut.Contains(shown) && !f.staysUnlike(found, s, wrong, peer)
+		cut, err := h.cutOf(peer)
+		return err != nil || cut.Contains(shown) && !h.staysUnlike(found, s, wrong, peer)
 	})
 }
 
-func (f *findings) snapshotKeepsIt(found *finding, s sighting) bool {
+func (h *healer) snapshotKeepsIt(found *finding, s sighting) bool {
 	for side := range 2 {
-		other := f.stayer(found, s, 1-side)
-		for _, heir := range f.statesInUse() {
+		other := h.stayer(found, s, 1-side)
+		for _, heir := range h.statesInUse() {
 			keeps := func(key string) bool {
-				return slices.Contains(s.incident.Damage, key) && f.keepsValue(heir, other, key, f.abandonedAt(s.incident, side))
+				return slices.Contains(s.incident.Damage, key) && h.keepsValue(heir, other, key, h.abandonedAt(s.incident, side))
 			}
-			if other != nil && !f.placed(heir, found) && slices.ContainsFunc(s.Keys, keeps) {
+			if other != nil && !h.placed(heir, found) && slices.ContainsFunc(s.Keys, keeps) {
 				return true
 			}
 		}
@@ -236,36 +236,36 @@ func (f *findings) snapshotKeepsIt(found *finding, s sighting) bool {
 }
 
 // keepsValue reports whether a lineage of unknown start first gave a key just as some record left it, and has differed there from another ever since.
-func (f *findings) keepsValue(heir, other *end, key string, from history.Place) bool {
-	start := f.unprovedStart(heir.life).Begins
-	if f.extent.At(from).Through(from.Pos, start) { // its own records can't say where it came from
+func (h *healer) keepsValue(heir, other *end, key string, from history.Place) bool {
+	start := h.unprovedStart(heir.life).Begins
+	if h.extent.At(from).Through(from.Pos, start) { // its own records can't say where it came from
 		return false
 	}
-	last := f.ownValue(heir, key)
-	left, err := f.extent.Left(key, from)
+	last := h.ownValue(heir, key)
+	left, err := h.extent.Left(key, from)
 	if err != nil || !left.Known || !last.Known { // nothing unread is a witness
 		return false
 	}
-	first := f.firstValue(heir, key)
+	first := h.firstValue(heir, key)
 	if !first.Known || first.Hash != left.Hash {
 		return false
-	} else if last.Hash == first.Hash && f.parted(heir, other) && f.leavesOtherwise(other, key, left, from) {
+	} else if last.Hash == first.Hash && h.parted(heir, other) && h.leavesOtherwise(other, key, left, from) {
 		return true
 	}
 	fromTheStart := func(s *judge.Split) bool {
 		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || s.Kind == judge.Drift && s.Shown() == first.At
 	}
-	return slices.ContainsFunc(f.differences(heir, other), func(i *judge.Incident) bool {
+	return slices.ContainsFunc(h.differences(heir, other), func(i *judge.Incident) bool {
 		return slices.Contains(i.Damage, key) && slices.ContainsFunc(i.Splits, fromTheStart)
 	})
 }
 
 // leavesOtherwise reports whether a lineage has come as far as some record of another, and those events have left another value in a key.
-func (f *findings) leavesOtherwise(e *end, key string, theirs lineage.Value, at history.Place) bool {
-	ours := f.ownValue(e, key)
-	events, noEvents := f.extent.cutAt(at.Replica, at.Pos)
-	cut, noCut := f.cutOf(e)
-	writer, err := f.retained(ours.At)
+func (h *healer) leavesOtherwise(e *end, key string, theirs lineage.Value, at history.Place) bool {
+	ours := h.ownValue(e, key)
+	events, noEvents := h.extent.cutAt(at.Replica, at.Pos)
+	cut, noCut := h.cutOf(e)
+	writer, err := h.retained(ours.At)
 	if cmp.Or(noEvents, noCut, err) != nil || !ours.Known || !cut.Filled().Contains(events) {
 		return false
 	}
@@ -274,12 +274,12 @@ func (f *findings) leavesOtherwise(e *end, key string, theirs lineage.Value, at 
 }
 
 // firstValue returns what the first record from a lineage's unknown start on, or else from its root, finds in a key.
-func (f *findings) firstValue(e *end, key string) lineage.Value {
-	start := cmp.Or(f.unprovedStart(e.life), e.life.Root()).Begins
-	if value, err := f.extent.Left(key, start); err == nil && value.At == start {
+func (h *healer) firstValue(e *end, key string) lineage.Value {
+	start := cmp.Or(h.unprovedStart(e.life), e.life.Root()).Begins
+	if value, err := h.extent.Left(key, start); err == nil && value.At == start {
 		return value
 	}
-	for r, err := range f.extent.Between(start, e.place()) {
+	for r, err := range h.extent.Between(start, e.place()) {
 		if err != nil {
 			break
 		}
@@ -293,10 +293,10 @@ func (f *findings) firstValue(e *end, key string) lineage.Value {
 
 // abandonedAt returns the last record of an incident's side, if its life is out of use. If the other side ended
 // first, the incident has only how far the pass had read this one.
-func (f *findings) abandonedAt(incident *judge.Incident, side int) history.Place {
-	life := f.extent.At(incident.Sides[side])
-	for _, e := range f.extent.ends {
-		if e.life == life && !e.inUse && f.holds(e, incident, side) {
+func (h *healer) abandonedAt(incident *judge.Incident, side int) history.Place {
+	life := h.extent.At(incident.Sides[side])
+	for _, e := range h.extent.ends {
+		if e.life == life && !e.inUse && h.holds(e, incident, side) {
 			return e.place()
 		}
 	}
@@ -305,16 +305,16 @@ func (f *findings) abandonedAt(incident *judge.Incident, side int) history.Place
 
 // lastsInAKey reports whether a change that only a hash showed needs no running hash to be followed: two lineages
 // in use first found values in one key that differ by just that change, and have differed there ever since.
-func (f *findings) lastsInAKey(s sighting) bool {
-	wrong, other := f.holderInUse(s.incident, s.Side), f.holderInUse(s.incident, 1-s.Side)
+func (h *healer) lastsInAKey(s sighting) bool {
+	wrong, other := h.holderInUse(s.incident, s.Side), h.holderInUse(s.incident, 1-s.Side)
 	if wrong == nil || other == nil {
 		return false
 	}
 	holdsTheChange := func(key string) bool {
-		ours, theirs := f.firstValue(wrong, key), f.firstValue(other, key)
-		return ours.Known && theirs.Known && ours.Hash-theirs.Hash == s.Change && f.leadsTo(s.Shown(), ours.At)
+		ours, theirs := h.firstValue(wrong, key), h.firstValue(other, key)
+		return ours.Known && theirs.Known && ours.Hash-theirs.Hash == s.Change && h.leadsTo(s.Shown(), ours.At)
 	}
-	return slices.ContainsFunc(f.differences(wrong, other), func(i *judge.Incident) bool {
+	return slices.ContainsFunc(h.differences(wrong, other), func(i *judge.Incident) bool {
 		return len(i.Doubted) == 0 && slices.ContainsFunc(i.Splits, func(start *judge.Split) bool {
 			ofAFirstUse := start.Kind == judge.Earlier && start.ID.Seq == 0 && len(start.Keys) == 1
 			return ofAFirstUse && slices.Contains(i.Damage, start.Keys[0]) && holdsTheChange(start.Keys[0])

@@ -13,23 +13,23 @@ import (
 
 // recordsBearOut reports whether the lineages in use on a sighting's two sides leave some damaged key unequal.
 // A difference with no key is left to the hashes.
-func (f *findings) recordsBearOut(s sighting) bool {
+func (h *healer) recordsBearOut(s sighting) bool {
 	if onlyHashesShow(s.incident) {
 		return true
 	}
-	sides := [2]*end{f.holderInUse(s.incident, 0), f.holderInUse(s.incident, 1)}
-	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return f.keyStaysApart(s, key, sides) })
+	sides := [2]*end{h.holderInUse(s.incident, 0), h.holderInUse(s.incident, 1)}
+	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return h.keyStaysApart(s, key, sides) })
 }
 
 // keyStaysApart reports whether two sides' records leave a damaged key unequal. A side that is out of use is nil.
-func (f *findings) keyStaysApart(s sighting, key string, sides [2]*end) bool {
+func (h *healer) keyStaysApart(s sighting, key string, sides [2]*end) bool {
 	ownRecordShowsHarm := s.Kind == judge.Skip || s.Kind == judge.Duplicate
 	var values [2]lineage.Value
 	for side, e := range sides {
 		if e == nil {
 			continue
 		}
-		values[side] = f.ownValue(e, key)
+		values[side] = h.ownValue(e, key)
 		if !values[side].Known && fromAnUnknownSnapshot(e) { // the judge took it to be what the other side found
 			return ownRecordShowsHarm
 		}
@@ -37,13 +37,13 @@ func (f *findings) keyStaysApart(s sighting, key string, sides [2]*end) bool {
 	if !values[0].Known || !values[1].Known || values[0].Hash != values[1].Hash {
 		return true
 	}
-	return f.lacksWriter(sides[0], values[1]) || f.lacksWriter(sides[1], values[0]) // then they are equal at no match
+	return h.lacksWriter(sides[0], values[1]) || h.lacksWriter(sides[1], values[0]) // then they are equal at no match
 }
 
 // lacksWriter reports whether a lineage has yet to apply the event that left a value on another.
-func (f *findings) lacksWriter(e *end, theirs lineage.Value) bool {
-	writer, unread := f.retained(theirs.At)
-	cut, err := f.cutOf(e)
+func (h *healer) lacksWriter(e *end, theirs lineage.Value) bool {
+	writer, unread := h.retained(theirs.At)
+	cut, err := h.cutOf(e)
 	if unread != nil || err != nil { // nothing unread is a witness
 		return false
 	}
@@ -52,21 +52,21 @@ func (f *findings) lacksWriter(e *end, theirs lineage.Value) bool {
 
 // staysUnlike reports whether a peer still differs from a split's wrong side: by the values that both give
 // in one of its keys or, where only hashes show it, by that very split.
-func (f *findings) staysUnlike(found *finding, s sighting, wrong, peer *end) bool {
-	return slices.ContainsFunc(f.differences(wrong, peer), func(i *judge.Incident) bool {
+func (h *healer) staysUnlike(found *finding, s sighting, wrong, peer *end) bool {
+	return slices.ContainsFunc(h.differences(wrong, peer), func(i *judge.Incident) bool {
 		if onlyHashesShow(i) {
-			return slices.ContainsFunc(i.Splits, func(split *judge.Split) bool { return f.bySplit[split] == found })
+			return slices.ContainsFunc(i.Splits, func(split *judge.Split) bool { return h.bySplit[split] == found })
 		}
 		return slices.ContainsFunc(i.Damage, func(key string) bool {
-			return slices.Contains(s.incident.Damage, key) && f.keyStaysApart(s, key, [2]*end{wrong, peer})
+			return slices.Contains(s.incident.Damage, key) && h.keyStaysApart(s, key, [2]*end{wrong, peer})
 		})
 	})
 }
 
 // sideIsSure reports whether a split is held against a state that can't be the wrong one itself.
-func (f *findings) sideIsSure(found *finding) bool {
-	if found.sideIsGuessed() || f.namedByVote(found) {
+func (h *healer) sideIsSure(found *finding) bool {
+	if found.sideIsGuessed() || h.blame.namedByVote(found) {
 		return false
 	}
-	return !f.mergeLiesWithin(found)
+	return !h.mergeLiesWithin(found)
 }

@@ -11,35 +11,35 @@ import (
 // otherwise, the old log then passes for in use, though nobody may be left in its last state.
 
 // mayHaveMoved reports whether a log has ended, no members line keeps it, and a compared one may have opened with its last state.
-func (f *findings) mayHaveMoved(e *end) bool {
-	if len(f.States) > 0 || e.pos < e.life.Log.End || f.staysAt(e) {
+func (h *healer) mayHaveMoved(e *end) bool {
+	if len(h.States) > 0 || e.pos < e.life.Log.End || h.staysAt(e) {
 		return false
 	}
-	if _, known := f.movers[e]; !known {
-		if f.movers == nil {
-			f.movers = map[*end]bool{}
+	if _, known := h.movers[e]; !known {
+		if h.movers == nil {
+			h.movers = map[*end]bool{}
 		}
 		heirs, err := e.life.MayHaveLoaded()
-		opensWithIt := func(heir *lineage.Life) bool { return f.mayOpenWith(heir, e) }
-		f.movers[e] = err != nil || slices.ContainsFunc(heirs, opensWithIt) // nothing unread is a witness
+		opensWithIt := func(heir *lineage.Life) bool { return h.mayOpenWith(heir, e) }
+		h.movers[e] = err != nil || slices.ContainsFunc(heirs, opensWithIt) // nothing unread is a witness
 	}
-	return f.movers[e]
+	return h.movers[e]
 }
 
 // mayOpenWith reports whether a life that fits a lineage's last cut opens a compared log, with what may be that very state.
-func (f *findings) mayOpenWith(heir *lineage.Life, e *end) bool {
+func (h *healer) mayOpenWith(heir *lineage.Life, e *end) bool {
 	if !heir.Needed || heir.Base != 1 || heir.Guessed {
 		return false
 	} else if heir.Size <= e.life.Size { // two idle copies of one snapshot can't each have moved to the other
 		return false
 	}
-	return f.mayShareOwnHash(e.place(), heir.Begins)
+	return h.mayShareOwnHash(e.place(), heir.Begins)
 }
 
 // mayShareOwnHash reports whether a restore's own hash doesn't rule out that it is the state at some place.
-func (f *findings) mayShareOwnHash(state, restore history.Place) bool {
+func (h *healer) mayShareOwnHash(state, restore history.Place) bool {
 	ownHash := func(at history.Place) string {
-		record, _ := f.retained(at) // one that is unread rules nothing out
+		record, _ := h.retained(at) // one that is unread rules nothing out
 		if record == nil || record.Extra == nil {
 			return ""
 		}

@@ -10,40 +10,40 @@ import (
 )
 
 // unlistedKeys returns the keys that a sighting may have left different, though it doesn't list them.
-func (f *findings) unlistedKeys(s sighting) []string {
+func (h *healer) unlistedKeys(s sighting) []string {
 	switch kinds[s.Kind] {
 	case Skipped:
-		return f.keysPastASkip(s)
+		return h.keysPastASkip(s)
 	case Misapplied, Disputed, Content:
-		return f.keysPastACascade(s.Split)
+		return h.keysPastACascade(s.Split)
 	default:
 		return nil
 	}
 }
 
 // mayHaveMissedAKey reports whether a key that still differs may be the unlisted damage of a cascade, and so no later split's.
-func (f *findings) mayHaveMissedAKey(found *finding) bool {
-	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Kind != judge.Skip && len(f.unlistedKeys(s)) > 0 })
+func (h *healer) mayHaveMissedAKey(found *finding) bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Kind != judge.Skip && len(h.unlistedKeys(s)) > 0 })
 }
 
 // keysPastASkip returns the keys that a skip may have left different, and doesn't list since nothing says what they held.
-func (f *findings) keysPastASkip(s sighting) []string {
-	event, err := f.retained(s.At[1-s.Side])
+func (h *healer) keysPastASkip(s sighting) []string {
+	event, err := h.retained(s.At[1-s.Side])
 	if err != nil {
 		return []string{anyKey} // nothing unread heals
 	} else if event == nil {
 		return nil
 	}
-	return f.unknownAt(s.At[s.Side], event, s.Keys)
+	return h.unknownAt(s.At[s.Side], event, s.Keys)
 }
 
 // unknownAt returns the keys of a record, but for some, whose values before a place in another lineage no record gives.
-func (f *findings) unknownAt(at history.Place, event *timeline.Entry, except []string) (keys []string) {
+func (h *healer) unknownAt(at history.Place, event *timeline.Entry, except []string) (keys []string) {
 	for _, c := range event.Changes {
 		if slices.Contains(except, c.Key) {
 			continue
 		}
-		if held, err := f.extent.Recall(c.Key, at); err != nil || !held.Known {
+		if held, err := h.extent.Recall(c.Key, at); err != nil || !held.Known {
 			keys = append(keys, c.Key)
 		}
 	}
@@ -52,26 +52,26 @@ func (f *findings) unknownAt(at history.Place, event *timeline.Entry, except []s
 
 // keysPastACascade returns the keys that a cascade which stopped short may have missed unseen: those that only the other
 // record lists, if nothing says what they held, and damaged ones that neither lists, if the two sides held other values there.
-func (f *findings) keysPastACascade(s *judge.Split) (keys []string) {
+func (h *healer) keysPastACascade(s *judge.Split) (keys []string) {
 	if s.At[0].Replica == "" || s.At[1].Replica == "" {
 		return nil
 	}
-	x, failed := f.retained(s.At[0])
-	y, err := f.retained(s.At[1])
+	x, failed := h.retained(s.At[0])
+	y, err := h.retained(s.At[1])
 	sameKey := func(ours, theirs history.Change) bool { return ours.Key == theirs.Key }
 	if cmp.Or(failed, err) != nil {
 		return []string{anyKey} // nothing unread heals
 	} else if x == nil || y == nil || slices.EqualFunc(x.Changes, y.Changes, sameKey) {
 		return nil
 	}
-	keys = append(f.unknownAt(s.At[0], y, s.Keys), f.unknownAt(s.At[1], x, s.Keys)...)
+	keys = append(h.unknownAt(s.At[0], y, s.Keys), h.unknownAt(s.At[1], x, s.Keys)...)
 	keys = slices.DeleteFunc(keys, func(key string) bool { return x.Change(key) != nil && y.Change(key) != nil })
-	for _, incident := range f.incidents {
+	for _, incident := range h.incidents {
 		if incident.Healed() || onlyHashesShow(incident) {
 			continue
 		}
 		for _, key := range incident.Damage {
-			if x.Change(key) == nil && y.Change(key) == nil && !f.heldAlike(key, s.At) {
+			if x.Change(key) == nil && y.Change(key) == nil && !h.heldAlike(key, s.At) {
 				keys = append(keys, key)
 			}
 		}
@@ -80,8 +80,8 @@ func (f *findings) keysPastACascade(s *judge.Split) (keys []string) {
 }
 
 // heldAlike reports whether the records through two places say the same of a key, if only that they never give it.
-func (f *findings) heldAlike(key string, at [2]history.Place) bool {
-	ours, failed := f.extent.Recall(key, at[0])
-	theirs, err := f.extent.Recall(key, at[1])
+func (h *healer) heldAlike(key string, at [2]history.Place) bool {
+	ours, failed := h.extent.Recall(key, at[0])
+	theirs, err := h.extent.Recall(key, at[1])
 	return failed == nil && err == nil && ours.Known == theirs.Known && ours.Hash == theirs.Hash
 }

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -13,10 +14,15 @@ import (
 
 // lateness finds the splits that rest on an event which only came late.
 type lateness struct {
-	*findings
-	lacked map[history.Place]*history.Cut // by each side of some incidents
-	late   map[[2]history.Place]*history.Cut
-	held   map[holding][]*end
+	*facts
+	graceEnds func(shown history.Place, left time.Duration) time.Time // when a hole will have lasted
+
+	arrived     map[string]*history.Cut // by replica, the parents that came while the query waited
+	sealedHoles []source.Missing        // the ends of sealed logs, past which a parent may have come
+
+	lacked map[history.Place]*history.Cut    // by each side of some incidents
+	late   map[[2]history.Place]*history.Cut // by a lineage's end and a side, those of lacked that its replica goes on to apply
+	held   map[holding][]*end                // the answers of holders
 }
 
 // holding is what decides which lineages a side of an incident stands for.
@@ -26,25 +32,28 @@ type holding struct {
 	forked uint64
 }
 
-func (f *findings) latenessOf(incidents []*judge.Incident) (*lateness, error) {
-	f.repeats = repeatsAmong(incidents)
-	x := &lateness{f, map[history.Place]*history.Cut{}, map[[2]history.Place]*history.Cut{}, map[holding][]*end{}}
-	for _, incident := range incidents {
+// awaitLateParents notes the events that the incidents' sides lack, and waits for those that may be on their way.
+func awaitLateParents(f *facts, graceEnds func(history.Place, time.Duration) time.Time) (*lateness, error) {
+	x := &lateness{
+		facts: f, graceEnds: graceEnds,
+		lacked: map[history.Place]*history.Cut{}, late: map[[2]history.Place]*history.Cut{}, held: map[holding][]*end{},
+	}
+	for _, incident := range f.closed {
 		for _, split := range incident.Splits {
-			lacks, err := f.lacks(split)
+			lacks, err := x.lacks(split)
 			if err != nil {
 				return nil, err
 			}
 			for _, l := range lacks {
 				at := incident.Sides[l.side]
 				if x.lacked[at] == nil {
-					x.lacked[at] = history.NewCut(f.origins)
+					x.lacked[at] = history.NewCut(x.origins)
 				}
 				x.lacked[at].Add(l.dot)
 			}
 		}
 	}
-	return x, x.awaitParents(incidents)
+	return x, x.awaitParents(f.closed)
 }
 
 // excuses reports whether a split rests on an event that each replica on its side went on to apply, or may have past a seal.

@@ -18,23 +18,23 @@ import (
 var errNoTimeForALead = errors.New("a hole's grace would outlast the question's wait")
 
 // leftBeforeRange reports whether a lineage is out of use, and has no event in the range.
-func (f *findings) leftBeforeRange(e *end) (bool, error) {
-	if e.inUse || f.extent.since == nil {
+func (x *lateness) leftBeforeRange(e *end) (bool, error) {
+	if e.inUse || x.extent.since == nil {
 		return false, nil
 	}
-	cut, err := f.cutOf(e)
-	return err == nil && f.extent.since.Contains(cut), err
+	cut, err := x.cutOf(e)
+	return err == nil && x.extent.since.Contains(cut), err
 }
 
 // arrivedFor returns the events that a lineage's replica applied while the query waited.
-func (f *findings) arrivedFor(e *end) (*history.Cut, error) {
-	arrived := history.NewCut(f.origins)
-	if len(f.arrived) == 0 {
+func (x *lateness) arrivedFor(e *end) (*history.Cut, error) {
+	arrived := history.NewCut(x.origins)
+	if len(x.arrived) == 0 {
 		return arrived, nil
 	}
-	logs, err := f.goesOnIn(e, source.Live)
+	logs, err := x.goesOnIn(e, source.Live)
 	for _, log := range logs {
-		if cut := f.arrived[log.Replica]; cut != nil {
+		if cut := x.arrived[log.Replica]; cut != nil {
 			arrived = arrived.Union(cut)
 		}
 	}
@@ -142,23 +142,23 @@ func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.L
 }
 
 // await reads on in some live logs until each has applied some events, or capture has passed a deadline.
-func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.Time) error {
+func (x *lateness) await(awaited map[*timeline.Log]*history.Cut, deadline time.Time) error {
 	read := map[*timeline.Log]history.Pos{}
-	f.arrived = map[string]*history.Cut{}
+	x.arrived = map[string]*history.Cut{}
 	for log := range awaited {
-		read[log], f.arrived[log.Replica] = log.End, history.NewCut(f.origins)
+		read[log], x.arrived[log.Replica] = log.End, history.NewCut(x.origins)
 	}
 	if len(awaited) > 0 {
-		defer source.Await(f.ctx, "an event that seems skipped, and may only be late")()
+		defer source.Await(x.ctx, "an event that seems skipped, and may only be late")()
 	}
-	tooLongForALead := source.IsForLead(f.ctx) && source.Waited(f.ctx)+time.Until(deadline) > holeGrace+scope.Poll
+	tooLongForALead := source.IsForLead(x.ctx) && source.Waited(x.ctx)+time.Until(deadline) > holeGrace+scope.Poll
 	for len(awaited) > 0 {
 		last := !time.Now().Before(deadline)
-		head, err := f.src.FreshHead(f.ctx, f.Room, slices.Sorted(maps.Keys(f.arrived)))
+		head, err := x.src.FreshHead(x.ctx, x.Room, slices.Sorted(maps.Keys(x.arrived)))
 		if err != nil {
 			return err
 		}
-		room := timeline.At(f.ctx, f.src, f.Room, head)
+		room := timeline.At(x.ctx, x.src, x.Room, head)
 		for log, events := range awaited {
 			now, err := room.Log(log.Replica)
 			if err != nil || now.Epoch != log.Epoch || now.Tail != source.Live || len(now.Lacks(read[log]+1, now.End)) > 0 {
@@ -169,11 +169,11 @@ func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.T
 			for e, err := range now.Scan(read[log]+1, now.End) {
 				if err != nil {
 					return err
-				} else if e.Kind == history.Event && events.Has(f.origins.Dot(e.ID)) {
-					f.arrived[log.Replica].Add(f.origins.Dot(e.ID))
+				} else if e.Kind == history.Event && events.Has(x.origins.Dot(e.ID)) {
+					x.arrived[log.Replica].Add(x.origins.Dot(e.ID))
 				}
 			}
-			if read[log] = max(read[log], now.End); last || f.arrived[log.Replica].Contains(events) {
+			if read[log] = max(read[log], now.End); last || x.arrived[log.Replica].Contains(events) {
 				delete(awaited, log)
 			}
 		}
@@ -182,7 +182,7 @@ func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.T
 		} else if tooLongForALead {
 			return errNoTimeForALead
 		}
-		if err := wait.For(f.ctx, min(scope.Poll, time.Until(deadline))); err != nil {
+		if err := wait.For(x.ctx, min(scope.Poll, time.Until(deadline))); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -61,7 +60,7 @@ func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Spl
 		}
 	}
 	incident := &judge.Incident{Splits: shown, Sides: [2]history.Place{peer, at}, Damage: c.Keys}
-	f, err := in.gather(nil, pass.Tally{Closed: []*judge.Incident{incident}}, nil)
+	f, err := in.analyze(passResult{closed: []*judge.Incident{incident}})
 	if err != nil {
 		return err
 	}
@@ -70,24 +69,24 @@ func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Spl
 		in.report.Outcome = Agree
 		return nil
 	}
-	if err := f.refuseAcrossSeam(found); err != nil {
+	if err := f.gate.refuseAcrossSeam(found); err != nil {
 		return err
 	}
-	doubt, err := f.doubt(found)
+	doubt, err := f.gate.doubt(found)
 	if err != nil {
 		return err
 	} else if doubt != nil {
 		doubt.suspect = c
 		return doubt
 	}
-	convicted, err := f.convicts(found)
+	convicted, err := f.blame.convicts(found)
 	if err != nil {
 		return err
 	} else if !convicted {
 		c.Replica = ""
 	}
 	in.report.Outcome, in.report.Culprit = Split, c
-	return f.noteLateStart(found, c)
+	return f.describer.noteLateStart(found, c)
 }
 
 // reachesWhole reports whether a state's replica goes on from it, with no gap, to all the events of some place.

@@ -2,41 +2,90 @@ package verdict
 
 import (
 	"cmp"
-	"slices"
 )
 
+// This file has the order of the stages. Each is a type, in the files that begin with its name. It embeds the
+// facts or the findings, and has a field for each earlier stage that it may ask. So none can reach a later one.
+
+// analysis is a pass's findings, with the stages that answer questions about them. A verdict, a listing and a survey each begin with one.
+type analysis struct {
+	*findings
+	blame     *blame
+	damage    *damage
+	causes    *causes
+	ranking   *ranking
+	gate      *gate
+	healer    *healer
+	describer *describer
+}
+
+func (in *inquiry) newAnalysis(f *findings) *analysis {
+	a := &analysis{findings: f}
+	a.blame = &blame{findings: f}
+	a.damage = &damage{findings: f}
+	a.causes = &causes{findings: f, damage: a.damage}
+	a.ranking = &ranking{findings: f, damage: a.damage, findSplitsBefore: in.findSplitsBefore}
+	a.gate = &gate{findings: f, blame: a.blame, damage: a.damage, ranking: a.ranking}
+	a.healer = &healer{findings: f, blame: a.blame, damage: a.damage, gate: a.gate}
+	a.describer = &describer{findings: f, blame: a.blame, damage: a.damage, ranking: a.ranking, gate: a.gate, healer: a.healer}
+	return a
+}
+
+// analyze runs the stages that go over every split. The later ones may read many records for each,
+// so they are asked only about those that an answer needs.
+func (in *inquiry) analyze(passed passResult) (*analysis, error) {
+	facts, err := establishFacts(&in.input, passed)
+	if err != nil {
+		return nil, err
+	}
+	late, err := awaitLateParents(facts, in.graceEnds)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := collect(facts, late)
+	if err != nil {
+		return nil, err
+	}
+	a := in.newAnalysis(findings)
+	if err := a.blame.assign(); err != nil {
+		return nil, err
+	}
+	if err := a.causes.link(); err != nil {
+		return nil, err
+	}
+	findings.dropAsides() // no sooner, since one may be a cause
+	a.damage.keepUnequalEnds()
+	return a, nil
+}
+
+// judgeFully takes the measured range through all the stages, and fills in the report.
 func (in *inquiry) judgeFully() error {
 	in.foreseePlaces()
 	stopScout := in.scout()
-	found, err := in.findSurely()
-	if stopScout(err != nil); err != nil {
+	a, err := in.findSurely() // examine and analyze, until no short cut is in doubt
+	stopScout(err != nil)
+	if err != nil {
 		return err
 	}
-	if err := found.followHeirs(); err != nil {
+	in.judged = a
+
+	d := in.newDecision(a)
+	if err := d.followHeirs(); err != nil {
 		return err
 	}
-	if err := in.decideAcrossSince(found); err != nil {
-		return found.leadWithIncident(err)
+	if err := d.decideAcrossSince(); err != nil { // rank, describe, prove and gate
+		return d.leadWithIncident(err)
 	}
 	if err := in.checkEdges(); err != nil {
 		return err
 	}
 	if in.report.Outcome == Agree {
-		if err := cmp.Or(found.checkNamed(), in.confirmAgreement(found), found.checkStarts()); err != nil {
+		if err := cmp.Or(d.checkNamed(), in.confirmAgreement(a.findings), d.checkStarts()); err != nil {
 			return err
 		}
 	}
-	if err := found.nameIncident(); err != nil {
+	if err := d.nameIncident(); err != nil {
 		return err
 	}
-	if in.report.Apart, err = found.apart(); err != nil {
-		return err
-	}
-	found.noteLateParents()
-	found.describeCoverage()
-	in.report.Behind, err = found.behind()
-	in.report.Behind = slices.DeleteFunc(in.report.Behind, func(b Behind) bool { // no message to one that has left is late
-		return slices.ContainsFunc(in.extent.logs, func(l *log) bool { return l.Replica == b.Replica && l.sealed() })
-	})
-	return err
+	return d.annotate()
 }

@@ -79,7 +79,7 @@ func recallOutcomes(room *timeline.Room, claim *proof.Claim, c *Culprit) (outcom
 }
 
 // prove checks a claim, and gives its culprit the evidence.
-func (in *inquiry) prove(room *timeline.Room, claim *proof.Claim, c *Culprit) error {
+func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *Culprit) error {
 	k, err := proof.NewChecker(room, in.replayer, claim)
 	if err != nil {
 		return err

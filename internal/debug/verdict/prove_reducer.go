@@ -44,7 +44,7 @@ const (
 
 // tryReducer makes sure that the reducer is the replicas' own, on the events before a culprit that both
 // sides recorded alike or, if those are too few, on those after it too. It returns how many it reproduces.
-func (in *inquiry) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed bool) (int, error) {
+func (in *input) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed bool) (int, error) {
 	var logs [2]*timeline.Log
 	var near [2][]*timeline.Entry
 	for side, at := range claim.At {
@@ -97,14 +97,14 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed
 
 // tryOnOthers is tryOnWholeState against every replica that a misapplied event was held against. Unless
 // one had the same inputs, the records show only that something is wrong, and not that this event is.
-func (f *findings) tryOnOthers(found *finding, reproduced int) error {
+func (d *describer) tryOnOthers(found *finding, reproduced int) error {
 	if found.Kind != judge.Misapplied || slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.SameInputs }) {
 		return nil
 	}
-	thirds := f.soundAgainst(found)
+	thirds := d.soundAgainst(found)
 	for _, s := range found.sightings {
-		if other := s.At[1-s.Side]; other.Replica != "" && !f.extent.expired(other) {
-			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil, thirds, s.Witnessed && reproduced >= trialFailures); err != nil {
+		if other := s.At[1-s.Side]; other.Replica != "" && !d.extent.expired(other) {
+			if err := d.tryOnWholeState(d.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil, thirds, s.Witnessed && reproduced >= trialFailures); err != nil {
 				return err
 			}
 		}
@@ -113,15 +113,15 @@ func (f *findings) tryOnOthers(found *finding, reproduced int) error {
 }
 
 // soundAgainst returns the records of a misapplied event on the lineages that really came to differ from the suspect's, and have no split of their own.
-func (f *findings) soundAgainst(found *finding) (records []history.Place) {
+func (d *describer) soundAgainst(found *finding) (records []history.Place) {
 	for _, s := range found.sightings {
 		end := s.incident.Sides[1-s.Side]
 		own := func(other *finding) bool {
 			return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
-				return (other.blamed.Replica == "" || at == other.blamed) && at.Replica != "" && f.extent.At(end).Through(end.Pos, at)
+				return (other.blamed.Replica == "" || at == other.blamed) && at.Replica != "" && d.extent.At(end).Through(end.Pos, at)
 			})
 		}
-		if at := s.At[1-s.Side]; s.Witnessed && at.Replica != "" && !f.extent.expired(at) && !slices.ContainsFunc(f.all, own) {
+		if at := s.At[1-s.Side]; s.Witnessed && at.Replica != "" && !d.extent.expired(at) && !slices.ContainsFunc(d.all, own) {
 			records = append(records, at)
 		}
 	}
@@ -161,7 +161,7 @@ func twinsOf(records, others []*timeline.Entry, suspect history.ID) (twins []*ti
 }
 
 // tryOnAny refuses a reducer that fails on some records which changed the state, and reproduces none.
-func (in *inquiry) tryOnAny(records []*timeline.Entry) error {
+func (in *input) tryOnAny(records []*timeline.Entry) error {
 	var failed *timeline.Entry
 	for _, e := range records {
 		if e.Kind != history.Event || !e.Changed() {
@@ -184,7 +184,7 @@ func (in *inquiry) tryOnAny(records []*timeline.Entry) error {
 // state at its first mistake after each snapshot, so it is seen to fail on one side alone, just as a faulty replica is.
 // With no snapshot on that side it must reproduce one of the records near the culprit, if any are given.
 // Trusted says that the sides really came to differ, and that the reducer has passed a trial on events which they share.
-func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry, thirds []history.Place, trusted bool) (err error) {
+func (in *input) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry, thirds []history.Place, trusted bool) (err error) {
 	var logs [2]*timeline.Log
 	for side := range logs {
 		if logs[side], err = room.Log(at[side].Replica); err != nil {
@@ -240,7 +240,7 @@ func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, nea
 	return &refusal{reason: source.Reducer, detail: fmt.Sprintf("reducer %q is not the replicas': %s", in.Reducer.Name(), detail)}
 }
 
-func (in *inquiry) doubtsAny(records ...*timeline.Entry) (bool, error) {
+func (in *input) doubtsAny(records ...*timeline.Entry) (bool, error) {
 	for _, e := range records {
 		if doubts, err := in.replayer.Doubts(e); doubts || err != nil {
 			return doubts, err
@@ -250,7 +250,7 @@ func (in *inquiry) doubtsAny(records ...*timeline.Entry) (bool, error) {
 }
 
 // stateLostAt returns the record that keeps replay from reaching another, or nil if there is no snapshot to start from.
-func (in *inquiry) stateLostAt(e *timeline.Entry) (*timeline.Entry, error) {
+func (in *input) stateLostAt(e *timeline.Entry) (*timeline.Entry, error) {
 	ranges, err := replay.Basis(e)
 	if err != nil {
 		return nil, err

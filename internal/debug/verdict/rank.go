@@ -5,24 +5,37 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
 )
 
+// ranking says which splits lie in the range, and which of some is the earliest.
+type ranking struct {
+	*findings
+	damage *damage
+	// findSplitsBefore asks about the range before --since.
+	findSplitsBefore func() ([]*finding, error)
+	// agreedBefore says that that range has no split, so whatever has the replicas apart at --since straddles it.
+	agreedBefore bool
+	atSince      map[[2]*lineage.Life][2]replay.AtCut // the answers of constructSince
+}
+
 // sortOut parts the splits in the range from the differences that are older.
-func (f *findings) sortOut() (current, older []*finding, err error) {
+func (r *ranking) sortOut() (current, older []*finding, err error) {
 	var hidden []*finding // the older drifts that only a hash showed
-	for _, found := range f.hidden {
-		if !f.blind(found) {
-			if past, err := f.precedes(found); err != nil {
+	for _, found := range r.hidden {
+		if !r.blind(found) {
+			if past, err := r.precedes(found); err != nil {
 				return nil, nil, err
 			} else if past {
 				hidden = append(hidden, found)
 			}
 		}
 	}
-	for _, found := range f.all {
-		past := f.blind(found) || slices.ContainsFunc(hidden, func(check *finding) bool { return f.mayBePart(found, check) })
+	for _, found := range r.all {
+		past := r.blind(found) || slices.ContainsFunc(hidden, func(check *finding) bool { return r.mayBePart(found, check) })
 		if !past {
-			if past, err = f.precedes(found); err != nil {
+			if past, err = r.precedes(found); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -36,10 +49,10 @@ func (f *findings) sortOut() (current, older []*finding, err error) {
 }
 
 // blind reports whether the records that would show a split's cause are gone, or never were.
-func (f *findings) blind(found *finding) bool {
-	life := f.extent.At(found.Shown())
-	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !f.extent.Intact()
-	return found.Kind == judge.Earlier || inherited || f.expired(found) || f.showsOlder(found)
+func (r *ranking) blind(found *finding) bool {
+	life := r.extent.At(found.Shown())
+	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !r.extent.Intact()
+	return found.Kind == judge.Earlier || inherited || r.expired(found) || r.showsOlder(found)
 }
 
 // earliest picks a split that has no other's culprit among its causal ancestors.
@@ -48,17 +61,17 @@ func (f *findings) blind(found *finding) bool {
 // So it starts from the first split in a fixed order, and moves to the first of those
 // that came before it on its lineage, until none did. The choice among concurrent
 // splits thus goes by the logs' order alone, and by no distance.
-func (f *findings) earliest(candidates []*finding) (*finding, error) {
+func (r *ranking) earliest(candidates []*finding) (*finding, error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
 	chosen, rest := candidates[0], slices.Clone(candidates[1:])
 	for len(rest) > 0 {
-		before, err := f.ancestry(chosen)
+		before, err := r.ancestry(chosen)
 		rest = slices.DeleteFunc(rest, func(found *finding) bool {
 			var precedes bool
 			if err == nil {
-				precedes, err = f.ranksBefore(found, chosen, before)
+				precedes, err = r.ranksBefore(found, chosen, before)
 			}
 			return !precedes
 		})
@@ -82,10 +95,10 @@ func (found *finding) pivot() history.ID {
 	return found.ID
 }
 
-func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
-	for i := 0; i < len(f.hidden) && found.Kind == judge.Drift; i++ { // a check may have been the first to show it
-		if check := f.hidden[i]; check != chosen && f.mayBePart(found, check) {
-			if precedes, err := f.ranksBefore(check, chosen, before); !precedes {
+func (r *ranking) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
+	for i := 0; i < len(r.hidden) && found.Kind == judge.Drift; i++ { // a check may have been the first to show it
+		if check := r.hidden[i]; check != chosen && r.mayBePart(found, check) {
+			if precedes, err := r.ranksBefore(check, chosen, before); !precedes {
 				return false, err
 			}
 		}
@@ -96,29 +109,29 @@ func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (boo
 			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
 		}
 		// A snapshot's cut may say nothing of a skipped event, but it has the descendant that showed the skip.
-		has := func(id history.ID) bool { return id.Seq != 0 && before.Has(f.origins.Dot(id)) }
+		has := func(id history.ID) bool { return id.Seq != 0 && before.Has(r.origins.Dot(id)) }
 		return has(found.ID) || has(found.With) || has(found.Descendant), nil
 	}
 	// One that no event showed ranks just after its cut.
 	at := found.Shown()
-	if life := f.extent.At(at); life == nil || life.Size > before.Size() {
+	if life := r.extent.At(at); life == nil || life.Size > before.Size() {
 		return life == nil, nil
 	}
-	cut, err := f.extent.cutAt(at.Replica, at.Pos)
-	return err == nil && before.Contains(cut) && (chosen.pivot().Seq != 0 || !cut.Contains(before) || f.leadsTo(at, chosen.Shown())), err
+	cut, err := r.extent.cutAt(at.Replica, at.Pos)
+	return err == nil && before.Contains(cut) && (chosen.pivot().Seq != 0 || !cut.Contains(before) || r.leadsTo(at, chosen.Shown())), err
 }
 
 // ancestry returns a cut that holds all of a split's ancestors, and none of its descendants.
-func (f *findings) ancestry(found *finding) (*history.Cut, error) {
+func (r *ranking) ancestry(found *finding) (*history.Cut, error) {
 	if found.pivot().Seq == 0 {
-		return f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
+		return r.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
 	}
 	places := []history.Place{found.Shown(), found.At[0], found.At[1]}
 	switch {
 	case found.Kind == judge.Skip:
 		places = []history.Place{found.At[1-found.Side]}
 	case found.Kind == judge.Duplicate:
-		original, err := f.original(found)
+		original, err := r.original(found)
 		if places = []history.Place{original, found.Shown()}; err != nil {
 			return nil, err
 		}
@@ -126,9 +139,9 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
 	}
 	// A cut with no holes has its events' ancestors. Only where no lineage has one are those looked up.
-	places = slices.DeleteFunc(places, func(at history.Place) bool { return at.Replica == "" || f.extent.expired(at) })
+	places = slices.DeleteFunc(places, func(at history.Place) bool { return at.Replica == "" || r.extent.expired(at) })
 	for _, at := range places {
-		e, err := f.extent.Entry(at)
+		e, err := r.extent.Entry(at)
 		if err != nil {
 			return nil, err
 		}
@@ -136,40 +149,40 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 			return cut, err
 		}
 	}
-	return f.gatherAncestors(places[0])
+	return r.gatherAncestors(places[0])
 }
 
 // earliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
 // that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
-func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
+func (r *ranking) earliestSure(candidates []*finding) (*finding, error) {
 	// Where own hashes first meet depends on unrelated events, so the search doesn't start from a finding that only echoes a drift.
 	echoes := func(found *finding) int { return count(found.Kind == judge.OwnDrift && found.cause != nil) }
 	candidates = slices.SortedStableFunc(slices.Values(candidates), func(x, y *finding) int { return echoes(x) - echoes(y) })
-	own, err := f.earliest(candidates)
+	own, err := r.earliest(candidates)
 	if own == nil || own.Kind != judge.OwnDrift || own.cause == nil {
 		return own, err
 	}
 	others := slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool {
 		return found == own.cause || found.cause == own.cause || found.Kind == judge.OwnDrift && found.cause != nil
 	})
-	first, err := f.earliest(append([]*finding{own.cause}, others...))
+	first, err := r.earliest(append([]*finding{own.cause}, others...))
 	if err != nil || first == own.cause {
 		return own, err
 	}
-	if first.Kind == judge.Drift && slices.ContainsFunc(own.sightings, func(s sighting) bool { return f.mayHaveShown(s, 0, first) || f.mayHaveShown(s, 1, first) }) {
+	if first.Kind == judge.Drift && slices.ContainsFunc(own.sightings, func(s sighting) bool { return r.mayHaveShown(s, 0, first) || r.mayHaveShown(s, 1, first) }) {
 		return first, nil
 	}
 	alone := *own
-	alone.cause, alone.lasts = nil, own.lasts || !f.healed(own)
+	alone.cause, alone.lasts = nil, own.lasts || !r.damage.healed(own)
 	return &alone, nil
 }
 
 // showsOlder reports whether two own hashes may differ only by what a restore since their last equal pair has shown, and that is older than a blind start.
-func (f *findings) showsOlder(own *finding) bool {
+func (r *ranking) showsOlder(own *finding) bool {
 	return own.Kind == judge.OwnDrift && slices.ContainsFunc(own.At[:], func(at history.Place) bool {
 		agreed := own.Agreed[slices.Index(own.At[:], at)]
-		return slices.ContainsFunc(f.older, func(older *finding) bool {
-			return f.leadsTo(agreed, older.blamed) && (older.blamed == at || f.leadsTo(older.blamed, at))
+		return slices.ContainsFunc(r.older, func(older *finding) bool {
+			return r.leadsTo(agreed, older.blamed) && (older.blamed == at || r.leadsTo(older.blamed, at))
 		})
 	})
 }

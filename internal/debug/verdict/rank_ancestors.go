@@ -51,22 +51,22 @@ func locate(life *lineage.Life, id history.ID, hint history.Pos) (history.Place,
 
 // genealogy is the compared lineages, in a fixed order, as a source of events' parents.
 type genealogy struct {
-	*findings
+	*facts
 	ends []*end
 	held *history.Cut // by any of them
 	near history.Pos
 }
 
 // gatherAncestors returns a cut that holds all the ancestors of each of its events and of the one at a place, and not that one.
-func (f *findings) gatherAncestors(at history.Place) (*history.Cut, error) {
-	e, err := f.extent.Entry(at)
+func (r *ranking) gatherAncestors(at history.Place) (*history.Cut, error) {
+	e, err := r.extent.Entry(at)
 	if err != nil {
 		return nil, err
 	}
-	g := genealogy{findings: f, held: history.NewCut(f.origins), near: at.Pos}
-	g.ends = slices.SortedFunc(slices.Values(f.extent.ends), func(x, y *end) int { return judge.ComparePlaces(x.place(), y.place()) })
+	g := genealogy{facts: r.facts, held: history.NewCut(r.origins), near: at.Pos}
+	g.ends = slices.SortedFunc(slices.Values(r.extent.ends), func(x, y *end) int { return judge.ComparePlaces(x.place(), y.place()) })
 	for _, end := range g.ends {
-		cut, err := f.cutOf(end)
+		cut, err := r.cutOf(end)
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +80,7 @@ func (f *findings) gatherAncestors(at history.Place) (*history.Cut, error) {
 		return cut, err
 	}
 	// It came after a descendant. So go back to before that, and add its ancestors one by one.
-	life, cut := f.extent.At(at), history.NewCut(f.origins)
+	life, cut := r.extent.At(at), history.NewCut(r.origins)
 	sort.Search(int(at.Pos-life.Base), func(i int) bool {
 		progress, failed := e.Log.ProgressAt(life.Base + history.Pos(i))
 		var filled *history.Cut

@@ -9,27 +9,27 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-func (f *findings) hasRetained() bool { return slices.ContainsFunc(f.all, f.isRetained) }
+func (r *ranking) hasRetained() bool { return slices.ContainsFunc(r.all, r.isRetained) }
 
-func (f *findings) isRetained(found *finding) bool {
-	return !f.blind(found) && !f.extent.expired(found.Shown())
+func (r *ranking) isRetained(found *finding) bool {
+	return !r.blind(found) && !r.extent.expired(found.Shown())
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
 // there would hold all that shows it, so that no split falls between two ranges.
-func (f *findings) precedes(found *finding) (bool, error) {
-	if f.Since.IsZero() {
+func (r *ranking) precedes(found *finding) (bool, error) {
+	if r.Since.IsZero() {
 		return false, nil
 	}
-	if f.agreedBefore {
-		if differed, err := f.differedAtStart(found); differed || err != nil || f.isRetained(found) {
+	if r.agreedBefore {
+		if differed, err := r.differedAtStart(found); differed || err != nil || r.isRetained(found) {
 			return false, err
 		}
 	}
 	// Where no side is wrong, a later record may be the wrong one. And an event that the bound's log applies again is in the range.
-	every := found.Kind == judge.Disputed || found.Kind == judge.Content || found.Kind == judge.Misapplied && f.extent.since != nil
+	every := found.Kind == judge.Disputed || found.Kind == judge.Content || found.Kind == judge.Misapplied && r.extent.since != nil
 	for _, s := range found.sightings {
-		if before, err := f.shownBefore(s); err != nil || before != every {
+		if before, err := r.shownBefore(s); err != nil || before != every {
 			return before, err
 		}
 	}
@@ -37,21 +37,21 @@ func (f *findings) precedes(found *finding) (bool, error) {
 }
 
 // shownBefore reports whether two lineages had shown a split before --since.
-func (f *findings) shownBefore(s sighting) (bool, error) {
-	x := f.extent
+func (r *ranking) shownBefore(s sighting) (bool, error) {
+	x := r.extent
 	ofEvent := s.ID.Seq != 0 && s.Kind != judge.Duplicate && !s.Again
-	pastTheCut := func(id history.ID) bool { return x.since != nil && id.Seq != 0 && !x.since.Has(f.origins.Dot(id)) }
+	pastTheCut := func(id history.ID) bool { return x.since != nil && id.Seq != 0 && !x.since.Has(r.origins.Dot(id)) }
 	if pastTheCut(s.ID) || pastTheCut(s.With) {
 		return false, nil
 	}
 	if s.Kind == judge.Skip && x.since != nil {
-		if shown, err := f.skipPrecedes(s); !shown || err != nil {
+		if shown, err := r.skipPrecedes(s); !shown || err != nil {
 			return false, err
 		}
 	}
 	for _, at := range slices.Concat(s.At[:], s.WithAt[:]) {
 		// By position an event's place on another log doesn't matter. On the bound's own it may come again, after a rollback.
-		byEvent := x.since != nil && at.Replica != f.Since.Replica && (ofEvent || s.ID.Seq != 0 && at != s.Shown())
+		byEvent := x.since != nil && at.Replica != r.Since.Replica && (ofEvent || s.ID.Seq != 0 && at != s.Shown())
 		if at.Replica == "" || byEvent {
 			continue
 		}
@@ -62,32 +62,32 @@ func (f *findings) shownBefore(s sighting) (bool, error) {
 	if x.since != nil || s.ID.Seq == 0 || s.Side == judge.Neither || s.At[1-s.Side].Replica != "" {
 		return true, nil
 	}
-	return f.hadBefore(s.incident.Sides[1-s.Side], s.ID)
+	return r.hadBefore(s.incident.Sides[1-s.Side], s.ID)
 }
 
 // hadBefore reports whether the lineage of a place had heard of an event before --since.
-func (f *findings) hadBefore(at history.Place, id history.ID) (bool, error) {
-	for life, through := f.extent.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
-		first, err := f.extent.bounds.FirstIn(life)
+func (r *ranking) hadBefore(at history.Place, id history.ID) (bool, error) {
+	for life, through := r.extent.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
+		first, err := r.extent.bounds.FirstIn(life)
 		if err != nil {
 			return false, err
 		} else if first == life.Base && life.Source != nil {
 			continue
 		}
 		last := life.Place(max(min(first-1, through), life.Base))
-		cut, err := f.extent.early.Get(last, func() (*history.Cut, error) { return f.extent.cutAt(last.Replica, last.Pos) })
-		return err == nil && cut.Has(f.origins.Dot(id)), err
+		cut, err := r.extent.early.Get(last, func() (*history.Cut, error) { return r.extent.cutAt(last.Replica, last.Pos) })
+		return err == nil && cut.Has(r.origins.Dot(id)), err
 	}
 	return true, nil
 }
 
 // differedAtStart reports whether an older split still had two replicas apart where the range begins.
-func (f *findings) differedAtStart(found *finding) (bool, error) {
-	if !f.healed(found) {
+func (r *ranking) differedAtStart(found *finding) (bool, error) {
+	if !r.damage.healed(found) {
 		return true, nil
 	}
 	for _, s := range found.sightings {
-		if apart, err := f.apartAtStart(s); apart || err != nil {
+		if apart, err := r.apartAtStart(s); apart || err != nil {
 			return apart, err
 		}
 	}
@@ -95,13 +95,13 @@ func (f *findings) differedAtStart(found *finding) (bool, error) {
 }
 
 // apartAtStart reports whether two lineages were both there when the range began, and had yet to be equal again.
-func (f *findings) apartAtStart(s sighting) (bool, error) {
+func (r *ranking) apartAtStart(s sighting) (bool, error) {
 	if s.Aside {
 		return false, nil
 	}
 	if !s.incident.Healed() {
 		for side := range s.incident.Sides {
-			if gone, err := f.sideGone(s.incident, side); gone || err != nil {
+			if gone, err := r.sideGone(s.incident, side); gone || err != nil {
 				return false, err
 			}
 		}
@@ -111,26 +111,26 @@ func (f *findings) apartAtStart(s sighting) (bool, error) {
 		if by.Replica == "" {
 			continue
 		}
-		if before, err := f.beforeRange(by); err != nil {
+		if before, err := r.beforeRange(by); err != nil {
 			return false, err
 		} else if before {
 			continue
 		}
-		if healed, err := f.healedByTheCut(s.incident); healed || err != nil {
+		if healed, err := r.healedByTheCut(s.incident); healed || err != nil {
 			return false, err
 		}
-		return f.apartBeforeHealing(s)
+		return r.apartBeforeHealing(s)
 	}
 	return false, nil
 }
 
 // sideGone reports whether every lineage on one side of an incident had ended, and was out of use, before the range.
-func (f *findings) sideGone(incident *judge.Incident, side int) (bool, error) {
-	for _, e := range f.extent.ends {
-		if !f.holds(e, incident, side) {
+func (r *ranking) sideGone(incident *judge.Incident, side int) (bool, error) {
+	for _, e := range r.extent.ends {
+		if !r.holds(e, incident, side) {
 			continue
 		}
-		if gone, err := f.goneBefore(e.place()); e.inUse || !gone || err != nil {
+		if gone, err := r.goneBefore(e.place()); e.inUse || !gone || err != nil {
 			return false, err
 		}
 	}
@@ -138,11 +138,11 @@ func (f *findings) sideGone(incident *judge.Incident, side int) (bool, error) {
 }
 
 // goneBefore reports whether a place lies before the range, and so does the restore that replaced its state, if one did.
-func (f *findings) goneBefore(at history.Place) (bool, error) {
-	if life := f.extent.At(at); life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil && replacedInRange(f.extent.At(life.Place(at.Pos+1))) {
+func (r *ranking) goneBefore(at history.Place) (bool, error) {
+	if life := r.extent.At(at); life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil && replacedInRange(r.extent.At(life.Place(at.Pos+1))) {
 		at.Pos++
 	}
-	return f.beforeRange(at)
+	return r.beforeRange(at)
 }
 
 func replacedInRange(next *lineage.Life) bool {

@@ -14,27 +14,27 @@ import (
 
 // skipPrecedes reports whether a skip of one of the cut's events lies before the range. If the first record to
 // show it lies past the cut, only the range before can say: that reads other records, so it may try the event on another state.
-func (f *findings) skipPrecedes(s sighting) (bool, error) {
-	if s.Descendant.Seq != 0 && f.extent.since.Has(f.origins.Dot(s.Descendant)) {
+func (r *ranking) skipPrecedes(s sighting) (bool, error) {
+	if s.Descendant.Seq != 0 && r.extent.since.Has(r.origins.Dot(s.Descendant)) {
 		return true, nil
 	}
-	if before, err := f.extent.bounds.Precedes(s.Shown()); before || err != nil {
+	if before, err := r.extent.bounds.Precedes(s.Shown()); before || err != nil {
 		return before, err
 	}
-	if f.extent.splitsBefore == nil {
-		f.extent.splitsBefore = sync.OnceValues(f.findSplitsBefore)
+	if r.extent.splitsBefore == nil {
+		r.extent.splitsBefore = sync.OnceValues(r.findSplitsBefore)
 	}
-	splits, err := f.extent.splitsBefore()
+	splits, err := r.extent.splitsBefore()
 	return slices.ContainsFunc(splits, func(other *finding) bool {
-		sameLineage := other.Shown() == s.Shown() || f.leadsTo(s.Shown(), other.Shown())
+		sameLineage := other.Shown() == s.Shown() || r.leadsTo(s.Shown(), other.Shown())
 		return other.Kind == judge.Skip && other.ID == s.ID && sameLineage
 	}), err
 }
 
 // healedByTheCut reports whether the events before a --since position healed an incident, although later ones had overtaken them.
 // A later one can have had a part in that only if both sides had applied it by then, and found other values.
-func (f *findings) healedByTheCut(incident *judge.Incident) (bool, error) {
-	x := f.extent
+func (r *ranking) healedByTheCut(incident *judge.Incident) (bool, error) {
+	x := r.extent
 	if x.since == nil {
 		return false, nil
 	}
@@ -51,7 +51,7 @@ func (f *findings) healedByTheCut(incident *judge.Incident) (bool, error) {
 			overtakes := e.Kind == history.Event && !x.since.Has(e.Dot)
 			heals := e.Log.Replica == by.Replica && e.Pos == by.Pos
 			switch {
-			case e.Log.Replica == f.Since.Replica: // on the bound's own log, the position decides
+			case e.Log.Replica == r.Since.Replica: // on the bound's own log, the position decides
 				return false, nil
 			case heals && (overtakes || e.Kind != history.Event):
 				return false, nil

@@ -11,21 +11,21 @@ import (
 
 // apartBeforeHealing reports whether an older split had two lineages apart where the range begins, given that the
 // match which healed it lies inside the range. On a busy key that match may come long after they were equal again.
-func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
+func (r *ranking) apartBeforeHealing(s sighting) (bool, error) {
 	var lives [2]*lineage.Life
 	for side, at := range s.incident.Sides {
-		if lives[side] = f.extent.At(at); lives[side] == nil && len(f.extent.Of(at.Replica)) > 0 { // it has expired, and the log has gone on
-			lives[side] = f.extent.Of(at.Replica)[0]
+		if lives[side] = r.extent.At(at); lives[side] == nil && len(r.extent.Of(at.Replica)) > 0 { // it has expired, and the log has gone on
+			lives[side] = r.extent.Of(at.Replica)[0]
 		} else if lives[side] == nil {
 			return true, nil
 		}
 	}
-	if !f.Since.IsZero() {
-		equal, err := f.equalAtSince(s, lives)
+	if !r.Since.IsZero() {
+		equal, err := r.equalAtSince(s, lives)
 		return !equal, err
 	}
 	// Only marks know of a split that has expired. The records show it only if it outlasted all that either side has lost, and the answer goes by them.
-	if s.Kind == judge.Earlier || !slices.ContainsFunc(slices.Concat(s.At[:], s.WithAt[:]), f.extent.expired) {
+	if s.Kind == judge.Earlier || !slices.ContainsFunc(slices.Concat(s.At[:], s.WithAt[:]), r.extent.expired) {
 		return true, nil
 	}
 	var roots [2]*history.Cut
@@ -37,12 +37,12 @@ func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
 		roots[side] = first.Cut
 	}
 	if roots[0].Contains(roots[1]) && roots[1].Contains(roots[0]) {
-		return !slices.ContainsFunc(s.incident.By[:], f.extent.expired), nil
+		return !slices.ContainsFunc(s.incident.By[:], r.extent.expired), nil
 	}
 	for side, at := range s.incident.Apart {
-		if at.Replica == "" || f.extent.expired(at) {
+		if at.Replica == "" || r.extent.expired(at) {
 			return false, nil
-		} else if cut, err := f.extent.cutAt(at.Replica, at.Pos); err != nil || !cut.Contains(roots[1-side]) {
+		} else if cut, err := r.extent.cutAt(at.Replica, at.Pos); err != nil || !cut.Contains(roots[1-side]) {
 			return false, err
 		}
 	}
@@ -50,23 +50,23 @@ func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
 }
 
 // equalAtSince reports whether two lineages are seen to be rid of a split at the events that both had before --since.
-func (f *findings) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error) {
-	states, known := f.atSince[lives]
+func (r *ranking) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error) {
+	states, known := r.atSince[lives]
 	if !known {
 		var err error
-		if states, err = f.constructSince(lives); err != nil {
+		if states, err = r.constructSince(lives); err != nil {
 			return false, err
 		}
-		if f.atSince == nil {
-			f.atSince = map[[2]*lineage.Life][2]replay.AtCut{}
+		if r.atSince == nil {
+			r.atSince = map[[2]*lineage.Life][2]replay.AtCut{}
 		}
-		f.atSince[lives] = states
+		r.atSince[lives] = states
 	}
 	// A running hash misses a drift, and keeps a trace of it once it has healed.
 	if !states[0].Sure || !states[1].Sure || len(s.Keys) == 0 || s.Kind != judge.Drift && states[0].Hash != states[1].Hash {
 		return false, nil
 	}
-	if s.Side != judge.Neither && s.Shown() != states[s.Side].Place && !f.leadsTo(s.Shown(), states[s.Side].Place) {
+	if s.Side != judge.Neither && s.Shown() != states[s.Side].Place && !r.leadsTo(s.Shown(), states[s.Side].Place) {
 		return false, nil
 	}
 	for _, key := range s.Keys {
@@ -75,7 +75,7 @@ func (f *findings) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error
 			var err error
 			if projected := state.Keys[key]; projected != nil {
 				values[side] = lineage.Value{Hash: lineage.Hash(key, projected.Seen), Known: true}
-			} else if values[side], err = f.extent.Left(key, state.Place); err != nil {
+			} else if values[side], err = r.extent.Left(key, state.Place); err != nil {
 				return false, err
 			}
 		}
@@ -87,13 +87,13 @@ func (f *findings) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error
 }
 
 // constructSince leaves the states unsure if a lineage begins inside the range, or doesn't say where it stands.
-func (f *findings) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCut, _ error) {
+func (r *ranking) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCut, _ error) {
 	var lasts [2]history.Pos
-	cut := f.extent.since
+	cut := r.extent.since
 	for side, life := range lives {
 		through := life.Stop
 		for ; life != nil; life, through = life.Source, life.From.Pos {
-			first, err := f.extent.bounds.FirstIn(life)
+			first, err := r.extent.bounds.FirstIn(life)
 			if err != nil {
 				return states, err
 			} else if first > life.Base {
@@ -104,13 +104,13 @@ func (f *findings) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCu
 		if lives[side] = life; life == nil || life.Root().FollowsGap() || life.Root().Attached {
 			return states, nil
 		}
-		heard, err := f.extent.cutAt(life.Begins.Replica, lasts[side])
+		heard, err := r.extent.cutAt(life.Begins.Replica, lasts[side])
 		if err != nil {
 			return states, err
 		}
 		if cut == nil {
 			cut = heard
-		} else if f.extent.since == nil {
+		} else if r.extent.since == nil {
 			cut = cut.Intersect(heard)
 		}
 	}
@@ -124,7 +124,7 @@ func (f *findings) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCu
 		if err != nil {
 			return states, err
 		}
-		if states[side], err = f.replayer.HashAlong(life.Log, from, life.Log.Scan(from.Pos+1, life.End), last.Cut, cut); err == nil {
+		if states[side], err = r.replayer.HashAlong(life.Log, from, life.Log.Scan(from.Pos+1, life.End), last.Cut, cut); err == nil {
 			err = states[side].Rebase(life.Life)
 		}
 		if err != nil {

@@ -48,7 +48,7 @@ func isDoubt(err error) bool {
 }
 
 // refuseOlder refuses for a difference whose cause the range doesn't show. It may also have arisen unseen within the range, so the words don't say when.
-func (f *findings) refuseOlder(found *finding) error {
+func (f *facts) refuseOlder(found *finding) error {
 	sides := found.sightings[0].incident.Sides
 	detail := fmt.Sprintf("replicas %q and %q aren't known to be equal where the range begins", sides[0].Replica, sides[1].Replica)
 	switch at := found.Shown(); {
@@ -72,7 +72,7 @@ func (found *finding) bySumsAlone() bool {
 
 // blameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
 // It blames a gap if a lineage rests on a snapshot whose log was never captured.
-func (f *findings) blameRetention(r *refusal) error {
+func (f *facts) blameRetention(r *refusal) error {
 	for _, e := range f.inUse {
 		from := e.life.Root().Awaits
 		if _, err := f.extent.Log(from.Replica); err != nil && from.Pos > 0 && f.Since.IsZero() && f.extent.Intact() && r.reason == source.Earlier {

@@ -76,7 +76,7 @@ func (x *extent) acrossSince() (ends []*end, lost *history.Cut, _ error) {
 }
 
 // reproducesFirst tries the reducer on the first event of some lineages that changed anything.
-func (in *inquiry) reproducesFirst(ends []*end) (bool, error) {
+func (in *input) reproducesFirst(ends []*end) (bool, error) {
 	for _, e := range ends {
 		for record, err := range in.extent.Between(history.Place{}, e.place()) {
 			if err != nil {

@@ -14,14 +14,14 @@ import (
 // every replica in use, and so also about those whose states the nodes have yet to hear of.
 
 // healsByDeparture reports whether some two lineages were last seen to differ by a split.
-func (f *findings) healsByDeparture(found *finding) bool {
-	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.unmended(found, s) })
+func (a *analysis) healsByDeparture(found *finding) bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return a.damage.unmended(found, s) })
 }
 
 // listedHealing is findings.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
-func (r *sweptRoom) listedHealing(f *findings, found *finding, c *Culprit, allAreHeard func() bool) Healing {
-	healing := f.healing(found)
+func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *Culprit, allAreHeard func() bool) Healing {
+	healing := f.healer.healing(found)
 	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != Healed {
 		return healing
 	}
@@ -46,7 +46,7 @@ func sameEventOrPlace(x, y *Culprit) bool {
 }
 
 // allAreHeard reports whether each replica in use is still in the lineage in which the pass has left it, by its recorder's word.
-func (r *sweptRoom) allAreHeard(f *findings) bool {
+func (r *sweptRoom) allAreHeard(f *analysis) bool {
 	if !f.seesAllIn(r.extent.Room.Head()) { // no recorder is worth a wait
 		return false
 	}
@@ -59,7 +59,7 @@ func (r *sweptRoom) allAreHeard(f *findings) bool {
 }
 
 // seesAllIn reports whether a head shows no replica in use that may hold a state from outside the compared lineages.
-func (f *findings) seesAllIn(head source.Head) bool {
+func (f *facts) seesAllIn(head source.Head) bool {
 	read := map[string]history.Pos{}
 	for _, e := range f.inUse {
 		read[e.life.Log.Replica] = e.pos

@@ -22,19 +22,19 @@ type hole struct {
 
 // sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
 // It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
-func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard []*finding, err error) {
+func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard []*finding, err error) {
 	l, now := &r.listed, time.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
 	l.holeDue = time.Time{}
 	for _, found := range current {
-		if seam, err := f.seamUnder(cmp.Or(found.cause, found)); err != nil {
+		if seam, err := f.gate.seamUnder(cmp.Or(found.cause, found)); err != nil {
 			return nil, nil, err
 		} else if seam.Pos > 0 {
 			unheard = append(unheard, found)
 			continue
 		}
-		if doubt, err := f.outlastedTheSeal(found); err != nil {
+		if doubt, err := f.gate.outlastedTheSeal(found); err != nil {
 			return nil, nil, err
 		} else if doubt != nil { // its run is over, so it gets no older
 			unheard = append(unheard, found)
@@ -87,7 +87,7 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.
 // One that has only just closed, or did so with a check, may be about to go on at another server.
-func (r *sweptRoom) openLogOf(f *findings, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
+func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
 		if err != nil {

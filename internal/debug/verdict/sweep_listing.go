@@ -165,14 +165,18 @@ func (r *sweptRoom) listAgain(suspected, behind bool) error {
 	if err != nil {
 		return err
 	}
-	f, err := r.gather(r.book.Head, ending.Tally, cuts)
+	passed := passResult{cuts: cuts}
+	if err := passed.takeTally(&r.input, r.book.Head, ending.Tally); err != nil {
+		return err
+	}
+	f, err := r.analyze(passed)
 	if err != nil {
 		return err
 	}
 	if changed, err := f.doubtLinks(); changed || err != nil {
 		return cmp.Or(err, pass.ErrWrongGuess)
 	}
-	current, older, err := f.sortOut()
+	current, older, err := f.ranking.sortOut()
 	if err != nil {
 		return err
 	}
@@ -216,7 +220,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 			firsts[f.bySplit[incident.Splits[i]]] = true
 		}
 	}
-	earliest, err := f.earliestSure(current)
+	earliest, err := f.ranking.earliestSure(current)
 	if err != nil {
 		return err
 	}
@@ -236,7 +240,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 		known = nil
 	}
 	l.Listing, l.named = Listing{WrongReducer: stranger, Unlisted: unlisted}, map[identity]*Culprit{}
-	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f.findings) })
+	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f.analysis) })
 	for _, found := range chosen {
 		named := found.listedAs()
 		if l.named[named] != nil { // as the cause of another incident
@@ -261,7 +265,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 		}
 		if c != nil {
 			again := *c
-			again.Healed = r.listedHealing(f.findings, found, c, allAreHeard)
+			again.Healed = r.listedHealing(f.analysis, found, c, allAreHeard)
 			again.Witnessed = c.Witnessed || cmp.Or(found.cause, found).witnessedByAny()
 			l.Splits, l.named[named] = append(l.Splits, &again), c
 		} else {
@@ -299,13 +303,13 @@ func (f *findings) reducerIsAtFault() (bool, error) {
 }
 
 // thin keeps the most findings that fit: half are the newest, and of the others those that last come first.
-func (f *findings) thin(byAge []*finding, most int) []*finding {
+func (a *analysis) thin(byAge []*finding, most int) []*finding {
 	excess := len(byAge) - most
 	if excess <= 0 {
 		return byAge
 	}
 	older := slices.DeleteFunc(slices.Clone(byAge[:len(byAge)-most/2]), func(found *finding) bool {
-		goes := excess > 0 && f.healed(found)
+		goes := excess > 0 && a.damage.healed(found)
 		if goes {
 			excess--
 		}
@@ -315,28 +319,28 @@ func (f *findings) thin(byAge []*finding, most int) []*finding {
 }
 
 // stillDescribes reports whether an earlier write-up of a finding holds. Later records can change whose a drift is, and where.
-func (f *findings) stillDescribes(c *Culprit, found *finding) bool {
+func (a *analysis) stillDescribes(c *Culprit, found *finding) bool {
 	if c.Kind != Drift {
 		return true
 	}
-	now, claim, err := f.describe(cmp.Or(found.cause, found))
+	now, claim, err := a.describer.describe(cmp.Or(found.cause, found))
 	if err == nil {
 		now, err = abridge(now)
 	}
 	if err != nil { // a new write-up meets it again
 		return false
 	}
-	if shown := claim.At[1]; c.Builds[shown.Replica] == nil && f.buildAt(shown) != "" { // an event has since followed a restore
+	if shown := claim.At[1]; c.Builds[shown.Replica] == nil && a.describer.buildAt(shown) != "" { // an event has since followed a restore
 		return false
 	}
 	return now.Replica == c.Replica && slices.Equal(now.Keys, c.Keys) && *now.Between == *c.Between
 }
 
 // describeBriefly returns nil for a split that can't be proved.
-func (f *findings) describeBriefly(found *finding, stranger bool) (*Culprit, error) {
-	describe := f.name
+func (a *analysis) describeBriefly(found *finding, stranger bool) (*Culprit, error) {
+	describe := a.describer.name
 	if stranger {
-		describe = f.dispute
+		describe = a.describer.dispute
 	}
 	c, err := describe(found)
 	if errors.Is(err, proof.ErrUnproved) {

@@ -15,21 +15,21 @@ import (
 
 // listingGate decides which of a room's splits may be listed as real.
 type listingGate struct {
-	*findings
+	*analysis
 	first     *finding                 // the earliest split, unless it is in doubt
 	firstOpen func() (*finding, error) // the earliest that isn't proved to have healed
 }
 
 // newListingGate takes all the splits in the range, also those that are held back.
-func (f *findings) newListingGate(current []*finding) (listingGate, error) {
-	g := listingGate{findings: f, firstOpen: sync.OnceValues(func() (*finding, error) {
-		return f.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return f.healing(found) == Healed }))
+func (a *analysis) newListingGate(current []*finding) (listingGate, error) {
+	g := listingGate{analysis: a, firstOpen: sync.OnceValues(func() (*finding, error) {
+		return a.ranking.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return a.healer.healing(found) == Healed }))
 	})}
-	first, err := f.earliestSure(current)
+	first, err := a.ranking.earliestSure(current)
 	if first == nil {
 		return g, err
 	}
-	doubt, err := f.doubt(first)
+	doubt, err := a.gate.doubt(first)
 	if doubt == nil {
 		g.first = first
 	}
@@ -41,7 +41,7 @@ func (g listingGate) doubtListing(found *finding) (*refusal, error) {
 	if g.first != nil && found.listedAs() == g.first.listedAs() {
 		return nil, nil
 	}
-	if r, err := g.doubt(found); r != nil || err != nil {
+	if r, err := g.gate.doubt(found); r != nil || err != nil {
 		return r, err
 	}
 	if guessed, err := g.restsOnAGuess(cmp.Or(found.cause, found)); !guessed || err != nil {
@@ -55,7 +55,7 @@ func (g listingGate) doubtListing(found *finding) (*refusal, error) {
 
 // outlastsAllBefore reports whether a split lasts though all before it have healed, so that a verdict names it too.
 func (g listingGate) outlastsAllBefore(found *finding) (bool, error) {
-	if g.first == nil || g.healing(found) != Unhealed {
+	if g.first == nil || g.healer.healing(found) != Unhealed {
 		return false, nil
 	}
 	open, err := g.firstOpen()

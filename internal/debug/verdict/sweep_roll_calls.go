@@ -41,7 +41,7 @@ func (g *rollGate) call(ctx context.Context, caller source.RollCaller, room stri
 
 // holdUnproved returns apart the findings that a run which no node knows may explain, while a
 // recorder is silent. If such a run may just have come, they are left to the next visit.
-func (r *sweptRoom) holdUnproved(f *findings, current []*finding) (kept, held []*finding, _ error) {
+func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []*finding, _ error) {
 	caller, can := r.src.(source.RollCaller)
 	if !can {
 		return current, nil, nil
@@ -110,7 +110,7 @@ func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refus
 }
 
 // skipInDoubt reports whether such a run may have applied a finding's skipped event, and how much silence then holds it back.
-func (r *sweptRoom) skipInDoubt(f *findings, found *finding) (inDoubt bool, holding source.Silence, _ error) {
+func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding source.Silence, _ error) {
 	holding = source.MemberMissing
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
@@ -135,7 +135,7 @@ func (r *sweptRoom) skipInDoubt(f *findings, found *finding) (inDoubt bool, hold
 }
 
 // mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
-func (r *sweptRoom) mayRestOnLostRun(f *findings, found *finding) (bool, error) {
+func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
 	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}

@@ -33,7 +33,7 @@ func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, erro
 		if reason == "" {
 			continue
 		}
-		split, _, err := g.describe(cmp.Or(found.cause, found))
+		split, _, err := g.describer.describe(cmp.Or(found.cause, found))
 		if errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*refusal)) {
 			continue
 		} else if err != nil {
@@ -46,7 +46,7 @@ func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, erro
 }
 
 // skipsAnIdleEvent reports whether a skipped event changed nothing where it was applied. No record then ties it to a difference.
-func (f *findings) skipsAnIdleEvent(found *finding) bool {
+func (f *facts) skipsAnIdleEvent(found *finding) bool {
 	if found.Kind != judge.Skip {
 		return false
 	}
@@ -71,7 +71,7 @@ func (g listingGate) whyHeldBack(found *finding) (source.Reason, error) {
 	if err != nil || slices.ContainsFunc(lacks, g.endsYoung) {
 		return "", err
 	}
-	seam, err := g.seamUnder(cmp.Or(found.cause, found))
+	seam, err := g.gate.seamUnder(cmp.Or(found.cause, found))
 	if seam.Pos > 0 || err != nil {
 		return source.Gap, err
 	}
@@ -80,7 +80,7 @@ func (g listingGate) whyHeldBack(found *finding) (source.Reason, error) {
 }
 
 // endsYoung reports whether the records of a hole's life fail to show it for the grace.
-func (f *findings) endsYoung(l lack) bool {
+func (f *facts) endsYoung(l lack) bool {
 	life := f.extent.At(l.shown)
 	if life == nil {
 		return true

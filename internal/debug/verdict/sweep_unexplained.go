@@ -16,10 +16,10 @@ import (
 
 // provesDifference reports whether a finding that can't be named shows that two replicas still differ.
 func (g listingGate) provesDifference(found *finding) bool {
-	if found.Rounded || g.healed(found) {
+	if found.Rounded || g.damage.healed(found) {
 		return false
 	}
-	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healing(found) == Unhealed {
+	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healer.healing(found) == Unhealed {
 		// It was judged on its own records, which may have expired since.
 		if doubt, err := g.doubtListing(found); doubt == nil && err == nil {
 			return true
@@ -30,7 +30,7 @@ func (g listingGate) provesDifference(found *finding) bool {
 		if x == nil || y == nil || s.incident.Healed() {
 			return false
 		}
-		return g.endApart(x, y, s.incident.Damage) && !g.mayBeNoMatch(s.incident)
+		return g.endApart(x, y, s.incident.Damage) && !g.healer.mayBeNoMatch(s.incident)
 	})
 }
 
@@ -88,7 +88,7 @@ func (f *findings) lastChecksDiffer(x, y *end) bool {
 
 // mayHaveDriftedSinceLastCheck reports whether an event since a lineage's last check has found a value that its records didn't leave.
 // If the other side finds the same, the judge sees no drift in that, though it may have ended the checks' difference.
-func (f *findings) mayHaveDriftedSinceLastCheck(e *end) bool {
+func (f *facts) mayHaveDriftedSinceLastCheck(e *end) bool {
 	check, _ := f.recentCheck(e)
 	if check == nil {
 		return true
@@ -122,7 +122,7 @@ func (f *findings) healedSinceLastCheck(x, y *end) bool {
 }
 
 // describeDifference says what provesDifference has shown. An event that one side lacks may lie in records that weren't saved.
-func (f *findings) describeDifference(found *finding) string {
+func (f *facts) describeDifference(found *finding) string {
 	sides := found.sightings[0].incident.Sides
 	doubt := ""
 	if lacks, err := f.lacks(found.Split); len(lacks) > 0 || err != nil {

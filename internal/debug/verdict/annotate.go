@@ -1,0 +1,20 @@
+package verdict
+
+import (
+	"slices"
+)
+
+// annotate adds to the report what surrounds its verdict.
+func (d *decision) annotate() (err error) {
+	d.report.Apart, err = d.apart()
+	if err != nil {
+		return err
+	}
+	d.noteLateParents()
+	d.describeCoverage()
+	d.report.Behind, err = d.behind()
+	d.report.Behind = slices.DeleteFunc(d.report.Behind, func(b Behind) bool { // no message to one that has left is late
+		return slices.ContainsFunc(d.extent.logs, func(l *log) bool { return l.Replica == b.Replica && l.sealed() })
+	})
+	return err
+}
