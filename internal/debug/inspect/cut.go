@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -22,6 +23,7 @@ type Point struct {
 	forest   *lineage.Forest
 	life     *lineage.Life // that holds the last record which the cut needs
 	replayer *replay.Replayer
+	guide    *marks.Guide
 }
 
 // Match brings logs to the largest cut that they all hold and that lies within every bound.
@@ -53,7 +55,9 @@ func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]
 	if err != nil {
 		return nil, err
 	}
+	guide := marks.NewGuide(ranges[0].Room)
 	for i, p := range points {
+		p.guide = guide
 		p.Notes, err = notesWithin(ranges, logs[i].Replica)
 		if err != nil {
 			return nil, err

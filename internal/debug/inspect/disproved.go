@@ -40,6 +40,7 @@ func (g *gatherer) settleDoubt() error {
 		return nil
 	}
 	explained := g.wanted == nil && g.point.Sure && g.sum == g.point.Hash || g.wanted != nil && len(g.values)-len(g.doubted) == len(g.wanted)
+	explained = explained || accountFor(g.point) != nil
 	if !explained {
 		var err error
 		if explained, err = g.explainsChecks(); err != nil {
@@ -66,7 +67,11 @@ func provenByPeer(a, b *gatherer, progress func(done, total int64)) (bool, error
 	}
 	if a.wanted != nil {
 		var err error
-		if a, b, _, err = gatherBoth(a.point, b.point, StateQuery{Progress: progress}); err != nil {
+		a, b, err = newGatherers(a.point, b.point, nil)
+		if err == nil {
+			err = finishBoth(a, b, progress)
+		}
+		if err != nil {
 			return false, err
 		}
 	}

@@ -147,7 +147,17 @@ func (d *driftSearch) addUp() {
 // that had drifted before any record showed it takes a second reading, once the drifts are known.
 // With all, it also seeks those that were found, since a drift may have brought an older hash back.
 func (s *search) seekPastDrifts(all bool) error {
-	d := &driftSearch{search: s}
+	if len(s.stateHashes(all)) == 0 {
+		return nil
+	}
+	forest, err := lineage.Trace(s.room)
+	if err != nil {
+		return err
+	}
+	d := &driftSearch{search: s, forest: forest}
+	if d.isNeedless(s.stateHashes(all)) {
+		return nil
+	}
 	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {
 		d.unfound = s.stateHashes(all)
 		if len(d.unfound) == 0 {
@@ -194,12 +204,7 @@ func (d *driftSearch) firstValuesDiffer() bool {
 	return false
 }
 
-func (d *driftSearch) read() (err error) {
-	if d.forest == nil {
-		if d.forest, err = lineage.Trace(d.room); err != nil {
-			return err
-		}
-	}
+func (d *driftSearch) read() error {
 	for _, life := range d.forest.Lives {
 		if d.firsts != nil || slices.ContainsFunc(d.unfound, func(w *wanted) bool { return d.looksOn(w, life.Log.Replica) }) {
 			life.Need(life.End)

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -23,8 +24,8 @@ var ErrDisproved = errors.New("some key has changed outside the reducer")
 // ErrOtherKeys is the refusal for a cut at which an event may need keys that its record doesn't list.
 var ErrOtherKeys = errors.New("an event may touch other keys there than it recorded")
 
-// longestStride is the most records that a gatherer asks for at once.
-const longestStride = 1 << 16
+// A gatherer asks for more records each time. The first few give a busy key, with no need for an index.
+const firstStride, longestStride = 1 << 8, 1 << 16
 
 // gatherer reads a log backwards, keeping the first value that it meets for
 // each key. No snapshot is stored, but the state hash is a sum over the keys,
@@ -54,7 +55,7 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 	if err := p.forest.ProbeStart(p.life.Root()); err != nil {
 		return nil, err
 	}
-	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
+	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: firstStride}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -117,12 +118,31 @@ func (g *gatherer) atAnEmptyStart() bool {
 
 func (g *gatherer) done() bool { return g.complete || g.disproved || g.next < g.life.FirstRecord() }
 
+// nextPart returns the last unread records of the life that may matter. Its first record always does.
+func (g *gatherer) nextPart() (history.Interval, error) {
+	first := g.life.FirstRecord()
+	if g.wanted == nil || g.unsplit || g.stride == firstStride {
+		return history.Interval{From: first, To: g.next}, nil
+	}
+	var unmet []string
+	for key := range g.wanted {
+		if _, met := g.values[key]; !met {
+			unmet = append(unmet, key)
+		}
+	}
+	part, err := g.point.guide.Index(g.life.Log).LastBearingOn(unmet, first, g.next)
+	return cmp.Or(part, history.Interval{From: first, To: first}), err
+}
+
 func (g *gatherer) step(progress func(done, total int64)) error {
 	if g.done() {
 		return nil
 	}
-	from := g.next + 1 - min(g.stride, g.next+1-g.life.FirstRecord())
-	entries, err := g.life.Log.Suffix(from, g.next)
+	part, err := g.nextPart()
+	if err != nil {
+		return err
+	}
+	entries, err := g.life.Log.Suffix(part.To+1-min(g.stride, part.To+1-part.From), part.To)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (p pairing) stays() [2]history.Place {
 	return [2]history.Place{{Replica: p[0].Replica, Pos: p[0].since}, {Replica: p[1].Replica, Pos: p[1].since}}
 }
 
-// lookBack seeks the places before the two newest. Hashes have no index, so it doesn't read whole
+// lookBack seeks the places before the two newest. It doesn't read whole
 // logs. It reads each back past the older of those two states, where the other hash would have met it.
 type lookBack struct {
 	*search

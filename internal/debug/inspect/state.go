@@ -80,11 +80,20 @@ func recallIn(forest *lineage.Forest) replay.Recall {
 // Diff returns the keys that differ between two points, in order. Where the
 // logs can't supply every key, it returns the differences that are certain, and an error.
 func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
-	a, b, stopped, err := gatherBoth(x, y, q)
+	a, b, err := newGatherers(x, y, q.Keys)
+	for round := 0; err == nil && (!a.done() || !b.done()); round++ {
+		if q.Quick && round&(round-1) == 0 && accountForHashes(a, b) {
+			return differences(a, b), nil
+		}
+		if round == roundsBeforeSuspects && len(q.Keys) == 0 {
+			if found, all := diffOfSuspects([2]*gatherer{a, b}, q.Quick); all {
+				return found, nil
+			}
+		}
+		err = stepBoth(a, b, q.Progress)
+	}
 	if err != nil {
 		return nil, err
-	} else if stopped {
-		return differences(a, b), nil
 	}
 	if a.disproved || b.disproved {
 		if proven, err := provenByPeer(a, b, q.Progress); err != nil {
@@ -96,29 +105,45 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 	return differences(a, b), cmp.Or(a.shortfall(), b.shortfall())
 }
 
-// gatherBoth reads two states side by side, and reports whether it stopped early, for q.Quick.
-func gatherBoth(x, y *Point, q StateQuery) (a, b *gatherer, stopped bool, err error) {
-	if a, err = newGatherer(x, q.Keys); err == nil {
-		b, err = newGatherer(y, q.Keys)
+func newGatherers(x, y *Point, keys []string) (a, b *gatherer, err error) {
+	a, err = newGatherer(x, keys)
+	if err == nil {
+		b, err = newGatherer(y, keys)
 	}
-	for round := 0; err == nil && (!a.done() || !b.done()); round++ {
-		if q.Quick && !a.unsplit && a.doubter.Pos+b.doubter.Pos == 0 && round&(round-1) == 0 && x.Sure && y.Sure && addUp(a, b) {
-			return a, b, true, nil
+	return a, b, err
+}
+
+func stepBoth(a, b *gatherer, progress func(done, total int64)) error {
+	failed := make(chan error, 1)
+	go func() { failed <- b.step(nil) }()
+	return cmp.Or(a.step(progress), <-failed)
+}
+
+func finishBoth(a, b *gatherer, progress func(done, total int64)) error {
+	for !a.done() || !b.done() {
+		if err := stepBoth(a, b, progress); err != nil {
+			return err
 		}
-		failed := make(chan error, 1)
-		go func() { failed <- b.step(nil) }()
-		err = cmp.Or(a.step(q.Progress), <-failed)
 	}
-	return a, b, false, err
+	return nil
+}
+
+// accountForHashes is addUp, unless the hashes or the values are in doubt.
+func accountForHashes(a, b *gatherer) bool {
+	doubted := a.doubter.Pos+b.doubter.Pos != 0 || !a.point.Sure || !b.point.Sure
+	return !a.unsplit && !doubted && addUp(a, b)
 }
 
 // addUp reports whether the differences so far account for that of the hashes.
-func addUp(a, b *gatherer) bool {
+func addUp(a, b *gatherer) bool { return hashWithDifferences(a, b) == b.point.Hash }
+
+// hashWithDifferences is the first one's hash, had it the second's values wherever they have been seen to differ.
+func hashWithDifferences(a, b *gatherer) history.StateHash {
 	hash := a.point.Hash
 	for _, d := range differences(a, b) {
 		hash = hash.Replace(d.Key, d.Values[0], d.Values[1])
 	}
-	return hash == b.point.Hash
+	return hash
 }
 
 func differences(a, b *gatherer) (found []Difference) {

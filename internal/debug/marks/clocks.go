@@ -14,16 +14,20 @@ func Clocks(ctx context.Context, src source.Source, room string) func(*timeline.
 	load := wait.Once(func() (*Book, error) { return Load(ctx, src, room, nil) })
 	return func(l *timeline.Log) timeline.Clock {
 		book, err := load()
-		if err != nil || book.Clocks[l.Replica] == nil {
+		if err != nil || book.Clocks[l.Replica] == nil || !book.Anchors[l.Replica].holds(l) {
 			return timeline.Clock{}
-		}
-		if anchor := book.Anchors[l.Replica]; anchor.Epoch != l.Epoch || anchor.Pos == l.End {
-			if chain, err := l.ChainAt(anchor.Pos); err != nil || chain != anchor.Chain {
-				return timeline.Clock{}
-			}
 		}
 		return *book.Clocks[l.Replica]
 	}
+}
+
+// holds reports whether a log is the one that was read as far as the anchor.
+func (a Anchor) holds(l *timeline.Log) bool {
+	if a.Epoch == l.Epoch && a.Pos != l.End {
+		return true
+	}
+	chain, err := l.ChainAt(a.Pos)
+	return err == nil && chain == a.Chain
 }
 
 // Clock returns a log's clock, for the sweeper to add to. It must not pass the log's anchor.

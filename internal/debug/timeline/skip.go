@@ -52,6 +52,15 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 	}
 }
 
+// Naming lists, in order, the parts of a range outside which no record names one of some keys. It decodes no record.
+func (l *Log) Naming(keys []string, from, to history.Pos) ([]source.Range, error) {
+	blocks, stored := l.Room.src.(block.Source)
+	if !stored || len(keys) > 4*skipKeys {
+		return []source.Range{{From: from, To: to}}, nil
+	}
+	return l.naming(blocks, slices.Sorted(slices.Values(keys)), from, to)
+}
+
 // naming lists, in order, the parts of a range outside which no record names one of the keys.
 func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (parts []source.Range, err error) {
 	first := (from - 1) / skipSegment

@@ -1,0 +1,33 @@
+package lookup
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func FuzzRowsAreInOrderAndReadBack(f *testing.F) {
+	f.Add(row{0, 1, longestStep + 1, 3*longestStep + 1, 1 << 20}.encode())
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, stored []byte) {
+		r, err := decodeRow(stored)
+		if err != nil {
+			return
+		}
+		again, err := decodeRow(r.encode())
+		if err != nil || !slices.Equal(again, r) || !slices.IsSorted(r) {
+			t.Errorf("%v reads back as %v, %v", r, again, err)
+		}
+	})
+}
+
+func FuzzValuesReadBack(f *testing.F) {
+	f.Add(encodeValues([]value{{1, 2}, {1 << 63, 0}}))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, stored []byte) {
+		values, err := decodeValues(stored)
+		if err == nil && !bytes.Equal(encodeValues(values), stored) {
+			t.Errorf("%x reads as %v", stored, values)
+		}
+	})
+}

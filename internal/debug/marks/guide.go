@@ -1,0 +1,71 @@
+package marks
+
+import (
+	"context"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lookup"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Guide tells a reader that makes no pass where to look. It reads the marks when it is first asked, and
+// where they are lost it knows nothing. So does a nil Guide. It is safe for concurrent use.
+type Guide struct {
+	ctx       context.Context
+	src       source.Source
+	room      string
+	directory func() (*directory, error)
+	readers   wait.Memo[*timeline.Log, *lookup.Reader]
+}
+
+// directory is the part of a Book that a Guide needs most. The rest takes far longer to decode.
+type directory struct {
+	Anchors map[string]Anchor
+	Indexes map[string]*lookup.Index
+}
+
+// NewGuide returns one for a room.
+func NewGuide(room *timeline.Room) *Guide {
+	g := &Guide{room: room.Name}
+	g.ctx, g.src = room.Source()
+	g.directory = wait.Once(func() (*directory, error) {
+		mark, err := g.src.Mark(g.ctx, g.room, headKey, 0)
+		if err != nil {
+			return nil, err
+		}
+		d := new(directory)
+		return d, decode(mark.Value, d)
+	})
+	return g
+}
+
+// Index returns a reader of a log's index.
+func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
+	if g == nil {
+		return lookup.NewReader(l, nil, nil)
+	}
+	reader, _ := g.readers.Get(l, func() (*lookup.Reader, error) { // which doesn't fail
+		var index *lookup.Index
+		if d, err := g.directory(); err == nil && d.Indexes[l.Replica] != nil && d.Anchors[l.Replica].holds(l) {
+			index = d.Indexes[l.Replica]
+		}
+		return lookup.NewReader(l, index, New(g.src, g.room).IndexShelf(g.ctx, l.Replica)), nil
+	})
+	return reader
+}
+
+// Incidents returns those that the sweeper has found, but only from so many of the newest pages.
+func (g *Guide) Incidents(mostPages int) []*judge.Incident {
+	if g == nil {
+		return nil
+	}
+	book, err := Load(g.ctx, g.src, g.room, nil)
+	if err != nil || book.Head == nil {
+		return nil
+	}
+	pages := book.Head.Pages
+	paged, _ := book.Incidents(g.ctx, pages[max(len(pages)-mostPages, 0):]) // the others still serve
+	return append(paged, book.Head.State.Incidents()...)
+}
