@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 	}
 	if in.Until.Replica != "" {
 		room.Approach(in.Until.Pos)
+	}
+	if head != nil && len(in.States) > 0 {
+		in.foreseePage(room, logs)
 	}
 	if head == nil || len(in.States) > 0 || len(logs) > sideBySide {
 		return
@@ -76,6 +80,19 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 		since, _ = logs[0].SeekTime(in.Since.Time) // the query meets the error again
 	}
 	in.lasting, in.foreseen = foreseeSplits(logs, head.State.Incidents(), since, until)
+}
+
+// foreseePage is foresee for two states. The judge makes no haste on those.
+func (in *inquiry) foreseePage(room *timeline.Room, logs []*timeline.Log) {
+	for _, at := range in.States {
+		if l, err := room.Log(at.Replica); err == nil {
+			l.Approach(at.Pos)
+			l.Approach(l.End)
+		}
+	}
+	first := slices.MinFunc(in.States, func(x, y history.Place) int { return cmp.Compare(x.Pos, y.Pos) })
+	in.foreseeTail(room, first.Replica, first.Pos)
+	_, in.foreseen = foreseeSplits(logs, in.book.Head.State.Incidents(), max(in.Since.Pos, logs[0].Expired+1), first.Pos)
 }
 
 // foreseeTail fetches the last snapshot before a position, and the records from there on.
