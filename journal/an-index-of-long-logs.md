@@ -1,0 +1,46 @@
+# An index of long logs
+
+On a swept room of 20 million events, cfadaba took over 45 s for two hashes that end in `behind`, 40 s for a hash that is nowhere, 30 s for `diff` and 13 s for `state --key`. Each read whole logs. The rules on [a log's start](proving-a-start.md) then made an ordinary split slow too.
+
+All new figures are from `bench room` on three local nodes, on a machine that ran several times as many tasks as it has cores. Each is a single run. Trust the bytes and the CPU time, not the waits.
+
+## A start is proved once
+
+Healing asked whether a log began empty for each sighting of each split, and each time sought every cold drift's event from the start of every log.
+
+| | Before | Once for each query |
+| --- | --- | --- |
+| A plain split, 2 million events | 10.7 CPU-s, 317 MB | 0.57 CPU-s, 5.9 MB |
+| The first visit to a live room of about 115,000 | 5.5 CPU-s | 2.4 CPU-s |
+
+Three smaller changes weren't timed alone: that search begins at the finder's own position, lists of keys are stored as bytes, and a prelude is stored at the end of a log that has stopped. A live log with no check and no opening restore still costs such a query its keys, at 8 bytes each.
+
+## The index
+
+| Option | Result |
+| --- | --- |
+| Scan segments on all cores | A prototype took a mid-room hash from 8.8 s to 2.1 at 20 million. It still grows with the history, and left "nowhere" as it was. |
+| Skip the search past drifts unless one of the pass's drifts fits | A prototype took `behind` to 0.2 s. The pass needn't see a drift that every replica had, so that changed an answer. |
+| A Bloom filter for each segment | Not built. At two bytes a term it would pass about one segment in 1,000, and sorted fingerprints one in 20,000. |
+| Find drifts by a sketch, or refute a place by one witness key | Not built. What a log leaves uncancelled is its whole state, and a drift past the sweeper's end may be in any key. |
+| Sorted fingerprints of hashes and keys, and each key's last value | Chosen: package `lookup`. |
+
+A search reads one row for each four million records of a log, and up to 30 more. The last values give the drifts that a log's own records show, whatever the other logs do. To settle the records past the index, `behind`, "nowhere" and `diff` read those values, at 16 bytes a key. That grows with the state, and not with the history.
+
+The index only rules records out. The old searches read what is left, and run whole wherever the index can't prove them needless. `diff` reads the keys that the sweeper saw differ, and those that drifted, and stops if they account for the two hashes. One output can change: past a drift, `diff --quick` may list all the differences where it stopped at some.
+
+RESULTS
+
+**It costs the sweeper.** Indexing those 6 million records took about 22 CPU-s, against 40 for the rest of the sweep, and stores 30 MB. Two fifths of a profile is decoding and numbering the records a second time. Taking them from the pass's own reads would save that, and isn't built.
+
+## Probes
+
+[Probing only where two replicas have about the same events](../experiments/calm-probes/README.md) took `--quick` from 20,844 replays to 3,118 at 2 million events, and from 7,727 to 7,790 at 8 million. It misses the goal of 2,000, and other probes can lead to another lasting split. So it is left out.
+
+## What still takes a scan
+
+- A hash that only a drift gives.
+- `behind`, "nowhere" and `diff` on a log with a gap or over 64 drifts, or one that loaded another's snapshot without its values. The first two also give up at 16,384 sums of drifts.
+- "Nowhere" where two logs open with one bare hash, and a full `diff` unless both logs go back to an empty state.
+- The proofs that read a lineage: `hashIsVouchedFor`, `driftedAlone`, `sourceGaveAHash`, `possibleRepeats`, and the [full pass](short-cuts.md).
+- Some bounded splits, refusals and pages read 80 to 185 MB of the room of 2 million events. They weren't profiled.
