@@ -112,18 +112,23 @@ func (r *Reader) row(ref Ref) (row, error) {
 	return held, err
 }
 
+// BearingOn returns the positions of a range that may say what one of some keys holds.
+func (r *Reader) BearingOn(keys []string, from, to history.Pos) history.Positions {
+	terms := []Term{everyKey}
+	for _, key := range keys {
+		terms = append(terms, Text(key))
+	}
+	return r.Narrow(Query{Terms: terms, From: from, To: to})
+}
+
 // LastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
 func (r *Reader) LastBearingOn(keys []string, from, to history.Pos) (history.Interval, error) {
 	x := r.index
 	if to > x.Through {
 		return history.Interval{From: max(from, x.Through+1), To: to}, nil
 	}
-	terms := []Term{everyKey}
-	unusual := r.Narrow(Query{Terms: terms, From: from, To: to})
-	for _, key := range keys {
-		terms = append(terms, Text(key))
-	}
-	for _, part := range slices.Backward(r.Narrow(Query{Terms: terms, From: from, To: to})) {
+	unusual := r.BearingOn(nil, from, to)
+	for _, part := range slices.Backward(r.BearingOn(keys, from, to)) {
 		for last := part.To; last >= part.From; {
 			first := max(part.From, (last-1)/x.Segment*x.Segment+1)
 			if unusual.Has(first) {

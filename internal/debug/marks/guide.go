@@ -3,6 +3,7 @@ package marks
 import (
 	"context"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lookup"
@@ -54,6 +55,11 @@ func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
 		return lookup.NewReader(l, index, New(g.src, g.room).IndexShelf(g.ctx, l.Replica)), nil
 	})
 	return reader
+}
+
+// BearingOn is for a room's field of that name.
+func (g *Guide) BearingOn(l *timeline.Log, keys []string, from, to history.Pos) history.Positions {
+	return g.Index(l).BearingOn(keys, from, to)
 }
 
 // Incidents returns those that the sweeper has found, but only from so many of the newest pages.

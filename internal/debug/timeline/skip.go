@@ -30,6 +30,10 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 			var parts []source.Range
 			var err error
 			if keys, floor := sought(); begun && stored && len(keys) <= skipKeys && to > max(floor, from) {
+				if last := l.lastBearingOn(keys, max(floor, from), to); last < to {
+					to, workers = last, 1
+					continue
+				}
 				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers-1)+(to-1)%skipSegment+1))
 				parts, err = l.naming(blocks, slices.Sorted(slices.Values(keys)), floor+1, to)
 				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
@@ -50,6 +54,18 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 			}
 		}
 	}
+}
+
+// lastBearingOn returns the last position past a floor that may say what one of some keys holds, or else the floor.
+func (l *Log) lastBearingOn(keys []string, floor, to history.Pos) history.Pos {
+	if l.Room.BearingOn == nil {
+		return to
+	}
+	positions := l.Room.BearingOn(l, keys, floor+1, to)
+	if len(positions) == 0 {
+		return floor
+	}
+	return positions[len(positions)-1].To
 }
 
 // Naming lists, in order, the parts of a range outside which no record names one of some keys. It decodes no record.

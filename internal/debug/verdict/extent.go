@@ -100,6 +100,9 @@ func (e *end) stop() history.Pos {
 func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
 	room.Origins, room.CacheBytes, room.Clocks = in.origins, in.cacheBytes, in.Clocks
+	if len(in.book.Indexes) > 0 {
+		room.BearingOn = marks.NewGuide(room).BearingOn
+	}
 	x := &extent{measured: time.Now(), replicas: in.Replicas}
 	if in.firstLook.at.IsZero() {
 		in.firstLook = look{x.measured, head.Logs}
