@@ -2,7 +2,7 @@
 
 On a swept room of 20 million events, cfadaba took over 45 s for two hashes that end in `behind`, 40 s for a hash that is nowhere, 30 s for `diff` and 13 s for `state --key`. Each read whole logs. The rules on [a log's start](proving-a-start.md) then made an ordinary split slow too.
 
-All new figures are from `bench room` on three local nodes, on a machine that ran several times as many tasks as it has cores. Each is a single run. Trust the bytes and the CPU time, not the waits.
+All new figures are from `bench room` on three local nodes, on a machine that ran several times as many tasks as it has cores. Each is a single run, or the median of five below 0.7 s. Trust the bytes and the CPU time, not the waits.
 
 ## A start is proved once
 
@@ -29,9 +29,20 @@ A search reads one row for each four million records of a log, and up to 30 more
 
 The index only rules records out. The old searches read what is left, and run whole wherever the index can't prove them needless. `diff` reads the keys that the sweeper saw differ, and those that drifted, and stops if they account for the two hashes. One output can change: past a drift, `diff --quick` may list all the differences where it stopped at some.
 
-RESULTS
+| CPU-s of one query | 2 million events, before | With the index | 8 million, another seed |
+| --- | --- | --- | --- |
+| `behind` | 20.3 | 1.15 | 0.74 |
+| A hash that is nowhere | 33.2 | 0.39 | 0.32 |
+| A mid-room page | 7.3 | 1.07 | 0.78 |
+| `diff`; with `--quick` | 14.5; 13.2 | 1.08; 0.94 | 1.01; 0.85 |
+| `diff --key`, cold | 9.1 | 0.33 | 0.23 |
+| `state --key`, absent | 5.8 | 0.12 | 0.18 |
 
-**It costs the sweeper.** Indexing those 6 million records took about 22 CPU-s, against 40 for the rest of the sweep, and stores 30 MB. Two fifths of a profile is decoding and numbering the records a second time. Taking them from the pass's own reads would save that, and isn't built.
+At 2 million the outputs were equal. `behind` reads 30 MB there and 60 MB at 8 million, as the state grows. "Nowhere" also waits out the second that a new replica gets. A verdict asks the index for a cold key's last use too, which by itself took a page from 99 MB to 23.
+
+A first version gave up on any nearer place, also on one that only shares its time with the place that was found. One `behind` of six then ran past 40 s.
+
+**It costs the sweeper.** Indexing those 6 million records took about 22 CPU-s, against 40 for the rest of the sweep, and stores 30 MB. For 24 million it took about 63 against 173, and stores 96 MB. Two fifths of a profile is decoding and numbering the records a second time. Taking them from the pass's own reads would save that, and isn't built.
 
 ## Probes
 
@@ -43,4 +54,3 @@ RESULTS
 - `behind`, "nowhere" and `diff` on a log with a gap or over 64 drifts, or one that loaded another's snapshot without its values. The first two also give up at 16,384 sums of drifts.
 - "Nowhere" where two logs open with one bare hash, and a full `diff` unless both logs go back to an empty state.
 - The proofs that read a lineage: `hashIsVouchedFor`, `driftedAlone`, `sourceGaveAHash`, `possibleRepeats`, and the [full pass](short-cuts.md).
-- Some bounded splits, refusals and pages read 80 to 185 MB of the room of 2 million events. They weren't profiled.

@@ -19,20 +19,43 @@ import (
 // mostOffsets bounds the sums that are looked up. Past that the index rules too little out.
 const mostOffsets = 1 << 14
 
-// isNeedless reports whether the indexes prove that seeking some hashes would change nothing.
-func (d *driftSearch) isNeedless(hashes []*wanted) bool {
+// seekByIndex does the work of the search for some hashes, and reports whether the indexes were enough for that.
+func (d *driftSearch) seekByIndex(hashes []*wanted) bool {
 	cleared := make([]bool, len(d.logs))
+	ties := make([][]tie, len(d.logs))
 	var group sync.WaitGroup
 	for i, log := range d.logs {
 		sought := slices.DeleteFunc(slices.Clone(hashes), func(w *wanted) bool { return !w.mayBeOn(log.Replica) })
 		if len(sought) == 0 {
 			cleared[i] = true
 		} else if d.logTellsAll(log, slices.ContainsFunc(sought, (*wanted).isUnfound)) {
-			group.Go(func() { cleared[i] = d.hasNoNearerPlace(log, sought) })
+			unbroken := d.isUnbroken(log)
+			group.Go(func() { ties[i], cleared[i] = d.screen(log, sought, unbroken) })
 		}
 	}
 	group.Wait()
-	return !slices.Contains(cleared, false)
+	if slices.Contains(cleared, false) {
+		return false
+	}
+	for _, t := range slices.Concat(ties...) {
+		t.hash.note(t.place)
+	}
+	return true
+}
+
+// tie is a nearer place that no drift precedes, in a log where a hash was found. Records with one time make for those.
+type tie struct {
+	hash  *wanted
+	place sighting
+}
+
+// isUnbroken reports whether a log is one life, from the empty state on.
+func (d *driftSearch) isUnbroken(log *timeline.Log) bool {
+	lives := d.forest.Of(log.Replica)
+	if len(lives) != 1 || lives[0].Start != timeline.Born {
+		return false
+	}
+	return d.forest.ProbeStart(lives[0]) == nil && d.forest.Beginning(lives[0].Begins).Complete
 }
 
 func (w *wanted) isUnfound() bool { return w.nearest[0].Pos == 0 }
@@ -100,34 +123,58 @@ func (d *driftSearch) sharesFirstValues(root *lineage.Life) bool {
 	})
 }
 
-// hasNoNearerPlace reports whether a log's index proves that no sum of its drifts gives one of some hashes a place that counts.
-func (d *driftSearch) hasNoNearerPlace(log *timeline.Log, sought []*wanted) bool {
+// screen reports whether a log's index proves that some hashes have no place there that counts, but for some ties.
+func (d *driftSearch) screen(log *timeline.Log, sought []*wanted, unbroken bool) (ties []tie, cleared bool) {
 	index := d.guide.Index(log)
-	offsets := offsetsOf(index.Ledger())
+	ledger := index.Ledger()
+	offsets := offsetsOf(ledger)
 	if offsets == nil {
-		return false
+		return nil, false
 	}
+	keepsItsDrifts := unbroken && ledger.Checked == 0
 	for _, w := range sought {
-		reach := d.reach(w)
-		q := lookup.Query{From: log.Expired + 1, To: log.End}
-		q.InTime = func(earliest, latest int64) bool { return d.distance(min(max(d.moment, earliest), latest)) <= reach }
-		for offset := range offsets {
-			q.Terms = append(q.Terms, lookup.Term(w.ours.Lo-offset))
+		doubtful, reach := false, d.reach(w)
+		visit := func(e *timeline.Entry, at *position) error {
+			offset := w.ours.Lo - at.state.Lo
+			drifted := len(ledger.Drifts) > 0 && ledger.Drifts[0].Pos <= e.Pos
+			switch {
+			case d.distance(e.Time) > reach, !at.blind && !offsets[offset], !d.wouldCount(w, e):
+			case at.blind:
+				doubtful = true
+			case !drifted && at.state == *w.ours && log.Replica == w.nearest[0].Replica:
+				ties = append(ties, tie{w, d.sighting(w, e)})
+			case !keepsItsDrifts || mayBeOffBy(offset, e.Pos, ledger.Drifts):
+				doubtful = true
+			}
+			return nil
 		}
-		for _, part := range index.Narrow(q) {
-			counts := false
-			err := walk(log, part.From, part.To, func(e *timeline.Entry, at *position) error {
-				if d.distance(e.Time) <= reach && (at.blind || offsets[w.ours.Lo-at.state.Lo]) {
-					counts = counts || d.wouldCount(w, e)
-				}
-				return nil
-			})
-			if counts || err != nil {
-				return false
+		for _, part := range index.Narrow(d.queryFor(w, log, offsets)) {
+			if walk(log, part.From, part.To, visit) != nil || doubtful {
+				return nil, false
 			}
 		}
 	}
-	return true
+	return ties, true
+}
+
+// queryFor asks for the places within a hash's reach whose running hash is off by one of some offsets.
+func (s *search) queryFor(w *wanted, log *timeline.Log, offsets map[uint64]bool) lookup.Query {
+	q := lookup.Query{From: log.Expired + 1, To: log.End}
+	q.InTime = func(earliest, latest int64) bool {
+		return s.distance(min(max(s.moment, earliest), latest)) <= s.reach(w)
+	}
+	for offset := range offsets {
+		q.Terms = append(q.Terms, lookup.Term(w.ours.Lo-offset))
+	}
+	return q
+}
+
+// mayBeOffBy is for a log with no check or restore. Its running hash misses all the drifts so far, and perhaps some that show later.
+func mayBeOffBy(offset uint64, pos history.Pos, drifts []lookup.Drift) bool {
+	for ; len(drifts) > 0 && drifts[0].Pos <= pos; drifts = drifts[1:] {
+		offset -= drifts[0].Added
+	}
+	return offsetsOf(&lookup.Ledger{Drifts: drifts})[offset]
 }
 
 // reach is the greatest distance at which a place of a hash can change the pair, unless a nearer one does too.

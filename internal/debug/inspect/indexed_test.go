@@ -72,7 +72,7 @@ func (c *counters) log(r history.Record) {
 	if n := len(c.hashes); n > 0 {
 		running = c.hashes[n-1][1]
 	}
-	r.Pos, r.Time = history.Pos(len(c.records)+1), int64(1e9+c.cut.Size())*int64(time.Second)
+	r.Pos, r.Time = history.Pos(len(c.records)+1), int64(1e9+c.cut.Size()/3)*int64(time.Second) // so that some times are equal
 	c.records, c.hashes = append(c.records, r), append(c.hashes, [2]history.StateHash{c.hash(), running.After(&r)})
 }
 
