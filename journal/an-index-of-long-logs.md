@@ -54,3 +54,4 @@ A first version gave up on any nearer place, also on one that only shares its ti
 - `behind`, "nowhere" and `diff` on a log with a gap or over 64 drifts, or one that loaded another's snapshot without its values. The first two also give up at 16,384 sums of drifts.
 - "Nowhere" where two logs open with one bare hash, and a full `diff` unless both logs go back to an empty state.
 - The proofs that read a lineage: `hashIsVouchedFor`, `driftedAlone`, `sourceGaveAHash`, `possibleRepeats`, and the [full pass](short-cuts.md).
+- A room with `--with all` never got as far as its index. Its sweep read over 500 MB for each 8,000 events, also before the index existed, and its pages ran past 15 s.
