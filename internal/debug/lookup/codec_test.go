@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 )
@@ -22,12 +21,16 @@ func FuzzRowsAreInOrderAndReadBack(f *testing.F) {
 }
 
 func FuzzValuesReadBack(f *testing.F) {
-	f.Add(encodeValues([]value{{1, 2}, {1 << 63, 0}}))
+	f.Add(values{{1, 2, 3}, {1 << 63, 0, 1 << 40}}.encode())
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		values, err := decodeValues(stored)
-		if err == nil && !bytes.Equal(encodeValues(values), stored) {
-			t.Errorf("%x reads as %v", stored, values)
+		read, err := decodeValues(stored)
+		if err != nil {
+			return
+		}
+		again, err := decodeValues(read.encode())
+		if err != nil || !slices.Equal(again, read) {
+			t.Errorf("%v reads back as %v, %v", read, again, err)
 		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // mostDrifts is how many are kept of a log, since every query reads the directory. Readers scan a log that has had more.
@@ -20,6 +19,9 @@ type Drift struct {
 	Pos   history.Pos
 	Kind  history.Kind // of the record there
 	Added uint64       // to the low half of the state hash
+	// Key is the one that an event found changed, and Left the last record before to give it, if any did.
+	Key  Term
+	Left history.Pos
 }
 
 // Ledger has a log's drifts, and what it takes to find the next. It knows nothing of lineages: values outlast any restore that lists none.
@@ -43,82 +45,6 @@ func (g *Ledger) expire(expired history.Pos) {
 	g.Lists = slices.DeleteFunc(slices.Clone(g.Lists), func(l *List) bool { return l.Through <= expired })
 }
 
-// tail is a copy of a ledger, with records that are in none of its lists.
-type tail struct {
-	Ledger
-	expired history.Pos
-	uses    []use
-	numbers map[Term]int // of the last uses: those since a record listed the whole state
-
-	firstListing, lastListing history.Pos // such records
-}
-
-// use is what a tail's records say of a key.
-type use struct {
-	value             // as the last of them left it
-	pos   history.Pos // of the first, if that is an event
-	found uint64      // by that
-}
-
-func (g *Ledger) resume(log *timeline.Log) *tail {
-	t := &tail{Ledger: *g, expired: log.Expired, numbers: map[Term]int{}}
-	t.expire(log.Expired)
-	return t
-}
-
-// take follows a record, and tells met of each key that is new to the tail. Given the low half of the running hash, it returns the next.
-func (t *tail) take(e *timeline.Entry, running uint64, met func(Term)) uint64 {
-	if e.Kind != history.Event {
-		t.takeState(e, running)
-	}
-	findsValues := e.Kind == history.Event && !e.Whole()
-	for i := range e.Changes {
-		c := &e.Changes[i]
-		key, found, left := Text(c.Key), history.KeyHash(c.Key, c.Before).Lo, history.KeyHash(c.Key, c.After).Lo
-		running += left - found
-		number, known := t.numbers[key]
-		if !known {
-			number = len(t.uses)
-			t.numbers[key], t.uses = number, append(t.uses, use{value: value{key: key}})
-			met(key)
-		}
-		u := &t.uses[number]
-		switch {
-		case findsValues && known:
-			t.note(e.Pos, history.Event, found-u.hash)
-		case findsValues:
-			u.pos, u.found = e.Pos, found
-		}
-		u.hash = left
-	}
-	if e.Kind != history.Event {
-		return e.Extra.State.Lo
-	}
-	return running
-}
-
-func (t *tail) takeState(e *timeline.Entry, running uint64) {
-	switch opens := e.Kind == history.Restore && e.Pos == 1; {
-	case !opens:
-		t.note(e.Pos, e.Kind, e.Extra.State.Lo-running)
-	case e.Extra.State != history.StateHash{}:
-		t.Complete = 0
-	}
-	if e.Kind == history.Check {
-		t.Checked = e.Pos
-	}
-	if e.Extra.Listed {
-		t.firstListing, t.lastListing = cmp.Or(t.firstListing, e.Pos), e.Pos
-		clear(t.numbers)
-	}
-}
-
-func (t *tail) note(pos history.Pos, kind history.Kind, added uint64) {
-	if added != 0 {
-		t.Drifts = append(t.Drifts, Drift{Pos: pos, Kind: kind, Added: added})
-	}
-}
-
 func (g *Ledger) load(shelf Shelf) error {
 	var loading errgroup.Group
 	for _, list := range g.Lists {
@@ -127,57 +53,61 @@ func (g *Ledger) load(shelf Shelf) error {
 	return loading.Wait()
 }
 
-// settle holds each key's first use against the lists, which must be loaded.
-func (t *tail) settle() {
-	for _, u := range t.uses {
-		if left, known := t.leftBefore(u); known {
-			t.note(u.pos, history.Event, u.found-left)
+// settle adds the drifts of the next segment. It holds each key's first use there against the lists, which must be loaded.
+func (g *Ledger) settle(s *segment) {
+	g.Checked = max(g.Checked, s.checked)
+	if s.opensFull {
+		g.Complete = 0
+	}
+	if s.lacksRecords {
+		g.Unsure = s.to
+	}
+	g.Drifts = append(g.Drifts, s.drifts...)
+	for _, u := range s.uses {
+		if left, known := g.leftBefore(s, u); known && left.hash != u.found {
+			g.Drifts = append(g.Drifts, left.driftTo(u.found, u.first))
 		}
 	}
-	slices.SortStableFunc(t.Drifts, func(x, y Drift) int { return cmp.Compare(x.Pos, y.Pos) })
-	if excess := len(t.Drifts) - mostDrifts; excess > 0 {
-		t.Unsure, t.Drifts = max(t.Unsure, t.Drifts[excess-1].Pos), slices.Clone(t.Drifts[excess:])
+	slices.SortStableFunc(g.Drifts, func(x, y Drift) int { return cmp.Compare(x.Pos, y.Pos) })
+	if excess := len(g.Drifts) - mostDrifts; excess > 0 {
+		g.Unsure, g.Drifts = max(g.Unsure, g.Drifts[excess-1].Pos), slices.Clone(g.Drifts[excess:])
 	}
 }
 
-// leftBefore returns what a key's first use should have found, if that is known.
-func (t *tail) leftBefore(u use) (hash uint64, known bool) {
+// leftBefore returns what a key's first use in the next segment should have found, if that is known.
+func (g *Ledger) leftBefore(s *segment, u use) (_ value, known bool) {
+	absent := value{key: u.key}
 	switch {
-	case u.pos == 0:
-		return 0, false
-	case t.firstListing != 0 && u.pos > t.firstListing:
-		return 0, true
+	case u.first == 0:
+		return absent, false
+	case s.firstListing != 0 && u.first > s.firstListing:
+		return absent, true
 	}
-	for _, list := range slices.Backward(t.Lists) {
-		if hash, found := list.find(u.key); found {
-			return hash, true
+	for _, list := range slices.Backward(g.Lists) {
+		if left, found := list.loaded.find(u.key); found {
+			return left, true
 		}
 	}
-	return 0, t.Complete != 0
+	return absent, g.Complete != 0
 }
 
-// store returns the ledger through the tail's end, with a list for the tail's range.
-func (t *tail) store(shelf Shelf, from, through history.Pos) (Ledger, error) {
-	if err := t.load(shelf); err != nil {
-		return Ledger{}, err
+// addValues adds a list for the next segment.
+func (g *Ledger) addValues(s *segment) {
+	if s.lastListing != 0 {
+		g.Lists, g.Complete = nil, s.lastListing
 	}
-	t.settle()
-	if t.lastListing != 0 {
-		t.Lists, t.Complete = nil, t.lastListing
+	uses := s.lastUses()
+	list := &List{From: s.from, Through: s.to, Len: len(uses), loaded: make(values, len(uses))}
+	for i, u := range uses {
+		list.loaded[i] = u.value
 	}
-	list := &List{From: from, Through: through, loaded: make([]value, 0, len(t.numbers))}
-	for _, u := range t.uses[len(t.uses)-len(t.numbers):] {
-		list.loaded = append(list.loaded, u.value)
-	}
-	slices.SortFunc(list.loaded, func(x, y value) int { return cmp.Compare(x.key, y.key) })
-	for i, previous := range slices.Backward(t.Lists) {
+	for i, previous := range slices.Backward(g.Lists) {
 		// One that has begun to expire is left to do so, or the hashes of expired values would stay for good.
-		if previous.Len > listRatio*len(list.loaded) || previous.From <= t.expired {
+		if previous.Len > listRatio*list.Len || previous.From <= s.log.Expired {
 			break
 		}
 		list.absorb(previous)
-		t.Lists = slices.Delete(t.Lists, i, i+1)
+		g.Lists = slices.Delete(g.Lists, i, i+1)
 	}
-	t.Lists = append(t.Lists, list)
-	return t.Ledger, list.store(shelf)
+	g.Lists = append(g.Lists, list)
 }

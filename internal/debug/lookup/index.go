@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 const (
@@ -73,54 +72,6 @@ func (x *Index) Due(expired history.Pos) history.Pos {
 		return (expired/x.Segment + leastSegments) * x.Segment
 	}
 	return x.Through + x.Segment
-}
-
-// Extend adds the log's next segment. After an error the index is as it was.
-func (x *Index) Extend(log *timeline.Log, shelf Shelf) error {
-	before := max(x.Through, log.Expired/x.Segment*x.Segment)
-	from, to := max(before, log.Expired)+1, before+x.Segment
-	terms, tail := newTermList(x.Segment), x.Ledger.resume(log)
-	if err := terms.read(log, from, to, tail.take); err != nil {
-		return err
-	}
-	if len(log.Lacks(from, to)) > 0 {
-		tail.Unsure = to
-	}
-	added := &draft{Shelf: shelf}
-	ledger, err := tail.store(added, from, to)
-	if err != nil {
-		return added.abandon(err)
-	}
-	runs, err := x.withRun(added, Run{From: before + 1, Earliest: terms.earliest, Latest: terms.latest}, terms.row())
-	if err != nil {
-		return added.abandon(err)
-	}
-	old := x.inUse()
-	x.deleteRetired(shelf)
-	if from > x.Through+1 {
-		x.Unread = from - 1
-	}
-	x.Through, x.Runs, x.Ledger = to, runs, ledger
-	x.retire(old)
-	return nil
-}
-
-// draft is a shelf whose new entries can be taken back.
-type draft struct {
-	Shelf
-	keys []string
-}
-
-func (d *draft) Put(key string, value []byte) (uint64, error) {
-	d.keys = append(d.keys, key)
-	return d.Shelf.Put(key, value)
-}
-
-func (d *draft) abandon(cause error) error {
-	for _, key := range d.keys {
-		d.Delete(key)
-	}
-	return cause
 }
 
 // Expire deletes what concerns only the records through a position.

@@ -38,9 +38,27 @@ func NewReader(log *timeline.Log, index *Index, shelf Shelf) *Reader {
 // Query asks for the records of a range that have any of some terms.
 type Query struct {
 	Terms    []Term
+	Texts    []Term // of a product's own hashes, or of whole states
 	From, To history.Pos
 	// InTime, if set, reports whether a record with a time between two may matter.
 	InTime func(earliest, latest int64) bool
+
+	everyKey bool // that term is sought too
+}
+
+// termsFor returns those that a run may have.
+func (q Query) termsFor(run Run) []Term {
+	terms := slices.Clone(q.Terms)
+	if run.Traits&hasTexts != 0 {
+		terms = append(terms, q.Texts...)
+	}
+	if run.Traits&hasAnything != 0 {
+		terms = append(terms, anything)
+	}
+	if run.Traits&hasEveryKey != 0 && q.everyKey {
+		terms = append(terms, everyKey)
+	}
+	return terms
 }
 
 // Narrow returns the positions at which such records may lie.
@@ -56,7 +74,7 @@ func (r *Reader) Narrow(q Query) history.Positions {
 			ruledOut[i] = history.Between(run.From, x.end(run))
 		default:
 			group.Go(func() error {
-				ruledOut[i] = r.ruleOut(run, q.Terms)
+				ruledOut[i] = r.ruleOut(run, q.termsFor(run))
 				return nil
 			})
 		}
@@ -70,7 +88,7 @@ func (r *Reader) Narrow(q Query) history.Positions {
 func (r *Reader) ruleOut(run Run, terms []Term) (ruledOut history.Positions) {
 	x, rest := r.index, r.index.restBits(run)
 	byRow := map[uint32][]uint32{}
-	for _, term := range append(slices.Clip(terms), anything) {
+	for _, term := range terms {
 		fingerprint := term.fingerprint(fingerprintBits(x.Segment))
 		byRow[fingerprint>>rest] = append(byRow[fingerprint>>rest], fingerprint&(1<<rest-1))
 	}
@@ -114,11 +132,11 @@ func (r *Reader) row(ref Ref) (row, error) {
 
 // BearingOn returns the positions of a range that may say what one of some keys holds.
 func (r *Reader) BearingOn(keys []string, from, to history.Pos) history.Positions {
-	terms := []Term{everyKey}
+	var terms []Term
 	for _, key := range keys {
 		terms = append(terms, Text(key))
 	}
-	return r.Narrow(Query{Terms: terms, From: from, To: to})
+	return r.Narrow(Query{Terms: terms, From: from, To: to, everyKey: true})
 }
 
 // LastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
@@ -160,17 +178,22 @@ func (r *Reader) Ledger() *Ledger {
 }
 
 func (r *Reader) readTail() (*Ledger, error) {
-	t := r.index.Ledger.resume(r.log)
+	ledger := r.index.Ledger
+	ledger.expire(r.log.Expired)
 	if r.index.Through >= r.log.End {
-		return &t.Ledger, nil
+		return &ledger, nil
 	}
 	r.log.Expect(r.index.Through+1, r.log.End)
-	if err := t.load(r.shelf); err != nil {
+	if err := ledger.load(r.shelf); err != nil {
 		return nil, err
 	}
-	if err := newTermList(r.index.Segment).read(r.log, r.index.Through+1, r.log.End, t.take); err != nil {
+	tail, err := newSegment(r.log, r.index.Through+1, r.log.End, fingerprintBits(r.index.Segment))
+	if err == nil {
+		err = tail.readOn(r.log.End)
+	}
+	if err != nil {
 		return nil, err
 	}
-	t.settle()
-	return &t.Ledger, nil
+	ledger.settle(tail)
+	return &ledger, nil
 }

@@ -30,6 +30,7 @@ type Run struct {
 	From             history.Pos
 	Level            uint8
 	Earliest, Latest int64 // of its records' times
+	Traits           traits
 	Version          uint64
 }
 
@@ -53,24 +54,29 @@ func (x *Index) end(r Run) history.Pos { return r.From - 1 + history.Pos(r.size(
 // restBits is how much of a fingerprint a run's rows hold.
 func (x *Index) restBits(r Run) int { return fingerprintBits(x.Segment) - levelBits*int(r.Level) }
 
-// withRun stores a segment's run, merged with those before it wherever that fills a level. It returns all the runs.
-func (x *Index) withRun(shelf Shelf, run Run, terms row) (_ []Run, err error) {
-	runs, rows := slices.Clone(x.Runs), []row{terms}
-	for x.fillsALevel(runs, run) {
-		first := len(runs) - (fanOut - 1)
-		run, rows, err = x.merge(shelf, runs[first:], run, rows)
+// addRun adds a segment's run, merged with those before it wherever that fills a level.
+func (d *draft) addRun(run Run, terms row) (err error) {
+	rows := []row{terms}
+	for d.fillsALevel(d.Runs, run) {
+		first := len(d.Runs) - (fanOut - 1)
+		run, rows, err = d.merge(d.Runs[first:], run, rows)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		runs = runs[:first]
+		d.Runs = d.Runs[:first]
 	}
-	for i, terms := range rows {
-		run.Version, err = shelf.Put(run.ref(i).Key, terms.encode())
-		if err != nil {
-			return nil, err
-		}
+	d.Runs, d.rows[run] = append(d.Runs, run), rows
+	return nil
+}
+
+// takeRows returns the rows of a run that is being merged away.
+func (d *draft) takeRows(run Run) ([]row, error) {
+	rows, unstored := d.rows[run]
+	if !unstored {
+		return getAll(d.shelf, run.refs(), decodeRow)
 	}
-	return append(runs, run), nil
+	delete(d.rows, run)
+	return rows, nil
 }
 
 func (x *Index) fillsALevel(runs []Run, next Run) bool {
@@ -86,10 +92,10 @@ func (x *Index) fillsALevel(runs []Run, next Run) bool {
 	return true
 }
 
-// merge makes one run of some that are stored and of the last, whose rows are given.
-func (x *Index) merge(shelf Shelf, earlier []Run, last Run, lastRows []row) (Run, []row, error) {
-	merged := Run{From: earlier[0].From, Level: last.Level + 1, Earliest: last.Earliest, Latest: last.Latest}
-	rows, rest := make([]row, merged.size()), x.restBits(merged)
+// merge makes one run of some earlier ones and of the last, whose rows are given.
+func (d *draft) merge(earlier []Run, last Run, lastRows []row) (Run, []row, error) {
+	merged := Run{From: earlier[0].From, Level: last.Level + 1, Earliest: last.Earliest, Latest: last.Latest, Traits: last.Traits}
+	rows, rest := make([]row, merged.size()), d.restBits(merged)
 	// Each new row takes from one row of each run, in the order of the segments, and so needs no sorting.
 	spread := func(number int, old []row) {
 		for i, terms := range old {
@@ -101,11 +107,12 @@ func (x *Index) merge(shelf Shelf, earlier []Run, last Run, lastRows []row) (Run
 		}
 	}
 	for number, run := range earlier {
-		old, err := getAll(shelf, run.refs(), decodeRow)
+		old, err := d.takeRows(run)
 		if err != nil {
 			return Run{}, nil, err
 		}
 		spread(number, old)
+		merged.Traits |= run.Traits
 		merged.Earliest, merged.Latest = min(merged.Earliest, run.Earliest), max(merged.Latest, run.Latest)
 	}
 	spread(len(earlier), lastRows)

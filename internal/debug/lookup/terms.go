@@ -1,14 +1,11 @@
 package lookup
 
 import (
-	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // Term is a hash of something that a record has. That of a running state hash is its low half.
@@ -32,60 +29,11 @@ func fingerprintBits(segment history.Pos) int { return bits.Len64(uint64(segment
 
 func (t Term) fingerprint(width int) uint32 { return uint32(t >> (64 - width)) }
 
-// termList gathers a segment's terms and times.
-type termList struct {
-	width            int
-	fingerprints     []uint32
-	earliest, latest int64
-}
+// traits says which of the rarer sorts of term a run has, so that a search reads no row for the others.
+type traits uint8
 
-func newTermList(segment history.Pos) *termList {
-	return &termList{width: fingerprintBits(segment), fingerprints: make([]uint32, 0, 2*segment), earliest: math.MaxInt64, latest: math.MinInt64}
-}
-
-func (t *termList) add(term Term) { t.fingerprints = append(t.fingerprints, term.fingerprint(t.width)) }
-
-func (t *termList) row() row {
-	slices.Sort(t.fingerprints)
-	return slices.Compact(t.fingerprints)
-}
-
-// read adds the terms of a range. It passes each record on to take, which tells it of the keys that are new.
-func (t *termList) read(log *timeline.Log, from, to history.Pos, take func(e *timeline.Entry, running uint64, met func(Term)) uint64) error {
-	start, err := log.ProgressAt(from - 1)
-	if err != nil {
-		return err
-	}
-	if start.Blind || len(log.Lacks(from, to)) > 0 {
-		t.add(anything)
-		t.earliest, t.latest = math.MinInt64, math.MaxInt64
-	}
-	running := start.State.Lo
-	for _, part := range log.Saved(from, to) {
-		for e, err := range log.Scan(part.From, part.To) {
-			if err != nil {
-				return err
-			}
-			if e.Extra != nil {
-				t.addExtra(e, running)
-			}
-			running = take(e, running, t.add)
-			t.add(Term(running))
-			t.earliest, t.latest = min(t.earliest, e.Time), max(t.latest, e.Time)
-		}
-	}
-	return nil
-}
-
-func (t *termList) addExtra(e *timeline.Entry, running uint64) {
-	if e.Extra.OwnHash != "" {
-		t.add(Text(e.Extra.OwnHash))
-	}
-	if e.Whole() && len(e.Changes) == 1 {
-		t.add(Text(string(e.Changes[0].After)))
-	}
-	restates := e.Kind != history.Event && (e.Extra.Listed || e.Extra.State.Lo != running)
-	if restates || e.Whole() {
-		t.add(everyKey)
-	}
-}
+const (
+	hasAnything traits = 1 << iota
+	hasEveryKey
+	hasTexts // of a product's own hashes, or of whole states
+)

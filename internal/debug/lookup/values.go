@@ -3,6 +3,7 @@ package lookup
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -13,25 +14,49 @@ import (
 // kept in sorted lists, a new one for each segment, which are merged as they grow.
 
 const (
-	valueBytes = 16
-	partValues = 1 << 15 // in one entry
+	valueBytes = 24      // in memory
+	partValues = 1 << 11 // in one entry, on average
 	// listRatio is how much longer a list must be than the next, to be left alone.
 	listRatio = 4
 )
 
-// value is a key, and the low half of its term in the state hash.
+// value is a key, the low half of its term in the state hash, and the record that left it so.
 type value struct {
 	key  Term
 	hash uint64
+	pos  history.Pos
 }
 
-// List has what a range of the log left in each key that it names.
+// driftTo is the drift that an event shows by finding another hash.
+func (v value) driftTo(found uint64, pos history.Pos) Drift {
+	return Drift{Pos: pos, Kind: history.Event, Added: found - v.hash, Key: v.key, Left: v.pos}
+}
+
+// values is some of those, in order of key.
+type values []value
+
+func (vs values) find(key Term) (_ value, found bool) {
+	i := sort.Search(len(vs), func(i int) bool { return vs[i].key >= key })
+	if i == len(vs) || vs[i].key != key {
+		return value{key: key}, false
+	}
+	return vs[i], true
+}
+
+// List has what a range of the log left in each key that it names. Its parts take equal ranges of keys, so one key costs one read.
 type List struct {
 	From, Through history.Pos
 	Len           int
 	Version       uint64
 
-	loaded []value // in order of key; nil until it has been read
+	loaded values // nil until it has been read
+}
+
+func (l *List) parts() int { return (l.Len + partValues - 1) / partValues }
+
+func (l *List) partOf(key Term) int {
+	part, _ := bits.Mul64(uint64(key), uint64(l.parts()))
+	return int(part)
 }
 
 func (l *List) ref(part int) Ref {
@@ -39,7 +64,7 @@ func (l *List) ref(part int) Ref {
 }
 
 func (l *List) refs() (refs []Ref) {
-	for part := 0; part*partValues < l.Len; part++ {
+	for part := range l.parts() {
 		refs = append(refs, l.ref(part))
 	}
 	return refs
@@ -57,28 +82,21 @@ func (l *List) load(shelf Shelf) error {
 }
 
 func (l *List) store(shelf Shelf) (err error) {
-	l.Len = len(l.loaded)
+	rest := l.loaded
 	for part, ref := range l.refs() {
-		first := part * partValues
-		l.Version, err = shelf.Put(ref.Key, encodeValues(l.loaded[first:min(first+partValues, l.Len)]))
+		n := sort.Search(len(rest), func(i int) bool { return l.partOf(rest[i].key) > part })
+		l.Version, err = shelf.Put(ref.Key, rest[:n].encode())
 		if err != nil {
 			return err
 		}
+		rest = rest[n:]
 	}
 	return nil
 }
 
-func (l *List) find(key Term) (hash uint64, found bool) {
-	i := sort.Search(len(l.loaded), func(i int) bool { return l.loaded[i].key >= key })
-	if i == len(l.loaded) || l.loaded[i].key != key {
-		return 0, false
-	}
-	return l.loaded[i].hash, true
-}
-
 // absorb adds the values of the list before this one, where it has no newer.
 func (l *List) absorb(previous *List) {
-	merged, older := make([]value, 0, len(l.loaded)+len(previous.loaded)), previous.loaded
+	merged, older := make(values, 0, len(l.loaded)+len(previous.loaded)), previous.loaded
 	for _, newer := range l.loaded {
 		for ; len(older) > 0 && older[0].key <= newer.key; older = older[1:] {
 			if older[0].key != newer.key {
@@ -88,24 +106,29 @@ func (l *List) absorb(previous *List) {
 		merged = append(merged, newer)
 	}
 	l.From, l.loaded = previous.From, append(merged, older...)
+	l.Len = len(l.loaded)
 }
 
-func encodeValues(values []value) []byte {
-	stored := make([]byte, 0, valueBytes*len(values))
-	for _, v := range values {
+func (vs values) encode() []byte {
+	stored := make([]byte, 0, valueBytes*len(vs))
+	for _, v := range vs {
 		stored = binary.LittleEndian.AppendUint64(stored, uint64(v.key))
 		stored = binary.LittleEndian.AppendUint64(stored, v.hash)
+		stored = binary.AppendUvarint(stored, uint64(v.pos))
 	}
 	return stored
 }
 
-func decodeValues(stored []byte) ([]value, error) {
-	if len(stored)%valueBytes != 0 {
-		return nil, errMalformed
+func decodeValues(stored []byte) (values, error) {
+	const fixed = 16
+	vs := make(values, 0, len(stored)/(fixed+1))
+	for len(stored) > 0 {
+		pos, n := binary.Uvarint(stored[min(fixed, len(stored)):])
+		if n <= 0 {
+			return nil, errMalformed
+		}
+		vs = append(vs, value{Term(binary.LittleEndian.Uint64(stored)), binary.LittleEndian.Uint64(stored[8:]), history.Pos(pos)})
+		stored = stored[fixed+n:]
 	}
-	values := make([]value, 0, len(stored)/valueBytes)
-	for pair := range slices.Chunk(stored, valueBytes) {
-		values = append(values, value{Term(binary.LittleEndian.Uint64(pair)), binary.LittleEndian.Uint64(pair[8:])})
-	}
-	return values, nil
+	return vs, nil
 }

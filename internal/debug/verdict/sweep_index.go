@@ -17,7 +17,7 @@ import (
 const (
 	// segmentRounds is the length of an index's segments, in rounds of the pass.
 	segmentRounds = 4
-	// indexCacheBytes holds a segment of each log, or every block would be decoded once for each.
+	// indexCacheBytes holds the blocks at which the index's readers stand, or each would be decoded once for every log.
 	indexCacheBytes = 64 << 20
 )
 
@@ -36,38 +36,32 @@ func (r *sweptRoom) indexOf(l *timeline.Log) *lookup.Index {
 	return lookup.New(history.Pos(segmentRounds * r.pace()))
 }
 
-// extendIndexes adds the segments that are due, until a deadline. A block holds every log, so they take turns.
+// extendIndexes adds the segments that are due, until a deadline.
 func (r *sweptRoom) extendIndexes(deadline time.Time) error {
 	logs := r.extent.Room.Logs
 	isDue := func(l *timeline.Log) bool { return l.End >= r.indexOf(l).Due(l.Expired) }
-	for more := true; more; more = r.indexesLag && time.Now().Before(deadline) {
-		for _, l := range logs {
-			if !isDue(l) {
-				continue
-			}
-			if err := r.extendIndex(l); err != nil {
-				return err
-			}
+	var due []lookup.Growth
+	for _, l := range logs {
+		if isDue(l) && len(due) < sideBySide {
+			r.book.Indexes[l.Replica] = r.indexOf(l)
+			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, Shelf: r.book.IndexShelf(r.ctx, l.Replica)})
 		}
-		r.indexesLag = slices.ContainsFunc(logs, isDue)
 	}
+	switch err := lookup.Extend(due, deadline); {
+	case errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach): // they are made again, and the pass's work stays
+		for _, growth := range due {
+			r.book.DropIndex(growth.Log.Replica)
+		}
+	case err != nil:
+		return err
+	}
+	r.indexesLag = slices.ContainsFunc(logs, isDue)
 	r.indexesDue = map[string]history.Pos{}
 	for _, l := range logs {
 		r.book.ExpireIndex(l.Replica, l.Expired)
 		r.indexesDue[l.Replica] = r.indexOf(l).Due(l.Expired)
 	}
 	return nil
-}
-
-func (r *sweptRoom) extendIndex(l *timeline.Log) error {
-	index := r.indexOf(l)
-	r.book.Indexes[l.Replica] = index
-	err := index.Extend(l, r.book.IndexShelf(r.ctx, l.Replica))
-	if errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) { // it is made again, and the pass's work stays
-		r.book.DropIndex(l.Replica)
-		return nil
-	}
-	return err
 }
 
 // owesAnIndex reports whether a log has been followed to where its index is due.

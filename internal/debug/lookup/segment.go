@@ -1,0 +1,152 @@
+package lookup
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// segment is what the index keeps of some consecutive records. It knows nothing of those before, so many can be read at once.
+type segment struct {
+	log      *timeline.Log
+	from, to history.Pos
+	width    int // of its fingerprints
+
+	read    history.Pos // the last position so far
+	running uint64      // the low half of the state hash there
+
+	terms            row
+	earliest, latest int64
+	traits           traits
+
+	drifts  []Drift // that its own records show
+	uses    []use
+	numbers map[Term]int32 // of the last uses: those since a record listed the whole state
+
+	firstListing, lastListing history.Pos // such records
+	checked                   history.Pos // the last check
+	opensFull                 bool        // it opens the log with a state that isn't empty
+	lacksRecords              bool
+}
+
+// use is what a segment's records say of a key.
+type use struct {
+	value             // as the last of them left it
+	first history.Pos // if that is an event
+	found uint64      // by that
+}
+
+func newSegment(log *timeline.Log, from, to history.Pos, width int) (*segment, error) {
+	start, err := log.ProgressAt(from - 1)
+	if err != nil {
+		return nil, err
+	}
+	size := min(to+1-from, longestSegment)
+	s := &segment{
+		log: log, from: from, to: to, width: width, read: from - 1, running: start.State.Lo, lacksRecords: len(log.Lacks(from, to)) > 0,
+		terms: make(row, 0, 2*size), earliest: math.MaxInt64, latest: math.MinInt64, uses: make([]use, 0, size), numbers: make(map[Term]int32, size),
+	}
+	if start.Blind || s.lacksRecords {
+		s.add(anything)
+		s.traits, s.earliest, s.latest = hasAnything, math.MinInt64, math.MaxInt64
+	}
+	return s, nil
+}
+
+func (s *segment) add(term Term) { s.terms = append(s.terms, term.fingerprint(s.width)) }
+
+// readOn takes the records of so many more positions, and sorts what it has once they are all.
+func (s *segment) readOn(positions history.Pos) error {
+	from, to := s.read+1, min(s.read+positions, s.to)
+	if from > to {
+		return nil
+	}
+	s.log.Expect(from, to)
+	for _, part := range s.log.Saved(from, to) {
+		for e, err := range s.log.Scan(part.From, part.To) {
+			if err != nil {
+				return err
+			}
+			s.take(e)
+		}
+	}
+	s.read = to
+	if to == s.to {
+		slices.Sort(s.terms)
+		s.terms = slices.Compact(s.terms)
+		slices.SortFunc(s.lastUses(), func(x, y use) int { return cmp.Compare(x.key, y.key) })
+	}
+	return nil
+}
+
+func (s *segment) lastUses() []use { return s.uses[len(s.uses)-len(s.numbers):] }
+
+func (s *segment) take(e *timeline.Entry) {
+	if e.Extra != nil {
+		s.takeExtra(e)
+	}
+	if e.Kind != history.Event {
+		s.takeState(e)
+	}
+	findsValues := e.Kind == history.Event && !e.Whole()
+	for i := range e.Changes {
+		c := &e.Changes[i]
+		key, found, left := Text(c.Key), history.KeyHash(c.Key, c.Before).Lo, history.KeyHash(c.Key, c.After).Lo
+		s.running += left - found
+		number, known := s.numbers[key]
+		if !known {
+			number = int32(len(s.uses))
+			s.numbers[key], s.uses = number, append(s.uses, use{value: value{key: key}})
+			s.add(key)
+		}
+		u := &s.uses[number]
+		switch {
+		case !findsValues:
+		case !known:
+			u.first, u.found = e.Pos, found
+		case found != u.hash:
+			s.drifts = append(s.drifts, u.driftTo(found, e.Pos))
+		}
+		u.hash, u.pos = left, e.Pos
+	}
+	if e.Kind != history.Event {
+		s.running = e.Extra.State.Lo
+	}
+	s.add(Term(s.running))
+	s.earliest, s.latest = min(s.earliest, e.Time), max(s.latest, e.Time)
+}
+
+func (s *segment) takeExtra(e *timeline.Entry) {
+	if e.Extra.OwnHash != "" {
+		s.add(Text(e.Extra.OwnHash))
+		s.traits |= hasTexts
+	}
+	if e.Whole() && len(e.Changes) == 1 {
+		s.add(Text(string(e.Changes[0].After)))
+		s.traits |= hasTexts
+	}
+	restates := e.Kind != history.Event && (e.Extra.Listed || e.Extra.State.Lo != s.running)
+	if restates || e.Whole() {
+		s.add(everyKey)
+		s.traits |= hasEveryKey
+	}
+}
+
+func (s *segment) takeState(e *timeline.Entry) {
+	switch added := e.Extra.State.Lo - s.running; {
+	case e.Kind == history.Restore && e.Pos == 1:
+		s.opensFull = e.Extra.State != history.StateHash{}
+	case added != 0:
+		s.drifts = append(s.drifts, Drift{Pos: e.Pos, Kind: e.Kind, Added: added})
+	}
+	if e.Kind == history.Check {
+		s.checked = e.Pos
+	}
+	if e.Extra.Listed {
+		s.firstListing, s.lastListing = cmp.Or(s.firstListing, e.Pos), e.Pos
+		clear(s.numbers)
+	}
+}
