@@ -216,7 +216,9 @@ func (d *decision) checkDisjoint() error {
 	tied, inUse := map[string]bool{}, map[string]*end{} // a replica's lineage in use, which is its last, speaks for it
 	for i, e := range x.ends {
 		replica := e.life.Begins.Replica
-		if tied[replica] = tied[replica] && !e.inUse || trees[roots[i]] == nil; e.inUse {
+		tiedEarlier := tied[replica] && !e.inUse
+		tied[replica] = tiedEarlier || trees[roots[i]] == nil
+		if e.inUse {
 			inUse[replica] = e
 		}
 	}
@@ -265,7 +267,9 @@ func (d *decision) checkNamed() error {
 	}
 	for _, e := range ends {
 		matches := func(other *end) bool { return other.life.Log != e.life.Log && e.matches(other) }
-		if replica := e.life.Begins.Replica; !e.inUse && !e.continued && e.pos == e.life.Log.End && slices.Contains(d.Replicas, replica) && !slices.ContainsFunc(ends, matches) {
+		replica := e.life.Begins.Replica
+		hasLeft := !e.inUse && !e.continued && e.pos == e.life.Log.End
+		if hasLeft && slices.Contains(d.Replicas, replica) && !slices.ContainsFunc(ends, matches) {
 			return d.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf("the log of replica %q ends before the others' records begin, so it was never compared", replica)})
 		}
 	}

@@ -37,9 +37,10 @@ func (d *decision) checkOpaque() error {
 		compared := !whole || len(others) == 0 || met[e.life.Root()]
 		for i := 0; i < len(others) && !compared; i++ {
 			p, err := d.inquiry.probe([2]*end{e, others[i]}, ^uint64(0)>>2)
-			if compared = p.sure(); err != nil {
+			if err != nil {
 				return err
 			}
+			compared = p.sure()
 		}
 		if !compared {
 			return d.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(

@@ -30,7 +30,10 @@ func (d *decision) apart() ([]history.Place, error) {
 		for side := range incident.Sides {
 			for _, replica := range []string{c.Evidence.Pair[0], c.Evidence.Pair[1], ""} {
 				i := slices.IndexFunc(d.inUse, func(e *end) bool {
-					return (replica == "" || e.life.Begins.Replica == replica) && d.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
+					if replica != "" && e.life.Begins.Replica != replica {
+						return false
+					}
+					return d.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
 				})
 				if i >= 0 {
 					sides, own = append(sides, d.inUse[i]), own+count(replica != "")
@@ -46,7 +49,9 @@ func (d *decision) apart() ([]history.Place, error) {
 		}
 		if shows, err := d.showsBetween(c, sides); err != nil {
 			return nil, err
-		} else if useless[[2]*end(sides)] = !shows; shows {
+		} else if !shows {
+			useless[[2]*end(sides)] = true
+		} else {
 			best, merit = []history.Place{sides[0].place(), sides[1].place()}, own
 		}
 	}
@@ -76,7 +81,8 @@ func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
 	}
 	at := history.Place{Replica: replica, Pos: c.Positions[replica]}
 	life := d.extent.At(at)
-	if life == nil || at.Pos < life.FirstRecord() || c.Kind != Misapplied && c.Kind != Drift {
+	ofOneRecord := c.Kind == Misapplied || c.Kind == Drift
+	if !ofOneRecord || life == nil || at.Pos < life.FirstRecord() {
 		return true, nil
 	}
 	if c.Cause == "restore" { // it lies where its cut does
@@ -93,7 +99,12 @@ func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
 // givenWithin reports whether the first record from a position on that gives some keys lies in a cut, if it is near. A check may give only a hash.
 func givenWithin(life *lineage.Life, pos history.Pos, keys []string, cut *history.Cut) (bool, error) {
 	for e, err := range life.Log.Scan(pos, min(pos+lastRecords, life.End)) {
-		if err != nil || e.Kind != history.Event && e.Extra.Listed || e.Pos == pos && e.Kind != history.Check {
+		if err != nil {
+			return false, err
+		}
+		listsTheState := e.Kind != history.Event && e.Extra.Listed
+		givesThemItself := e.Pos == pos && e.Kind != history.Check
+		if listsTheState || givesThemItself {
 			return err == nil, err
 		} else if e.Kind == history.Event && touches(e, keys) {
 			return cut.Has(e.Dot), nil
@@ -115,7 +126,8 @@ func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *h
 		} else if e.Kind != history.Event || cut.Has(e.Dot) {
 			continue
 		}
-		if left--; e.Pos < pos && touches(e, keys) {
+		left--
+		if e.Pos < pos && touches(e, keys) {
 			return false, nil
 		}
 	}

@@ -54,7 +54,8 @@ func (f *findings) behind() ([]Behind, error) {
 		}
 		if lacking := all.Without(heard); lacking.Size() > 0 {
 			key := string(lacking.Bytes())
-			if alike[key] = append(alike[key], len(found)); len(alike[key]) == 1 {
+			alike[key] = append(alike[key], len(found))
+			if len(alike[key]) == 1 {
 				lacks = append(lacks, lacking)
 			}
 			found = append(found, Behind{Replica: e.life.Begins.Replica, Events: lacking.Size()})
@@ -94,7 +95,11 @@ func ladderOf(ends []*end) (l ladder) {
 func (l ladder) beyond(cut *history.Cut) (ends []*end) {
 	size, inside := cut.Size(), false
 	for _, r := range l {
-		if inside = inside && r.nested || r.size <= size && cut.Contains(r.cut); !inside {
+		if inside && r.nested {
+			continue
+		}
+		inside = r.size <= size && cut.Contains(r.cut)
+		if !inside {
 			ends = append(ends, r.end)
 		}
 	}
@@ -117,7 +122,7 @@ func (f *facts) firstLacked(lacking *history.Cut, donors, others []*end) (id his
 		case err != nil:
 			return id, since, err
 		case first == nil:
-		case id.Seq == 0 || first.ID.Compare(id) < 0 || first.ID == id && timeOf(first).Before(since):
+		case id.Seq == 0, first.ID.Compare(id) < 0, first.ID == id && timeOf(first).Before(since):
 			id, since = f.origins.ID(first.Dot), timeOf(first)
 		}
 	}
@@ -206,7 +211,8 @@ func firstOf(e *end, set *history.Cut) (*timeline.Entry, error) {
 			continue
 		}
 		pos, found, err := life.FirstOutside(rest.Union(first.Cut), through-min(through, history.Pos(e.cut.CountOutside(rest))))
-		if err == nil && life != e.life && (!found || pos > through) {
+		cameAfterTheCopy := life != e.life && (!found || pos > through)
+		if err == nil && cameAfterTheCopy {
 			return e.life.FirstSince(life.Place(through), e.pos, set.Has)
 		} else if !found || err != nil {
 			return nil, err

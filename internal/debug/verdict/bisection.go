@@ -117,7 +117,10 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 			}
 			if p.equal() {
 				equal, low = p, middle
-			} else if high = middle; p.sure() {
+				continue
+			}
+			high = middle
+			if p.sure() {
 				unequal = p
 			}
 		}
@@ -137,7 +140,8 @@ func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 	q.States, q.Since, q.Until, q.Quick, q.Lead, q.Probes = nil, Bound{}, Bound{}, false, nil, false
 	for side, life := range unequal.lives {
 		at := life.Place(max(unequal.at[side].Pos, life.Base))
-		if q.States = append(q.States, at); equal.cut == nil {
+		q.States = append(q.States, at)
+		if equal.cut == nil {
 			continue
 		}
 		life = equal.lives[side]
@@ -160,7 +164,8 @@ func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 	if c == nil {
 		c = window.report.Culprit
 	}
-	if errors.As(err, new(*refusal)) || err == nil && (c == nil || c.Healed == Healed) {
+	nothingLasts := err == nil && (c == nil || c.Healed == Healed)
+	if nothingLasts || errors.As(err, new(*refusal)) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -200,8 +205,13 @@ func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
 			return before, err
 		}
 		// An event lies before a position even on a replica that came to it late.
-		if e, err := in.extent.Entry(at); err != nil || in.extent.since != nil && e.Kind == history.Event && in.extent.since.Has(e.Dot) && c.Kind == Drift {
-			return err == nil, err
+		e, err := in.extent.Entry(at)
+		if err != nil {
+			return false, err
+		}
+		eventPrecedes := in.extent.since != nil && e.Kind == history.Event && in.extent.since.Has(e.Dot)
+		if c.Kind == Drift && eventPrecedes {
+			return true, nil
 		}
 	}
 	return false, nil

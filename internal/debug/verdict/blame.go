@@ -117,7 +117,8 @@ func (b *blame) seconded(p party) bool {
 	through := func(end, at history.Place) bool { return b.extent.At(end).Through(end.Pos, at) }
 	own, other := p.At[p.side], p.At[1-p.side]
 	opensAlike := func(life *lineage.Life) bool {
-		return life.Compared && life.Base == 1 && life.Source != nil && !life.Sure && !life.Guessed && through(life.From, own)
+		linkedByItsState := life.Source != nil && !life.Sure && !life.Guessed
+		return life.Compared && life.Base == 1 && linkedByItsState && through(life.From, own)
 	}
 	return slices.ContainsFunc(b.extent.Lives, opensAlike) || slices.ContainsFunc(b.incidents, func(i *judge.Incident) bool {
 		opposes := func(side int) bool {
@@ -226,7 +227,13 @@ func (b *blame) overlap(p, q party) bool {
 	within := func(p, q party) bool {
 		return b.leadsTo(q.At[q.side], p.At[p.side]) && b.leadsTo(p.Agreed[p.side], q.At[q.side]) && b.traced(q.At[q.side], p.At[p.side])
 	}
-	return p.Kind == q.Kind && (p.At[p.side] == q.At[q.side] || p.Kind == judge.OwnDrift && (within(p, q) || within(q, p)))
+	switch {
+	case p.Kind != q.Kind:
+		return false
+	case p.At[p.side] == q.At[q.side]:
+		return true
+	}
+	return p.Kind == judge.OwnDrift && (within(p, q) || within(q, p))
 }
 
 // merge makes one finding of each drift: the first to show it.
@@ -240,7 +247,8 @@ func (b *blame) merge(parties []party, overlapping func(party) []party) {
 				j = min(j, rank)
 			}
 		}
-		if ranks[p] = i; j < i {
+		ranks[p] = i
+		if j < i {
 			for _, s := range p.sightings {
 				b.bySplit[s.Split] = parties[j].finding
 			}

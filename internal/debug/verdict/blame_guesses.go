@@ -66,7 +66,9 @@ func (b *blame) beforeAnyHash(found *finding) bool {
 // One that the other replicas share makes no split, and they would outvote the only sound one.
 func (b *blame) spoiledSource(life *lineage.Life, drift *finding) bool {
 	mended, err := b.mend(life)
-	return err != nil || len(mended) > 0 && slices.ContainsFunc(drift.sightings, func(s sighting) bool { // nothing unread convicts
-		return len(s.Keys) == 0 || mended[s.Keys[0]] != nil
-	})
+	if err != nil { // nothing unread convicts
+		return true
+	}
+	bearsOnIt := func(s sighting) bool { return len(s.Keys) == 0 || mended[s.Keys[0]] != nil }
+	return len(mended) > 0 && slices.ContainsFunc(drift.sightings, bearsOnIt)
 }

@@ -56,7 +56,8 @@ func (b *blame) pollLoaders() error {
 	}
 	for _, found := range b.all {
 		// The others only began as the old build did, if they went on to migrate too.
-		if found.Kind == judge.UnequalStart && found.load != nil && (found.load.standing == contested || found.upheld()) {
+		mayBeSound := found.load != nil && (found.load.standing == contested || found.upheld())
+		if found.Kind == judge.UnequalStart && mayBeSound {
 			found.blamed = history.Place{}
 		}
 	}

@@ -55,12 +55,20 @@ func (c *causes) excuse() error {
 				at := found.At[side]
 				for _, drift := range drifts[keys[i]] {
 					shown := drift.Shown()
-					if c.extent.expired(shown) || c.extent.expired(at) || !c.leadsTo(at, shown) && (drift.ID.Seq != 0 || !c.leadsTo(shown, at)) {
+					if c.extent.expired(shown) || c.extent.expired(at) {
 						continue
 					}
-					if last, err := c.extent.Recall(keys[i], at); err != nil {
+					shownBeforeByNoEvent := drift.ID.Seq == 0 && c.leadsTo(shown, at)
+					if !c.leadsTo(at, shown) && !shownBeforeByNoEvent {
+						continue
+					}
+					last, err := c.extent.Recall(keys[i], at)
+					if err != nil {
 						return err
-					} else if last.At == drift.Left || last.At == shown || c.leadsTo(shown, last.At) && assumesOtherwise(found.Split, keys[i], last) {
+					}
+					lastGivenByTheDrift := last.At == drift.Left || last.At == shown
+					replayedOnAStaleValue := c.leadsTo(shown, last.At) && assumesOtherwise(found.Split, keys[i], last)
+					if lastGivenByTheDrift || replayedOnAStaleValue {
 						found.cause = drift.cause
 					}
 				}
@@ -87,7 +95,12 @@ func (c *causes) trace(found *finding) *finding {
 		return nil
 	}
 	restored := life.Begins == found.blamed
-	if !restored && (len(found.Keys) == 0 || life.Restarts() || found.Left.Replica != "" && !life.Source.Through(life.From.Pos, found.Left)) {
+	// The key must have had its last record before the snapshot was taken.
+	spansSnapshot := func(drift *finding) bool {
+		return drift.Left.Replica == "" || life.Source.Through(life.From.Pos, drift.Left)
+	}
+	mayBeLoaded := len(found.Keys) > 0 && !life.Restarts() && spansSnapshot(found)
+	if !restored && !mayBeLoaded {
 		return nil
 	}
 	changes := map[uint64]bool{}
@@ -97,11 +110,20 @@ func (c *causes) trace(found *finding) *finding {
 	same := func(s sighting) bool { return changes[s.Change] }
 	for _, other := range c.all {
 		at := other.blamed
-		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || c.extent.expired(at) || c.leadsTo(found.blamed, at) {
+		switch {
+		case other == found || other.Kind != judge.Drift:
+			continue
+		case !restored && at.Replica != life.From.Replica:
+			continue
+		case !slices.ContainsFunc(other.sightings, same):
+			continue
+		case c.extent.expired(at) || c.leadsTo(found.blamed, at):
 			continue
 		}
 		// The source must have found it at its first look after the snapshot.
-		if later := c.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
+		later := c.extent.At(at)
+		followsSnapshot := at != life.From && later.Begins != at && later.Through(at.Pos, life.From)
+		if followsSnapshot && spansSnapshot(other) {
 			return other
 		}
 	}

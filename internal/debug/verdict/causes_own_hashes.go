@@ -21,7 +21,8 @@ func indexDrifts(all []*finding) *driftIndex {
 		if found.Kind != judge.Drift {
 			continue
 		}
-		if x.byLog[found.blamed.Replica] = append(x.byLog[found.blamed.Replica], found); found.sound().Replica != found.blamed.Replica {
+		x.byLog[found.blamed.Replica] = append(x.byLog[found.blamed.Replica], found)
+		if found.sound().Replica != found.blamed.Replica {
 			x.crossing = append(x.crossing, found)
 		}
 	}

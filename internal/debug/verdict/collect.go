@@ -110,5 +110,6 @@ func (c *collector) premature(split *judge.Split, incident *judge.Incident) bool
 	if split.Kind == judge.Skip {
 		return cutShort(split.Side)
 	}
-	return split.Lacking[0] && cutShort(0) || split.Lacking[1] && cutShort(1)
+	lacksForAGap := func(side int) bool { return split.Lacking[side] && cutShort(side) }
+	return lacksForAGap(0) || lacksForAGap(1)
 }

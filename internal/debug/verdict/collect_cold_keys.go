@@ -65,7 +65,10 @@ func (found *finding) sideIsGuessed() bool { return found.isCold() && found.Shar
 // Then it is a drift of the one that a later hash convicts, or else of the one with fewer on its side.
 func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
 	ofAStart := split.ID.Seq == 0 && split.Side == judge.Neither
-	if len(split.Keys) != 1 || split.Aside || split.Kind == judge.Earlier && !ofAStart {
+	if split.Kind == judge.Earlier && !ofAStart {
+		return split, nil
+	}
+	if len(split.Keys) != 1 || split.Aside {
 		return split, nil
 	}
 	key := split.Keys[0]
@@ -172,7 +175,8 @@ func (c *collector) driftAgainst(key string, side int, finds [2]firstFind) (*jud
 	}
 	drift := &judge.Split{Kind: judge.Drift, Side: side, Keys: []string{key}, Change: own.hash - other.hash, Witnessed: true}
 	drift.From = []judge.Given{{Key: key, Value: slices.Clone(proof.ValueFound(theirs, key))}}
-	if drift.At[side], drift.Since[side] = own.at, min(own.stated.Pos, own.at.Pos-1); shown.Kind == history.Event {
+	drift.At[side], drift.Since[side] = own.at, min(own.stated.Pos, own.at.Pos-1)
+	if shown.Kind == history.Event {
 		drift.ID = c.origins.ID(shown.Dot)
 	}
 	return drift, nil

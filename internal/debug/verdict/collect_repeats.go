@@ -19,7 +19,10 @@ func (c *collector) lateRepeats(repeats []*judge.Incident) (late []*judge.Incide
 	for _, repeat := range repeats {
 		split := repeat.Splits[0]
 		dot := c.origins.Dot(split.ID)
-		if found := c.known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) || c.extent.until != nil && !c.extent.until.Has(dot) {
+		if c.extent.until != nil && !c.extent.until.Has(dot) { // its event lies past the range
+			continue
+		}
+		if found := c.known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) {
 			continue
 		}
 		right, err := c.withoutRepeat(dot, places[split.ID])

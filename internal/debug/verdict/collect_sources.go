@@ -76,7 +76,8 @@ func (c *collector) beforeTheWholeLoad(split *judge.Split, incident *judge.Incid
 func (c *collector) unlessOlder(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
 	// Another lineage that came to the source's state by itself bears that out too.
 	other := incident.Sides[1-drift.Side]
-	if life.Source.Start != timeline.AfterExpiry || !c.extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !olderThanRecords(incident) {
+	bearsItOut := !c.extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !olderThanRecords(incident)
+	if life.Source.Start != timeline.AfterExpiry || bearsItOut {
 		return drift, nil
 	}
 	if whole, err := life.Whole(); !whole {

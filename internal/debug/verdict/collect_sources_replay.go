@@ -1,9 +1,7 @@
 package verdict
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -29,7 +27,8 @@ func (c *collector) beforeTheLoader(drift *judge.Split, incident *judge.Incident
 		} else if m.Status != replay.Sure {
 			return drift, nil
 		}
-		if change += lineage.Hash(key, m.Seen) - m.recorded; first == nil || c.leadsTo(m.fault.at, first.at) {
+		change += lineage.Hash(key, m.Seen) - m.recorded
+		if first == nil || c.leadsTo(m.fault.at, first.at) {
 			first = m.fault
 		}
 	}
@@ -60,13 +59,10 @@ func (c *collector) sameFault(wrong *fault, end history.Place) (history.Place, e
 	}
 	own, failed := c.extent.Entry(at)
 	theirs, err := c.extent.Entry(wrong.at)
-	alike := func(x, y history.Change) bool {
-		return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
-	}
 	switch {
 	case failed != nil || err != nil:
 		return history.Place{}, cmp.Or(failed, err)
-	case own.Build() != theirs.Build() || !bytes.Equal(own.Payload, theirs.Payload) || !slices.EqualFunc(own.Changes, theirs.Changes, alike):
+	case own.Build() != theirs.Build() || !recordedAlike(own, theirs):
 		return history.Place{}, nil
 	}
 	return at, nil

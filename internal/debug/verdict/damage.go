@@ -27,8 +27,12 @@ func (d *damage) healed(found *finding) bool {
 
 func (d *damage) lasts(found *finding) bool {
 	return found.lasts || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
+		if !d.unmended(found, s) {
+			return false
+		}
 		// What still differs on a sound loader's keys is the odd loader's.
-		return d.unmended(found, s) && (!found.upheld() && d.mayGoOn(found, s) || d.stillHeld(found, s))
+		goesOn := !found.upheld() && d.mayGoOn(found, s)
+		return goesOn || d.stillHeld(found, s)
 	})
 }
 
@@ -39,7 +43,11 @@ func (d *damage) unmended(found *finding, s sighting) bool {
 
 // mayGoOn reports whether a sighting's damage may be part of another difference that lasts. That is a guess.
 func (d *damage) mayGoOn(found *finding, s sighting) bool {
-	return s.Kind == judge.Drift && len(s.Keys) == 0 && d.driftsOn(found) || d.carriedOver(s)
+	onlyAHashShowsIt := s.Kind == judge.Drift && len(s.Keys) == 0
+	if onlyAHashShowsIt && d.driftsOn(found) {
+		return true
+	}
+	return d.carriedOver(s)
 }
 
 // stillHeld reports whether lineages in use are known to descend from a sighting's wrong side or, with none, from both sides.
@@ -51,7 +59,10 @@ func (d *damage) stillHeld(found *finding, s sighting) bool {
 		return true
 	}
 	return d.owners(s.incident, s.side).inUse && slices.ContainsFunc(d.inUse, func(e *end) bool {
-		return d.holds(e, s.incident, s.side) && !d.mended(e, found, s.Split, 0) && (d.inSight(s.incident, 1-s.side) || !d.alike(e, found))
+		if !d.holds(e, s.incident, s.side) || d.mended(e, found, s.Split, 0) {
+			return false
+		}
+		return d.inSight(s.incident, 1-s.side) || !d.alike(e, found)
 	})
 }
 
@@ -93,11 +104,15 @@ func (d *damage) carriedOn(s sighting) bool {
 		})
 	}
 	opposed := func(i *judge.Incident, side int) bool {
-		return holds(i, side, s.At[0]) && (holds(i, 1-side, s.At[1]) || lost(i, 1-side)) || holds(i, side, s.At[1]) && lost(i, 1-side)
+		if holds(i, side, s.At[0]) {
+			return holds(i, 1-side, s.At[1]) || lost(i, 1-side)
+		}
+		return holds(i, side, s.At[1]) && lost(i, 1-side)
 	}
 	return slices.ContainsFunc(s.Keys, func(key string) bool {
 		return slices.ContainsFunc(d.damagers(key), func(i *judge.Incident) bool {
-			return d.owners(i, 0).inUse && d.owners(i, 1).inUse && (opposed(i, 0) || opposed(i, 1))
+			bothInUse := d.owners(i, 0).inUse && d.owners(i, 1).inUse
+			return bothInUse && (opposed(i, 0) || opposed(i, 1))
 		})
 	})
 }
@@ -131,12 +146,14 @@ func (d *damage) seekAlike(wrong *end, found *finding) bool {
 	}
 	// While another split has two apart, their hashes say nothing of this one's keys.
 	unknown := func(e *end) bool {
-		return e != wrong && lost(e) && !e.life.Through(e.pos, found.blamed) && d.parted(e, wrong) && !d.endAlike(e, wrong, found.Keys)
+		unplaced := e != wrong && lost(e) && !e.life.Through(e.pos, found.blamed)
+		return unplaced && d.parted(e, wrong) && !d.endAlike(e, wrong, found.Keys)
 	}
 	return !slices.ContainsFunc(d.inUse, unknown) && slices.ContainsFunc(d.extent.ends, func(e *end) bool {
-		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-			return s.side != judge.Neither && !s.Aside && d.holds(e, s.incident, 1-s.side)
-		}) && reached(e)
+		moved := e.continued && e.pos == e.life.Log.End
+		goesOn := e.inUse || moved
+		onTheOtherSide := func(s sighting) bool { return s.side != judge.Neither && !s.Aside && d.holds(e, s.incident, 1-s.side) }
+		return e != wrong && goesOn && !slices.ContainsFunc(found.sightings, onTheOtherSide) && reached(e)
 	})
 }
 
@@ -145,7 +162,7 @@ func (d *damage) endAlike(x, y *end, keys []string) bool {
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
 		ours, failed := d.extent.Left(key, x.place())
 		theirs, err := d.extent.Left(key, y.place())
-		return failed != nil || err != nil || !ours.Known || !theirs.Known || ours.Hash != theirs.Hash // nothing unread heals
+		return cmp.Or(failed, err) != nil || !knownEqual(ours, theirs) // nothing unread heals
 	})
 }
 
@@ -153,11 +170,13 @@ func (d *damage) endAlike(x, y *end, keys []string) bool {
 func (d *damage) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
 	mends := func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
-		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier) && !slices.Equal(s.Keys, part.Keys) {
+		healsByKey := s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier
+		ofOtherKeys := healsByKey && !slices.Equal(s.Keys, part.Keys)
+		if !s.incident.Healed() || ofOtherKeys {
 			return false
 		}
 		for side := range 2 {
-			if wrong := s.side; (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && d.holds(e, s.incident, side) {
+			if s.mayBeWrong(side) && s.incident.Seen[side] >= past && d.holds(e, s.incident, side) {
 				return true
 			}
 		}
@@ -188,11 +207,19 @@ func (d *damage) keepUnequalEnds() {
 		// To be equal with a third at a later match shows that a side has moved on. A skip has no place to be later than.
 		differs := func(side int) bool {
 			life := d.extent.At(incident.Sides[side])
-			return (life == nil || !life.Root().FollowsGap()) && d.owners(incident, side).inUse && slices.ContainsFunc(d.inUse, func(e *end) bool {
-				return d.holds(e, incident, side) && (found.Kind == judge.Skip || !d.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
-			})
+			if life != nil && life.Root().FollowsGap() {
+				return false
+			}
+			movedOn := func(e *end) bool {
+				return found.Kind != judge.Skip && d.mended(e, found, incident.Splits[0], incident.Seen[side]+1)
+			}
+			stays := func(e *end) bool { return d.holds(e, incident, side) && !movedOn(e) }
+			return d.owners(incident, side).inUse && slices.ContainsFunc(d.inUse, stays)
 		}
-		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && !d.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {
+		if incident.Healed() || found == nil || incident.Splits[0].Aside {
+			continue
+		}
+		if !d.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {
 			for _, split := range incident.Splits {
 				if found := d.bySplit[split]; found != nil {
 					found.lasts = true
@@ -204,5 +231,6 @@ func (d *damage) keepUnequalEnds() {
 
 // keptByTheLoader reports whether a fault that only a loader's drift shows still has the two apart on one key. Each key heals by itself.
 func (d *damage) keptByTheLoader(s sighting) bool {
-	return (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate) && s.Change != 0 && d.inSight(s.incident, 0) && d.inSight(s.incident, 1)
+	shownByALoader := s.Change != 0 && (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate)
+	return shownByALoader && d.inSight(s.incident, 0) && d.inSight(s.incident, 1)
 }

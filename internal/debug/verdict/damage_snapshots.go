@@ -14,7 +14,10 @@ func (d *damage) carriedOver(s sighting) bool {
 		d.findUnsourced()
 	}
 	for life, damage := range d.unsourced {
-		if first, err := life.First(); err == nil && s.ID.Seq != 0 && s.Kind != judge.Drift && !first.Cut.Reaches(d.origins.Dot(s.ID)) || life.Begins == s.Shown() {
+		first, err := life.First()
+		ofAnEvent := s.ID.Seq != 0 && s.Kind != judge.Drift
+		snapshotIsOlder := err == nil && ofAnEvent && !first.Cut.Reaches(d.origins.Dot(s.ID))
+		if snapshotIsOlder || life.Begins == s.Shown() {
 			continue
 		}
 		if damage[anyKey] || len(s.Keys) == 0 || slices.ContainsFunc(s.incident.Damage, func(key string) bool { return damage[key] }) {
@@ -31,7 +34,10 @@ const anyKey = "\xff"
 func (d *damage) findUnsourced() {
 	d.unsourced = map[*lineage.Life]map[string]bool{}
 	note := func(life *lineage.Life, found *finding, s sighting) {
-		if life == nil || s.incident.Healed() || s.Aside || !d.inSight(s.incident, 0) || !d.inSight(s.incident, 1) {
+		if life == nil || s.incident.Healed() || s.Aside {
+			return
+		}
+		if !d.inSight(s.incident, 0) || !d.inSight(s.incident, 1) {
 			return
 		}
 		if d.unsourced[life] == nil {
@@ -95,7 +101,8 @@ func (found *finding) showsIn() func(*judge.Incident) bool {
 		}
 		return slices.ContainsFunc(i.Damage, func(key string) bool { return keys[key] }) ||
 			slices.ContainsFunc(i.Splits, func(s *judge.Split) bool {
-				return (s.Kind == judge.Drift || s.Kind == judge.UnequalStart) && (hidden || len(s.Keys) == 0)
+				isDrift := s.Kind == judge.Drift || s.Kind == judge.UnequalStart
+				return isDrift && (hidden || len(s.Keys) == 0)
 			})
 	}
 }

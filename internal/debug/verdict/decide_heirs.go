@@ -50,7 +50,8 @@ func (d *decision) followHeirs() error {
 	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(d.ctx, d.src, q)
 	wider.replayer, wider.asked, wider.holesDue = d.replayer, d.inquiry.asked, d.inquiry.holesDue
 	_ = wider.readBook(nil) // it can do without marks
-	if d.inquiry.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
+	d.inquiry.sat += wider.sat
+	if linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
 		wider.lasting = 0 // or the judge would make haste
 		all, err := wider.findSurely()
 		if errors.Is(err, marks.ErrUnusable) {
@@ -90,6 +91,7 @@ func (d *decision) followHeirs() error {
 // goesOn reports whether a side that was never seen to heal is held by one of some lineages.
 func (d *decision) goesOn(s sighting, moved []*end) bool {
 	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *end) bool {
-		return s.side != 1 && d.holds(e, s.incident, 0) || s.side != 0 && d.holds(e, s.incident, 1)
+		isWrongSide := func(side int) bool { return s.mayBeWrong(side) && d.holds(e, s.incident, side) }
+		return isWrongSide(0) || isWrongSide(1)
 	})
 }

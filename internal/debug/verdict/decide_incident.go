@@ -74,7 +74,8 @@ func (n IncidentName) Fits(c *Culprit) bool {
 	case n.isDrift():
 		return c.Between != nil && (c.Between[1] == n.Pos || n.tags(c))
 	}
-	return c.ID != nil && *c.ID == n.Event || c.With != nil && *c.With == n.Event
+	isNamed := func(id *history.ID) bool { return id != nil && *id == n.Event }
+	return isNamed(c.ID) || isNamed(c.With)
 }
 
 func (n IncidentName) tags(c *Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
@@ -82,7 +83,8 @@ func (n IncidentName) tags(c *Culprit) bool { return n.Tag == IncidentTag(c.Repl
 // nameIncident adds the split that was asked for to a report that has a culprit, if it passes all that a culprit must.
 func (d *decision) nameIncident() error {
 	r := d.report
-	if r.Incident = nil; d.Incident.IsZero() || r.Outcome != Split {
+	r.Incident = nil
+	if d.Incident.IsZero() || r.Outcome != Split {
 		return nil
 	}
 	found, err := d.findIncident()

@@ -30,12 +30,15 @@ func (d *decision) checkNeverCame(found *finding, report *Report) error {
 			if len(lacking) == 0 && err == nil {
 				lacking, err = d.pastSeal(e, doubted)
 			}
-			if len(lacking) == 0 && err == nil && (d.endsEarly() || len(d.Replicas) > 0 && !d.staysAt(e)) {
+			heirMayBeUnnamed := len(d.Replicas) > 0 && !d.staysAt(e)
+			mayGoOnOutside := d.endsEarly() || heirMayBeUnnamed
+			if len(lacking) == 0 && err == nil && mayGoOnOutside {
 				lacking, err = sequel.MayHold(e.life, doubted.dot)
 			}
-			if missing = append(missing, lacking...); len(lacking) == 0 {
+			if len(lacking) == 0 {
 				return err
 			}
+			missing = append(missing, lacking...)
 		}
 	}
 	if len(missing) == 0 {

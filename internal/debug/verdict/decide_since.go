@@ -35,7 +35,10 @@ func (in *inquiry) agreesBefore() bool {
 	before := in.rangeBefore()
 	err := in.judgeBefore(before)
 	refused, ok := errors.AsType[*refusal](err)
-	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
+	if ok {
+		return refused.reason == source.Disjoint
+	}
+	return err == nil && before.report.Outcome == Agree
 }
 
 // rangeBefore returns the inquiry into the range that ends just before --since.

@@ -92,7 +92,8 @@ func (d *describer) describe(found *finding) (*Culprit, *proof.Claim, error) {
 	}
 	slices.Sort(c.Keys)
 	c.Keys = slices.Compact(c.Keys)
-	if c.Evidence.Pair = [2]string{claim.At[0].Replica, claim.At[1].Replica}; c.Evidence.Pair[0] == "" {
+	c.Evidence.Pair = [2]string{claim.At[0].Replica, claim.At[1].Replica}
+	if c.Evidence.Pair[0] == "" {
 		c.Evidence.Pair[0] = slices.Min(others)
 	}
 	if shown := found.Shown(); shown.Pos > 0 {
@@ -115,9 +116,10 @@ func (d *describer) describe(found *finding) (*Culprit, *proof.Claim, error) {
 	}
 	if c.Kind == Duplicate {
 		original, err := d.original(found)
-		if claim.Original = original; err != nil {
+		if err != nil {
 			return nil, nil, err
 		}
+		claim.Original = original
 		if original.Replica == c.Replica {
 			c.Original = original.Pos
 		}
@@ -170,7 +172,9 @@ func (d *describer) place(found *finding, c *Culprit) {
 	var noting sync.Mutex
 	_ = each(ends, func(e *end) error { // a position that can't be read is left out
 		for _, id := range []history.ID{found.ID, found.With} {
-			if id.Seq == 0 || found.Kind == judge.Order && slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Replica == e.life.Begins.Replica }) {
+			inItsLog := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica }
+			noted := found.Kind == judge.Order && slices.ContainsFunc(found.At[:], inItsLog)
+			if id.Seq == 0 || noted {
 				continue
 			}
 			if pos, has, err := e.life.Locate(id, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
@@ -190,7 +194,10 @@ func (d *describer) compareOutcomes(found *finding, c *Culprit, claim *proof.Cla
 		grown = false
 		for _, other := range d.all {
 			for i := 0; i < len(other.sightings) && other.ID == found.ID; i++ {
-				if s := other.sightings[i]; (s.SameInputs || s.Split == found.Split && c.Kind == Disputed) && places[s.At[0]] != places[s.At[1]] {
+				s := other.sightings[i]
+				isTheDispute := s.Split == found.Split && c.Kind == Disputed
+				addsAPlace := places[s.At[0]] != places[s.At[1]]
+				if addsAPlace && (s.SameInputs || isTheDispute) {
 					places[s.At[0]], places[s.At[1]], grown = true, true, true
 				}
 			}

@@ -29,7 +29,8 @@ func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim 
 			continue
 		}
 		// One check can show many keys to have changed, each at any time since its last use.
-		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !keys[s.Keys[0]] {
+		c.Between[0] = min(c.Between[0], s.Since[s.Side])
+		if len(s.Keys) > 0 && !keys[s.Keys[0]] {
 			shown, keys[s.Keys[0]] = append(shown, s.Split), true
 		}
 	}
@@ -63,7 +64,8 @@ func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim 
 func (d *describer) describeStart(c *Culprit, claim *proof.Claim) error {
 	var states [2]*history.Record
 	for side, at := range claim.At {
-		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
+		states[side] = &history.Record{Extra: &history.Extra{Listed: true}}
+		if at.Pos > 0 {
 			e, err := d.extent.Entry(at)
 			if err != nil {
 				return err
@@ -71,7 +73,9 @@ func (d *describer) describeStart(c *Culprit, claim *proof.Claim) error {
 			states[side] = e.Record
 		}
 	}
-	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 || states[1].Whole() && len(states[1].Changes) == 0 { // the next record shows it
+	c.Between[0] = max(c.Between[1], 1) - 1
+	givesNoHash := states[1].Whole() && len(states[1].Changes) == 0
+	if claim.At[1].Pos == 0 || givesNoHash { // the next record shows it
 		c.Between[1]++
 	}
 	if !states[0].Extra.Listed || !states[1].Extra.Listed {
@@ -222,7 +226,7 @@ func (d *describer) madeOtherwise(l, rival *load) (theirs []proof.Witness, _ err
 		if err != nil {
 			return nil, err
 		}
-		if ours.Known && other.Known && ours.Hash == other.Hash {
+		if knownEqual(ours, other) {
 			theirs = append(theirs, proof.Witness{Key: key, Value: lineage.After(restore, key)})
 		}
 	}

@@ -88,7 +88,9 @@ func (a *analysis) settled() (settled bool, _ error) {
 		if common, failed := a.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
 			return false, cmp.Or(err, failed)
 		}
-		settled = settled || !a.damage.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
+		if !settled {
+			settled = !a.damage.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
+		}
 	}
 	return settled, nil
 }

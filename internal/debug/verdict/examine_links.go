@@ -51,9 +51,10 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 			return false, err
 		}
 		attached, err := f.extent.DoubtStart(root, e.cut, occupied, f.book.Linked)
-		if changed = changed || attached; err != nil {
+		if err != nil {
 			return false, err
 		}
+		changed = changed || attached
 	}
 	return changed, nil
 }

@@ -124,9 +124,12 @@ func (in *inquiry) measure(head source.Head) (err error) {
 		room.ReadTogether(together)
 	}
 	in.foresee(room, together)
-	if gaps := countGaps(x.logs); in.sweeps && gaps > sweptGaps {
+	gaps := countGaps(x.logs)
+	if in.sweeps && gaps > sweptGaps {
 		return fmt.Errorf("its logs have %d gaps, and a room is swept only up to %d", gaps, sweptGaps)
-	} else if !in.sweeps && gaps > leadGaps && in.Since.IsZero() && in.Until.IsZero() && len(in.States) == 0 {
+	}
+	unbounded := in.Since.IsZero() && !in.endsEarly()
+	if !in.sweeps && gaps > leadGaps && unbounded {
 		x.Forest = &lineage.Forest{Room: room} // it will be refused, whatever the lineages
 	} else if x.Forest, err = in.grow(room); err != nil {
 		return err
@@ -177,7 +180,8 @@ func (in *inquiry) grow(room *timeline.Room) (*lineage.Forest, error) {
 			if err != nil || anchor.Pos > l.End {
 				return marks.ErrUnusable
 			}
-			if l.Epoch == anchor.Epoch && anchor.Pos < l.End || len(l.Lacks(anchor.Pos, anchor.Pos)) > 0 || anchor.Pos == 0 {
+			onlyGrew := l.Epoch == anchor.Epoch && anchor.Pos < l.End
+			if onlyGrew || anchor.Pos == 0 || len(l.Lacks(anchor.Pos, anchor.Pos)) > 0 {
 				return nil
 			}
 			if chain, err := l.ChainAt(anchor.Pos); err != nil || chain != anchor.Chain {
@@ -204,12 +208,14 @@ func (in *inquiry) grow(room *timeline.Room) (*lineage.Forest, error) {
 func present(room *timeline.Room) (replicas, departed []string) {
 	replicas = slices.Clone(room.Members)
 	for _, l := range room.Logs {
-		if replicas = append(replicas, l.Replica); l.Expired > 0 && l.Expired >= l.End && ended(l) {
+		replicas = append(replicas, l.Replica)
+		if l.Expired > 0 && l.Expired >= l.End && ended(l) {
 			departed = append(departed, l.Replica)
 		}
 	}
 	slices.Sort(replicas)
-	if replicas = slices.Compact(replicas); len(replicas)-len(departed) < 2 {
+	replicas = slices.Compact(replicas)
+	if len(replicas)-len(departed) < 2 {
 		return replicas, nil
 	}
 	return slices.DeleteFunc(replicas, func(replica string) bool { _, found := slices.BinarySearch(departed, replica); return found }), departed
@@ -228,7 +234,8 @@ func (x *extent) measure(q Query) (err error) {
 	if len(x.bounds.Unread) > 0 {
 		return nil
 	}
-	if x.since, x.until = x.bounds.Before, x.bounds.Events; len(q.States) > 0 {
+	x.since, x.until = x.bounds.Before, x.bounds.Events
+	if len(q.States) > 0 {
 		err = x.endAt(q.States)
 	} else if err = each(x.logs, x.measureLog); err == nil {
 		err = x.endAtStops(q.Until)
@@ -292,7 +299,8 @@ func (in *inquiry) checkEdges() error {
 		return nil
 	}
 	r := refuse(edges)
-	if r.detail += ", which may hold a repeat, a check or a restore at the cut of --until"; in.report.Outcome == Agree {
+	r.detail += ", which may hold a repeat, a check or a restore at the cut of --until"
+	if in.report.Outcome == Agree {
 		return r
 	}
 	in.report.Notes = append(in.report.Notes, r.detail)
@@ -330,7 +338,8 @@ func (l *log) sealed() bool { return l.part != nil && l.part.Open && l.Tail == s
 // endAtStops compares each life of the compared logs that begins in the range.
 func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
-		if x.missing, x.edges = append(x.missing, l.part.Missing...), append(x.edges, l.part.Edge...); l.Tail == source.Live {
+		x.missing, x.edges = append(x.missing, l.part.Missing...), append(x.edges, l.part.Edge...)
+		if l.Tail == source.Live {
 			if awaits, err := x.awaitsMore(l); err != nil {
 				return err
 			} else if awaits {
@@ -370,7 +379,8 @@ func (x *extent) endAtStops(until Bound) error {
 			} else {
 				e.inUse = !continued || e.pos < l.End
 			}
-			if e.continued = continued; life.Heir() == nil {
+			e.continued = continued
+			if life.Heir() == nil {
 				x.ends = append(x.ends, e)
 			}
 		}
@@ -450,7 +460,9 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 	for _, l := range x.Room.Logs {
 		if lives := x.Of(l.Replica); len(lives) > 0 {
 			lasts = append(lasts, lives[len(lives)-1])
-			differ = differ || len(l.Members) > 0 && len(l.Members) < len(x.replicas) || len(l.Members) > 0 && !slices.Equal(slices.Sorted(slices.Values(l.Members)), x.replicas)
+			if !differ && len(l.Members) > 0 {
+				differ = !slices.Equal(slices.Sorted(slices.Values(l.Members)), x.replicas)
+			}
 		}
 	}
 	if !differ {
@@ -478,8 +490,11 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 				listed, said, furthest = listed || slices.Contains(line.log.Members, l.Replica), true, line.reach
 			}
 		}
+		if listed || l.stop < l.End {
+			return true, said
+		}
 		// The others may have ended before they could hear of it.
-		return listed || l.stop < l.End || lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
+		return lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
 	}, err
 }
 

@@ -73,7 +73,8 @@ func (f *facts) driftAcross(at history.Place) (shown *timeline.Entry, _ error) {
 				shown = e
 			}
 		})
-		if shown != nil || e.Pos > at.Pos && e.Kind != history.Event && e.Extra.Listed {
+		listsAllSince := e.Pos > at.Pos && e.Kind != history.Event && e.Extra.Listed
+		if shown != nil || listsAllSince {
 			break
 		}
 		for _, c := range e.Changes {

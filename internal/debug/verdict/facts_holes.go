@@ -141,7 +141,10 @@ func (f *facts) staysListed(l *timeline.Log) (bool, error) {
 // staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.
 // One may pass for in use only because its heir isn't compared.
 func (f *facts) staysAt(e *end) bool {
-	return e.inUse && (e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica))
+	if !e.inUse {
+		return false
+	}
+	return e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica)
 }
 
 // readings returns what the pass's last cuts say of the lives that led to them.

@@ -79,7 +79,8 @@ func (f *facts) mendBy(e *timeline.Entry, fresh bool, mended map[string]*mending
 	values := replay.Before(e)
 	for i, c := range e.Changes {
 		if m := mended[c.Key]; m != nil {
-			if values[i] = m.Value; cause == nil || f.leadsTo(m.fault.at, cause.at) {
+			values[i] = m.Value
+			if cause == nil || f.leadsTo(m.fault.at, cause.at) {
 				cause = m.fault
 			}
 		}

@@ -21,7 +21,7 @@ func awaitsSource(life *lineage.Life) bool {
 }
 
 func (f *facts) hasUnsourced() bool {
-	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || life.Blind() && life.Source == nil })
+	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || startsBlind(life) })
 }
 
 // guessBehind returns the life with a guessed source that begins between a drift's two records, or nil.

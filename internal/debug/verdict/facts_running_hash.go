@@ -39,7 +39,8 @@ func (f *facts) vouchForHash(at history.Place) (bool, error) {
 		case r.Kind == history.Event:
 			for _, c := range r.Changes {
 				left, given := state.Values[c.Key]
-				vouched = vouched && (given || state.Complete) && left == lineage.Hash(c.Key, c.Before)
+				known := given || state.Complete
+				vouched = vouched && known && left == lineage.Hash(c.Key, c.Before)
 				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
 			}
 		case r.Kind == history.Restore:

@@ -75,7 +75,8 @@ func (f *facts) holds(e *end, incident *judge.Incident, side int) bool {
 }
 
 func (f *facts) between(i *judge.Incident, x, y *end) bool {
-	return f.holds(x, i, 0) && f.holds(y, i, 1) || f.holds(x, i, 1) && f.holds(y, i, 0)
+	xIsOn := func(side int) bool { return f.holds(x, i, side) && f.holds(y, i, 1-side) }
+	return xIsOn(0) || xIsOn(1)
 }
 
 // holderInUse returns the first lineage in use on one side of an incident, or nil.

@@ -41,7 +41,9 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 				arrived = e.cut.Filled().Without(e.cut)
 			}
 		}
-		if common = common.Without(arrived); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
+		common = common.Without(arrived)
+		mayGoOn := f.endsEarly() || !f.staysAt(e)
+		if mayGoOn && e.cut.HasHoles() {
 			late, err := f.sequel().Applies(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {
 				return "", err
@@ -66,21 +68,24 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	}
 	level := common.Contains(heard[0]) && common.Contains(heard[1])
 	// With other events, one that lists several keys may have done otherwise.
+	untied := !ours.tied && !theirs.tied
+	keysCompare := level || untied
 	for _, key := range slices.Sorted(maps.Keys(ours.writers)) {
-		if a, b := ours.writers[key], theirs.writers[key]; a != nil && b != nil && (level || !ours.tied && !theirs.tied) && !sameValue(a, b, key) {
+		a, b := ours.writers[key], theirs.writers[key]
+		if keysCompare && a != nil && b != nil && !sameValue(a, b, key) {
 			return fmt.Sprintf("on key %q", key), nil
 		}
 	}
 	a, b := ours.at, theirs.at
 	what := ""
+	eventsMayDiffer := !level || x.life.Root().Attached || y.life.Root().Attached
 	switch {
 	case !level && len(f.all) > 0: // one may have stopped before a split healed
 	case a == nil || b == nil || a.Extra == nil || b.Extra == nil:
-	case (!level || x.life.Root().Attached || y.life.Root().Attached) && (f.skips(x, y, common) || f.skips(y, x, common)):
+	case eventsMayDiffer && (f.skips(x, y, common) || f.skips(y, x, common)):
 	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
 		what = "in the product's own hash"
-	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),
-		a.Kind != history.Event && b.Kind != history.Event && !a.Whole() && !b.Whole() && a.Rounded == b.Rounded && a.Extra.State != b.Extra.State:
+	case statedHashesDiffer(a, b):
 		what = "in the hash of the state"
 	}
 	for i, at := range []*timeline.Entry{a, b} {
@@ -144,12 +149,15 @@ func (e *end) lastWords(common *history.Cut) (w lastWords, _ error) {
 			clear(w.writers) // it may show a drift
 		} else {
 			first, shared := applied.Add(r.Dot), common.Has(r.Dot)
-			if beyond = beyond || !shared; first && shared {
+			beyond = beyond || !shared
+			if first && shared {
 				lacking--
 			}
 			for _, c := range r.Changes {
 				// A repeat that does nothing may show a drift too.
-				if foreign[c.Key] = foreign[c.Key] || !shared; foreign[c.Key] || !first && bytes.Equal(c.Before, c.After) {
+				foreign[c.Key] = foreign[c.Key] || !shared
+				idleRepeat := !first && bytes.Equal(c.Before, c.After)
+				if foreign[c.Key] || idleRepeat {
 					delete(w.writers, c.Key)
 				} else {
 					w.writers[c.Key] = r
@@ -162,9 +170,23 @@ func (e *end) lastWords(common *history.Cut) (w lastWords, _ error) {
 		}
 	}
 	if through < e.pos {
-		if w.writers = nil; !beyond {
+		w.writers = nil
+		if !beyond {
 			w.at = nil
 		}
 	}
 	return w, nil
+}
+
+// statedHashesDiffer reports whether two records give their states' hashes in one form, and those differ.
+func statedHashesDiffer(a, b *timeline.Entry) bool {
+	switch {
+	case a.Whole() != b.Whole():
+		return false
+	case a.Whole():
+		return len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey)
+	case a.Kind == history.Event || b.Kind == history.Event:
+		return false
+	}
+	return a.Rounded == b.Rounded && a.Extra.State != b.Extra.State
 }

@@ -24,7 +24,8 @@ const (
 
 // foresee starts the reads at the range's ends, and at the splits that are likely to be named.
 func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
-	if in.lasting, in.foreseen = 0, nil; in.sweeps || len(logs) == 0 {
+	in.lasting, in.foreseen = 0, nil
+	if in.sweeps || len(logs) == 0 {
 		return
 	}
 	head := in.book.Head
@@ -70,13 +71,15 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 			go l.LastBy(in.Until.Time) //nolint:errcheck // the same
 		}
 		later, err := logs[0].SeekTime(in.Until.Time.Add(time.Nanosecond))
-		if until = later - 1; err != nil {
+		if err != nil {
 			return
 		}
+		until = later - 1
 		room.Approach(until)
 		in.foreseeTail(room, logs[0].Replica, until)
 	}
-	if since = max(since, logs[0].Expired+1); !in.Since.Time.IsZero() {
+	since = max(since, logs[0].Expired+1)
+	if !in.Since.Time.IsZero() {
 		since, _ = logs[0].SeekTime(in.Since.Time) // the query meets the error again
 	}
 	in.lasting, in.foreseen = foreseeSplits(logs, head.State.Incidents(), since, until)
@@ -128,7 +131,9 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	for _, incident := range incidents {
 		if incident.Unpaired {
 			continue
-		} else if seen += len(incident.Splits); seen > foreseenSplits {
+		}
+		seen += len(incident.Splits)
+		if seen > foreseenSplits {
 			return 0, nil
 		}
 		for _, split := range incident.Splits {
@@ -137,7 +142,8 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 				continue
 			}
 			note(firsts, split)
-			if earliest = min(earliest, at.Pos); !incident.Healed() || incident.By[0].Pos > until {
+			earliest = min(earliest, at.Pos)
+			if !incident.Healed() || incident.By[0].Pos > until {
 				note(lasting, split)
 				earliestLasting = min(earliestLasting, at.Pos)
 			}
@@ -165,7 +171,8 @@ func (in *inquiry) foreseePlaces() {
 	for _, split := range in.foreseen {
 		at := split.Shown()
 		for _, l := range x.logs {
-			if life := x.At(history.Place{Replica: l.Replica, Pos: at.Pos}); life != nil && (split.Kind == judge.Duplicate || split.Kind == judge.Order) {
+			isLookedUp := split.Kind == judge.Duplicate || split.Kind == judge.Order
+			if life := x.At(history.Place{Replica: l.Replica, Pos: at.Pos}); life != nil && isLookedUp {
 				go life.Locate(split.ID, at.Pos, false) //nolint:errcheck // the query asks again
 			}
 		}

@@ -132,7 +132,8 @@ func (g *gate) noUncapturedStateGaveIt(found *finding) (*refusal, error) {
 		return nil, err
 	}
 	for _, other := range g.extent.Lives {
-		opensLate := other.Base == 1 && other.Restored() && (other.Source == nil || other.Inferred)
+		unnamed := other.Source == nil || other.Inferred
+		opensLate := other.Base == 1 && other.Restored() && unnamed
 		if !opensLate || other.Log == life.Log || other.Size < life.Size {
 			continue
 		}

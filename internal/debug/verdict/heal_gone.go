@@ -95,7 +95,10 @@ func (h *healer) endsDamaged(e *end, found *finding, s sighting) bool {
 // badlyReplaced reports whether a life ended in a restore that was wrong on a damaged key too, and so on up to one whose drift lasts.
 func (h *healer) badlyReplaced(life *lineage.Life, incident *judge.Incident) bool {
 	damaged := func(s sighting) bool {
-		return !s.incident.Healed() && (len(s.Keys) == 0 || onlyHashesShow(incident) || slices.Contains(incident.Damage, s.Keys[0]))
+		if s.incident.Healed() {
+			return false
+		}
+		return len(s.Keys) == 0 || onlyHashesShow(incident) || slices.Contains(incident.Damage, s.Keys[0])
 	}
 	for life = life.Next(); life != nil; life = life.Next() {
 		i := slices.IndexFunc(h.all, func(drift *finding) bool {
@@ -120,7 +123,7 @@ func (h *healer) clearByDescent(e *end, found *finding) bool {
 		} else if !s.incident.Healed() {
 			return h.endsDamaged(e, found, s) || h.stillOpposed(e, found, s)
 		}
-		wasWrong := func(side int) bool { return s.side != 1-side && h.holds(e, s.incident, side) }
+		wasWrong := func(side int) bool { return s.mayBeWrong(side) && h.holds(e, s.incident, side) }
 		return (wasWrong(0) || wasWrong(1)) && h.matchMayDeceive(s)
 	})
 }
@@ -176,7 +179,10 @@ func (h *healer) differsAgain(s sighting) bool {
 func (h *healer) mayHaveBegunLate(s sighting) bool {
 	return h.mayBeNoMatch(s.incident) || slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool {
 		life := h.extent.At(side)
-		return life != nil && life.Root().Start == timeline.Born && (life.Root().Attached || h.mayHaveBegunWithAValue(life.Root()))
+		if life == nil || life.Root().Start != timeline.Born {
+			return false
+		}
+		return life.Root().Attached || h.mayHaveBegunWithAValue(life.Root())
 	})
 }
 
@@ -239,8 +245,7 @@ func (h *healer) seenEqualOn(keys []string, x, y *end) bool {
 		return false
 	}
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
-		ours, theirs := h.ownValue(x, key), h.ownValue(y, key)
-		return !ours.Known || !theirs.Known || ours.Hash != theirs.Hash
+		return !knownEqual(h.ownValue(x, key), h.ownValue(y, key))
 	})
 }
 

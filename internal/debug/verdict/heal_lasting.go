@@ -35,7 +35,10 @@ func (h *healer) seenToLast(found *finding) bool {
 			return false
 		}
 		held := found.lasts || h.damage.stillHeld(found, s)
-		return held && (h.bothSidesStay(found, s) || h.wrongSideStays(found, s)) || h.snapshotKeepsIt(found, s)
+		if held && (h.bothSidesStay(found, s) || h.wrongSideStays(found, s)) {
+			return true
+		}
+		return h.snapshotKeepsIt(found, s)
 	})
 }
 
@@ -191,7 +194,10 @@ func (h *healer) stayer(found *finding, s sighting, side int) *end {
 
 func (h *healer) bothSidesStay(found *finding, s sighting) bool {
 	stays := func(side int) bool { return h.stayer(found, s, side) != nil || h.outOfSight(s.incident.Sides[side]) }
-	return stays(0) && stays(1) || h.damage.carriedOn(s) && h.allPlaced(found)
+	if stays(0) && stays(1) {
+		return true
+	}
+	return h.damage.carriedOn(s) && h.allPlaced(found)
 }
 
 func (h *healer) allPlaced(found *finding) bool {
@@ -253,7 +259,8 @@ func (h *healer) keepsValue(heir, other *end, key string, from history.Place) bo
 		return true
 	}
 	fromTheStart := func(s *judge.Split) bool {
-		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || s.Kind == judge.Drift && s.Shown() == first.At
+		atTheFirstUse := s.Kind == judge.Drift && s.Shown() == first.At
+		return s.Kind == judge.Earlier || slices.Contains(s.At[:], start) || atTheFirstUse
 	}
 	return slices.ContainsFunc(h.differences(heir, other), func(i *judge.Incident) bool {
 		return slices.Contains(i.Damage, key) && slices.ContainsFunc(i.Splits, fromTheStart)

@@ -34,7 +34,7 @@ func (h *healer) keyStaysApart(s sighting, key string, sides [2]*end) bool {
 			return ownRecordShowsHarm
 		}
 	}
-	if !values[0].Known || !values[1].Known || values[0].Hash != values[1].Hash {
+	if !knownEqual(values[0], values[1]) {
 		return true
 	}
 	return h.lacksWriter(sides[0], values[1]) || h.lacksWriter(sides[1], values[0]) // then they are equal at no match

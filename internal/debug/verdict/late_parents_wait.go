@@ -73,7 +73,8 @@ func (x *lateness) awaitParents(incidents []*judge.Incident) error {
 		left, err := x.youth(d.lack)
 		if err != nil {
 			return err
-		} else if old[d.shown.Replica] = left <= 0; left <= 0 {
+		} else if left <= 0 {
+			old[d.shown.Replica] = true
 			continue
 		}
 		logs, err := x.lacking(d.lack, d.incident)
@@ -134,9 +135,10 @@ func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.L
 			}
 		}
 		live, err := x.goesOnIn(e, source.Live)
-		if logs = append(logs, live...); err != nil {
+		if err != nil {
 			return nil, err
 		}
+		logs = append(logs, live...)
 	}
 	return logs, nil
 }
@@ -173,7 +175,8 @@ func (x *lateness) await(awaited map[*timeline.Log]*history.Cut, deadline time.T
 					x.arrived[log.Replica].Add(x.origins.Dot(e.ID))
 				}
 			}
-			if read[log] = max(read[log], now.End); last || x.arrived[log.Replica].Contains(events) {
+			read[log] = max(read[log], now.End)
+			if last || x.arrived[log.Replica].Contains(events) {
 				delete(awaited, log)
 			}
 		}

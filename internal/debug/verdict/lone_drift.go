@@ -30,8 +30,12 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 		if err != nil {
 			return err
 		}
-		if reaches, err := reachesWhole(forest, peer, at); err != nil || agreed && reaches && peer.Replica != at.Replica {
+		reaches, err := reachesWhole(forest, peer, at)
+		if err != nil {
 			return err
+		}
+		if agreed && reaches && peer.Replica != at.Replica {
+			return nil
 		}
 		c, claim, shown, err := describeLone(forest, at)
 		if err != nil {

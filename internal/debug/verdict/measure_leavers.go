@@ -105,7 +105,9 @@ func (x *extent) replaced(old *timeline.Log) (bool, error) {
 	}
 	for _, l := range x.Room.Logs {
 		lives := x.Of(l.Replica)
-		if l == old || len(lives) == 0 || len(old.Members) == 0 || len(l.Members) == 0 || slices.Contains(old.Members, l.Replica) || slices.Contains(l.Members, old.Replica) {
+		bothList := len(old.Members) > 0 && len(l.Members) > 0
+		strangers := bothList && !slices.Contains(old.Members, l.Replica) && !slices.Contains(l.Members, old.Replica)
+		if l == old || len(lives) == 0 || !strangers {
 			continue
 		}
 		if listed, said := current(&log{Log: l, stop: l.End}); !listed || !said {
@@ -127,7 +129,9 @@ func (x *extent) heirs(life *lineage.Life) (heirs []string, read bool, _ error) 
 	}
 	guessed, err := life.MayHaveLoaded()
 	// Of two restores of one state with no `from`, nothing says which is the copy.
-	if from := life.Source; from != nil && life.Inferred && from.Inferred && from.Restored() && life.From.Pos == from.Base && life.Reach == life.Size {
+	from := life.Source
+	bothUnnamed := from != nil && life.Inferred && from.Inferred && from.Restored()
+	if bothUnnamed && life.From.Pos == from.Base && life.Reach == life.Size {
 		guessed = append(guessed, from)
 	}
 	for _, next := range guessed {

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -59,7 +58,8 @@ func (in *input) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed b
 	}
 	before := slices.DeleteFunc(slices.Clone(near[1]), func(e *timeline.Entry) bool { return e.Pos >= claim.At[1].Pos })
 	twins := twinsOf(before, near[0], claim.ID)
-	if twins = twins[max(len(twins)-trialEvents, 0):]; len(twins) < trialEvents {
+	twins = twins[max(len(twins)-trialEvents, 0):]
+	if len(twins) < trialEvents {
 		var err error
 		if near[1], err = around(logs[1], claim.At[1].Pos, trialReach/2); err != nil {
 			return 0, err
@@ -78,13 +78,18 @@ func (in *input) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed b
 			reproduced++
 		}
 	}
-	if len(failed) >= trialFailures || 2*len(failed) > len(twins) || len(failed) > 0 && !witnessed {
+	tooMany := len(failed) >= trialFailures || 2*len(failed) > len(twins)
+	if !witnessed {
+		tooMany = len(failed) > 0
+	}
+	if tooMany {
 		return 0, &refusal{reason: source.Reducer, detail: fmt.Sprintf(
 			"reducer %q is not the replicas': it fails to reproduce %d of the %d events near the suspect that %q and %q recorded alike, such as %q",
 			in.Reducer.Name(), len(failed), len(twins), claim.At[0].Replica, claim.At[1].Replica, failed[0])}
 	}
 	others := slices.DeleteFunc(slices.Concat(near[:]...), func(e *timeline.Entry) bool { return e.Log == logs[1] && e.Pos == claim.At[1].Pos })
-	if reproduced == 0 && (claim.Kind == Misapplied || claim.Kind == Order) { // a constructed end that witnesses it is the reducer's work too
+	restsOnReplay := claim.Kind == Misapplied || claim.Kind == Order // a constructed end that witnesses it is the reducer's work too
+	if reproduced == 0 && restsOnReplay {
 		if err := in.tryOnAny(others); err != nil {
 			return 0, err
 		}
@@ -118,7 +123,8 @@ func (d *describer) soundAgainst(found *finding) (records []history.Place) {
 		end := s.incident.Sides[1-s.Side]
 		own := func(other *finding) bool {
 			return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
-				return (other.blamed.Replica == "" || at == other.blamed) && at.Replica != "" && d.extent.At(end).Through(end.Pos, at)
+				mayBeWrong := other.blamed.Replica == "" || at == other.blamed
+				return mayBeWrong && at.Replica != "" && d.extent.At(end).Through(end.Pos, at)
 			})
 		}
 		if at := s.At[1-s.Side]; s.Witnessed && at.Replica != "" && !d.extent.expired(at) && !slices.ContainsFunc(d.all, own) {
@@ -150,10 +156,9 @@ func twinsOf(records, others []*timeline.Entry, suspect history.ID) (twins []*ti
 	for _, e := range records {
 		mate := mates[e.Dot]
 		delete(mates, e.Dot) // so that a repeat, which may rightly do nothing, finds none
-		if e.Kind == history.Event && mate != nil && (mate.Log != e.Log || mate.Pos != e.Pos) && e.ID != suspect && e.Changed() && bytes.Equal(e.Payload, mate.Payload) &&
-			slices.EqualFunc(e.Changes, mate.Changes, func(x, y history.Change) bool {
-				return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
-			}) {
+		hasAMate := mate != nil && (mate.Log != e.Log || mate.Pos != e.Pos)
+		worthATrial := e.Kind == history.Event && e.ID != suspect && e.Changed()
+		if hasAMate && worthATrial && recordedAlike(e, mate) {
 			twins = append(twins, e)
 		}
 	}
@@ -214,9 +219,10 @@ func (in *input) tryOnWholeState(room *timeline.Room, at [2]history.Place, near 
 				return err
 			}
 			records, err := recordsOf(log, place.Pos, lost.ID)
-			if near = append(near, records...); err != nil {
+			if err != nil {
 				return err
 			}
+			near = append(near, records...)
 		}
 	}
 	for _, e := range near {
@@ -285,9 +291,10 @@ func recordsOf(log *timeline.Log, at history.Pos, id history.ID) (records []*tim
 			return nil, err
 		} else if has && pos > life.Base {
 			e, err := log.At(pos)
-			if records = append(records, e); err != nil {
+			if err != nil {
 				return nil, err
 			}
+			records = append(records, e)
 		}
 	}
 	return records, nil

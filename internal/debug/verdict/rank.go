@@ -51,7 +51,8 @@ func (r *ranking) sortOut() (current, older []*finding, err error) {
 // blind reports whether the records that would show a split's cause are gone, or never were.
 func (r *ranking) blind(found *finding) bool {
 	life := r.extent.At(found.Shown())
-	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !r.extent.Intact()
+	atARoot := life != nil && life.Begins == found.Shown() && life.Source == nil
+	inherited := found.Kind == judge.Skip && atARoot && !r.extent.Intact()
 	return found.Kind == judge.Earlier || inherited || r.expired(found) || r.showsOlder(found)
 }
 
@@ -104,9 +105,10 @@ func (r *ranking) ranksBefore(found, chosen *finding, before *history.Cut) (bool
 		}
 	}
 	if found.pivot().Seq != 0 {
-		if id := chosen.pivot(); id.Seq != 0 && (found.ID == id || found.With == id) && found.Kind != chosen.Kind {
-			// A drift ranks just before the event that showed it.
-			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
+		id := chosen.pivot()
+		ofOneEvent := id.Seq != 0 && (found.ID == id || found.With == id)
+		if ofOneEvent && found.Kind != chosen.Kind {
+			return kindRanksBefore(found.Kind, chosen.Kind), nil
 		}
 		// A snapshot's cut may say nothing of a skipped event, but it has the descendant that showed the skip.
 		has := func(id history.ID) bool { return id.Seq != 0 && before.Has(r.origins.Dot(id)) }
@@ -118,7 +120,11 @@ func (r *ranking) ranksBefore(found, chosen *finding, before *history.Cut) (bool
 		return life == nil, nil
 	}
 	cut, err := r.extent.cutAt(at.Replica, at.Pos)
-	return err == nil && before.Contains(cut) && (chosen.pivot().Seq != 0 || !cut.Contains(before) || r.leadsTo(at, chosen.Shown())), err
+	if err != nil || !before.Contains(cut) {
+		return false, err
+	}
+	atOneCut := chosen.pivot().Seq == 0 && cut.Contains(before)
+	return !atOneCut || r.leadsTo(at, chosen.Shown()), nil
 }
 
 // ancestry returns a cut that holds all of a split's ancestors, and none of its descendants.
@@ -132,9 +138,10 @@ func (r *ranking) ancestry(found *finding) (*history.Cut, error) {
 		places = []history.Place{found.At[1-found.Side]}
 	case found.Kind == judge.Duplicate:
 		original, err := r.original(found)
-		if places = []history.Place{original, found.Shown()}; err != nil {
+		if err != nil {
 			return nil, err
 		}
+		places = []history.Place{original, found.Shown()}
 	case found.pivot() != found.ID:
 		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
 	}
@@ -163,7 +170,7 @@ func (r *ranking) earliestSure(candidates []*finding) (*finding, error) {
 		return own, err
 	}
 	others := slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool {
-		return found == own.cause || found.cause == own.cause || found.Kind == judge.OwnDrift && found.cause != nil
+		return found == own.cause || found.cause == own.cause || echoes(found) > 0
 	})
 	first, err := r.earliest(append([]*finding{own.cause}, others...))
 	if err != nil || first == own.cause {
@@ -185,4 +192,15 @@ func (r *ranking) showsOlder(own *finding) bool {
 			return r.leadsTo(agreed, older.blamed) && (older.blamed == at || r.leadsTo(older.blamed, at))
 		})
 	})
+}
+
+// kindRanksBefore orders two splits of one event, whose kinds differ.
+func kindRanksBefore(kind, other judge.Kind) bool {
+	switch {
+	case other == judge.Drift: // a drift ranks just before the event that showed it
+		return false
+	case kind <= judge.Drift:
+		return true
+	}
+	return kind < other && other != judge.Order
 }

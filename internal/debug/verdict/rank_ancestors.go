@@ -32,8 +32,9 @@ func mentionParents(cut *history.Cut, e *timeline.Entry) {
 func locate(life *lineage.Life, id history.ID, hint history.Pos) (history.Place, error) {
 	for last, through := life, history.Pos(history.MaxPos); life != nil; life, hint, through = life.Source, life.From.Pos, life.From.Pos {
 		pos, has, err := life.Locate(id, hint, false)
+		onRecord := pos > life.Base || life.Start == timeline.Born
 		switch {
-		case err != nil, has && pos <= through && (pos > life.Base || life.Start == timeline.Born):
+		case err != nil, has && pos <= through && onRecord:
 			return life.Place(pos), err
 		case !has && life == last:
 			return history.Place{}, nil
@@ -93,9 +94,10 @@ func (r *ranking) gatherAncestors(at history.Place) (*history.Cut, error) {
 		cut = filled
 		return false
 	})
-	if mentionParents(cut, e); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	mentionParents(cut, e)
 	return g.fill(cut, false)
 }
 
@@ -133,7 +135,8 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 				return nil, err
 			}
 			cut.Add(dot)
-			if mentionParents(cut, e); bulk {
+			mentionParents(cut, e)
+			if bulk {
 				more, err := cutBefore(e, at.Pos)
 				if err != nil {
 					return nil, err

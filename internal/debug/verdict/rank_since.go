@@ -27,7 +27,9 @@ func (r *ranking) precedes(found *finding) (bool, error) {
 		}
 	}
 	// Where no side is wrong, a later record may be the wrong one. And an event that the bound's log applies again is in the range.
-	every := found.Kind == judge.Disputed || found.Kind == judge.Content || found.Kind == judge.Misapplied && r.extent.since != nil
+	noSideIsWrong := found.Kind == judge.Disputed || found.Kind == judge.Content
+	mayComeAgain := found.Kind == judge.Misapplied && r.extent.since != nil
+	every := noSideIsWrong || mayComeAgain
 	for _, s := range found.sightings {
 		if before, err := r.shownBefore(s); err != nil || before != every {
 			return before, err
@@ -51,7 +53,9 @@ func (r *ranking) shownBefore(s sighting) (bool, error) {
 	}
 	for _, at := range slices.Concat(s.At[:], s.WithAt[:]) {
 		// By position an event's place on another log doesn't matter. On the bound's own it may come again, after a rollback.
-		byEvent := x.since != nil && at.Replica != r.Since.Replica && (ofEvent || s.ID.Seq != 0 && at != s.Shown())
+		onAnotherLog := x.since != nil && at.Replica != r.Since.Replica
+		isTheWitness := s.ID.Seq != 0 && at != s.Shown()
+		byEvent := onAnotherLog && (ofEvent || isTheWitness)
 		if at.Replica == "" || byEvent {
 			continue
 		}
@@ -139,7 +143,9 @@ func (r *ranking) sideGone(incident *judge.Incident, side int) (bool, error) {
 
 // goneBefore reports whether a place lies before the range, and so does the restore that replaced its state, if one did.
 func (r *ranking) goneBefore(at history.Place) (bool, error) {
-	if life := r.extent.At(at); life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil && replacedInRange(r.extent.At(life.Place(at.Pos+1))) {
+	life := r.extent.At(at)
+	endsInALoad := life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil
+	if endsInALoad && replacedInRange(r.extent.At(life.Place(at.Pos+1))) {
 		at.Pos++
 	}
 	return r.beforeRange(at)

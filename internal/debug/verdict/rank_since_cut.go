@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 
@@ -66,8 +65,6 @@ func (r *ranking) healedByTheCut(incident *judge.Incident) (bool, error) {
 	}
 	return true, nil
 }
-
-func foundAlike(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) }
 
 // lastBefore returns the last place before --since in a record's lineage, unless that begins inside the range.
 func (x *extent) lastBefore(at history.Place) (_ history.Place, known bool, _ error) {

@@ -14,7 +14,8 @@ import (
 func (r *ranking) apartBeforeHealing(s sighting) (bool, error) {
 	var lives [2]*lineage.Life
 	for side, at := range s.incident.Sides {
-		if lives[side] = r.extent.At(at); lives[side] == nil && len(r.extent.Of(at.Replica)) > 0 { // it has expired, and the log has gone on
+		lives[side] = r.extent.At(at)
+		if lives[side] == nil && len(r.extent.Of(at.Replica)) > 0 { // it has expired, and the log has gone on
 			lives[side] = r.extent.Of(at.Replica)[0]
 		} else if lives[side] == nil {
 			return true, nil
@@ -63,7 +64,8 @@ func (r *ranking) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error)
 		r.atSince[lives] = states
 	}
 	// A running hash misses a drift, and keeps a trace of it once it has healed.
-	if !states[0].Sure || !states[1].Sure || len(s.Keys) == 0 || s.Kind != judge.Drift && states[0].Hash != states[1].Hash {
+	hashesDiffer := s.Kind != judge.Drift && states[0].Hash != states[1].Hash
+	if !states[0].Sure || !states[1].Sure || len(s.Keys) == 0 || hashesDiffer {
 		return false, nil
 	}
 	if s.Side != judge.Neither && s.Shown() != states[s.Side].Place && !r.leadsTo(s.Shown(), states[s.Side].Place) {
@@ -79,7 +81,7 @@ func (r *ranking) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error)
 				return false, err
 			}
 		}
-		if !values[0].Known || !values[1].Known || values[0].Hash != values[1].Hash {
+		if !knownEqual(values[0], values[1]) {
 			return false, nil
 		}
 	}
@@ -101,7 +103,8 @@ func (r *ranking) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCut
 				break
 			}
 		}
-		if lives[side] = life; life == nil || life.Root().FollowsGap() || life.Root().Attached {
+		lives[side] = life
+		if life == nil || life.Root().FollowsGap() || life.Root().Attached {
 			return states, nil
 		}
 		heard, err := r.extent.cutAt(life.Begins.Replica, lasts[side])

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -54,3 +55,14 @@ func count(b bool) int {
 	}
 	return 0
 }
+
+// recordedAlike reports whether two records of an event have one payload, and found and left the same.
+func recordedAlike(a, b *timeline.Entry) bool {
+	alike := func(x, y history.Change) bool { return foundAlike(x, y) && bytes.Equal(x.After, y.After) }
+	return bytes.Equal(a.Payload, b.Payload) && slices.EqualFunc(a.Changes, b.Changes, alike)
+}
+
+// knownEqual reports whether records give both of two values, and they are the same.
+func knownEqual(x, y lineage.Value) bool { return x.Known && y.Known && x.Hash == y.Hash }
+
+func foundAlike(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) }

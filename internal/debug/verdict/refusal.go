@@ -75,7 +75,9 @@ func (found *finding) bySumsAlone() bool {
 func (f *facts) blameRetention(r *refusal) error {
 	for _, e := range f.inUse {
 		from := e.life.Root().Awaits
-		if _, err := f.extent.Log(from.Replica); err != nil && from.Pos > 0 && f.Since.IsZero() && f.extent.Intact() && r.reason == source.Earlier {
+		_, err := f.extent.Log(from.Replica)
+		neverCaptured := err != nil && from.Pos > 0
+		if neverCaptured && f.Since.IsZero() && f.extent.Intact() && r.reason == source.Earlier {
 			r.reason, r.missing = source.Gap, []source.Missing{{Range: source.Range{Replica: from.Replica, From: 1, To: from.Pos}, Reason: source.Gap}}
 		}
 	}
@@ -97,7 +99,8 @@ func (r *Report) Refuse(err error) bool {
 	switch {
 	case errors.As(err, &refused):
 	case errors.As(err, &lacking):
-		if refused = refuse(lacking.Missing); err != error(lacking) { //nolint:errorlint // a wrapper has more to say
+		refused = refuse(lacking.Missing)
+		if err != error(lacking) { //nolint:errorlint // a wrapper has more to say
 			refused.detail = err.Error()
 		}
 	case errors.Is(err, source.ErrErased):

@@ -64,7 +64,10 @@ func (x *extent) acrossSince() (ends []*end, lost *history.Cut, _ error) {
 		over, err := x.bounds.Precedes(e.place())
 		if err != nil {
 			return nil, nil, err
-		} else if !begun && root.Base > root.Log.Expired || over && !e.inUse || root.FollowsGap() {
+		}
+		beginsInside := !begun && root.Base > root.Log.Expired
+		endsBefore := over && !e.inUse
+		if beginsInside || endsBefore || root.FollowsGap() {
 			continue
 		}
 		if e.lost, err = x.cutAt(root.Begins.Replica, root.Base); err != nil {

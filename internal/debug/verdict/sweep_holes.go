@@ -63,7 +63,10 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 				h.Through = history.Place{Replica: log.Replica, Pos: vouched.End}
 			}
 		}
-		switch h.Lasted = old && r.readToItsEnd(log) || h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
+		outlivedItsLog := old && r.readToItsEnd(log)
+		readPastItsGrace := h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos
+		h.Lasted = outlivedItsLog || readPastItsGrace
+		switch {
 		case h.Lasted:
 			kept = append(kept, found)
 		case old && log.Tail != source.Live && !ended(log):
@@ -96,7 +99,8 @@ func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, sho
 		for _, lack := range lacks {
 			at := s.incident.Sides[lack.side]
 			log, err := r.extent.Log(at.Replica)
-			if shown = s.At[lack.side]; err != nil {
+			shown = s.At[lack.side]
+			if err != nil {
 				continue
 			} else if !r.readToItsEnd(log) {
 				return log, shown, nil

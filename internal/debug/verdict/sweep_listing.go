@@ -87,8 +87,11 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	suspected := r.Failed >= trialFailures && 2*r.Failed > r.Tried
 	defer func() { l.lanes, l.visited = r.Lanes(), time.Now() }()
 	// More than records decides a listing: a close, a list of members, expiry and the reducer do too. So only a room with nothing to show is spared.
-	news := stir != l.Stir || len(r.Gauges) != l.Gauges || suspected && !l.WrongReducer && !l.suspected
-	due := news || stir != 0 || suspense && stuck || !l.empty() || len(l.Holes) > 0
+	newlySuspected := suspected && !l.WrongReducer && !l.suspected
+	news := stir != l.Stir || len(r.Gauges) != l.Gauges || newlySuspected
+	showsSomething := stir != 0 || !l.empty() || len(l.Holes) > 0
+	onlyAnEndWouldTell := suspense && stuck
+	due := news || showsSomething || onlyAnEndWouldTell
 	l.oldest, l.owed = oldest, due || suspense && grew
 	switch since := time.Since(l.at); {
 	case !due:
@@ -208,7 +211,8 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 		if found.Kind == judge.Unexplained {
 			unnamed = append(unnamed, found)
 		}
-		needsReducer := !found.SameInputs && (found.Kind == judge.Misapplied || found.Kind == judge.Order || !found.Witnessed)
+		restsOnReplay := found.Kind == judge.Misapplied || found.Kind == judge.Order || !found.Witnessed
+		needsReducer := restsOnReplay && !found.SameInputs
 		return found.Kind == judge.Unexplained || stranger && needsReducer
 	})
 	named := map[*finding]bool{}
@@ -368,9 +372,10 @@ func abridge(c *Culprit) (*Culprit, error) {
 	}
 	// Its text may lie in the blocks that it was read from.
 	text, err := json.Marshal(c)
-	if c = new(Culprit); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	c = new(Culprit)
 	return c, json.Unmarshal(text, c)
 }
 

@@ -50,7 +50,8 @@ func valueShape(value any, depth int) (shape string, hasOperation bool) {
 		return objectShape(value, depth)
 	case []any:
 		if len(value) > 0 && depth > 1 {
-			if shape, hasOperation = valueShape(value[0], depth-1); hasOperation {
+			shape, hasOperation = valueShape(value[0], depth-1)
+			if hasOperation {
 				return "[" + shape + "]", true
 			}
 		}

@@ -39,7 +39,6 @@ func (in *inquiry) mayHaveLoadedUnheard(at history.Place) bool {
 
 // runsBetween lists the starts of the range's runs, where some recorder has not vouched since.
 func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
-	r := in.report
 	for _, l := range in.extent.logs {
 		for _, pos := range l.StartsInDoubt() {
 			inside, err := in.takesIn(l, pos)
@@ -50,7 +49,7 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 			}
 			refusing := onlyListed
 			_, unproved := slices.BinarySearch(l.Unproved, pos) // or else only killed recorders have not vouched since
-			if unproved && (r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)) {
+			if unproved && in.mayChangeTheReport(l, pos) {
 				refusing, err = in.refusingBefore(l.Log, pos)
 			}
 			if err != nil {
@@ -149,4 +148,9 @@ func (in *inquiry) mayUndo(l *log, pos history.Pos, c *Culprit) bool {
 	before, err := in.extent.cutAt(c.Replica, at-1)
 	had, hadErr := in.extent.cutAt(l.Replica, pos-1)
 	return err != nil || hadErr != nil || !had.Contains(before)
+}
+
+func (in *inquiry) mayChangeTheReport(l *log, pos history.Pos) bool {
+	r := in.report
+	return r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)
 }
