@@ -23,7 +23,8 @@ func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
 			suspected := slices.ContainsFunc(v.splits, unlisted) ||
 				slices.ContainsFunc(c.pair.on(d.key.name), func(i *Incident) bool { return slices.ContainsFunc(i.Splits, unlisted) })
 			restored := func(o drift) bool {
-				return o.key == d.key && o.found == d.found && o.step.Kind == Seen && c.restores(o.step.At) && !c.inherits(side, o.step.At)
+				seesTheSame := o.key == d.key && o.found == d.found && o.step.Kind == Seen
+				return seesTheSame && c.restores(o.step.At) && !c.inherits(side, o.step.At)
 			}
 			if suspected || slices.ContainsFunc(drifts[1-side], restored) {
 				c.aside(side, d)
@@ -52,7 +53,8 @@ func (c *comparison) setAsideOutOfRange(s *stretch, v *verdicts) {
 func (c *comparison) aside(side int, d drift) {
 	split := &Split{Kind: Drift, Side: side, Keys: []string{strings.Clone(d.key.name)}, Change: d.found - d.left, Witnessed: true, Aside: true}
 	split.At[side], split.Left, split.Again = d.step.At, c.recall(d.key.name, d.step.At).At, d.repeats()
-	if split.Since[side] = c.since(split.Left, d.step.At); d.step.Dot.Seq != 0 {
+	split.Since[side] = c.since(split.Left, d.step.At)
+	if d.step.Dot.Seq != 0 {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: split.Keys})

@@ -16,7 +16,8 @@ func (c *comparison) walkBoth(s *stretch) [2][]drift {
 		c.assume(s, k)
 	}
 	moved := c.moved
-	s.narrow = !c.varies(s) && (!c.wide || !s.last || !s.blind)
+	onAllKeys := c.wide && s.last && s.blind
+	s.narrow = !c.varies(s) && !onAllKeys
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	if s.lacked && s.widen() {
 		c.moved = moved

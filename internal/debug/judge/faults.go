@@ -50,8 +50,10 @@ func (c *comparison) judgeDisputed(s *stretch, e *event, apart []string, v *verd
 // hidesInputs reports whether two whole states only had the same hash when they took an event: other
 // events had led to them, and one build of the reducer gives each side's outcome from its own state.
 func (c *comparison) hidesInputs(s *stretch, e *event) bool {
-	return c.whole() && len(s.events) > 1 && !c.builds(e) &&
-		c.knows(e.inputs[0][0]) && c.knows(e.inputs[1][0]) && c.steady(e, 0) && c.steady(e, 1)
+	if !c.whole() || len(s.events) <= 1 || c.builds(e) {
+		return false
+	}
+	return c.knows(e.inputs[0][0]) && c.knows(e.inputs[1][0]) && c.steady(e, 0) && c.steady(e, 1)
 }
 
 // foundSameValues reports whether both records of an event give the same values before it.
@@ -143,11 +145,13 @@ func (c *comparison) judgeBorrowed(s *stretch, v *verdicts) {
 				break
 			}
 			after := c.replay(step, s.keys, []value{state})[0]
-			if after.differs(left(step, step.Use(k.name))) && c.inRange(e) && e.applied(1-side) && !c.stale(e) && c.reproduces(e, 1-side) {
+			isWrong := after.differs(left(step, step.Use(k.name))) && c.inRange(e)
+			if isWrong && e.applied(1-side) && !c.stale(e) && c.reproduces(e, 1-side) {
 				split := c.about(e, Misapplied, side, names(s.keys))
 				split.From, v.splits = c.given(s.keys, []value{state}), append(v.splits, split)
 			}
-			if state = after; !after.equals(left(step, step.Use(k.name))) {
+			state = after
+			if !after.equals(left(step, step.Use(k.name))) {
 				break
 			}
 		}
@@ -160,7 +164,9 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 	// It is tried on what the lineage held when it went on without it, which a later match or a thinning may have moved past.
 	inputs, keys := slices.Clone(e.inputs[side]), changed
 	for i, k := range e.keys {
-		if at := e.steps[side].At; at != c.sides[side].Root.At && (inputs[i].step == nil || inputs[i].step.Thinned != nil || inputs[i].step.N >= e.steps[side].N) {
+		at, from := e.steps[side].At, inputs[i].step
+		mayBeLater := from == nil || from.Thinned != nil || from.N >= e.steps[side].N
+		if at != c.sides[side].Root.At && mayBeLater {
 			if left := (value{Value: c.recall(k.name, at)}); left.Known && !left.equals(inputs[i]) {
 				inputs[i] = left
 			}
@@ -182,8 +188,10 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 			split.Descendant = c.Origins.ID(descendant.Dot)
 		}
 	}
-	if split.Witnessed = len(changed) > 0; len(keys) == 0 {
-		if v.hypothetical = v.hypothetical || s.last; !s.last {
+	split.Witnessed = len(changed) > 0
+	if len(keys) == 0 {
+		v.hypothetical = v.hypothetical || s.last
+		if !s.last {
 			split.Keys, v.shared = changed, append(v.shared, split)
 		}
 	} else {

@@ -36,9 +36,15 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 	for _, about := range subjects {
 		both, k := changes[about], about.key
 		blame := func(side int, d drift) *Split { return c.blame(s, side, d, about.repeated.Seq != 0) }
+		ofDrifts := about.repeated.Seq == 0
 		// What both sides did alike before the stretch's first event only moves its start.
-		for len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && both[0][0].found == both[1][0].found &&
-			both[0][0].step == k.first[0] && both[1][0].step == k.first[1] && both[0][0].left == both[1][0].left {
+		for ofDrifts && len(both[0]) > 0 && len(both[1]) > 0 {
+			x, y := both[0][0], both[1][0]
+			alike := x.found == y.found && x.left == y.left
+			comeFirst := x.step == k.first[0] && y.step == k.first[1]
+			if !alike || !comeFirst {
+				break
+			}
 			for side := range both {
 				step := both[side][0].step
 				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
@@ -52,7 +58,12 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 		}
 		for side, own := range both {
 			// A log with no opening restore may have begun with what the other side's restore gave.
-			if len(own) > 0 && about.repeated.Seq == 0 && c.begins(side, own[0]) && k.start[1-side].Known && k.start[1-side].Hash == own[0].found && len(c.pair.on(stateKey)) > 0 && len(c.pair.on(k.name)) == 0 {
+			if !ofDrifts || len(own) == 0 || !c.begins(side, own[0]) {
+				continue
+			}
+			otherBeganSo := k.start[1-side].Known && k.start[1-side].Hash == own[0].found
+			onlyHashesDiffered := len(c.pair.on(stateKey)) > 0 && len(c.pair.on(k.name)) == 0
+			if otherBeganSo && onlyHashesDiffered {
 				c.explainRoots(k, nil)
 				k.start[side], both[side] = found(own[0].step, own[0].step.Use(k.name)), own[1:]
 			}
@@ -64,14 +75,17 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 				rivals := func(o drift) bool {
 					return o.left == d.left && !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
 				}
+				hasItOutOfRange := func() bool {
+					return c.inherits(1-side, d.step.At) || slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })
+				}
 				switch {
-				case about.repeated.Seq == 0 && !slices.ContainsFunc(others, twins) && (c.inherits(1-side, d.step.At) ||
-					slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })):
+				case ofDrifts && !slices.ContainsFunc(others, twins) && hasItOutOfRange():
 					// The other side has it too, though none of its records in range shows it.
 					if end := k.end[1-side].step; !c.inherits(1-side, d.step.At) || end == nil || end.N <= d.step.N {
 						k.end[1-side] = value{}
 					}
-					if c.unsure = true; k.start[1-side].Hash == d.found {
+					c.unsure = true
+					if k.start[1-side].Hash == d.found {
 						k.start[side] = k.start[1-side] // or an earlier stretch showed it there
 					}
 				case slices.ContainsFunc(others, twins):
@@ -144,7 +158,8 @@ func (c *comparison) cutAt(at history.Place) *history.Cut {
 		return nil
 	}
 	progress, err := f.At(at).Log.ProgressAt(at.Pos)
-	if c.fail(err); err != nil {
+	c.fail(err)
+	if err != nil {
 		return nil
 	}
 	if c.cuts == nil || len(c.cuts) == keptCuts {
@@ -165,8 +180,11 @@ func (c *comparison) follows(side int, dot history.Dot) bool {
 // sighted reports whether a drift or a repeat came after all that the other side has lost, whose records would then show the same.
 func (c *comparison) sighted(side int, d drift, repeat bool) bool {
 	other := c.sides[1-side]
-	if c.unmatched || repeat {
-		return !c.unmatched && c.follows(1-side, d.step.Dot) && (other.Root.Sight != Attached || other.Fresh(d.step.Dot))
+	if c.unmatched {
+		return false
+	}
+	if repeat {
+		return c.follows(1-side, d.step.Dot) && (other.Root.Sight != Attached || other.Fresh(d.step.Dot))
 	}
 	sound := c.recall(d.key.name, d.step.At).At
 	e, mine := c.kept(sound), c.cutAt(sound)
@@ -175,8 +193,12 @@ func (c *comparison) sighted(side int, d drift, repeat bool) bool {
 		return false
 	case other.Root.Sight == Attached:
 		return e.Kind == history.Event && other.Fresh(e.Dot)
+	case other.Lost == nil:
+		return true
+	case e.Kind == history.Event && other.Lost.Has(e.Dot):
+		return false
 	}
-	return other.Lost == nil || mine.Contains(other.Lost) && !other.Lost.Contains(mine) && (e.Kind != history.Event || !other.Lost.Has(e.Dot))
+	return mine.Contains(other.Lost) && !other.Lost.Contains(mine)
 }
 
 // inherits reports whether a side's lineage holds a record.
@@ -197,25 +219,28 @@ func (c *comparison) startsApart(x, y drift) bool {
 }
 
 func (c *comparison) begins(side int, d drift) bool {
-	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At &&
-		(c.sides[side].Stated == 0 || d.step.N < c.sides[side].Stated)
+	unwritten := d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == ""
+	beforeAnyHash := c.sides[side].Stated == 0 || d.step.N < c.sides[side].Stated
+	return unwritten && beforeAnyHash && c.sides[0].Root.At != c.sides[1].Root.At
 }
 
 // blame makes a split of a drift or a repeat.
 func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	split := &Split{Kind: Duplicate, Side: side, Keys: []string{d.key.name}, Witnessed: true}
-	if split.At[side] = d.step.At; d.step.Dot.Seq != 0 {
+	split.At[side] = d.step.At
+	if d.step.Dot.Seq != 0 {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}
 	// The other side may have done the same before its records begin.
 	sighted := s.blind && c.sighted(side, d, repeat)
 	guessed := !sighted && d.key.start[1-side].assumed && c.sides[1-side].blind()
-	if c.provisional[split] = s.last && guessed; c.provisional[split] {
+	c.provisional[split] = s.last && guessed
+	if c.provisional[split] {
 		c.alleged += [2]uint64{d.found - d.left, d.left - d.found}[side]
 	}
 	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
 		split.Kind, split.Change = Earlier, d.found-d.left
-	} else if !sighted && ((s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() && (repeat || !c.sighted(side, d, false)) || !k.start[1-side].Known) {
+	} else if !sighted && c.mayBeOlder(s, side, d, repeat, guessed) {
 		split.Kind = Earlier
 	} else if !repeat {
 		c.place(split, d)
@@ -232,7 +257,8 @@ func (c *comparison) place(split *Split, d drift) {
 		*at, split.ID, split.Again = left.At, history.ID{}, false
 		left = c.recall(d.key.name, *at)
 	}
-	if split.Kind = Earlier; left.Known {
+	split.Kind = Earlier
+	if left.Known {
 		split.Kind, split.Change, split.Left = Drift, d.found-d.left, left.At
 		split.Since[split.Side] = c.since(left.At, *at)
 	}
@@ -264,4 +290,21 @@ func (c *comparison) since(earlier, later history.Place) history.Pos {
 		return life.Base - 1
 	}
 	return life.Base
+}
+
+// mayBeOlder reports whether a drift or a repeat may be part of a difference from before the records.
+// Guessed says that the other side's start in its key is only assumed.
+func (c *comparison) mayBeOlder(s *stretch, side int, d drift, repeat, guessed bool) bool {
+	k := d.key
+	switch {
+	case !s.last && (s.blind || guessed): // only the state hashes at the end could tell
+		return true
+	case s.blind && c.unmatched, s.loses(k):
+		return true
+	}
+	startsApartUnexplained := k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind()
+	if startsApartUnexplained && (repeat || !c.sighted(side, d, false)) {
+		return true
+	}
+	return !k.start[1-side].Known
 }

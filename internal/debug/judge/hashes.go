@@ -36,7 +36,10 @@ func (c *comparison) compareHidden() {
 		hidden[side] = slices.DeleteFunc(hidden[side], func(h Hidden) bool {
 			// The other side's records put a key to the very same change.
 			twin := slices.IndexFunc(c.pair.Incidents, func(i *Incident) bool {
-				return !i.Healed() && len(i.Splits) == 1 && i.Splits[0].Kind == Drift && i.Splits[0].Side == 1-side && i.Splits[0].Change == h.Change
+				if i.Healed() || len(i.Splits) != 1 {
+					return false
+				}
+				return i.Splits[0].Kind == Drift && i.Splits[0].Side == 1-side && i.Splits[0].Change == h.Change
 			})
 			if twin >= 0 {
 				c.dismiss(c.pair.Incidents[twin])
@@ -58,11 +61,14 @@ func (c *comparison) compareHidden() {
 		}
 		for _, h := range own {
 			explained := func(step *Step) bool { return step.Kind == Seen && step.At == h.At }
-			if c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], h.twins) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
+			sumsAlike := totals[0] == totals[1] && len(hidden[1-side]) > 0
+			otherHasIt := c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], h.twins)
+			if otherHasIt || sumsAlike {
 				continue
 			}
 			split := &Split{Kind: Drift, Side: side, Change: h.Change, Witnessed: true}
-			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure || c.sides[1-side].blind() && !c.rooted(side) {
+			split.At[side], split.Since[side] = h.At, h.Since
+			if h.Unsure || c.sides[1-side].blind() && !c.rooted(side) {
 				split.Kind = Earlier
 			}
 			if mended && split.Kind == Earlier {
@@ -225,7 +231,10 @@ func (c *comparison) mend(hidden [2][]Hidden) (mended bool) {
 
 // compareWholes is compareSums for whole states, which any event that both sides recorded compares otherwise.
 func (c *comparison) compareWholes() {
-	if !c.whole() || !c.blind() || c.sight() >= Attached || c.unmatched || c.differs() {
+	if !c.whole() || !c.blind() {
+		return
+	}
+	if c.sight() >= Attached || c.unmatched || c.differs() {
 		return
 	}
 	shared, held := c.sides[0].Cut.Intersect(c.sides[1].Cut), [2]uint64{c.sides[0].Last, c.sides[1].Last}
@@ -252,7 +261,7 @@ func (c *comparison) compareWholes() {
 	}
 	roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{history.WholeKey}, Witnessed: true}
-	if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At && c.rooted(0) && c.rooted(1) {
+	if c.shouldStartEqual() {
 		split.Kind = UnequalStart
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: split.Keys})
@@ -288,7 +297,10 @@ func (c *comparison) followsRoot(split *Split) bool {
 	}
 	since, err := f.At(at).Log.ProgressAt(split.Since[split.Side])
 	c.fail(err)
-	return err == nil && since.Cut.Size() > 0 && (lost == nil || !lost.Contains(since.Cut))
+	if err != nil || since.Cut.Size() == 0 {
+		return false
+	}
+	return lost == nil || !lost.Contains(since.Cut)
 }
 
 // NoteEarly has a lineage remember its drifts before the events that a blind one has lost, once it has
@@ -297,7 +309,8 @@ func (j *Judge) NoteEarly(l, blind *Lineage) error {
 	if _, known := l.Early[blind.Root.At]; known || blind.Lost == nil || l.Root.At == blind.Root.At || !l.Cut.Filled().Contains(blind.Lost) {
 		return nil
 	}
-	if j.err = nil; l.Early == nil {
+	j.err = nil
+	if l.Early == nil {
 		l.Early = map[history.Place]uint64{}
 	}
 	l.Early[blind.Root.At] = j.earlyDrifts(l, blind)
@@ -306,8 +319,11 @@ func (j *Judge) NoteEarly(l, blind *Lineage) error {
 
 // earlyDrifts adds up a lineage's drifts that came before events which another has lost.
 func (j *Judge) earlyDrifts(l, other *Lineage) (sum uint64) {
-	if sum, known := l.Early[other.Root.At]; known || other.Lost == nil || l.Root.Sight == Gapped || other.Root.Sight == Gapped || l.Whole {
+	if sum, known := l.Early[other.Root.At]; known {
 		return sum
+	}
+	if other.Lost == nil || l.Root.Sight == Gapped || other.Root.Sight == Gapped || l.Whole {
+		return 0
 	}
 	ahead := other.Lost.Intersect(l.Cut)
 	if l.Lost != nil {
@@ -324,14 +340,20 @@ func (j *Judge) earlyDrifts(l, other *Lineage) (sum uint64) {
 	state, taken := f.Beginning(at), history.NewCut(j.Origins)
 	shown := map[string]uint64{} // since each key's last event
 	for e, err := range f.Between(history.Place{}, at) {
-		if j.fail(err); err != nil || left == 0 {
+		j.fail(err)
+		if err != nil || left == 0 {
 			break
 		}
 		state.Take(e, func(key string, was, found uint64) { shown[strings.Clone(key)] += found - was })
-		if e.Kind != history.Event || taken.Has(e.Dot) || l.Lost != nil && l.Lost.Has(e.Dot) {
+		if e.Kind != history.Event {
 			continue
 		}
-		if taken.Add(e.Dot); ahead.Has(e.Dot) {
+		hadItAtItsRoot := l.Lost != nil && l.Lost.Has(e.Dot)
+		if hadItAtItsRoot || taken.Has(e.Dot) {
+			continue
+		}
+		taken.Add(e.Dot)
+		if ahead.Has(e.Dot) {
 			left--
 		}
 		for _, change := range e.Changes {
@@ -352,4 +374,11 @@ func change(steps []*Step) (sum uint64) {
 		}
 	}
 	return sum
+}
+
+// shouldStartEqual reports whether the sides have two roots at one cut, and no missing record may explain a difference between those.
+func (c *comparison) shouldStartEqual() bool {
+	x, y := &c.sides[0].Root, &c.sides[1].Root
+	twoAtOneCut := x.Digest == y.Digest && x.At != y.At
+	return c.sight() == Plain && twoAtOneCut && c.rooted(0) && c.rooted(1)
 }

@@ -57,7 +57,8 @@ func pairOwns(sides [2]Side) iter.Seq[[2]Own] {
 func sameCuts(sides [2]Side, cut func(*Own) Events) iter.Seq[[2]Own] {
 	return func(yield func([2]Own) bool) {
 		owns := [2][]Own{sides[0].Owns, sides[1].Owns}
-		for len(owns[0]) > 0 && len(owns[1]) > 0 && (len(owns[0]) > sides[0].Undue || len(owns[1]) > sides[1].Undue) {
+		isDue := func(side int) bool { return len(owns[side]) > sides[side].Undue }
+		for len(owns[0]) > 0 && len(owns[1]) > 0 && (isDue(0) || isDue(1)) {
 			size := min(cut(&owns[0][0]).Size, cut(&owns[1][0]).Size)
 			var at [2][]Own
 			for side, all := range owns {
@@ -93,7 +94,8 @@ func (c *comparison) compareOwns() {
 		p.Mismatch = nil
 		switch open := p.on(ownKey); {
 		case len(open) > 0:
-			if open[0].Seen, open[0].By = seen, at; equal {
+			open[0].Seen, open[0].By = seen, at
+			if equal {
 				c.healed = append(c.healed, open[0])
 				p.damage(open[0], nil)
 			}
@@ -130,7 +132,11 @@ func (c *comparison) settleMismatch(m *Mismatch) {
 	}
 	if apart == 0 && !c.differs() {
 		c.openOwn(m.First, m.Last)
-	} else if (c.pair.agreed() || !c.blind()) && m.Last[0].At == c.sides[0].At && m.Last[1].At == c.sides[1].At && !c.differs() {
+		return
+	}
+	startIsKnown := c.pair.agreed() || !c.blind()
+	atBothEnds := m.Last[0].At == c.sides[0].At && m.Last[1].At == c.sides[1].At
+	if startIsKnown && atBothEnds && !c.differs() {
 		c.openOwn(m.Last, m.Last)
 	}
 }

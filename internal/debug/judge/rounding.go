@@ -40,9 +40,10 @@ func (c *comparison) excuse(s *Split) {
 			return
 		}
 		alike := func(equal func(a, b []byte) bool) bool {
-			return equal(x.Payload, y.Payload) && (s.Kind == Content || slices.EqualFunc(x.Changes, y.Changes, func(x, y history.Change) bool {
+			sameChange := func(x, y history.Change) bool {
 				return x.Key == y.Key && equal(x.Before, y.Before) && equal(x.After, y.After)
-			}))
+			}
+			return equal(x.Payload, y.Payload) && (s.Kind == Content || slices.EqualFunc(x.Changes, y.Changes, sameChange))
 		}
 		misled := s.Side != Neither && c.kept(s.Shown()).Rounded && !bytes.Equal(x.Payload, y.Payload) // the reducer wasn't given what the replica was
 		if alike(canon.RoundAlike) {

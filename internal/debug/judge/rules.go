@@ -57,7 +57,10 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 			continue
 		}
 		skipped := e.steps[side] != nil && e.applied(1-side)
-		if skipped && !c.unmatched && (!s.blind || c.follows(side, e.dot)) {
+		if !skipped || c.unmatched {
+			return
+		}
+		if !s.blind || c.follows(side, e.dot) {
 			c.judgeSkip(s, e, side, v)
 		}
 		return

@@ -34,10 +34,15 @@ func (c *comparison) assess(s *stretch, v *verdicts, earlier []*Incident) (_ []*
 	// A difference with no cause went on to this stretch. Its splits or earlier ones now answer for that, or its events out of range may.
 	answered := len(v.splits) > 0 || slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() })
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 && (!s.ragged() && !answered || incident.Splits[0].Kind != Unexplained) || !incident.faint() {
+		mayBeAnswered := len(v.splits) > 0
+		if !mayBeAnswered && (s.ragged() || answered) {
+			mayBeAnswered = incident.Splits[0].Kind == Unexplained
+		}
+		if !mayBeAnswered || !incident.faint() {
 			return false
 		}
-		if c.unsure = true; answered {
+		c.unsure = true
+		if answered {
 			spread = append(spread, incident.Damage...)
 			c.dismiss(incident)
 		} else {
@@ -97,7 +102,8 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) []*Split
 			splits = v.shared
 		}
 		for _, split := range splits {
-			if split.Shared = true; len(split.Keys) == 0 {
+			split.Shared = true
+			if len(split.Keys) == 0 {
 				split.Keys = slices.Clone(keys)
 			}
 		}

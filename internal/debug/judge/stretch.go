@@ -114,11 +114,13 @@ func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
 func (c *comparison) take(side int, step *Step) {
 	var e *event
 	if !step.Floats() {
-		if e = c.byDot[step.Dot]; e == nil {
+		e = c.byDot[step.Dot]
+		if e == nil {
 			e = &event{dot: step.Dot}
 			c.byDot[step.Dot], c.events = e, append(c.events, e)
 		}
-		if e.lost[side] = step.Kind == Lost; !e.lost[side] {
+		e.lost[side] = step.Kind == Lost
+		if !e.lost[side] {
 			e.steps[side] = step
 		}
 	}
@@ -135,7 +137,8 @@ func (c *comparison) take(side int, step *Step) {
 		if c.blind() {
 			k.uses[side] = append(k.uses[side], step)
 		}
-		if k.first[side] = cmp.Or(k.first[side], step); e == nil {
+		k.first[side] = cmp.Or(k.first[side], step)
+		if e == nil {
 			k.floats[side], c.trailing = append(k.floats[side], step), append(c.trailing, k)
 		} else {
 			e.keys, e.floats[side], k.floats[side] = append(e.keys, k), append(e.floats[side], k.floats[side]...), nil
@@ -152,7 +155,10 @@ func (e *event) has(side int) bool { return e.steps[side] != nil || e.lost[side]
 func (e *event) applied(side int) bool { return e.steps[side] != nil && e.steps[side].Kind == Applied }
 
 func (c *comparison) inRange(e *event) bool {
-	return e.has(0) && e.has(1) && (c.Limit == nil || c.Limit.Has(e.dot))
+	if !e.has(0) || !e.has(1) {
+		return false
+	}
+	return c.Limit == nil || c.Limit.Has(e.dot)
 }
 
 // tie works out which events each one needs.
@@ -173,7 +179,8 @@ func (c *comparison) tie() {
 			e := c.byDot[step.Dot]
 			for _, k := range e.keys {
 				if k.last[side] != nil {
-					if e.needs = append(e.needs, k.last[side]); step.Thinned != nil {
+					e.needs = append(e.needs, k.last[side])
+					if step.Thinned != nil {
 						k.last[side].needs = append(k.last[side].needs, e)
 					}
 				}
@@ -204,12 +211,16 @@ func (c *comparison) judgeStretches() {
 			if len(e.needs) > 0 {
 				if need := e.needs[0]; need.order == 0 {
 					path = append(path, need)
-				} else if e.needs, e.open = e.needs[1:], e.open || need.open; !need.placed {
-					e.low = min(e.low, need.low)
+				} else {
+					e.needs, e.open = e.needs[1:], e.open || need.open
+					if !need.placed {
+						e.low = min(e.low, need.low)
+					}
 				}
 				continue
 			}
-			if path = path[:len(path)-1]; e.placed || e.low < e.order {
+			path = path[:len(path)-1]
+			if e.placed || e.low < e.order {
 				continue
 			}
 			at := len(stack) - 1
@@ -221,7 +232,8 @@ func (c *comparison) judgeStretches() {
 			for _, m := range members {
 				m.placed, m.open = true, isOpen
 			}
-			if stack = stack[:at]; isOpen {
+			stack = stack[:at]
+			if isOpen {
 				open = append(open, members...)
 			} else {
 				c.judge(c.gather(new(stretch), members))
@@ -239,7 +251,8 @@ func (c *comparison) gather(s *stretch, events []*event) *stretch {
 			s.events, s.blind = append(s.events, e), s.blind || e.lost[0] || e.lost[1]
 		}
 		for side, step := range e.steps {
-			if s.steps[side] = append(s.steps[side], e.floats[side]...); step != nil {
+			s.steps[side] = append(s.steps[side], e.floats[side]...)
+			if step != nil {
 				s.steps[side] = append(s.steps[side], step)
 			}
 		}
@@ -317,7 +330,8 @@ func (c *comparison) judgeLast(open []*event) {
 	}
 	for _, k := range c.trailing {
 		for side, floats := range k.floats {
-			if k.floats[side] = nil; len(floats) > 0 {
+			k.floats[side] = nil
+			if len(floats) > 0 {
 				g := groupOf(k)
 				g.add(k)
 				g.steps[side] = append(g.steps[side], floats...)
@@ -340,7 +354,9 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 		c.findIdle(s)
-		if floats || len(s.events) > 0 && (!hasty || len(c.pair.on(stateKey)) > 0) || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
+		eventsMatter := len(s.events) > 0 && (!hasty || len(c.pair.on(stateKey)) > 0)
+		damaged := func(k *key) bool { return len(c.pair.on(k.name)) > 0 }
+		if floats || eventsMatter || slices.ContainsFunc(s.keys, damaged) {
 			c.judge(s)
 		}
 	}
@@ -361,7 +377,8 @@ func (c *comparison) untie(e *event) {
 		parts := e.floats[side]
 		for i, use := range step.Uses {
 			if part := *step; !use.Unlisted {
-				if part.Uses, parts = step.Uses[i:i+1], append(parts, &part); c.keys[use.Key].first[side] == step {
+				part.Uses, parts = step.Uses[i:i+1], append(parts, &part)
+				if c.keys[use.Key].first[side] == step {
 					c.keys[use.Key].first[side] = &part
 				}
 			}
@@ -438,7 +455,10 @@ func (c *comparison) reach() (reach [2]uint64) {
 }
 
 func (c *comparison) holds(side int, float *Step) bool {
-	known := float.Kind == Seen || c.sides[1-side].Cut.Reaches(float.Dot) && (c.Limit == nil || c.Limit.Has(float.Dot))
+	known := float.Kind == Seen
+	if !known && c.sides[1-side].Cut.Reaches(float.Dot) {
+		known = c.Limit == nil || c.Limit.Has(float.Dot)
+	}
 	if e := c.byDot[float.Dot]; float.Kind == Repeated && e != nil {
 		known = c.inRange(e)
 	}

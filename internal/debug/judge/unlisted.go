@@ -37,7 +37,8 @@ func (c *comparison) repeats(side int, key string, before *Step) bool {
 // that. It tries the keys that have come to differ and then, if nothing else explains those, all the stretch's.
 func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
 	unexplained, known := c.unexplained(s, v), len(v.splits)
-	if c.judgeOn(s, unexplained, v); len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
+	c.judgeOn(s, unexplained, v)
+	if len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
 		c.judgeOn(s, s.keys, v)
 	}
 	if known > 0 {

@@ -57,19 +57,22 @@ func (c *comparison) begin(s *stretch, k *key) {
 	for side := range c.sides {
 		held, isHeld := c.sides[side].Held[k.name]
 		isHeld = isHeld && !k.forgotten
+		oneSideHasNoUse := k.first[0] == nil || k.first[1] == nil
 		switch {
 		case isHeld && c.carries(k):
 			k.now[side] = value{Value: held}
 		case c.hasLost(side, k): // it is unknown until a record shows it
 		case firsts[side].equals(firsts[1-side]) && !c.pair.Unsettled(), firsts[side].Known && c.hasLost(1-side, k):
 			k.now[side] = firsts[side]
-		case k.idle && firsts[0].Known != firsts[1].Known && (k.first[0] == nil || k.first[1] == nil):
+		case k.idle && firsts[0].Known != firsts[1].Known && oneSideHasNoUse:
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
 		case isHeld: // its record may have expired
 			k.now[side] = value{Value: held}
 		default:
 			k.now[side] = c.before(s, side, k)
-			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && !c.whole() && !c.rooted(side)
+			if !c.pair.Unseen && !k.now[side].Known {
+				c.pair.Unseen = !c.blind() && !c.whole() && !c.rooted(side)
+			}
 		}
 	}
 }
@@ -85,7 +88,10 @@ func (c *comparison) carries(k *key) bool {
 // first returns what a side's first record of a key finds, if that is an event of the stretch.
 func (c *comparison) first(s *stretch, side int, k *key) value {
 	step := k.first[side]
-	if step == nil || step.Kind == Seen || !s.has(side, step) || s.trails(step) && c.sides[side].blind() {
+	if step == nil || step.Kind == Seen || !s.has(side, step) {
+		return value{}
+	}
+	if s.trails(step) && c.sides[side].blind() {
 		return value{}
 	}
 	return found(step, step.Use(k.name))
@@ -94,7 +100,8 @@ func (c *comparison) first(s *stretch, side int, k *key) value {
 // before finds a key's value before any of a side's steps.
 func (c *comparison) before(s *stretch, side int, k *key) value {
 	// A later check may list it, if the pass happens to have read that.
-	if steps := s.steps[side]; c.sides[side].blind() && (k.first[side] == nil || !s.has(side, k.first[side]) || s.outside[k.first[side]]) {
+	usedInRange := func(first *Step) bool { return first != nil && s.has(side, first) && !s.outside[first] }
+	if steps := s.steps[side]; c.sides[side].blind() && !usedInRange(k.first[side]) {
 		if all := c.sides[side].Steps; s.last {
 			if end := slices.IndexFunc(all, func(step *Step) bool { return step.N >= c.ends[side] }); end >= 0 && !c.recall(k.name, all[end].At).Known {
 				return value{}
@@ -150,7 +157,8 @@ func FirstUse(steps []*Step, key string) *Step {
 // next is FirstUse of the Later steps, for any number of keys.
 func (s *Side) next(key string) *Step {
 	const searches = 8 // that cost about as much as an index
-	if s.asked++; s.asked <= searches {
+	s.asked++
+	if s.asked <= searches {
 		return FirstUse(s.Later, key)
 	}
 	if s.firsts == nil {
@@ -270,7 +278,11 @@ func (c *comparison) varies(s *stretch) bool {
 		return verdict != replay.Wrong && (len(after) == 0 || !after[0].Partial)
 	}
 	return slices.ContainsFunc(s.events, func(e *event) bool {
-		return e.applied(0) && e.applied(1) && (!e.lists(0) || !e.lists(1)) && e.steps[0].Payload == e.steps[1].Payload && right(e.steps[0]) && right(e.steps[1])
+		if !e.applied(0) || !e.applied(1) {
+			return false
+		}
+		keysDiffer := !e.lists(0) || !e.lists(1)
+		return keysDiffer && e.steps[0].Payload == e.steps[1].Payload && right(e.steps[0]) && right(e.steps[1])
 	})
 }
 
@@ -344,7 +356,8 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 		if k.real[side].Value != k.end[side].Value && !k.real[side].equals(k.end[side]) {
 			bent--
 		}
-		if k.real[side], k.end[side] = real, end; real.Value != end.Value && !real.equals(end) {
+		k.real[side], k.end[side] = real, end
+		if real.Value != end.Value && !real.equals(end) {
 			bent++
 		}
 	}
@@ -437,7 +450,10 @@ func (s *stretch) trails(step *Step) bool { return s.outside[step] && step.Kind 
 
 // counts reports whether a step of a stretch is in range.
 func (c *comparison) counts(s *stretch, step *Step) bool {
-	return !s.last || !s.outside[step] && (step.Floats() || c.inRange(c.byDot[step.Dot]))
+	if !s.last {
+		return true
+	}
+	return !s.outside[step] && (step.Floats() || c.inRange(c.byDot[step.Dot]))
 }
 
 // construct replays an event on the values that it would have found without the events out of range.
@@ -500,7 +516,8 @@ func (c *comparison) reconstruct(s *stretch) {
 	for side := range 2 {
 		c.walk(s, side)
 		for i, k := range s.keys {
-			if k.start[side] = before[i].start[side]; !before[i].end[side].Known {
+			k.start[side] = before[i].start[side]
+			if !before[i].end[side].Known {
 				k.end[side] = before[i].end[side]
 			}
 		}

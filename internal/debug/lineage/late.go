@@ -64,7 +64,8 @@ func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool
 				return nil, err
 			}
 			taken.Add(e.Dot)
-			if slices.ContainsFunc(e.ParentDots, later.Has) || e.Dot.Seq > 1 && later.Has(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}) {
+			previousIsLater := e.Dot.Seq > 1 && later.Has(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
+			if previousIsLater || slices.ContainsFunc(e.ParentDots, later.Has) {
 				later.Add(e.Dot)
 			}
 			for _, c := range e.Changes {
