@@ -17,19 +17,19 @@ func (d *decision) agree(older []*finding) error {
 		if differed, err := d.ranking.differedAtStart(found); err != nil {
 			return err
 		} else if differed {
-			return cmp.Or(d.checkPlaced(), d.refuseOlder(found))
+			return cmp.Or(d.requirePlaced(), d.refuseOlder(found))
 		}
 	}
 	d.report.Outcome = Agree
-	if err := cmp.Or(d.checkPlaced(), d.checkCompared(), d.checkBehindLateParents()); err != nil {
+	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents()); err != nil {
 		return err
 	}
-	return d.checkLastWords()
+	return d.requireEqualLastWords()
 }
 
-// checkBehindLateParents refuses if a late parent has hidden an older difference. Past an unknown start only hashes show one
+// compareWithoutLateParents refuses if a late parent has hidden an older difference. Past an unknown start only hashes show one
 // on an idle key, and the pass compares none while two lineages differ anyway. So they are compared here, without that parent.
-func (d *decision) checkBehindLateParents() error {
+func (d *decision) compareWithoutLateParents() error {
 	compared := map[[2]*end]bool{}
 	for _, incident := range d.incidents {
 		cameLate := func(s *judge.Split) bool {
@@ -58,8 +58,8 @@ func (d *decision) checkBehindLateParents() error {
 	return nil
 }
 
-// checkLastWords fails if two lineages in use end with records that contradict each other.
-func (d *decision) checkLastWords() error {
+// requireEqualLastWords fails if two lineages in use end with records that contradict each other.
+func (d *decision) requireEqualLastWords() error {
 	ends := slices.DeleteFunc(slices.Clone(d.inUse), func(e *end) bool { return e.life.Root().FollowsGap() })
 	if err := each(ends, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
 		return err
@@ -88,9 +88,9 @@ func (d *decision) checkLastWords() error {
 	return proof.Unproved(detail)
 }
 
-// checkStarts refuses to agree where a split may lie before the records.
-func (d *decision) checkStarts() error {
-	if err := d.checkInherited(); err != nil {
+// requireKnownStarts refuses to agree where a split may lie before the records.
+func (d *decision) requireKnownStarts() error {
+	if err := d.refuseInherited(); err != nil {
 		return err
 	}
 	r, err := d.gate.doubtEquality()
@@ -109,7 +109,7 @@ func (d *decision) checkStarts() error {
 	return r
 }
 
-func (d *decision) checkInherited() error {
+func (d *decision) refuseInherited() error {
 	if w := d.extent.Room.Window; w != nil && w.Inherits {
 		return &refusal{reason: source.Earlier, detail: "a split may lie before the file's range: ask its source, or export with the reducer and an earlier --since"}
 	}

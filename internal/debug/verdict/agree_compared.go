@@ -10,8 +10,8 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// checkPlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
-func (f *facts) checkPlaced() error {
+// requirePlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
+func (f *facts) requirePlaced() error {
 	for _, e := range f.extent.ends {
 		root := e.life.Root()
 		if !root.FollowsGap() {
@@ -24,7 +24,7 @@ func (f *facts) checkPlaced() error {
 			return refuseAfterGap(root)
 		}
 	}
-	return f.checkTied()
+	return f.requireMatches()
 }
 
 func refuseAfterGap(root *lineage.Life) *refusal {
@@ -33,8 +33,8 @@ func refuseAfterGap(root *lineage.Life) *refusal {
 		"after a gap nothing says which events replica %q has, until a restore or a check with a cut", root.Begins.Replica)}
 }
 
-// checkTied refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
-func (f *facts) checkTied() error {
+// requireMatches refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
+func (f *facts) requireMatches() error {
 	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (f *facts) checkTied() error {
 	for _, e := range f.inUse {
 		for i, asked := 0, e.cut.Filled(); e.lost != nil && !asked.Contains(all); i++ {
 			if donor := f.inUse[i]; !asked.Contains(donor.cut) {
-				if err := f.checkOrphans(e, donor); err != nil {
+				if err := f.refuseOrphans(e, donor); err != nil {
 					return err
 				}
 				asked = asked.Union(donor.cut)
@@ -82,9 +82,9 @@ func (e *end) matches(other *end) bool {
 	return reaches(e, other) && reaches(other, e)
 }
 
-// checkOrphans refuses if a donor's records show that a lineage lacks a parent of an event which it has lost.
+// refuseOrphans refuses if a donor's records show that a lineage lacks a parent of an event which it has lost.
 // A cut doesn't say what its events descend from, so that skip would pass for being behind.
-func (f *facts) checkOrphans(e, donor *end) error {
+func (f *facts) refuseOrphans(e, donor *end) error {
 	lacking := donor.cut.Without(e.cut.Filled())
 	if lacking.Size() == 0 {
 		return nil
@@ -123,14 +123,14 @@ func (f *facts) checkOrphans(e, donor *end) error {
 	return nil
 }
 
-// checkSealed refuses where the answer rests on a sealed replica that lacks events: one that was named, or without which
+// refuseSealedLacks refuses where the answer rests on a sealed replica that lacks events: one that was named, or without which
 // fewer than two remain. It may have applied them in the part of its log that was lost.
-func (d *decision) checkSealed() error {
+func (d *decision) refuseSealedLacks() error {
 	remaining := 0
 	for _, e := range d.inUse {
 		remaining += count(e.life.Log.Tail != source.Sealed || e.pos < e.life.Log.End)
 	}
-	if lost := scope.Sort(d.lateness.sealedHoles); len(lost) > 0 {
+	if lost := scope.Sort(d.lateParents.sealedHoles); len(lost) > 0 {
 		return &refusal{reason: source.Gap, missing: lost, detail: fmt.Sprintf("the log of replica %q was sealed while a parent may have been on its way", lost[0].Replica)}
 	}
 	if len(d.Replicas) == 0 && remaining >= 2 {
@@ -166,8 +166,8 @@ func (d *decision) checkSealed() error {
 	return &refusal{reason: source.Gap, missing: lost, detail: fmt.Sprintf("the log of replica %q was sealed, and lacks events that another has", lost[0].Replica)}
 }
 
-// checkCompared refuses to agree where a replica wasn't really compared.
-func (d *decision) checkCompared() error {
+// requireCompared refuses to agree where a replica wasn't really compared.
+func (d *decision) requireCompared() error {
 	x := d.extent
 	if !slices.ContainsFunc(x.ends, func(e *end) bool { return e.pos > e.life.Log.Expired }) {
 		var expired []source.Missing
@@ -182,22 +182,22 @@ func (d *decision) checkCompared() error {
 			return &refusal{reason: source.Disjoint, detail: "no replica has a record in the range, so nothing was compared"}
 		}
 	}
-	if err := d.checkSealed(); err != nil {
+	if err := d.refuseSealedLacks(); err != nil {
 		return err
-	} else if err := d.checkOpaque(); err != nil {
+	} else if err := d.requireWholeStatesCompared(); err != nil {
 		return err
 	}
 	if len(d.States) == 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
 		return d.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})
 	}
-	if err := d.checkWritten(); err != nil {
+	if err := d.requireTwoWritten(); err != nil {
 		return err
 	}
-	return d.checkDisjoint()
+	return d.refuseDisjoint()
 }
 
-// checkDisjoint refuses if some replica's lineage has events, and shares none with another's.
-func (d *decision) checkDisjoint() error {
+// refuseDisjoint refuses if some replica's lineage has events, and shares none with another's.
+func (d *decision) refuseDisjoint() error {
 	x := d.extent
 	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
 	roots := make([]*lineage.Life, len(x.ends))
@@ -256,8 +256,8 @@ func (d *decision) checkDisjoint() error {
 	return nil
 }
 
-// checkNamed refuses to agree on a replica that was named, though out of use, if it has no match with another.
-func (d *decision) checkNamed() error {
+// requireNamedMatched refuses to agree on a replica that was named, though out of use, if it has no match with another.
+func (d *decision) requireNamedMatched() error {
 	ends := d.extent.ends
 	if len(d.Replicas) == 0 || len(d.States) > 0 || !slices.ContainsFunc(ends, func(e *end) bool { return e.lost != nil }) {
 		return nil

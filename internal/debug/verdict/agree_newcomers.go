@@ -12,8 +12,8 @@ import (
 // A replica joins a room in steps: the others list it, it opens its log, it restores a snapshot,
 // and it applies a first event. Every healthy room passes through these, so none of them is a fault.
 
-// checkWritten notes the logs that have no record, and refuses unless two replicas are left to compare.
-func (d *decision) checkWritten() error {
+// requireTwoWritten notes the logs that have no record, and refuses unless two replicas are left to compare.
+func (d *decision) requireTwoWritten() error {
 	var blank []string
 	written := map[string]bool{}
 	for _, e := range d.extent.ends {

@@ -10,10 +10,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// checkOpaque refuses to agree on a whole state that starts blind, and was never held against another's.
+// requireWholeStatesCompared refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
-func (d *decision) checkOpaque() error {
-	if err := d.checkHashlessMerges(); err != nil {
+func (d *decision) requireWholeStatesCompared() error {
+	if err := d.refuseHashlessMerges(); err != nil {
 		return err
 	}
 	sweptWhatIsGone := d.report.Background.Examined > 0 && !d.extent.Intact()
@@ -50,8 +50,8 @@ func (d *decision) checkOpaque() error {
 	return nil
 }
 
-// checkHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.
-func (d *decision) checkHashlessMerges() error {
+// refuseHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.
+func (d *decision) refuseHashlessMerges() error {
 	for _, e := range d.inUse {
 		for life, pos := e.life, e.pos; life != nil && pos == life.Base; life, pos = life.Source, life.From.Pos {
 			if !d.mayBeAMerge(life) {

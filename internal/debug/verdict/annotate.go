@@ -14,7 +14,7 @@ func (d *decision) annotate() (err error) {
 	d.describeCoverage()
 	d.report.Behind, err = d.behind()
 	d.report.Behind = slices.DeleteFunc(d.report.Behind, func(b Behind) bool { // no message to one that has left is late
-		return slices.ContainsFunc(d.extent.logs, func(l *log) bool { return l.Replica == b.Replica && l.sealed() })
+		return slices.ContainsFunc(d.extent.logs, func(l *comparedLog) bool { return l.Replica == b.Replica && l.sealed() })
 	})
 	return err
 }

@@ -46,7 +46,7 @@ func (f *findings) behind() ([]Behind, error) {
 			if err != nil {
 				return nil, err
 			}
-			arrived, err := f.lateness.arrivedFor(e) // after the head was read, so no sequel has those
+			arrived, err := f.lateParents.arrivedFor(e) // after the head was read, so no sequel has those
 			if err != nil {
 				return nil, err
 			}

@@ -35,7 +35,7 @@ func (b *blame) vote() {
 	for _, found := range b.all {
 		if found.Side != judge.Neither {
 			found.blamed = found.At[found.Side]
-		} else if (found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift) && !b.expired(found) {
+		} else if (found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift) && !b.restsOnExpired(found) {
 			open = append(open, found)
 		}
 	}
@@ -293,5 +293,5 @@ func foundedAlike(life *lineage.Life) []string {
 func (b *blame) namedByVote(found *finding) bool {
 	oddLoad := found.load != nil && found.load.standing == outvoted
 	oddFind := found.isCold() && !slices.Contains(b.selfConvicted, found.blamed)
-	return found.Side == judge.Neither || oddLoad || oddFind || b.guessBehind(found) != nil
+	return found.Side == judge.Neither || oddLoad || oddFind || b.guessUnder(found) != nil
 }

@@ -14,7 +14,7 @@ import (
 // unconvicted reports whether a drift may be its snapshot's source's. A guessed source may be the one that is wrong,
 // unless its records go back to the room's start and hold no split, and two replicas agree against this one.
 func (b *blame) unconvicted(found *finding) bool {
-	guessed := b.guessBehind(found)
+	guessed := b.guessUnder(found)
 	switch {
 	case found.sideIsGuessed():
 		return true

@@ -18,8 +18,8 @@ type collector struct {
 }
 
 // collect returns the splits between compared lineages, without those that rest on a parent which only came late.
-func collect(f *facts, late *lateness) (*findings, error) {
-	c := &collector{findings: &findings{facts: f, lateness: late, bySplit: map[*judge.Split]*finding{}}, known: map[identity]*finding{}}
+func collect(f *facts, late *lateParents) (*findings, error) {
+	c := &collector{findings: &findings{facts: f, lateParents: late, bySplit: map[*judge.Split]*finding{}}, known: map[identity]*finding{}}
 	var paired, repeats []*judge.Incident
 	for _, incident := range f.closed {
 		if incident.Unpaired {
@@ -31,7 +31,7 @@ func collect(f *facts, late *lateness) (*findings, error) {
 	if err := c.takeIncidents(paired); err != nil {
 		return nil, err
 	}
-	unjudged, err := c.lateRepeats(repeats)
+	unjudged, err := c.unjudgedRepeats(repeats)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func (c *collector) takeSplit(shown *judge.Split, incident *judge.Incident) erro
 	if shown.Kind == judge.Rounding || c.premature(shown, incident) {
 		return nil
 	}
-	if cameLate, err := c.lateness.excuses(shown, incident); cameLate || err != nil {
+	if cameLate, err := c.lateParents.excuses(shown, incident); cameLate || err != nil {
 		return err
 	}
 	split, err := c.whereItArose(shown, incident)
@@ -104,12 +104,12 @@ func (c *collector) addPrivateSightings() {
 
 // premature reports whether only the end of a lineage shows a split, though its log runs into a gap and the range goes on past that.
 func (c *collector) premature(split *judge.Split, incident *judge.Incident) bool {
-	cutShort := func(side int) bool {
-		return c.cutShort(incident.Sides[side]) && !slices.ContainsFunc(c.extent.ends, func(e *end) bool { return c.holds(e, incident, side) && !c.cutShort(e.place()) })
+	endsInAGap := func(side int) bool {
+		return c.runsIntoAGap(incident.Sides[side]) && !slices.ContainsFunc(c.extent.ends, func(e *end) bool { return c.holds(e, incident, side) && !c.runsIntoAGap(e.place()) })
 	}
 	if split.Kind == judge.Skip {
-		return cutShort(split.Side)
+		return endsInAGap(split.Side)
 	}
-	lacksForAGap := func(side int) bool { return split.Lacking[side] && cutShort(side) }
+	lacksForAGap := func(side int) bool { return split.Lacking[side] && endsInAGap(side) }
 	return lacksForAGap(0) || lacksForAGap(1)
 }

@@ -7,9 +7,9 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 )
 
-// lateRepeats holds each repeat that the judge made nothing of against the lineages in use that are behind.
+// unjudgedRepeats holds each repeat that the judge made nothing of against the lineages in use that are behind.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
-func (c *collector) lateRepeats(repeats []*judge.Incident) (late []*judge.Incident, _ error) {
+func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judge.Incident, _ error) {
 	// One that has left says nothing of whether it lasts.
 	settles := func(s sighting) bool { return s.incident.Healed() || c.owners(s.incident, 1-s.Side).inUse }
 	places := map[history.ID][]history.Place{}
@@ -39,11 +39,11 @@ func (c *collector) lateRepeats(repeats []*judge.Incident) (late []*judge.Incide
 				return nil, err
 			} else if !right.cut.Filled().Contains(cut) {
 				sides := [2]history.Place{wrong.life.Place(wrong.stop()), right.life.Place(right.stop())}
-				late = append(late, &judge.Incident{Splits: repeat.Splits, Damage: repeat.Damage, Sides: sides, Ended: [2]bool{true, true}})
+				unjudged = append(unjudged, &judge.Incident{Splits: repeat.Splits, Damage: repeat.Damage, Sides: sides, Ended: [2]bool{true, true}})
 			}
 		}
 	}
-	return late, nil
+	return unjudged, nil
 }
 
 // completeRepeats gives each duplicate the other keys that it changed, if they still differ from a lineage that it was held against.

@@ -134,12 +134,12 @@ func (c *collector) lastReplayed(life *lineage.Life, through history.Pos) (_ *ti
 		} else if e.Kind != history.Event || !e.Changed() {
 			continue
 		}
-		switch verdict, err := c.replayer.Verify(e); {
+		switch replayed, err := c.replayer.Verify(e); {
 		case err != nil:
 			return nil, false, err
-		case verdict == replay.Right:
+		case replayed == replay.Right:
 			return e, true, nil
-		case verdict == replay.Unknown:
+		case replayed == replay.Unknown:
 			continue
 		}
 		if doubts, err := c.replayer.Doubts(e); err != nil {

@@ -18,9 +18,9 @@ type damage struct {
 	unsourced map[*lineage.Life]map[string]bool // by snapshot of unknown source, the keys that still differ from there on
 }
 
-// healed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
+// seemsHealed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
 // equal with the other side since. Where no side is wrong, it is enough that no two in use still differ by it.
-func (d *damage) healed(found *finding) bool {
+func (d *damage) seemsHealed(found *finding) bool {
 	found = cmp.Or(found.cause, found)
 	return !d.lasts(found) && !slices.ContainsFunc(found.effects, d.lasts)
 }
@@ -67,21 +67,21 @@ func (d *damage) stillHeld(found *finding, s sighting) bool {
 }
 
 // driftsOn reports whether a drift that only a hash showed may be part of a later one that lasts.
-func (d *damage) driftsOn(check *finding) bool {
-	return !slices.ContainsFunc(check.sightings, func(s sighting) bool { return len(s.Keys) > 0 }) &&
-		slices.ContainsFunc(d.all, func(drift *finding) bool { return d.mayBePart(drift, check) && d.lasts(drift) })
+func (d *damage) driftsOn(keyless *finding) bool {
+	return !slices.ContainsFunc(keyless.sightings, func(s sighting) bool { return len(s.Keys) > 0 }) &&
+		slices.ContainsFunc(d.all, func(drift *finding) bool { return d.mayBePart(drift, keyless) && d.lasts(drift) })
 }
 
 // overwritten reports whether another lineage put keys to a hidden change, and this one's next drifts there have healed.
-func (d *damage) overwritten(check *finding, hidden *judge.Split, incident *judge.Incident) bool {
+func (d *damage) overwritten(keyless *finding, hidden *judge.Split, incident *judge.Incident) bool {
 	if hidden.Kind != judge.Drift || len(hidden.Keys) > 0 {
 		return false
 	}
 	end, rest, seen := incident.Sides[hidden.Side], hidden.Change, map[string]bool{}
-	for _, keyed := range check.sightings {
+	for _, keyed := range keyless.sightings {
 		if len(keyed.Keys) > 0 && !seen[keyed.Keys[0]] && slices.ContainsFunc(d.all, func(drift *finding) bool {
 			onKey := func(s sighting) bool { return slices.Equal(s.Keys, keyed.Keys) }
-			return d.mayBePart(drift, check) && slices.ContainsFunc(drift.sightings, onKey) && d.extent.At(end).Through(end.Pos, drift.blamed) && !d.lasts(drift)
+			return d.mayBePart(drift, keyless) && slices.ContainsFunc(drift.sightings, onKey) && d.extent.At(end).Through(end.Pos, drift.blamed) && !d.lasts(drift)
 		}) {
 			rest, seen[keyed.Keys[0]] = rest-keyed.Change, true
 		}
@@ -199,7 +199,7 @@ func (d *damage) mended(e *end, found *finding, part *judge.Split, past uint64) 
 // keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.
 // Each of their splits may have, towards a third that came to be wrong alike.
 func (d *damage) keepUnequalEnds() {
-	if slices.ContainsFunc(d.all, func(found *finding) bool { return !d.healed(found) }) {
+	if slices.ContainsFunc(d.all, func(found *finding) bool { return !d.seemsHealed(found) }) {
 		return
 	}
 	for _, incident := range d.incidents {

@@ -52,7 +52,7 @@ func (d *damage) findUnsourced() {
 		return
 	}
 	for _, found := range d.all {
-		guessed := d.guessBehind(found)
+		guessed := d.guessUnder(found)
 		for _, s := range found.sightings {
 			note(guessed, found, s)
 			for _, at := range s.incident.Sides {

@@ -38,14 +38,14 @@ func (d *decision) decide() error {
 	} else if first == nil {
 		return d.agree(older)
 	}
-	lasting, err := d.lastingBehind(first, current, older)
+	lasting, err := d.lastingBeside(first, current, older)
 	if err != nil {
 		return err
 	}
 	for _, found := range []*finding{first, lasting} {
 		if found == nil {
 			continue
-		} else if err := d.checkNeverCame(found, r); err != nil {
+		} else if err := d.requireNeverCame(found, r); err != nil {
 			return err
 		}
 	}
@@ -62,21 +62,21 @@ func (d *decision) decide() error {
 	if err != nil {
 		return err
 	}
-	return d.checkPremises(first, lasting)
+	return d.requirePremises(first, lasting)
 }
 
-// lastingBehind returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit
+// lastingBeside returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit
 // that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
-func (d *decision) lastingBehind(first *finding, current, older []*finding) (*finding, error) {
+func (d *decision) lastingBeside(first *finding, current, older []*finding) (*finding, error) {
 	healing := d.healer.healing(first)
-	if healing == Unhealed || !d.damage.healed(first) {
+	if healing == Unhealed || !d.damage.seemsHealed(first) {
 		return nil, nil
 	}
 	if healing == HealingUnknown && d.healer.mayHaveMissedAKey(first) {
 		return nil, nil
 	}
 	mayLast := func(found *finding) bool {
-		return !d.damage.healed(found) || d.healer.mayLiveOn(cmp.Or(found.cause, found))
+		return !d.damage.seemsHealed(found) || d.healer.mayLiveOn(cmp.Or(found.cause, found))
 	}
 	if !slices.ContainsFunc(current, mayLast) {
 		if lasting, err := d.lastingBefore(older); lasting != nil || err != nil {
@@ -91,16 +91,16 @@ func (d *decision) lastingBehind(first *finding, current, older []*finding) (*fi
 
 // lastingBefore is for a range whose own splits all seem healed. If two replicas still differ, it returns the older split that is why, or refuses.
 func (d *decision) lastingBefore(older []*finding) (*finding, error) {
-	older = slices.DeleteFunc(older, d.damage.healed)
-	if i := slices.IndexFunc(older, d.ranking.blind); i >= 0 {
+	older = slices.DeleteFunc(older, d.damage.seemsHealed)
+	if i := slices.IndexFunc(older, d.ranking.causeIsUnrecorded); i >= 0 {
 		return nil, d.refuseOlder(older[i])
 	} else if len(older) > 0 {
 		return d.ranking.earliest(older)
 	}
-	if err := cmp.Or(d.checkPlaced(), d.checkInherited(), d.checkBehindLateParents()); err != nil {
+	if err := cmp.Or(d.requirePlaced(), d.refuseInherited(), d.compareWithoutLateParents()); err != nil {
 		return nil, err
 	}
-	return nil, d.checkLastWords()
+	return nil, d.requireEqualLastWords()
 }
 
 // withLead keeps a proved split in a refusal that only doubts whether all has healed since.
@@ -118,8 +118,8 @@ func (d *decision) withLead(outcome error, found *finding) error {
 	return r
 }
 
-// checkPremises refuses the report's splits if either rests on a guess, or if a guess hides one that would be named in their place.
-func (d *decision) checkPremises(first, lasting *finding) error {
+// requirePremises refuses the report's splits if either rests on a guess, or if a guess hides one that would be named in their place.
+func (d *decision) requirePremises(first, lasting *finding) error {
 	d.inquiry.reported = cmp.Or(lasting, first)
 	r, err := d.gate.doubt(first)
 	if err != nil {

@@ -26,7 +26,7 @@ func (d *decision) followHeirs() error {
 		}
 	}
 	retired := slices.DeleteFunc(slices.Clone(d.all), func(found *finding) bool {
-		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return d.goesOn(s, moved) }) || !d.damage.healed(found)
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return d.goesOn(s, moved) }) || !d.damage.seemsHealed(found)
 	})
 	if len(retired) == 0 {
 		return nil

@@ -9,9 +9,9 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// checkNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
+// requireNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
 // Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
-func (d *decision) checkNeverCame(found *finding, report *Report) error {
+func (d *decision) requireNeverCame(found *finding, report *Report) error {
 	var missing []source.Missing
 	var doubted lack
 	sequel := scope.Sequel{Forest: d.extent.Forest, Read: d.read}
@@ -26,7 +26,7 @@ func (d *decision) checkNeverCame(found *finding, report *Report) error {
 			if !d.holds(e, s.incident, doubted.side) {
 				continue
 			}
-			lacking, err := d.cutOff(e, doubted)
+			lacking, err := d.pastExport(e, doubted)
 			if len(lacking) == 0 && err == nil {
 				lacking, err = d.pastSeal(e, doubted)
 			}

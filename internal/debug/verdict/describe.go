@@ -228,7 +228,7 @@ func (d *describer) dispute(found *finding) (*Culprit, error) {
 	if found.Kind == judge.Misapplied {
 		split := *found.Split
 		split.Kind, split.Side = judge.Disputed, judge.Neither
-		found = &finding{Split: &split, sightings: found.sightings, lasts: !d.damage.healed(found)}
+		found = &finding{Split: &split, sightings: found.sightings, lasts: !d.damage.seemsHealed(found)}
 	}
 	c, claim, err := d.describe(found)
 	if err != nil {

@@ -61,7 +61,7 @@ func (d *describer) noteCircumstances(c *Culprit, claim *proof.Claim) {
 			c.LastSoundCheck = d.lastSoundCheck(c, shown)
 		}
 		d.noteDriftBuilds(c, claim)
-		c.notePaths(slices.Concat(c.Evidence.Values, d.valuesBehindHash(claim)))
+		c.notePaths(slices.Concat(c.Evidence.Values, d.valuesUnderHash(claim)))
 	}
 }
 
@@ -193,8 +193,8 @@ func (d *describer) isBlamed(at history.Place) bool {
 	return slices.ContainsFunc(d.all, func(found *finding) bool { return found.blamed == at })
 }
 
-// valuesBehindHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
-func (d *describer) valuesBehindHash(claim *proof.Claim) (values []Value) {
+// valuesUnderHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
+func (d *describer) valuesUnderHash(claim *proof.Claim) (values []Value) {
 	at := claim.At[1]
 	shown, _ := d.retained(at)
 	life := d.extent.At(at)

@@ -34,9 +34,9 @@ func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim 
 			shown, keys[s.Keys[0]] = append(shown, s.Split), true
 		}
 	}
-	for _, check := range d.all {
-		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && d.mayBePart(found, check) {
-			c.Between[0] = min(c.Between[0], check.Since[check.Side])
+	for _, keyless := range d.all {
+		if keyless.Kind == judge.Drift && len(keyless.Keys) == 0 && keyless.blamed.Replica == at.Replica && d.mayBePart(found, keyless) {
+			c.Between[0] = min(c.Between[0], keyless.Since[keyless.Side])
 		}
 	}
 	if err := cmp.Or(d.noteLastCheck(at, c), d.noteHeldSince(at, c)); err != nil {

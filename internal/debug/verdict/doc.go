@@ -3,16 +3,31 @@
 // Most splits heal: a later write erases the wrong value. "The hashes differ
 // here" is therefore not monotone, and no search can rule out an earlier split
 // without one look at every event. The sweeper takes that look as data lands
-// (sweep.go), and a query does the rest:
+// (sweep.go), and a query does the rest.
 //
-//  1. Work out the range on each lineage, and prove it whole or refuse (package scope, and extent.go).
-//  2. Resume the sweeper's pass from its last state inside the range, and end it
-//     there (examine.go, and packages pass and judge). With no sweeper that is
-//     the whole history: slower, and the same answer.
-//  3. Work out which splits have healed (findings.go), and pick the one that no
-//     other precedes (rank.go).
-//  4. Write it up (describe.go), check it against the logs with code that the judge
-//     doesn't share (prove.go), and try the reducer on the events before it (prove_reducer.go).
+// # Stages
+//
+// Their order stands in pipeline.go. Each stage's files begin with its name.
+//
+//	measure       Work out the range on each lineage, and prove it whole or refuse.
+//	examine       Resume the sweeper's pass from its last state inside the range, and end it there.
+//	              With no sweeper that is the whole history: slower, and the same answer.
+//	facts         Say what the records show of each lineage, whichever splits there are.
+//	late_parents  Find the events that seem skipped and only came late, and wait for those on their way.
+//	collect       Make one finding of each other split, however many pairs have seen it.
+//	blame         Find its side at fault.
+//	damage        Follow it into the lineages that seem to hold it.
+//	causes        Put a split that only echoes a drift down to that.
+//	rank          Part the range's splits from older ones, and pick one that no other precedes.
+//	gate          Doubt a split that rests on a guess.
+//	heal          Prove that it has healed, or that it lasts.
+//	describe      Write it up as a culprit.
+//	prove         Put that to the checker, package proof, and try the reducer on the events before it.
+//	decide        Name the culprit, or refuse. With no split, the files named agree say what that answer needs.
+//	annotate      Say who is behind, and how far the answer reaches.
+//	unheard       Refuse an answer that a run which no node knows would change.
+//
+// A refusal may then get a lead (lead.go). The sweeper's listing uses the stages from facts to prove.
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before

@@ -62,11 +62,11 @@ func (a *analysis) settled() (settled bool, _ error) {
 	blind := a.extent.startsBlind()
 	for _, found := range current {
 		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
-		if abandoned && a.damage.healed(found) && a.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
+		if abandoned && a.damage.seemsHealed(found) && a.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
 			return false, nil
-		} else if blind && a.damage.healed(found) { // the last hashes, which haste doesn't compare, may put that in doubt
+		} else if blind && a.damage.seemsHealed(found) { // the last hashes, which haste doesn't compare, may put that in doubt
 			return false, nil
-		} else if a.guessBehind(found) != nil { // any split may bear on who is named
+		} else if a.guessUnder(found) != nil { // any split may bear on who is named
 			return false, nil
 		} else if a.healer.healing(found) == HealingUnknown { // or show that it lasts
 			return false, nil
@@ -89,7 +89,7 @@ func (a *analysis) settled() (settled bool, _ error) {
 			return false, cmp.Or(err, failed)
 		}
 		if !settled {
-			settled = !a.damage.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
+			settled = !a.damage.seemsHealed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
 		}
 	}
 	return settled, nil

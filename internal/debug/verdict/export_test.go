@@ -9,7 +9,7 @@ import (
 // DecideWithNoFindings decides as if the judge had missed every split of a room.
 func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error {
 	in := newInquiry(ctx, src, q)
-	if err := in.run(); err != nil {
+	if err := in.judgeOnceFlushed(); err != nil {
 		return err
 	}
 	found, err := in.find()

@@ -52,7 +52,7 @@ type extent struct {
 	measured time.Time // all its records were saved by then
 	replicas []string
 	departed []string // as present gives them
-	logs     []*log
+	logs     []*comparedLog
 	// ends has the last state of each compared lineage.
 	ends []*end
 
@@ -69,8 +69,8 @@ type extent struct {
 	awaited bool             // all that is missing may come with their next flush
 }
 
-// log is one compared replica.
-type log struct {
+// comparedLog is one compared replica.
+type comparedLog struct {
 	*timeline.Log
 	part *scope.Part
 	stop history.Pos
@@ -113,7 +113,7 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	var together []*timeline.Log
 	for _, replica := range x.replicas {
 		if l, err := room.Log(replica); err == nil {
-			x.logs, together = append(x.logs, &log{Log: l, stop: l.End}), append(together, l)
+			x.logs, together = append(x.logs, &comparedLog{Log: l, stop: l.End}), append(together, l)
 		} else if slices.Contains(room.Members, replica) {
 			x.lack(replica, 1, 0, source.Gap)
 		} else {
@@ -163,7 +163,7 @@ func (in *inquiry) describeLogs() {
 }
 
 // countGaps matters since each gap begins a lineage, whose cut has a hole for each gap before it.
-func countGaps(logs []*log) (gaps int) {
+func countGaps(logs []*comparedLog) (gaps int) {
 	for _, l := range logs {
 		gaps += len(l.Missing)
 	}
@@ -242,7 +242,7 @@ func (x *extent) measure(q Query) (err error) {
 	}
 	for _, life := range x.Lives {
 		if life.Needed && life.Source == nil && err == nil {
-			err = x.checkRoot(life)
+			err = x.noteMissingUnder(life)
 		}
 	}
 	x.missing = scope.Sort(x.missing)
@@ -285,9 +285,9 @@ func (x *extent) silent() (replicas []string) {
 	return replicas
 }
 
-// checkEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
+// requireWholeEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
 // A log that is silent from that cut on gets only the note, since a bound answers for what a dead recorder had saved.
-func (in *inquiry) checkEdges() error {
+func (in *inquiry) requireWholeEdges() error {
 	for _, l := range in.extent.logs {
 		if l.part != nil && l.part.AtCut && l.Tail == source.Silent {
 			in.report.Notes = append(in.report.Notes, fmt.Sprintf(
@@ -312,7 +312,7 @@ func (x *extent) cutAt(replica string, pos history.Pos) (*history.Cut, error) {
 	return x.bounds.CutAt(replica, pos)
 }
 
-func (x *extent) measureLog(l *log) error {
+func (x *extent) measureLog(l *comparedLog) error {
 	part, err := x.bounds.On(l.Log)
 	if err == nil {
 		l.part, l.stop = part, part.Stop
@@ -321,7 +321,7 @@ func (x *extent) measureLog(l *log) error {
 }
 
 // stopIn returns where the range ends in a life of the log, and whether it has a part in it.
-func (l *log) stopIn(life *lineage.Life) (history.Pos, bool) {
+func (l *comparedLog) stopIn(life *lineage.Life) (history.Pos, bool) {
 	if life.Base <= l.stop {
 		return min(life.End, l.stop), true
 	}
@@ -333,7 +333,7 @@ func (l *log) stopIn(life *lineage.Life) (history.Pos, bool) {
 }
 
 // sealed reports whether the range reaches past the end of a log whose recorder was declared gone.
-func (l *log) sealed() bool { return l.part != nil && l.part.Open && l.Tail == source.Sealed }
+func (l *comparedLog) sealed() bool { return l.part != nil && l.part.Open && l.Tail == source.Sealed }
 
 // endAtStops compares each life of the compared logs that begins in the range.
 func (x *extent) endAtStops(until Bound) error {
@@ -395,7 +395,7 @@ func (x *extent) endAtStops(until Bound) error {
 }
 
 // awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.
-func (x *extent) awaitsMore(l *log) (bool, error) {
+func (x *extent) awaitsMore(l *comparedLog) (bool, error) {
 	lives := x.Of(l.Replica)
 	if open := l.part.Open || l.part.AtCut; open || len(lives) == 0 {
 		return open, nil
@@ -449,7 +449,7 @@ func (x *extent) endAtSource(life *lineage.Life, through history.Pos) error {
 
 // members returns a test of whether the other replicas' latest members lines list one, and of whether they say.
 // The latest are those of the logs that have gone furthest, since a replica that left long ago still lists its peers of then.
-func (x *extent) members() (func(*log) (listed, said bool), error) {
+func (x *extent) members() (func(*comparedLog) (listed, said bool), error) {
 	type line struct {
 		log   *timeline.Log
 		reach uint64
@@ -466,7 +466,7 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 		}
 	}
 	if !differ {
-		return func(l *log) (bool, bool) {
+		return func(l *comparedLog) (bool, bool) {
 			return true, slices.ContainsFunc(lasts, func(life *lineage.Life) bool { return life.Log != l.Log && len(life.Log.Members) > 0 })
 		}, nil
 	}
@@ -477,7 +477,7 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 		}
 	}
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(b.reach, a.reach) })
-	return func(l *log) (listed, said bool) {
+	return func(l *comparedLog) (listed, said bool) {
 		lives := x.Of(l.Replica)
 		if l.stop == l.End && isOutlived(lives[len(lives)-1], lasts) {
 			return false, true
@@ -557,8 +557,8 @@ func (x *extent) noState(at history.Place) error {
 	return &source.MissingError{Missing: lacking}
 }
 
-// checkRoot notes the missing records on which a needed lineage rests.
-func (x *extent) checkRoot(life *lineage.Life) error {
+// noteMissingUnder notes the missing records on which a needed lineage rests.
+func (x *extent) noteMissingUnder(life *lineage.Life) error {
 	at := life.From
 	if life.Start == timeline.AfterGap {
 		at = life.Begins
@@ -590,7 +590,7 @@ func (x *extent) checkRoot(life *lineage.Life) error {
 // replica stood, and not what it did on the way. It is zero on a log whose own part of the range has its gaps.
 func (x *extent) gapBeforeCheck(life *lineage.Life) (history.Pos, error) {
 	gaps := life.Log.Lacks(life.Log.Expired+1, life.Base)
-	if len(gaps) == 0 || life.Start != timeline.Restored || slices.ContainsFunc(x.logs, func(l *log) bool { return l.Log == life.Log && l.part != nil }) {
+	if len(gaps) == 0 || life.Start != timeline.Restored || slices.ContainsFunc(x.logs, func(l *comparedLog) bool { return l.Log == life.Log && l.part != nil }) {
 		return 0, nil
 	}
 	if start, err := life.Log.At(life.Base); err != nil || start.Kind != history.Check {

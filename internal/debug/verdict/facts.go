@@ -23,11 +23,11 @@ type facts struct {
 	read    map[*lineage.Life]scope.Reading // how far the pass has read each life
 
 	// These keep answers that are asked for again and again.
-	members  func() (func(*log) (listed, said bool), error) // of extent.members
-	below    map[*lineage.Life]owners                       // of ownersFrom, for a whole life
-	lasted   map[string]history.Pos                         // by replica, through where the sweeper saw holes last
-	mendings map[*lineage.Life]map[string]*mending          // of mend
-	vouched  wait.Memo[history.Place, bool]                 // of hashIsVouchedFor
+	members     func() (func(*comparedLog) (listed, said bool), error) // of extent.members
+	below       map[*lineage.Life]owners                               // of ownersFrom, for a whole life
+	lasted      map[string]history.Pos                                 // by replica, through where the sweeper saw holes last
+	mendings    map[*lineage.Life]map[string]*mending                  // of mend
+	soundHashes wait.Memo[history.Place, bool]                         // of runningHashIsSound
 }
 
 // establishFacts gives each compared lineage the events that it has applied, and those whose records it has lost.

@@ -92,8 +92,8 @@ func (f *facts) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 	return missing, err
 }
 
-// cutOff returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
-func (f *facts) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
+// pastExport returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
+func (f *facts) pastExport(e *end, l lack) (missing []source.Missing, _ error) {
 	w := f.extent.Room.Window
 	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
 		return nil, nil
@@ -134,7 +134,7 @@ func (f *facts) staysListed(l *timeline.Log) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	listed, said := current(&log{Log: l, stop: l.End})
+	listed, said := current(&comparedLog{Log: l, stop: l.End})
 	return listed && said && slices.Contains(f.extent.Room.Members, l.Replica), nil
 }
 

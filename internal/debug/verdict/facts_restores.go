@@ -24,8 +24,8 @@ func (f *facts) hasUnsourced() bool {
 	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || startsBlind(life) })
 }
 
-// guessBehind returns the life with a guessed source that begins between a drift's two records, or nil.
-func (f *facts) guessBehind(found *finding) *lineage.Life {
+// guessUnder returns the life with a guessed source that begins between a drift's two records, or nil.
+func (f *facts) guessUnder(found *finding) *lineage.Life {
 	if found.Kind != judge.Drift {
 		return nil
 	}

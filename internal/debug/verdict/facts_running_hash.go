@@ -16,18 +16,18 @@ func (f *facts) hashMayMissADrift(at history.Place) bool {
 		return false
 	}
 	beganEmpty := f.extent.Beginning(at).Complete
-	return !beganEmpty && !f.hashIsVouchedFor(at)
+	return !beganEmpty && !f.runningHashIsSound(at)
 }
 
-// hashIsVouchedFor reports whether the running hash at a place takes in every value that events have found.
+// runningHashIsSound reports whether the running hash at a place takes in every value that events have found.
 // A key's first record after a bare hash may find a drift, and only a later hash would tell.
-func (f *facts) hashIsVouchedFor(at history.Place) bool {
-	vouched, err := f.vouched.Get(at, func() (bool, error) { return f.vouchForHash(at) })
-	return vouched && err == nil // nothing unread is a witness
+func (f *facts) runningHashIsSound(at history.Place) bool {
+	sound, err := f.soundHashes.Get(at, func() (bool, error) { return f.followRunningHash(at) })
+	return sound && err == nil // nothing unread is a witness
 }
 
-func (f *facts) vouchForHash(at history.Place) (bool, error) {
-	state, vouched := f.extent.Beginning(at), true
+func (f *facts) followRunningHash(at history.Place) (bool, error) {
+	state, sound := f.extent.Beginning(at), true
 	var running history.StateHash
 	for r, err := range f.extent.Between(history.Place{}, at) {
 		if err != nil {
@@ -40,15 +40,15 @@ func (f *facts) vouchForHash(at history.Place) (bool, error) {
 			for _, c := range r.Changes {
 				left, given := state.Values[c.Key]
 				known := given || state.Complete
-				vouched = vouched && known && left == lineage.Hash(c.Key, c.Before)
+				sound = sound && known && left == lineage.Hash(c.Key, c.Before)
 				running = running.Sub(history.KeyHash(c.Key, c.Before)).Add(history.KeyHash(c.Key, c.After))
 			}
 		case r.Kind == history.Restore:
-			running, vouched = r.Extra.State, true
+			running, sound = r.Extra.State, true
 		default:
-			vouched = r.Extra.State == running
+			sound = r.Extra.State == running
 		}
 		state.Take(r, nil)
 	}
-	return vouched, nil
+	return sound, nil
 }

@@ -102,11 +102,11 @@ func (f *facts) inSight(incident *judge.Incident, side int) bool {
 
 // outOfSight reports whether a lineage runs into a gap, and nothing has told since where that replica stands.
 func (f *facts) outOfSight(at history.Place) bool {
-	return slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().FollowsGap() && e.life.Root().Begins.Replica == at.Replica }) && f.cutShort(at)
+	return slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().FollowsGap() && e.life.Root().Begins.Replica == at.Replica }) && f.runsIntoAGap(at)
 }
 
-// cutShort reports whether a log runs into a gap after some place, with no more than restarts on the way, and the range goes on past that.
-func (f *facts) cutShort(at history.Place) bool {
+// runsIntoAGap reports whether a log runs into a gap after some place, with no more than restarts on the way, and the range goes on past that.
+func (f *facts) runsIntoAGap(at history.Place) bool {
 	last := f.extent.At(at)
 	for last != nil && last.Heir() != nil {
 		last = last.Heir()

@@ -12,6 +12,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// This file is the last test of "agree", and of "all has healed": the replicas' own last records
+// must not differ. It replays nothing, and uses nothing of packages judge and pass. It is a net
+// under those, and can't see a difference that healed, or one on a key that has long been idle.
+
 // lastRecords is how far it reads a log, beyond the spacing of the checkpoints.
 const lastRecords = 8 * history.DefaultInterval
 
@@ -30,11 +34,11 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		common = common.Intersect(f.extent.until)
 	}
 	for _, e := range []*end{x, y} {
-		arrived, err := f.lateness.arrivedFor(e)
+		arrived, err := f.lateParents.arrivedFor(e)
 		if err != nil {
 			return "", err
 		}
-		if len(f.lateness.sealedHoles) > 0 {
+		if len(f.lateParents.sealedHoles) > 0 {
 			if sealed, err := f.goesOnIn(e, source.Sealed); err != nil {
 				return "", err
 			} else if len(sealed) > 0 {

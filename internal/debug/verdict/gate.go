@@ -80,8 +80,8 @@ var premises = []premise{
 
 // doubt returns the refusal for a split that rests on a guess, or nil.
 func (g *gate) doubt(found *finding) (*refusal, error) {
-	for _, check := range premises {
-		if r, err := check(g, cmp.Or(found.cause, found)); r != nil || err != nil {
+	for _, premise := range premises {
+		if r, err := premise(g, cmp.Or(found.cause, found)); r != nil || err != nil {
 			return r, err
 		}
 	}

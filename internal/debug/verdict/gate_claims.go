@@ -68,7 +68,7 @@ func (g *gate) noClaimHidItsArrival(found *finding) (*refusal, error) {
 
 // equalByCuts returns a drift's two states if only their cuts say that they should be equal, or else none.
 func (g *gate) equalByCuts(found *finding) []history.Place {
-	if guessed := g.guessBehind(found); guessed != nil {
+	if guessed := g.guessUnder(found); guessed != nil {
 		return []history.Place{guessed.Begins, guessed.From}
 	} else if found.Kind == judge.UnequalStart {
 		return found.At[:]

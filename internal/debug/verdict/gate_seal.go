@@ -15,7 +15,7 @@ func (g *gate) outlastedTheSeal(found *finding) (*refusal, error) {
 	if len(g.States) > 0 { // later records can't refuse a page
 		return nil, nil
 	}
-	if !slices.ContainsFunc(g.extent.logs, func(l *log) bool { return len(l.Seals) > 0 }) {
+	if !slices.ContainsFunc(g.extent.logs, func(l *comparedLog) bool { return len(l.Seals) > 0 }) {
 		return nil, nil
 	}
 	return g.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {
@@ -36,10 +36,10 @@ func (g *gate) sealedYoung(life *lineage.Life, l lack) (bool, error) {
 		return false, nil
 	}
 	// A later hole that has lasted speaks for this one, unless it lies past the seal.
-	vouches := func(h hole) bool {
+	speaksForIt := func(h hole) bool {
 		return h.Lasted && h.At.Replica == l.shown.Replica && h.At.Pos >= l.shown.Pos && life.Through(life.End, h.At)
 	}
-	if slices.ContainsFunc(readListed(g.book.Listing).Holes, vouches) {
+	if slices.ContainsFunc(readListed(g.book.Listing).Holes, speaksForIt) {
 		return false, nil
 	}
 	shown, err := g.retained(l.shown)
@@ -64,7 +64,7 @@ func (x *extent) sealedBetween(at history.Place, later history.Pos) bool {
 // keptPastTheSeal reports whether a skip lasts, and the snapshot after the seal has one of its keys just as the sealed life left it.
 func (g *gate) keptPastTheSeal(sealed *lineage.Life, skip *finding) (bool, error) {
 	next := sealed.Next()
-	if next == nil || g.damage.healed(skip) {
+	if next == nil || g.damage.seemsHealed(skip) {
 		return false, nil
 	}
 	uses, err := g.firstUses(next, skip.Keys)

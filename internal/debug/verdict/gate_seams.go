@@ -22,8 +22,8 @@ func (g *gate) refuseAcrossSeam(found *finding) error {
 		return err
 	}
 	return &refusal{
-		unproved: len(g.extent.At(at).Log.Unproved) > 0,
-		reason:   source.Gap, missing: []source.Missing{{Range: source.Range{Replica: at.Replica, From: at.Pos}, Reason: source.Gap}},
+		atUnprovedSeam: len(g.extent.At(at).Log.Unproved) > 0,
+		reason:         source.Gap, missing: []source.Missing{{Range: source.Range{Replica: at.Replica, From: at.Pos}, Reason: source.Gap}},
 		detail: fmt.Sprintf("replica %q was opened again at position %d, and nothing shows that no record is missing there. If none is, this is a split of the kind %q on keys %q",
 			at.Replica, at.Pos, kinds[found.Kind], found.Keys[:min(len(found.Keys), 3)]),
 	}

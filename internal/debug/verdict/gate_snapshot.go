@@ -15,7 +15,7 @@ import (
 // sameSnapshot is the premise of a drift between two logs that both open in a running room, at different cuts.
 // Each may have come there by its own uncaptured events, and any fault among those leaves the same records.
 func (g *gate) sameSnapshot(found *finding) (*refusal, error) {
-	guessed := g.guessBehind(found)
+	guessed := g.guessUnder(found)
 	if guessed == nil || !g.mayPrecedeCapture(guessed) {
 		return nil, nil
 	}
@@ -149,7 +149,7 @@ func (g *gate) hadItBefore(found *finding) (*refusal, error) {
 	if err != nil {
 		return nil, err
 	}
-	at, healed := found.Shown(), g.damage.healed(found) // a late parent that commutes leaves no difference
+	at, healed := found.Shown(), g.damage.seemsHealed(found) // a late parent that commutes leaves no difference
 	if original.Replica == "" {
 		r := earlier("only a cut says that replica %q had event %s before position %d, so it may be a parent that came late: the record of its first application would settle it", at.Replica, found.ID, at.Pos)
 		_ = g.blameRetention(r) // it returns r
@@ -182,7 +182,7 @@ func (g *gate) mayHaveLacked(life *lineage.Life, dot history.Dot, harmless bool)
 // repeatedAlone is the premise of a duplicate that has healed: the other side didn't repeat the event too, and so was wrong alike.
 // The judge can't tell that if only the other's opening cut has the event.
 func (g *gate) repeatedAlone(found *finding) (*refusal, error) {
-	if found.Kind != judge.Duplicate || !g.damage.healed(found) {
+	if found.Kind != judge.Duplicate || !g.damage.seemsHealed(found) {
 		return nil, nil
 	}
 	var other history.Place
@@ -209,7 +209,7 @@ func (g *gate) copiedTheHole(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip {
 		return nil, nil
 	}
-	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed }) && !g.damage.healed(found) {
+	if slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.Witnessed }) && !g.damage.seemsHealed(found) {
 		return nil, nil
 	}
 	return g.doubtEachHolder(found, func(e *end, l lack) (*refusal, error) {

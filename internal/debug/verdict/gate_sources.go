@@ -37,7 +37,7 @@ func (g *gate) onlyOwnHashesDiffer(found *finding) (*refusal, error) {
 // noLoadPartedOwnHashes is the premise of a lasting drift in unrecorded state: neither side has changed a snapshot since the
 // own hashes were equal. They may show only that, and the other side may have made the same change since it last gave one.
 func (g *gate) noLoadPartedOwnHashes(found *finding) (*refusal, error) {
-	if found.Kind != judge.OwnDrift || g.damage.healed(found) {
+	if found.Kind != judge.OwnDrift || g.damage.seemsHealed(found) {
 		return nil, nil
 	}
 	for side, at := range found.At {

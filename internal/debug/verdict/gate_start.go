@@ -175,7 +175,7 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 	if follows, err := s.descends(e); follows || err != nil {
 		return false, err
 	}
-	marked, err := s.findsItsOwnMark(e)
+	marked, err := s.findsItsOwnEffect(e)
 	if err != nil {
 		return false, err
 	}
@@ -184,14 +184,14 @@ func (s *startSearch) mayBeRedelivery(e *timeline.Entry, found *finding, other h
 			return false, err
 		}
 	}
-	if marked || s.damage.healed(found) && !e.Whole() {
+	if marked || s.damage.seemsHealed(found) && !e.Whole() {
 		other = history.Place{}
 	}
 	return s.beganWith(found.Keys, other)
 }
 
-// findsItsOwnMark reports whether a record finds in some key just what its event leaves in the empty state.
-func (s *startSearch) findsItsOwnMark(e *timeline.Entry) (bool, error) {
+// findsItsOwnEffect reports whether a record finds in some key just what its event leaves in the empty state.
+func (s *startSearch) findsItsOwnEffect(e *timeline.Entry) (bool, error) {
 	for _, c := range e.Changes {
 		if e.Whole() || len(c.Before) == 0 {
 			continue
@@ -207,7 +207,7 @@ func (s *startSearch) findsItsOwnMark(e *timeline.Entry) (bool, error) {
 // matchedInTruth is the premise of an order split that has healed, in a log that began late. That may have had an
 // event which the other side applies only afterwards, and then the two never differed with the same events.
 func (g *gate) matchedInTruth(found *finding) (*refusal, error) {
-	if found.Kind != judge.Order || !g.damage.healed(found) {
+	if found.Kind != judge.Order || !g.damage.seemsHealed(found) {
 		return nil, nil
 	}
 	for side, at := range found.At {

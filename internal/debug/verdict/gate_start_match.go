@@ -92,7 +92,7 @@ func (s *startSearch) equalBeforeIt(skip *finding) (bool, error) {
 
 // noteSpans has a refusal name the spans' limit, if they prove nothing and longer ones might.
 func (s *startSearch) noteSpans(own, theirs *span) {
-	if own.cutShort || theirs.cutShort {
+	if own.partial || theirs.partial {
 		s.limit = fmt.Sprintf(", as far as the %d records on each side of the skip show", spanRecords)
 	}
 }
@@ -152,7 +152,7 @@ type span struct {
 	life         *lineage.Life
 	records      []*timeline.Entry
 	cut, applied *history.Cut // the second is the life's last
-	cutShort     bool         // the life has other records
+	partial      bool         // the life has other records
 }
 
 func (g *gate) spanAround(at history.Place, cut *history.Cut) (*span, error) {
@@ -166,7 +166,7 @@ func (g *gate) spanAround(at history.Place, cut *history.Cut) (*span, error) {
 		return nil, err
 	}
 	s, through := &span{life: life, cut: cut, applied: last.Cut}, min(life.End, at.Pos+spanRecords)
-	s.cutShort = start.Pos > life.Base || through < life.End
+	s.partial = start.Pos > life.Base || through < life.End
 	if start.Pos == through {
 		return s, nil
 	}

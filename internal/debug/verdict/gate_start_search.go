@@ -219,7 +219,7 @@ func surelyFromRoot(life *lineage.Life) (bool, error) {
 
 // mayBeErased reports whether a skip that has healed may have been no more than a key's absence: an event that the lineage lacks removes the key.
 func (s *startSearch) mayBeErased(skip *finding, key string) (bool, error) {
-	if !s.damage.healed(skip) {
+	if !s.damage.seemsHealed(skip) {
 		return false, nil
 	}
 	for _, other := range s.all {

@@ -46,7 +46,7 @@ func (g *gate) assumedEmpty(found *finding) ([]*startSearch, error) {
 // guessedSourceHadNoStoredState is the premise of a drift between a log's opening snapshot and a guess at its source.
 // The link takes that to have begun empty, so its own first hash must not say otherwise.
 func (g *gate) guessedSourceHadNoStoredState(found *finding) (*refusal, error) {
-	guessed := g.guessBehind(found)
+	guessed := g.guessUnder(found)
 	if guessed == nil || guessed.Base > 1 {
 		return nil, nil
 	}

@@ -44,7 +44,7 @@ func (g *gate) openLogBehind(life *lineage.Life) (string, error) {
 // namedSourceHasCome is the premise of a drift from a guessed source: the restore names no other, whose records can't be read.
 // Those may show that it never had some event which its cut claims, or how it came to differ.
 func (g *gate) namedSourceHasCome(found *finding) (*refusal, error) {
-	if guessed := g.guessBehind(found); awaitsSource(guessed) {
+	if guessed := g.guessUnder(found); awaitsSource(guessed) {
 		return awaitSource(guessed), nil
 	}
 	return nil, nil

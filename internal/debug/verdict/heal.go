@@ -57,7 +57,7 @@ func (h *healer) healing(found *finding) Healing {
 	switch {
 	case found.onHeirs != nil && *found.onHeirs != Healed:
 		return *found.onHeirs
-	case h.damage.healed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
+	case h.damage.seemsHealed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
 		return Healed
 	case h.seenToLast(found):
 		return Unhealed
@@ -187,14 +187,14 @@ func (h *healer) awaitsAReplica(found *finding) bool {
 	if len(h.States) > 0 || !slices.ContainsFunc(found.sightings, damageInUse) {
 		return false
 	}
-	return slices.ContainsFunc(h.extent.logs, func(l *log) bool {
+	return slices.ContainsFunc(h.extent.logs, func(l *comparedLog) bool {
 		open := l.Running || l.Tail == source.Silent && h.extent.listerOf(l.Replica) != nil
 		return open && !h.hasComeAsFar(l, found.Shown())
 	})
 }
 
 // hasComeAsFar reports whether a log's part of the range has all the events that another had at some place.
-func (h *healer) hasComeAsFar(l *log, at history.Place) bool {
+func (h *healer) hasComeAsFar(l *comparedLog, at history.Place) bool {
 	theirs, failed := h.extent.cutAt(at.Replica, at.Pos)
 	ours, err := h.extent.cutAt(l.Replica, l.stop)
 	return cmp.Or(failed, err) == nil && ours.Contains(theirs) // nothing unread heals

@@ -106,7 +106,7 @@ func (h *healer) badlyReplaced(life *lineage.Life, incident *judge.Incident) boo
 		})
 		if i < 0 {
 			return false
-		} else if !h.damage.healed(h.all[i]) || h.all[i].upheld() { // what is left of that one was put down to an odd loader
+		} else if !h.damage.seemsHealed(h.all[i]) || h.all[i].upheld() { // what is left of that one was put down to an odd loader
 			return true
 		}
 	}
@@ -136,7 +136,7 @@ func (h *healer) mayHaveCopiedUnseen(e *end, s sighting) bool {
 	}
 	for life := e.life; life.Source != nil; life = life.Source {
 		if h.leadsTo(life.From, s.Shown()) {
-			inherited := func(check *finding) bool { return e.life.Through(e.pos, check.Shown()) }
+			inherited := func(keyless *finding) bool { return e.life.Through(e.pos, keyless.Shown()) }
 			return !h.leadsTo(life.From, s.Left) && slices.ContainsFunc(h.hidden, inherited)
 		}
 	}

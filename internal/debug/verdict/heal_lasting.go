@@ -66,8 +66,8 @@ func (h *healer) masked(found *finding, s sighting) bool {
 // That replica may have come to the same state by itself, once the damage was overwritten.
 func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 	linked := func(side int) bool {
-		origin := h.extent.At(s.At[side])
-		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != origin; life = life.Source {
+		shownIn := h.extent.At(s.At[side])
+		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != shownIn; life = life.Source {
 			if life.Inferred && life.Source != nil && !life.Restarts() {
 				return true
 			}
@@ -132,13 +132,13 @@ func (h *healer) hashesEndApart(incident *judge.Incident) bool {
 	if err != nil || !p.sure() || p.equal() {
 		return false
 	}
-	return h.hashIsVouchedFor(x.place()) && h.hashIsVouchedFor(y.place())
+	return h.runningHashIsSound(x.place()) && h.runningHashIsSound(y.place())
 }
 
 // sourceMayShare reports whether a snapshot drifts only from a guessed source, which may have had that change too with no record to show it yet.
 // One that opens a log is taken at its word, unless a drift outside any restore shows that the room's states change unseen.
 func (h *healer) sourceMayShare(found *finding) bool {
-	guessed := h.guessBehind(found)
+	guessed := h.guessUnder(found)
 	if guessed == nil {
 		return false
 	}

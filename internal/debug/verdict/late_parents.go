@@ -12,8 +12,8 @@ import (
 // The pass takes each hole at the end of a lineage for a skip. It is none if the replica goes on
 // to apply the event: past the range, after a rollback, under another name, or in a moment.
 
-// lateness finds the splits that rest on an event which only came late.
-type lateness struct {
+// lateParents finds the splits that rest on an event which only came late.
+type lateParents struct {
 	*facts
 	graceEnds func(shown history.Place, left time.Duration) time.Time // when a hole will have lasted
 
@@ -33,8 +33,8 @@ type holding struct {
 }
 
 // awaitLateParents notes the events that the incidents' sides lack, and waits for those that may be on their way.
-func awaitLateParents(f *facts, graceEnds func(history.Place, time.Duration) time.Time) (*lateness, error) {
-	x := &lateness{
+func awaitLateParents(f *facts, graceEnds func(history.Place, time.Duration) time.Time) (*lateParents, error) {
+	x := &lateParents{
 		facts: f, graceEnds: graceEnds,
 		lacked: map[history.Place]*history.Cut{}, late: map[[2]history.Place]*history.Cut{}, held: map[holding][]*end{},
 	}
@@ -57,7 +57,7 @@ func awaitLateParents(f *facts, graceEnds func(history.Place, time.Duration) tim
 }
 
 // excuses reports whether a split rests on an event that each replica on its side went on to apply, or may have past a seal.
-func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, error) {
+func (x *lateParents) excuses(split *judge.Split, incident *judge.Incident) (bool, error) {
 	for side := 0; side < 2 && split.Kind == judge.Earlier && split.Side == judge.Neither; side++ {
 		unmatched := x.movedUnmatched
 		if incident.Healed() {
@@ -77,7 +77,7 @@ func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, 
 	return false, err
 }
 
-func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
+func (x *lateParents) came(l lack, incident *judge.Incident) (bool, error) {
 	holders := x.holders(incident, l.side)
 	if len(holders) == 0 || x.extent.At(incident.Sides[l.side]) == nil {
 		return false, nil
@@ -105,7 +105,7 @@ func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
 
 // movedUnmatched reports whether one side moved while a parent was late. That end is no match, so what it seems to
 // show of a blind start is left to its heir, which is compared in its place.
-func (x *lateness) movedUnmatched(incident *judge.Incident, side int) (bool, error) {
+func (x *lateParents) movedUnmatched(incident *judge.Incident, side int) (bool, error) {
 	holders := x.holders(incident, side)
 	for _, e := range holders {
 		cut, err := x.cutOf(e)
@@ -121,7 +121,7 @@ func (x *lateness) movedUnmatched(incident *judge.Incident, side int) (bool, err
 
 // healedUnmatched reports whether a difference from before a blind start was last seen while one side had yet to get
 // a late parent that the other has lost. That event alone may have been the difference.
-func (x *lateness) healedUnmatched(incident *judge.Incident, side int) (bool, error) {
+func (x *lateParents) healedUnmatched(incident *judge.Incident, side int) (bool, error) {
 	at, others := incident.Apart[side], x.holders(incident, 1-side)
 	life := x.extent.At(at)
 	if life == nil || len(others) == 0 || others[0].lost == nil {
@@ -132,7 +132,7 @@ func (x *lateness) healedUnmatched(incident *judge.Incident, side int) (bool, er
 }
 
 // got reports whether one lineage's replica has a record of an event that its side lacked.
-func (x *lateness) got(e *end, l lack, incident *judge.Incident) (bool, error) {
+func (x *lateParents) got(e *end, l lack, incident *judge.Incident) (bool, error) {
 	if cut, err := x.cutOf(e); err != nil || cut.Has(l.dot) {
 		return err == nil, err
 	} else if arrived, err := x.arrivedFor(e); err != nil || arrived.Has(l.dot) {
@@ -144,7 +144,7 @@ func (x *lateness) got(e *end, l lack, incident *judge.Incident) (bool, error) {
 }
 
 // holders returns the lineages on one side of an incident.
-func (x *lateness) holders(incident *judge.Incident, side int) []*end {
+func (x *lateParents) holders(incident *judge.Incident, side int) []*end {
 	key := holding{incident.Sides[side], incident.Ended[side], incident.Forked}
 	if _, known := x.held[key]; !known {
 		x.held[key] = slices.DeleteFunc(slices.Clone(x.extent.ends), func(e *end) bool { return !x.holds(e, incident, side) })
@@ -153,7 +153,7 @@ func (x *lateness) holders(incident *judge.Incident, side int) []*end {
 }
 
 // comes reports whether a lineage's replica goes on to apply one of the events that a side lacked.
-func (x *lateness) comes(e *end, side history.Place, dot history.Dot) (bool, error) {
+func (x *lateParents) comes(e *end, side history.Place, dot history.Dot) (bool, error) {
 	key := [2]history.Place{e.place(), side}
 	if x.late[key] == nil {
 		late, err := x.sequel().Applies(e.life, x.lacked[side].Without(e.cut))

@@ -18,7 +18,7 @@ import (
 var errNoTimeForALead = errors.New("a hole's grace would outlast the question's wait")
 
 // leftBeforeRange reports whether a lineage is out of use, and has no event in the range.
-func (x *lateness) leftBeforeRange(e *end) (bool, error) {
+func (x *lateParents) leftBeforeRange(e *end) (bool, error) {
 	if e.inUse || x.extent.since == nil {
 		return false, nil
 	}
@@ -27,7 +27,7 @@ func (x *lateness) leftBeforeRange(e *end) (bool, error) {
 }
 
 // arrivedFor returns the events that a lineage's replica applied while the query waited.
-func (x *lateness) arrivedFor(e *end) (*history.Cut, error) {
+func (x *lateParents) arrivedFor(e *end) (*history.Cut, error) {
 	arrived := history.NewCut(x.origins)
 	if len(x.arrived) == 0 {
 		return arrived, nil
@@ -42,7 +42,7 @@ func (x *lateness) arrivedFor(e *end) (*history.Cut, error) {
 }
 
 // awaitParents gives the young holes of live logs the rest of their grace. The range stays as it is, since a busy room always has a new one.
-func (x *lateness) awaitParents(incidents []*judge.Incident) error {
+func (x *lateParents) awaitParents(incidents []*judge.Incident) error {
 	logs := x.extent.Room.Logs
 	if x.sweeps || !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Tail == source.Live }) {
 		return nil
@@ -121,7 +121,7 @@ func (in *inquiry) graceEnds(shown history.Place, left time.Duration) time.Time 
 }
 
 // lacking returns the live logs in which an event may yet come for one side of an incident.
-func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.Log, _ error) {
+func (x *lateParents) lacking(l lack, incident *judge.Incident) (logs []*timeline.Log, _ error) {
 	if came, err := x.came(l, incident); came || err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.L
 }
 
 // await reads on in some live logs until each has applied some events, or capture has passed a deadline.
-func (x *lateness) await(awaited map[*timeline.Log]*history.Cut, deadline time.Time) error {
+func (x *lateParents) await(awaited map[*timeline.Log]*history.Cut, deadline time.Time) error {
 	read := map[*timeline.Log]history.Pos{}
 	x.arrived = map[string]*history.Cut{}
 	for log := range awaited {

@@ -82,7 +82,7 @@ func (x *extent) keepLeavers() error {
 
 // goesOnPastRange reports whether any of the room's logs does, be it named or not.
 func (x *extent) goesOnPastRange() (bool, error) {
-	if slices.ContainsFunc(x.logs, func(l *log) bool { return l.stop < l.End }) {
+	if slices.ContainsFunc(x.logs, func(l *comparedLog) bool { return l.stop < l.End }) {
 		return true, nil
 	}
 	for _, l := range x.Room.Logs {
@@ -110,7 +110,7 @@ func (x *extent) replaced(old *timeline.Log) (bool, error) {
 		if l == old || len(lives) == 0 || !strangers {
 			continue
 		}
-		if listed, said := current(&log{Log: l, stop: l.End}); !listed || !said {
+		if listed, said := current(&comparedLog{Log: l, stop: l.End}); !listed || !said {
 			continue
 		}
 		if pos, inside, err := x.bounds.StopIn(lives[0], lives[0].End); inside && pos > 0 || err != nil {

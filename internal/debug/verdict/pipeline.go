@@ -76,11 +76,11 @@ func (in *inquiry) judgeFully() error {
 	if err := d.decideAcrossSince(); err != nil { // rank, describe, prove and gate
 		return d.leadWithIncident(err)
 	}
-	if err := in.checkEdges(); err != nil {
+	if err := in.requireWholeEdges(); err != nil {
 		return err
 	}
 	if in.report.Outcome == Agree {
-		if err := cmp.Or(d.checkNamed(), in.confirmAgreement(a.findings), d.checkStarts()); err != nil {
+		if err := cmp.Or(d.requireNamedMatched(), in.confirmAgreement(a.findings), d.requireKnownStarts()); err != nil {
 			return err
 		}
 	}

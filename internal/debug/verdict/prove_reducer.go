@@ -70,11 +70,11 @@ func (in *input) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed b
 	var failed []history.ID
 	reproduced := 0
 	for _, e := range twins {
-		if verdict, _, err := in.replayer.Check(e); err != nil {
+		if replayed, _, err := in.replayer.Check(e); err != nil {
 			return 0, err
-		} else if verdict == replay.Wrong {
+		} else if replayed == replay.Wrong {
 			failed = append(failed, e.ID)
-		} else if verdict == replay.Right {
+		} else if replayed == replay.Right {
 			reproduced++
 		}
 	}
@@ -172,9 +172,9 @@ func (in *input) tryOnAny(records []*timeline.Entry) error {
 		if e.Kind != history.Event || !e.Changed() {
 			continue
 		}
-		if verdict, err := in.replayer.Verify(e); err != nil || verdict == replay.Right {
+		if replayed, err := in.replayer.Verify(e); err != nil || replayed == replay.Right {
 			return err
-		} else if verdict == replay.Wrong {
+		} else if replayed == replay.Wrong {
 			failed = e
 		}
 	}
@@ -200,7 +200,7 @@ func (in *input) tryOnWholeState(room *timeline.Room, at [2]history.Place, near 
 	if err != nil || !other.Whole() {
 		return err
 	}
-	if verdict, err := in.replayer.Verify(other); err != nil || verdict != replay.Unknown {
+	if replayed, err := in.replayer.Verify(other); err != nil || replayed != replay.Unknown {
 		return err
 	}
 	lost, err := in.stateLostAt(other)
@@ -227,11 +227,11 @@ func (in *input) tryOnWholeState(room *timeline.Room, at [2]history.Place, near 
 	}
 	for _, e := range near {
 		if e.Kind == history.Event && e.Changed() {
-			verdict, err := in.replayer.Verify(e)
-			if err != nil || verdict == replay.Right {
+			replayed, err := in.replayer.Verify(e)
+			if err != nil || replayed == replay.Right {
 				return err
 			}
-			trusted = trusted && verdict == replay.Unknown
+			trusted = trusted && replayed == replay.Unknown
 		}
 	}
 	if trusted && lost != nil { // each side went wrong before it had the other's event, unless a snapshot is at fault
@@ -272,7 +272,7 @@ func (in *input) stateLostAt(e *timeline.Entry) (*timeline.Entry, error) {
 			} else if e.Kind != history.Event || !e.Changed() {
 				continue
 			}
-			if verdict, err := in.replayer.Verify(e); err != nil || verdict == replay.Wrong {
+			if replayed, err := in.replayer.Verify(e); err != nil || replayed == replay.Wrong {
 				return e, err
 			}
 		}

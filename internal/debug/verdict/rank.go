@@ -24,7 +24,7 @@ type ranking struct {
 func (r *ranking) sortOut() (current, older []*finding, err error) {
 	var hidden []*finding // the older drifts that only a hash showed
 	for _, found := range r.hidden {
-		if !r.blind(found) {
+		if !r.causeIsUnrecorded(found) {
 			if past, err := r.precedes(found); err != nil {
 				return nil, nil, err
 			} else if past {
@@ -33,7 +33,7 @@ func (r *ranking) sortOut() (current, older []*finding, err error) {
 		}
 	}
 	for _, found := range r.all {
-		past := r.blind(found) || slices.ContainsFunc(hidden, func(check *finding) bool { return r.mayBePart(found, check) })
+		past := r.causeIsUnrecorded(found) || slices.ContainsFunc(hidden, func(keyless *finding) bool { return r.mayBePart(found, keyless) })
 		if !past {
 			if past, err = r.precedes(found); err != nil {
 				return nil, nil, err
@@ -48,12 +48,12 @@ func (r *ranking) sortOut() (current, older []*finding, err error) {
 	return current, older, nil
 }
 
-// blind reports whether the records that would show a split's cause are gone, or never were.
-func (r *ranking) blind(found *finding) bool {
+// causeIsUnrecorded reports whether the records that would show a split's cause are gone, or never were.
+func (r *ranking) causeIsUnrecorded(found *finding) bool {
 	life := r.extent.At(found.Shown())
 	atARoot := life != nil && life.Begins == found.Shown() && life.Source == nil
 	inherited := found.Kind == judge.Skip && atARoot && !r.extent.Intact()
-	return found.Kind == judge.Earlier || inherited || r.expired(found) || r.showsOlder(found)
+	return found.Kind == judge.Earlier || inherited || r.restsOnExpired(found) || r.showsOlder(found)
 }
 
 // earliest picks a split that has no other's culprit among its causal ancestors.
@@ -98,8 +98,8 @@ func (found *finding) pivot() history.ID {
 
 func (r *ranking) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
 	for i := 0; i < len(r.hidden) && found.Kind == judge.Drift; i++ { // a check may have been the first to show it
-		if check := r.hidden[i]; check != chosen && r.mayBePart(found, check) {
-			if precedes, err := r.ranksBefore(check, chosen, before); !precedes {
+		if keyless := r.hidden[i]; keyless != chosen && r.mayBePart(found, keyless) {
+			if precedes, err := r.ranksBefore(keyless, chosen, before); !precedes {
 				return false, err
 			}
 		}
@@ -180,7 +180,7 @@ func (r *ranking) earliestSure(candidates []*finding) (*finding, error) {
 		return first, nil
 	}
 	alone := *own
-	alone.cause, alone.lasts = nil, own.lasts || !r.damage.healed(own)
+	alone.cause, alone.lasts = nil, own.lasts || !r.damage.seemsHealed(own)
 	return &alone, nil
 }
 

@@ -12,7 +12,7 @@ import (
 func (r *ranking) hasRetained() bool { return slices.ContainsFunc(r.all, r.isRetained) }
 
 func (r *ranking) isRetained(found *finding) bool {
-	return !r.blind(found) && !r.extent.expired(found.Shown())
+	return !r.causeIsUnrecorded(found) && !r.extent.expired(found.Shown())
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
@@ -87,7 +87,7 @@ func (r *ranking) hadBefore(at history.Place, id history.ID) (bool, error) {
 
 // differedAtStart reports whether an older split still had two replicas apart where the range begins.
 func (r *ranking) differedAtStart(found *finding) (bool, error) {
-	if !r.damage.healed(found) {
+	if !r.damage.seemsHealed(found) {
 		return true, nil
 	}
 	for _, s := range found.sightings {

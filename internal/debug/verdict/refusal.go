@@ -14,12 +14,12 @@ import (
 
 // refusal is an error that ends in a report.
 type refusal struct {
-	reason   source.Reason
-	detail   string
-	missing  []source.Missing
-	lead     *Culprit
-	suspect  *Culprit
-	unproved bool // it is for a seam of a log that has Unproved positions
+	reason         source.Reason
+	detail         string
+	missing        []source.Missing
+	lead           *Culprit
+	suspect        *Culprit
+	atUnprovedSeam bool // it is for a seam of a log that has Unproved positions
 
 	silence source.Silence // what its roll call found
 	opening history.Place  // a restore whose suspected drift may be a difference from before capture

@@ -55,17 +55,17 @@ type listed struct {
 	// Gauges counts the first checks of logs that began late. Only a listing compares their hashes, so a new one is news.
 	Gauges int `json:",omitempty"`
 
-	at, visited  time.Time
-	took, waited time.Duration // the second for a roll call, which is no work
-	tookBefore   time.Duration
-	oldest       []history.Place // the steps that had waited longest at the last visit
-	lanes        []history.Place // where the pass stood then
-	owed         bool
-	suspected    bool      // the reducer had failed on most records, so it was tried
-	holeDue      time.Time // as Swept.Due
-	savedPending int
-	named        map[identity]*Culprit
-	called       map[identity]bool // the findings for which the roll has been called
+	at, visited    time.Time
+	took, waited   time.Duration // the second for a roll call, which is no work
+	tookBefore     time.Duration
+	oldest         []history.Place // the steps that had waited longest at the last visit
+	lanes          []history.Place // where the pass stood then
+	owed           bool
+	reducerDoubted bool      // the reducer had failed on most records, so it was tried
+	holeDue        time.Time // as Swept.Due
+	savedPending   int
+	named          map[identity]*Culprit
+	called         map[identity]bool // the findings for which the roll has been called
 }
 
 func readListed(stored []byte) (l listed) {
@@ -84,10 +84,10 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	}
 	oldest := r.Oldest()
 	stuck := !grew || r.AwaitsParents() || slices.ContainsFunc(oldest, func(at history.Place) bool { return slices.Contains(l.oldest, at) })
-	suspected := r.Failed >= trialFailures && 2*r.Failed > r.Tried
+	reducerDoubted := r.Failed >= trialFailures && 2*r.Failed > r.Tried
 	defer func() { l.lanes, l.visited = r.Lanes(), time.Now() }()
 	// More than records decides a listing: a close, a list of members, expiry and the reducer do too. So only a room with nothing to show is spared.
-	newlySuspected := suspected && !l.WrongReducer && !l.suspected
+	newlySuspected := reducerDoubted && !l.WrongReducer && !l.reducerDoubted
 	news := stir != l.Stir || len(r.Gauges) != l.Gauges || newlySuspected
 	showsSomething := stir != 0 || !l.empty() || len(l.Holes) > 0
 	onlyAnEndWouldTell := suspense && stuck
@@ -105,14 +105,14 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	}
 	began, before := time.Now(), r.book.Listing
 	l.waited = 0
-	if err := r.listAgain(suspected, behind); errors.Is(err, pass.ErrWrongGuess) {
+	if err := r.listAgain(reducerDoubted, behind); errors.Is(err, pass.ErrWrongGuess) {
 		r.logs, r.dirty, r.misguessed, l.owed = nil, true, true, true
 		return false, nil // the next visit's pass goes back, with the hint
 	} else if err != nil {
 		return false, err
 	}
 	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
-	l.owed, l.suspected = !l.holeDue.IsZero(), suspected
+	l.owed, l.reducerDoubted = !l.holeDue.IsZero(), reducerDoubted
 	if behind {
 		l.Stir++ // so that it is listed again
 	} else {
@@ -148,7 +148,7 @@ func (r *sweptRoom) copyOfPass() *pass.Pass {
 	return pass.New(r.Clone(), r.passOptions(r.Hints(), r.forest))
 }
 
-func (r *sweptRoom) listAgain(suspected, behind bool) error {
+func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 	if _, err := r.forest(); err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (r *sweptRoom) listAgain(suspected, behind bool) error {
 	}
 	current, unheard, err := r.sortOutHoles(f, current)
 	stranger := false
-	if err == nil && suspected {
+	if err == nil && reducerDoubted {
 		stranger, err = f.reducerIsAtFault()
 	}
 	if err == nil {
@@ -313,7 +313,7 @@ func (a *analysis) thin(byAge []*finding, most int) []*finding {
 		return byAge
 	}
 	older := slices.DeleteFunc(slices.Clone(byAge[:len(byAge)-most/2]), func(found *finding) bool {
-		goes := excess > 0 && a.damage.healed(found)
+		goes := excess > 0 && a.damage.seemsHealed(found)
 		if goes {
 			excess--
 		}

@@ -64,7 +64,7 @@ func (g listingGate) outlastsAllBefore(found *finding) (bool, error) {
 
 // restsOnAGuess reports whether a split needs more than its own records, and no record proves how its lineages came there.
 func (g listingGate) restsOnAGuess(found *finding) (bool, error) {
-	if g.expired(found) { // it was judged while its lineages were known
+	if g.restsOnExpired(found) { // it was judged while its lineages were known
 		return false, nil
 	}
 	switch found.Kind {

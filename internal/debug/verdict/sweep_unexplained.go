@@ -16,7 +16,7 @@ import (
 
 // provesDifference reports whether a finding that can't be named shows that two replicas still differ.
 func (g listingGate) provesDifference(found *finding) bool {
-	if found.Rounded || g.damage.healed(found) {
+	if found.Rounded || g.damage.seemsHealed(found) {
 		return false
 	}
 	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healer.healing(found) == Unhealed {

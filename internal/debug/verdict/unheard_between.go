@@ -111,7 +111,7 @@ func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error)
 }
 
 // takesIn reports whether a run just before a position would lie in the range. A page has only its states' lineages, which their own content joins.
-func (in *inquiry) takesIn(l *log, pos history.Pos) (bool, error) {
+func (in *inquiry) takesIn(l *comparedLog, pos history.Pos) (bool, error) {
 	if l.part == nil {
 		return false, nil
 	}
@@ -124,7 +124,7 @@ func (in *inquiry) takesIn(l *log, pos history.Pos) (bool, error) {
 }
 
 // reachesUntil reports whether a log's part has all the events of a position that ends the range.
-func (in *inquiry) reachesUntil(l *log) bool {
+func (in *inquiry) reachesUntil(l *comparedLog) bool {
 	if in.Until.Replica == l.Replica {
 		return true
 	} else if in.extent.until == nil {
@@ -135,7 +135,7 @@ func (in *inquiry) reachesUntil(l *log) bool {
 }
 
 // mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.
-func (in *inquiry) mayUndo(l *log, pos history.Pos, c *Culprit) bool {
+func (in *inquiry) mayUndo(l *comparedLog, pos history.Pos, c *Culprit) bool {
 	if c == nil || in.Quick && c.Replica != l.Replica {
 		return false
 	} else if at, applied := c.Positions[l.Replica]; applied && at < pos {
@@ -150,7 +150,7 @@ func (in *inquiry) mayUndo(l *log, pos history.Pos, c *Culprit) bool {
 	return err != nil || hadErr != nil || !had.Contains(before)
 }
 
-func (in *inquiry) mayChangeTheReport(l *log, pos history.Pos) bool {
+func (in *inquiry) mayChangeTheReport(l *comparedLog, pos history.Pos) bool {
 	r := in.report
 	return r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)
 }

@@ -79,7 +79,9 @@ func (in *inquiry) loadedInSilence() bool {
 }
 
 // mayGoOn reports whether the range takes in whatever follows a log that has no writer.
-func (in *inquiry) mayGoOn(l *log) bool { return len(in.States) == 0 && l.part.Open && l.Unwritten() }
+func (in *inquiry) mayGoOn(l *comparedLog) bool {
+	return len(in.States) == 0 && l.part.Open && l.Unwritten()
+}
 
 func (r *Report) behindOf(replica string) *Behind {
 	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
@@ -111,7 +113,7 @@ func (in *inquiry) expiredAfterClosing() (logs []*timeline.Log) {
 // lacksEvents reports whether a log that isn't compared may end short of one that is.
 func (in *inquiry) lacksEvents(l *timeline.Log) bool {
 	own, err := in.extent.cutAt(l.Replica, l.End)
-	return err != nil || slices.ContainsFunc(in.extent.logs, func(peer *log) bool {
+	return err != nil || slices.ContainsFunc(in.extent.logs, func(peer *comparedLog) bool {
 		cut, err := in.extent.cutAt(peer.Replica, max(peer.stop, peer.Expired))
 		return err != nil || !own.Contains(cut)
 	})
@@ -164,7 +166,7 @@ func (in *inquiry) missMembers() error {
 }
 
 // listerOf returns a running replica that lists another as a member, or nil.
-func (x *extent) listerOf(replica string) *log {
+func (x *extent) listerOf(replica string) *comparedLog {
 	for _, peer := range x.logs {
 		if peer.Running && slices.Contains(peer.Members, replica) {
 			return peer
