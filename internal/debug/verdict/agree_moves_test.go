@@ -53,6 +53,7 @@ func TestMovesThatCommuteAgreeThoughOneSideHasLostTheirRecords(t *testing.T) {
 
 // Where one is behind, the other's state at that cut may take a key that no record lists, and then they can't be compared.
 func TestMovesThatCommuteNeverSplit(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3000) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		columns := make([]int, 3+dice.IntN(5))

@@ -14,6 +14,7 @@ import (
 
 // Only a's log holds the event. Replica b got it right, and its log opens later, with no `from`.
 func TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		p := &play{rule: compute, numbers: map[string]uint64{}}
@@ -92,6 +93,7 @@ func (p *play) wantEverywhere(t *testing.T, want string, x, y *actor) {
 }
 
 func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
+	t.Parallel()
 	for way := range 16 {
 		named, except, sourceGetsIt, relayed := way&1 != 0, way&2 != 0, way&4 != 0, way&8 != 0
 		t.Run(fmt.Sprintf("from %v, except %v, the source gets it %v, relayed %v", named, except, sourceGetsIt, relayed), func(t *testing.T) {
@@ -128,6 +130,7 @@ func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
 }
 
 func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
+	t.Parallel()
 	for _, form := range []string{"state", "hash"} {
 		past := func(atSource, atLoader string, afterwards func(a, b, c *actor)) (*play, *actor, *actor) {
 			p, a, b := newPlay()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAColdKeysDriftPastRetentionIsNamedAfterEqualHashes(t *testing.T) {
+	t.Parallel()
 	drift := func(p *play) { p.actors[0].secretly("cold=9") }
 	check := func(p *play) { checkAll(p.actors...) }
 	checkOn := func(i int) func(*play) { return func(p *play) { checkAll(p.actors[i]) } }
@@ -102,6 +103,7 @@ func TestAColdDriftThatConvictsNobodyNeedsBothSidesToLast(t *testing.T) {
 
 // Replicas check, restart and lag at random, and one drifts on a key whose last write expires.
 func TestAColdDriftPastRetentionNamesNoSoundReplica(t *testing.T) {
+	t.Parallel()
 	const rooms = 150
 	named := 0
 	for seed := range uint64(rooms) {

@@ -17,6 +17,7 @@ import (
 // No constant decides an answer, and no ordinary fault takes time by its square.
 
 func TestASweeperKeepsItsFirstSkipsHoweverManyFollow(t *testing.T) {
+	t.Parallel()
 	p, a, b := newPlay()
 	for i := range 12_001 {
 		if d := a.make("k%d<%d", i/2%10, i+1); i%2 == 0 {
@@ -45,6 +46,7 @@ func TestAHashKeepsItsRankHoweverManyKeysDrifted(t *testing.T) {
 }
 
 func TestTheLastOfManyOwnHashDriftsNamesItsReplica(t *testing.T) {
+	t.Parallel()
 	p, a, b := newPlay()
 	c := p.cast("c")
 	for n := 1; n <= 1804; n++ {
@@ -162,6 +164,7 @@ func TestEveryReplicaCountsHoweverManyThereAre(t *testing.T) {
 }
 
 func TestASweptRoomIsNotReadAgainForASkippedFirstEvent(t *testing.T) {
+	t.Parallel()
 	p, a, b := newPlay()
 	run(1, "n+1", a, b)
 	a.make("cold=1")

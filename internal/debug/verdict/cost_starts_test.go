@@ -56,6 +56,7 @@ func askAboutColdDrifts(t *testing.T, healedSplits int) *tally {
 }
 
 func TestALogsStartIsProvedOnceForAllItsSplits(t *testing.T) {
+	t.Parallel()
 	few, many := askAboutColdDrifts(t, 1).checkpoints.Load(), askAboutColdDrifts(t, 20).checkpoints.Load()
 	if many > 2*few {
 		t.Errorf("it read %d checkpoints with 20 healed splits, and %d with one", many, few)

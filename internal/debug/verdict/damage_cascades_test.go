@@ -92,6 +92,7 @@ func wantOfEachBoard(t *testing.T, want, drop string, otherIsNoted bool, faulty 
 }
 
 func TestWhatACascadeLeavesBehindIsNotTheDamageOfACardThatItDeletes(t *testing.T) {
+	t.Parallel()
 	for _, faulty := range [][]string{{"a"}, {"b"}, {"a", "b"}, {"b", "a"}} {
 		for _, otherIsNoted := range []bool{false, true} {
 			wantOfEachBoard(t, "healed, and misapplied d:1 on "+faulty[0]+" lasts", "drop", otherIsNoted, faulty...)

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"maps"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/internal/debug/verdict"
@@ -11,21 +12,23 @@ import (
 // What the replicas' checks and own hashes say is evidence too.
 
 func TestACheckThatClaimsAnEventShowsItsSkip(t *testing.T) {
-	for _, loads := range []bool{false, true} {
-		p, a, b := newPlay()
-		b.apply(a.make("x+1"))
-		a.make("x+1")
-		b.cut["a"] = 2
-		a.log("check", "state")
-		b.log("check", "state")
-		if loads {
-			c := p.cast("c")
-			c.state, c.cut = b.state, b.cut
-			c.log("restore", "state")["from"] = object{"replica": "b", "pos": 2}
-			c.apply(a.make("y+1"))
+	synctest.Test(t, func(t *testing.T) { // the sweeper waits out a hole's grace
+		for _, loads := range []bool{false, true} {
+			p, a, b := newPlay()
+			b.apply(a.make("x+1"))
+			a.make("x+1")
+			b.cut["a"] = 2
+			a.log("check", "state")
+			b.log("check", "state")
+			if loads {
+				c := p.cast("c")
+				c.state, c.cut = b.state, b.cut
+				c.log("restore", "state")["from"] = object{"replica": "b", "pos": 2}
+				c.apply(a.make("y+1"))
+			}
+			p.want(t, "skipped a:2 on b [x]")
 		}
-		p.want(t, "skipped a:2 on b [x]")
-	}
+	})
 }
 
 func TestACheckMayClaimAnEventThatIsYetToCome(t *testing.T) {

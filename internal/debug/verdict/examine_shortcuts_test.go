@@ -19,6 +19,7 @@ func (a *actor) takeOver(source *actor, change string) {
 }
 
 func TestAnOrdinaryRoomIsAnsweredFromItsMarks(t *testing.T) {
+	t.Parallel()
 	const phase = 1000
 	for want, fault := range map[string]func(a, b *actor){
 		"agree":      func(a, b *actor) {},
@@ -55,6 +56,7 @@ func TestAnOrdinaryRoomIsAnsweredFromItsMarks(t *testing.T) {
 
 // With 40 resyncs the logs are too long for the judge to get them whole, so the full pass goes in rounds.
 func TestAnOddRoomIsExaminedAfresh(t *testing.T) {
+	t.Parallel()
 	for resyncs, inRounds := range map[int]bool{2: false, 40: true} {
 		p, a, b := newPlay()
 		for range resyncs {

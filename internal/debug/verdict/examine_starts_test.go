@@ -65,6 +65,7 @@ func TestADriftBeforeThePeersFirstRecordIsNoAgreement(t *testing.T) {
 }
 
 func TestADriftLongBeforeALateLogIsNoAgreement(t *testing.T) {
+	t.Parallel()
 	p, a, b := newPlay()
 	run(1, "k=1", a, b)
 	a.secretly("k=666")

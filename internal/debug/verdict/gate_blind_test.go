@@ -113,6 +113,7 @@ func TestUntilBeforeALateLogsFirstHole(t *testing.T) {
 }
 
 func TestABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
+	t.Parallel()
 	for _, botched := range []bool{false, true} {
 		p, a, b := newPlay()
 		for i := range 20_000 {

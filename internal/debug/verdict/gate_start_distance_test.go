@@ -11,6 +11,7 @@ import (
 
 // Each room has one record that puts its split in doubt. It lies near the rest, or thousands of events away.
 func TestNoDistanceHidesADoubt(t *testing.T) {
+	t.Parallel()
 	for name, room := range map[string]func(p *play, a, b *actor, distance int) (want string){
 		"a value that neither wrote puts a drift from the empty state in doubt": func(_ *play, a, b *actor, distance int) string {
 			a.secretly("x+1")
@@ -93,6 +94,7 @@ func TestNoDistanceHidesADoubt(t *testing.T) {
 }
 
 func TestASweptRoomThatBeganEmptyIsNotReadWholeForSignsOfALateStart(t *testing.T) {
+	t.Parallel()
 	for want, fault := range map[string]func(a, b *actor){
 		"skipped a:1 on b [cold]":             func(a, _ *actor) { a.make("cold=1") },
 		"drift on b [cold] between [0 15001]": func(a, b *actor) { b.secretly("cold=1"); run(1, "cold+1", a, b) },

@@ -62,6 +62,7 @@ func healthyLateRoom(dice *rand.Rand) *play {
 }
 
 func TestNoStartOfCaptureConvictsAHealthyReplica(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{4204, 9695, 19530, 28316, 29609, 29817, 31535, 50500, 50619, 60442, 64083, 70349, 84113, 85843, 97739} // rare rooms, which need a premise that the first don't
 	for seed := range *startsFlag {
 		seeds = append(seeds, seed)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -11,6 +12,7 @@ import (
 )
 
 func TestNoDistanceHidesHowALogBegan(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before, after func(a, b *actor)
 		want          string
@@ -52,13 +54,14 @@ func TestNoDistanceHidesHowALogBegan(t *testing.T) {
 				c.before(a, b)
 				run(distance, "n+1", a, b)
 				c.after(a, b)
-				p.wantDoubts(t, c.want)
+				synctest.Test(t, func(t *testing.T) { p.wantDoubts(t, c.want) }) // the sweeper may wait out a hole's grace
 			}
 		})
 	}
 }
 
 func TestTheSweeperSparesAQueryTheSearchForAnUnwrittenValue(t *testing.T) {
+	t.Parallel()
 	p, a, b := newPlay()
 	a.secretly("stored+1")
 	b.secretly("stored+1")

@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -67,25 +68,27 @@ func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 }
 
 func TestWhatRulesOutALateStart(t *testing.T) {
-	for name, proof := range map[string]func(a, b *actor){
-		"a use of the key": func(a, b *actor) { run(1, "cold+1", a, b) },
-		"a check":          func(_, b *actor) { b.log("check", "hash") },
-	} {
-		p, a, b := newPlay()
-		run(2, "n+1", a, b)
-		a.makeAs("v", "cold+1")
-		run(2, "n+1", a, b)
-		proof(a, b)
-		Equal(t, name, p.readings(t), "skipped v:1 on b [cold] []")
-	}
-	for _, kind := range []string{"restore", "check"} {
-		p, a, b := newPlay()
-		b.log(kind, "state")
-		run(1, "n+1", a, b)
-		b.secretly("k+5")
-		run(1, "k+1", a, b)
-		Equal(t, "a drift after a "+kind, len(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit.Readings), 0)
-	}
+	synctest.Test(t, func(t *testing.T) { // the sweeper waits out a hole's grace
+		for name, proof := range map[string]func(a, b *actor){
+			"a use of the key": func(a, b *actor) { run(1, "cold+1", a, b) },
+			"a check":          func(_, b *actor) { b.log("check", "hash") },
+		} {
+			p, a, b := newPlay()
+			run(2, "n+1", a, b)
+			a.makeAs("v", "cold+1")
+			run(2, "n+1", a, b)
+			proof(a, b)
+			Equal(t, name, p.readings(t), "skipped v:1 on b [cold] []")
+		}
+		for _, kind := range []string{"restore", "check"} {
+			p, a, b := newPlay()
+			b.log(kind, "state")
+			run(1, "n+1", a, b)
+			b.secretly("k+5")
+			run(1, "k+1", a, b)
+			Equal(t, "a drift after a "+kind, len(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit.Readings), 0)
+		}
+	})
 }
 
 // The peer's log ends before the record that shows the drift, so no pass finds that.

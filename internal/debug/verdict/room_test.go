@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -176,6 +177,9 @@ func sweep(t *testing.T, s *verdict.Sweeper) (swept verdict.Swept) {
 		swept = Must(s.Sweep(t.Context(), room))
 		examined += swept.Examined
 		swept.Examined = examined
+		if swept.Again && !swept.Behind {
+			time.Sleep(min(time.Until(swept.Due), time.Second))
+		}
 	}
 	return swept
 }

@@ -91,6 +91,7 @@ func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
 
 // Only the marks know that the hashes differ by a drift that has healed.
 func TestASweepThatExpiryOvertakesKeepsItsMarks(t *testing.T) {
+	t.Parallel()
 	for read, reached := int64(1), true; reached; read++ {
 		p, a, b := newPlay()
 		run(1, "k=1", a, b)

@@ -26,6 +26,7 @@ func (w *world) exchange(from, to int, lost func(n int) bool) {
 }
 
 func TestARoomsStateStaysSmallAfterAGap(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]func(int) bool{
 		"one gap":    func(n int) bool { return n > 100 && n <= 150 },
 		"a long gap": func(n int) bool { return n > 100 && n <= 400 },

@@ -93,6 +93,7 @@ func unseenDrift(a, b *actor) {
 }
 
 func TestMarksKeepWhatExpiredRecordsShowedAndNotTheirContent(t *testing.T) {
+	t.Parallel()
 	botch := func(a, b *actor, key string) {
 		d := a.makeAs("kim", "%s=1", key)
 		b.botch(d, key+"=2")

@@ -231,6 +231,7 @@ func (e *expiring) Checkpoint(ctx context.Context, room, replica string, pos his
 }
 
 func TestAQueryThatExpiryOvertakesGivesItsAnswer(t *testing.T) {
+	t.Parallel()
 	for wrong, want := range map[int]string{0: "agree", 150: "misapplied p:150 on b [k] at [a:150 b:150] a/kv{k:30} b/kv{k:31}"} {
 		for _, swept := range []bool{false, true} {
 			for read, reached := int64(1), true; reached; read++ {
