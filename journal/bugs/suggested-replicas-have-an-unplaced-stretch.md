@@ -6,7 +6,7 @@
 
 **Cause.** The suggestion had its own test for that, which looked only at lineages in use.
 
-**Fix.** It uses the verdict's `checkPlaced`.
+**Fix.** It uses the verdict's `requirePlaced`.
 
 **Test.** `TestBounds` in `internal/cli`, "other replicas, of which one has its check since a gap inside the range".
 

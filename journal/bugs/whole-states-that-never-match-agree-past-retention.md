@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A whole state's hashes can be compared only at the same events. The logs had no such point, and replay couldn't construct one, which counted as no difference.
 
-**Fix.** With no marks, `checkOpaque` refuses unless each blind lineage in use shares a cut with another replica, or replay can bring it to one.
+**Fix.** With no marks, `requireWholeStatesCompared` refuses unless each blind lineage in use shares a cut with another replica, or replay can bring it to one.
 
 **Test.** `TestWholeStatesThatNeverMatchPastRetentionGetNoAgreement` in `internal/debug/verdict`.
 

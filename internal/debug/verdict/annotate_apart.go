@@ -105,7 +105,7 @@ func givenWithin(life *lineage.Life, pos history.Pos, keys []string, cut *histor
 		listsTheState := e.Kind != history.Event && e.Extra.Listed
 		givesThemItself := e.Pos == pos && e.Kind != history.Check
 		if listsTheState || givesThemItself {
-			return err == nil, err
+			return true, nil
 		} else if e.Kind == history.Event && touches(e, keys) {
 			return cut.Has(e.Dot), nil
 		}

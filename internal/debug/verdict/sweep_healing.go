@@ -18,7 +18,7 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool { return a.damage.unmended(found, s) })
 }
 
-// listedHealing is findings.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
+// listedHealing is healer.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *Culprit, allAreHeard func() bool) Healing {
 	healing := f.healer.healing(found)
