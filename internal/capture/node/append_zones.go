@@ -24,7 +24,7 @@ const partsPerSpread = 256
 func (n *Node) takeForTwoZones(ctx context.Context, m *cluster.Map, packed []byte) ([]byte, error) {
 	var spilled []protocol.Part
 	reply, err := n.takePack(ctx, packed, func(runs []pack.Run, refusals []store.Refusal) {
-		spilled = n.spilledInZone(m, runs, refusals)
+		spilled = append(spilled, n.spilledInZone(m, runs, refusals)...)
 	})
 	if err != nil {
 		return nil, err

@@ -2,8 +2,14 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -36,4 +42,57 @@ func TestNoBundleIsLoggedBeforeTheUpgrade(t *testing.T) {
 		_, err := r.clientFor("").Wire().Peer("n0").Call(r.soon(), protocol.Append, bundleOf("r"))
 		Equal(r.T, "it names the command", err != nil && strings.Contains(err.Error(), "admin upgrade"), true)
 	})
+}
+
+func TestAFaultyLeadHoldsUpOneRoundOfSaving(t *testing.T) {
+	const rooms, hedge = 40, 150 * time.Millisecond
+	for _, size := range []int{3, 6} {
+		for _, fault := range []string{"dead", "paused", "slow disk"} {
+			t.Run(fmt.Sprint(fault, " of ", size), func(t *testing.T) {
+				withClusterAs(t, size, func(m *cluster.Map) { m.Bundles = true }, func(r *rig) {
+					var slow atomic.Bool
+					lead := r.order("room 0")[0]
+					r.kill(lead)
+					r.hosts[lead].wrap = func(fs vfs.FS) vfs.FS {
+						return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+							if op.Kind == errorfs.OpFileSyncData && slow.Load() {
+								time.Sleep(500 * time.Millisecond)
+							}
+							return nil
+						}))
+					}
+					r.start(lead)
+					r.awaitWhole()
+					rec, pos := r.recorder("recorder"), 0
+					round := func() time.Duration {
+						time.Sleep(100 * time.Millisecond)
+						pos++
+						began := time.Now()
+						for i := range rooms {
+							give(rec, fmt.Sprint("room ", i), pos, pos, "x")
+						}
+						r.flush(rec)
+						return time.Since(began)
+					}
+					round()
+					usual := round() + 10*time.Millisecond // a commit may wait for the one before
+					switch fault {
+					case "dead":
+						r.kill(lead)
+					case "paused":
+						r.cut(lead, "*")
+					default:
+						slow.Store(true)
+					}
+					for i := range 120 {
+						if took := round(); took > usual+hedge || (i > 0 && took > usual) {
+							r.Errorf("round %d took %v", i, took)
+						}
+					}
+					slow.Store(false)
+					r.expect("room 0", fmt.Sprintf("x1-%d live", pos))
+				})
+			})
+		}
+	}
 }

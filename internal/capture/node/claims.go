@@ -23,7 +23,8 @@ func checkClaim(c *protocol.LogClaim) error {
 	return nil
 }
 
-func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
+func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol.ClaimsRequest) ([]protocol.Holding, error) {
+	claims := request.Claims
 	if err := calls.CheckBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
@@ -50,6 +51,13 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 	}
 	held := make([]protocol.Holding, len(claims))
 	for i, c := range claims {
+		hears := request.Hears.Of(i)
+		if c.Claim.Sealed { // a lodged record may void it
+			hears = nil
+		}
+		if err := n.lodging.OpenForPoll(c.Log.Room, hears); err != nil {
+			return nil, err
+		}
 		if held[i], err = n.rooms.HoldingSince(c.Log.Room, &c.Log.Replica, c.Since); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
@@ -34,7 +35,22 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		if i < len(request.Since) {
 			since = request.Since[i]
 		}
-		if reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since); err != nil || ctx.Err() != nil {
+		if request.Some {
+			err = n.lodging.OpenEarlier(n.view.Map())
+		} else {
+			err = n.lodging.OpenForPoll(room, request.Hears.Of(i))
+		}
+		if err != nil {
+			return reply, err
+		}
+		var withheld time.Duration
+		if request.Follows {
+			reply.Rooms[i], withheld, err = n.rooms.HoldingLessLed(room)
+		} else {
+			reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since)
+		}
+		reply.Withheld = max(reply.Withheld, withheld)
+		if err != nil || ctx.Err() != nil {
 			return reply, cmp.Or(err, ctx.Err())
 		}
 		budget -= holdings.SizeOf(reply.Rooms[i])

@@ -46,9 +46,12 @@ func newBacklog(options Options) *backlog {
 	}
 }
 
+// longestDraft is how long the horizon takes if no record arrives.
+func longestDraft(retention time.Duration) time.Duration { return min(time.Minute, retention/8) }
+
 // tick advances the clock by the time since the last tick, unless records have moved it further. Only the regrouper calls it.
 func (b *backlog) tick(retention time.Duration) {
-	now, maxAge := time.Now(), min(time.Minute, retention/8) // how long the horizon takes if no record arrives
+	now, maxAge := time.Now(), longestDraft(retention)
 	if elapsed := now.Sub(b.ticked); elapsed >= regroupEvery/2 {
 		least := b.read + int64(float64(elapsed)/float64(maxAge)*float64(b.horizon))
 		b.read, b.ticked = b.clock.Add(max(least-b.clock.Load(), 0)), now

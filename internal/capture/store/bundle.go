@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"example.com/splitpoint/internal/capture/store/wal"
 	"example.com/splitpoint/internal/format/pack"
@@ -76,10 +77,11 @@ func (a *Arrival) Finish(show Onlooker) ([]Refusal, error) {
 	s := a.store
 	defer s.calls.leave()
 	defer a.unbook()
-	if _, err := a.ticket.Wait(); err != nil {
+	at, err := a.ticket.Wait()
+	if err != nil {
 		return nil, s.health.Fail(err)
 	}
-	refused, invalid, err := s.takeSections(a.sections, a.pin, false, show)
+	refused, invalid, err := s.takeSections(a.sections, at, admitting{pin: a.pin, show: show})
 	if err != nil {
 		return nil, s.health.Fail(err)
 	}
@@ -87,11 +89,11 @@ func (a *Arrival) Finish(show Onlooker) ([]Refusal, error) {
 	return refused, invalid
 }
 
-// takeSections opens durable sections. One that is invalid doesn't keep the others out.
-func (s *Store) takeSections(sections []pack.Section, pin uint64, replayed bool, show Onlooker) (refused []Refusal, invalid, err error) {
+// takeSections takes those of an entry that is durable at a place. One that is invalid doesn't keep the others out.
+func (s *Store) takeSections(sections []pack.Section, at wal.Place, how admitting) (refused []Refusal, invalid, err error) {
 	before := 0
 	for i := range sections {
-		refusals, flaw, err := s.admission.admit(sections[i].Pack, pin, replayed, show)
+		refusals, flaw, err := s.takeSection(&sections[i], at.Plus(sections[i].At), how)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -103,4 +105,22 @@ func (s *Store) takeSections(sections []pack.Section, pin uint64, replayed bool,
 		before += sections[i].Runs()
 	}
 	return refused, invalid, nil
+}
+
+// takeSection lodges a section that another node leads, and opens any other. An onlooker must see every run, so it has all opened.
+func (s *Store) takeSection(section *pack.Section, at wal.Place, how admitting) (refused []Refusal, invalid, err error) {
+	if section.Lead == "" || s.options.Name == "" || how.show != nil {
+		return s.admission.admit(section.Pack, how)
+	}
+	if section.Lead == s.options.Name {
+		if !how.replayed { // followers open what it led before a restart
+			how.led = section
+		}
+		return s.admission.admit(section.Pack, how)
+	}
+	s.lodge.add(section, at, how.pin, longestLodging(time.Duration(s.retention.Load())))
+	if how.replayed || !s.rooms.rivals.hasAny(section.Tags) {
+		return nil, nil, nil
+	}
+	return s.admission.admit(section.Pack, admitting{pin: how.pin, only: s.rooms.rivals.has})
 }

@@ -69,7 +69,7 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 }
 
 // extendTips adds the runs that simply continue their tips, and returns the others, in order.
-func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int) {
+func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin) (left []int) {
 	dr.findTips(in, runs)
 	in.left = in.left[:0]
 	for first := 0; first < len(runs); first += groupRuns {
@@ -94,7 +94,7 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64) (left []i
 		}
 		in.sink += sink
 		for i, r := range group {
-			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], pin) {
+			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], from) {
 				in.left = append(in.left, first+i)
 			}
 		}
@@ -106,18 +106,18 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64) (left []i
 }
 
 // extendAlone is extend for a room that may have to be waited for.
-func (dr *drafter) extendAlone(p *piece, run *pack.Run, pin uint64) bool {
+func (dr *drafter) extendAlone(p *piece, run *pack.Run, from origin) bool {
 	if p == nil {
 		return false
 	}
 	p.room.mu.Lock()
 	defer p.room.mu.Unlock()
-	return dr.extend(p, run, pin)
+	return dr.extend(p, run, from)
 }
 
 // extend adds a run to a locked room's tip, and reports false if it does anything but continue that.
 // A run that reaches a milestone takes the long way too.
-func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64) bool {
+func (dr *drafter) extend(p *piece, run *pack.Run, from origin) bool {
 	r := p.room
 	if r.disturbed && len(r.runs) < crowd {
 		dr.tips.check(r)
@@ -129,7 +129,7 @@ func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64) bool {
 		return false
 	}
 	r.used, r.ahead, p.ahead = true, true, true
-	dr.addToPiece(p, run, pin)
+	dr.addToPiece(p, run, from)
 	dr.feed.note(r)
 	return true
 }

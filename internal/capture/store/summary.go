@@ -98,12 +98,17 @@ func (s *Store) summaryIn(m *RoomMemory, name string) (Room, error) {
 }
 
 func (m *RoomMemory) summarize(runs []run) Room {
+	return m.summarizePart(runs, func(r *run) *Holding { return &r.held })
+}
+
+func (m *RoomMemory) summarizePart(runs []run, part func(*run) *Holding) Room {
 	m.logs, m.runs, m.extents = slices.Grow(m.logs[:0], min(len(runs), 5)), slices.Grow(m.runs[:0], len(runs)), slices.Grow(m.extents[:0], len(runs))
 	for i, first := 0, 0; i < len(runs); i++ {
 		r := &runs[i]
-		held := Holding{Expired: r.held.Expired, Damaged: slices.Clone(r.held.Damaged), Lapsed: r.held.Lapsed}
-		if start := len(m.extents); len(r.held.Extents) > 0 {
-			m.extents = append(m.extents, r.held.Extents...)
+		shown := part(r)
+		held := Holding{Expired: shown.Expired, Damaged: slices.Clone(shown.Damaged), Lapsed: shown.Lapsed}
+		if start := len(m.extents); len(shown.Extents) > 0 {
+			m.extents = append(m.extents, shown.Extents...)
 			held.Extents = slices.Clip(m.extents[start:])
 		}
 		m.runs = append(m.runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: held, checkpointed: r.checkpointed})

@@ -39,7 +39,10 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	for i := range claims {
 		p.rooms[i] = claims[i].Log.Room
 	}
-	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int, hears protocol.Hears) ([]protocol.Holding, error) {
+		if hears != nil {
+			return protocol.PutClaimsHearing.Call(ctx, node, protocol.ClaimsRequest{Claims: pick(claims, indexes), Hears: hears})
+		}
 		return protocol.PutClaims.Call(ctx, node, pick(claims, indexes))
 	}
 	tallies, err := p.run(ctx, c)
@@ -151,8 +154,8 @@ func (c *Client) screen(ctx context.Context, openings []protocol.Opening, answer
 	for i, o := range openings {
 		p.rooms, replicas[i], since[i] = append(p.rooms, o.Log.Room), o.Log.Replica, o.Follows
 	}
-	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
-		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes), Since: pick(since, indexes)})
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int, hears protocol.Hears) ([]protocol.Holding, error) {
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes), Since: pick(since, indexes), Hears: hears})
 		return reply.Rooms, err
 	}
 	tallies, err := p.run(ctx, c)

@@ -28,9 +28,12 @@ type Cluster struct {
 	Nodes     []*launch.Process // if the benchmark started them
 	// AsProduct gives events to Log.Append, after which the recorder has to make their JSON canonical.
 	AsProduct bool
-	config    *cluster.Config
-	dir       string
-	copies    int
+	// ExpectsFault says that the last node will be killed or paused.
+	ExpectsFault bool
+
+	config *cluster.Config
+	dir    string
+	copies int
 }
 
 // NewCluster reads the cluster file that the options name.

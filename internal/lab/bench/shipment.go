@@ -78,6 +78,10 @@ func (s *clusterShipper) Pack(next []PackedRun) (Shipment, error) {
 			byNode[node] = append(byNode[node], &runs[i])
 		}
 	}
+	if s.m.Bundles {
+		sections := s.packSections(next, runs)
+		return func(ctx context.Context) (bool, error) { return s.sendSections(ctx, sections) }, nil
+	}
 	bodies := appendBodies(byNode)
 	return func(ctx context.Context) (bool, error) { return s.send(ctx, bodies) }, nil
 }
@@ -89,6 +93,14 @@ type packScratch struct {
 
 var packScratches = sync.Pool{New: func() any { return new(packScratch) }}
 
+func (p *packScratch) pack(runs []*pack.Run) []byte {
+	for _, run := range runs {
+		p.Add(run)
+	}
+	p.body = p.Finish(p.body[:0])
+	return slices.Clone(p.body)
+}
+
 // appendBodies makes the body of each node's Append from the runs that it is a home to. Nodes with the same runs share one.
 func appendBodies(byNode [][]*pack.Run) [][]byte {
 	scratch := packScratches.Get().(*packScratch)
@@ -99,11 +111,7 @@ func appendBodies(byNode [][]*pack.Run) [][]byte {
 			bodies[node] = bodies[node-1]
 			continue
 		}
-		for _, run := range runs {
-			scratch.Add(run)
-		}
-		scratch.body = scratch.Finish(scratch.body[:0])
-		bodies[node] = slices.Clone(scratch.body)
+		bodies[node] = scratch.pack(runs)
 	}
 	return bodies
 }

@@ -34,30 +34,48 @@ type server struct {
 	unproven func() bool
 	memory   int64
 	serving  leisure.Gate
+
+	openEarlier func(*cluster.Map) error
 }
 
-func (s *server) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+func (s *server) inventory(ctx context.Context, from *wire.Session, request protocol.InventoryRequest) (reply protocol.InventoryReply, err error) {
 	if s.unproven() {
 		return reply, diskid.ErrUnproven
 	}
 	m := s.view.Map()
+	if err := s.openEarlier(m); err != nil {
+		return reply, err
+	}
+	if !request.Ready {
+		if err := s.store.OpenLedBy(from.Name); err != nil {
+			return reply, err
+		}
+	}
 	reply.Map = m.Version
 	reply.Ready, _ = s.standing.Overall()
+	withheld, age := s.store.Withheld()
 	var rooms []string
-	if rooms, reply.Next, err = s.rooms.Changed(since); err != nil {
+	if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
 		return reply, err
+	}
+	listsAll := request.From != "" || reply.Next.From != ""
+	if request.Follows {
+		reply.Withheld = age
+	} else if !listsAll {
+		rooms = append(rooms, withheld...)
 	}
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	var memory store.RoomMemory
 	budget, cut := s.memory/memoryPerPageByte, false
-	err = leisure.InSteps(ctx, s.serving, rooms, func(name string) error {
+	err = leisure.InSteps(ctx, s.serving, slices.Compact(rooms), func(name string) error {
 		if cut || !isCandidate(m, name, from.Name) {
 			return nil
 		} else if cut = budget < 0; cut {
 			reply.Next.From = name
 			return nil
 		}
-		room, err := s.store.RoomIn(&memory, name)
+		room, age, err := s.room(&memory, name, request.Follows)
+		reply.Withheld = max(reply.Withheld, age)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
 			reply.Rooms = append(reply.Rooms, summarize(name, room))
 			budget -= int64(len(reply.Rooms[len(reply.Rooms)-1].Held))
@@ -67,6 +85,14 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, since protoc
 		return err
 	})
 	return reply, err
+}
+
+func (s *server) room(memory *store.RoomMemory, name string, forFollower bool) (_ store.Room, withheld time.Duration, _ error) {
+	if forFollower {
+		return s.store.RoomLessLed(memory, name)
+	}
+	room, err := s.store.RoomIn(memory, name)
+	return room, 0, err
 }
 
 func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {
