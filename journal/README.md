@@ -64,6 +64,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The spool](spool.md) | How does an append take no system call, outlive a kill, and never wait for a full or frozen disk? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [One flow controller](one-flow-controller.md) | What decides how much goes to which node, and what a run does next? |
+| [Sending bundles](sending-bundles.md) | Who leads a room, and how does a node take many small appends? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
 | [A recorder's cost with large values](recorder-large-values.md) | Where does its CPU go with real JSON, and why didn't it fall to a third? |
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |

@@ -100,7 +100,22 @@ func (r run) open() (engine, error) {
 	if r.lsm {
 		return openLSM(r.dir)
 	}
-	return store.Open(store.Options{Dir: r.dir, Retention: r.retention})
+	s, err := store.Open(store.Options{Dir: r.dir, Retention: r.retention})
+	return blocks{s}, err
+}
+
+// blocks is the store, taking a sender's packs in order as a node does.
+type blocks struct{ *store.Store }
+
+func (b blocks) AppendAfter(_ context.Context, previous <-chan struct{}, packed []byte) ([]store.Refusal, error) {
+	arrival, err := b.Begin(packed)
+	if err != nil {
+		return nil, err
+	}
+	if previous != nil {
+		<-previous
+	}
+	return arrival.Finish(nil)
 }
 
 func (r run) measure(path string) error {
@@ -121,8 +136,8 @@ func (r run) measure(path string) error {
 	began, before := time.Now(), cpu()
 	loading, stop := context.WithCancel(context.Background())
 	var reader errgroup.Group
-	if s, ok := e.(*store.Store); ok {
-		reader.Go(func() error { return probe(loading, s) })
+	if s, ok := e.(blocks); ok {
+		reader.Go(func() error { return probe(loading, s.Store) })
 	}
 	records, waits, memory, err := r.load(e, field.NewReader(corpus))
 	stop()

@@ -13,11 +13,24 @@ var errUnheard = errors.New("the node acknowledges nothing until it has heard fr
 // A peer that has lost its disk tells this node of its new incarnation before it copies
 // from here. So either it gets the write, or the writer learns that the peer's own copy is gone.
 func (n *Node) acknowledge(write func() error) (protocol.Incarnations, error) {
-	own := n.wear.Incarnations()[n.name]
-	if !n.standing.mayAcknowledge() {
-		return nil, errUnheard
+	own, err := n.beforeWrite()
+	if err != nil {
+		return nil, err
 	}
-	err := write()
+	return n.afterWrite(own, write())
+}
+
+// beforeWrite is the first half of acknowledge. It returns the node's incarnation.
+func (n *Node) beforeWrite() (own uint64, _ error) {
+	own = n.wear.Incarnations()[n.name]
+	if !n.standing.mayAcknowledge() {
+		return 0, errUnheard
+	}
+	return own, nil
+}
+
+// afterWrite is the second half, given the write's error.
+func (n *Node) afterWrite(own uint64, err error) (protocol.Incarnations, error) {
 	n.wear.Note()
 	known := n.wear.Incarnations()
 	if err == nil && known[n.name] != own {

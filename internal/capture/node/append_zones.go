@@ -16,14 +16,14 @@ import (
 // partsPerSpread is as many as the node that fetches them reads in one call.
 const partsPerSpread = 256
 
-// takeForTwoZones is takePack for a recorder that takes any two nodes' word for a save. Of a room's candidates in
+// finishForTwoZones finishes the pack of a recorder that takes any two nodes' word for a save. Of a room's candidates in
 // one zone only the first acknowledges by itself. The others refuse the pack unless a second zone takes those runs.
 // So two acknowledgements come from two zones, or one of them stands for two.
 //
 // Refusing always would not do: an error fails the pack's other runs too, and two refusals of a run end its log.
-func (n *Node) takeForTwoZones(ctx context.Context, m *cluster.Map, packed []byte) ([]byte, error) {
+func (n *Node) finishForTwoZones(ctx context.Context, m *cluster.Map, a *appending) ([]byte, error) {
 	var spilled []protocol.Part
-	reply, err := n.takePack(ctx, packed, func(runs []pack.Run, refusals []store.Refusal) {
+	reply, err := a.finish(func(runs []pack.Run, refusals []store.Refusal) {
 		spilled = append(spilled, n.spilledInZone(m, runs, refusals)...)
 	})
 	if err != nil {

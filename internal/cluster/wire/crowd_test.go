@@ -52,9 +52,9 @@ func TestSlowSendersHoldUpNoOther(t *testing.T) {
 	bulk := Method{ID: 5, Name: "bulk", Roles: cluster.AnyRole, MaxRequest: 4 << 20}
 	withRig(t, func(r *rig) {
 		request := bytes.Repeat([]byte("0123456"), bulk.MaxRequest/7)
-		r.server.HandleLent(bulk, func(_ context.Context, _ *Session, got []byte) ([]byte, error) {
+		r.server.HandleQueued(bulk, func(_ *Session, got []byte) (Job, error) {
 			Equal(r.t, "as it was sent", bytes.Equal(got, request), true)
-			return nil, nil
+			return job(func() []byte { return nil }), nil
 		})
 		r.serve()
 		var calls sync.WaitGroup

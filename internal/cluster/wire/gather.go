@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"example.com/splitpoint/internal/base/sockloop"
 )
 
 // tlsRecordLen is the most that one TLS record carries.
@@ -14,6 +16,7 @@ const tlsRecordLen = 16 << 10
 // gathers a long write's records, and makes one for all of them.
 type gatheringConn struct {
 	net.Conn
+	looped sockloop.Conn // the same, once it has joined a loop
 
 	mu       sync.Mutex // TLS also writes while it reads, to send alerts
 	gathered *[]byte    // nil unless gathering
@@ -41,8 +44,7 @@ func (c *gatheringConn) gatherInto(buffer *[]byte) {
 // writeThrough writes data to over, the TLS connection on top of c.
 func (c *gatheringConn) writeThrough(over *tls.Conn, data []byte) error {
 	if len(data) <= tlsRecordLen {
-		_, err := over.Write(data)
-		return err
+		return c.flush(over.Write(data))
 	}
 	buffer := gatherBuffers.Get().(*[]byte)
 	defer gatherBuffers.Put(buffer)
@@ -52,11 +54,19 @@ func (c *gatheringConn) writeThrough(over *tls.Conn, data []byte) error {
 		_, err := over.Write(chunk)
 		c.gatherInto(nil)
 		if err == nil {
-			_, err = c.Conn.Write(*buffer)
+			err = c.flush(c.Conn.Write(*buffer))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// flush completes a write, given its result.
+func (c *gatheringConn) flush(_ int, err error) error {
+	if err != nil || c.looped == nil {
+		return err
+	}
+	return c.looped.Flush()
 }

@@ -24,10 +24,8 @@ const promptly = 250 * time.Millisecond
 // lender has that much memory twice. A body holds its share while it arrives, so those on slow links wait only for each other.
 type lender struct{ prompt, slow *semaphore.Weighted }
 
-// HandleLent is Handle for bulk data, whose handler keeps no part of its request,
-// not even in its reply. The memory is used again, which spares the collector.
-func (s *Server) HandleLent(m Method, h Handler) {
-	s.add(&route{Method: m, concurrent: h, lender: &lender{semaphore.NewWeighted(maxLentBytes), semaphore.NewWeighted(maxLentBytes)}})
+func newLender() *lender {
+	return &lender{semaphore.NewWeighted(maxLentBytes), semaphore.NewWeighted(maxLentBytes)}
 }
 
 // HandleInto is Handle for bulky replies, which the handler appends to memory that is used again once they have left.
@@ -44,21 +42,6 @@ func (r *route) sent(reply []byte) {
 	if r.reusesReplies {
 		spentReplies.Put(new(reply))
 	}
-}
-
-type previousKey struct{}
-
-// Previous gives a handler of HandleLent a channel that is closed once the session's
-// lent call before this one has been handled, or nil if there was none.
-func Previous(ctx context.Context) <-chan struct{} {
-	previous, _ := ctx.Value(previousKey{}).(chan struct{})
-	return previous
-}
-
-func (s *Session) lineUp(ctx context.Context, handled func()) (context.Context, func()) {
-	over := make(chan struct{})
-	ctx, s.lentOver = context.WithValue(ctx, previousKey{}, s.lentOver), over
-	return ctx, func() { handled(); close(over) }
 }
 
 // lent holds buffers by size: each pool's are a power of two, up to a megabyte.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -17,10 +18,12 @@ func TestLentRequestsAreBoundedOverAllConnections(t *testing.T) {
 	withRig(t, func(r *rig) {
 		var held atomic.Int64
 		release := make(chan struct{})
-		r.server.HandleLent(custom, func(_ context.Context, _ *Session, request []byte) ([]byte, error) {
+		r.server.HandleQueued(custom, func(_ *Session, request []byte) (Job, error) {
 			held.Add(int64(len(request)))
-			<-release
-			return []byte{request[0], request[size-1]}, nil
+			return job(func() []byte {
+				<-release
+				return []byte{request[0], request[size-1]}
+			}), nil
 		})
 		r.serve()
 		var calls sync.WaitGroup
@@ -40,18 +43,18 @@ func TestLentRequestsAreBoundedOverAllConnections(t *testing.T) {
 	})
 }
 
-func TestALentCallCanWaitForTheOneBefore(t *testing.T) {
+func TestAQueuedCallWaitsForTheOneBefore(t *testing.T) {
 	withRig(t, func(r *rig) {
 		var order []byte
 		release := make(chan struct{})
-		r.server.HandleLent(custom, func(ctx context.Context, _ *Session, request []byte) ([]byte, error) {
-			if previous := Previous(ctx); previous != nil {
-				<-previous
-			} else {
-				<-release
-			}
-			order = append(order, request[0])
-			return nil, nil
+		r.server.HandleQueued(custom, func(_ *Session, request []byte) (Job, error) {
+			return job(func() []byte {
+				if request[0] == 0 {
+					<-release
+				}
+				order = append(order, request[0])
+				return nil
+			}), nil
 		})
 		r.serve()
 		peer := r.peer(cluster.RoleRecorder)
@@ -60,6 +63,7 @@ func TestALentCallCanWaitForTheOneBefore(t *testing.T) {
 			calls.Go(func() { Must(peer.Call(r.t.Context(), custom, []byte{call})) })
 			synctest.Wait()
 		}
+		time.Sleep(5 * queuePatience) // so that several workers have them
 		close(release)
 		calls.Wait()
 		Equal(t, "order", order, []byte{0, 1, 2, 3, 4})
