@@ -54,6 +54,8 @@ type wrongGuess struct{ hints Hints }
 func (*wrongGuess) Error() string { return ErrWrongGuess.Error() }
 func (*wrongGuess) Unwrap() error { return ErrWrongGuess }
 
+func isWrongGuess(err error) bool { return errors.Is(err, ErrWrongGuess) }
+
 func errLate(dot history.Dot) error {
 	return &wrongGuess{Hints{Late: map[history.Dot]bool{dot: true}}}
 }

@@ -71,6 +71,16 @@ func (c *Clock) Note(pos history.Pos, nanoseconds int64) {
 	c.Setbacks = slices.Replace(all, narrowest, narrowest+2, all[narrowest].merge(all[narrowest+1]))
 }
 
+// NoteAll takes the times of the records from a position on. It leaves them to Wind if the clock has yet to get there.
+func (c *Clock) NoteAll(first history.Pos, nanoseconds []int64) {
+	if first > c.Through+1 {
+		return
+	}
+	for i, t := range nanoseconds {
+		c.Note(first+history.Pos(i), t)
+	}
+}
+
 // Wind has a clock take the log's records through a position, and forget those that have expired.
 func (l *Log) Wind(c *Clock, through history.Pos) error {
 	for _, saved := range l.Saved(c.Through+1, through) {

@@ -1,0 +1,230 @@
+package pass
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// The sieve makes each replay that the screen or the judge would. Whatever one of them shows, an error too, is left for those to find again.
+
+// verifyEvents replays the records that differ, and all those of a group with damage.
+// It reports whether the sample came out right. Only a round counts a failure against the reducer.
+func (s *sieve) verifyEvents(w *window) bool {
+	for i := range s.events {
+		e := &s.events[i]
+		sampled := s.sampleEvery > 0 && (s.sampleFrom+i)%s.sampleEvery == 0
+		if !e.matched() || !sampled && !e.differs && len(s.damaged) == 0 {
+			continue
+		}
+		switch group := s.groupOf(e); {
+		case group == nil || group.unsure:
+		case group.damaged && e.builds:
+			group.unsure = true // the judge tries each build on the other's inputs
+		case group.damaged || e.differs:
+			group.unsure = !s.reproduces(w, e)
+		case sampled && !s.reproduces(w, e):
+			return false
+		}
+	}
+	return true
+}
+
+// reproduces reports whether the reducer gives all of an event's records, and those with the same inputs have the same outputs.
+func (s *sieve) reproduces(w *window, e *siftedEvent) bool {
+	for b := &s.bodies[e.body]; ; b = &s.bodies[b.next] {
+		known := false
+		for other := &s.bodies[e.body]; other != b; other = &s.bodies[other.next] {
+			mine, theirs := s.usesIn(b.uses), s.usesIn(other.uses)
+			if !slices.EqualFunc(mine, theirs, func(x, y siftedUse) bool { return x.before == y.before }) {
+				continue
+			}
+			if !slices.EqualFunc(mine, theirs, func(x, y siftedUse) bool { return x.after == y.after }) {
+				return false
+			}
+			known = known || b.Build() == other.Build()
+		}
+		if !known {
+			w.tried++
+			if verdict, err := s.replayer.Verify(s.entryOf(b)); verdict != replay.Right || err != nil {
+				return false
+			}
+		}
+		if b.next == 0 {
+			return true
+		}
+	}
+}
+
+// entryOf returns an entry that lasts until the next call. It isn't Rounded, so only the reducer's very bytes are right.
+func (s *sieve) entryOf(b *body) *timeline.Entry {
+	s.entry = timeline.Entry{Record: b.Record}
+	return &s.entry
+}
+
+// verifyOrders replays the stretches that end unequal in the other lane's order.
+func (s *sieve) verifyOrders() {
+	for own := range s.rows {
+		for other := range s.rows {
+			anyTied := false
+			for i := range s.damaged {
+				d := &s.damaged[i]
+				d.supposition = supposition{}
+				switch group := s.group(d.key); {
+				case group.unsure || d.start[own] == d.start[other]:
+				case group.tied:
+					d.supposition, anyTied = supposition{apart: true, value: s.change(s.strand(d.key, own)[0]).Before}, true
+				case own < other:
+					group.unsure = !s.stretchesCommute(s.strand(d.key, own), s.strand(d.key, other))
+				}
+			}
+			if anyTied {
+				s.verifyTiedOrder(own, other)
+			}
+		}
+	}
+}
+
+func (s *sieve) change(use int32) *history.Change {
+	b := &s.bodies[s.uses[use].body]
+	return &b.Changes[use-b.uses.from]
+}
+
+// stretchesCommute goes through two lanes' uses of a key that shares no event with another.
+func (s *sieve) stretchesCommute(x, y []int32) bool {
+	var apart uint64
+	from := 0
+	for n := range x {
+		apart += s.eventAt(x[n]).digest - s.eventAt(y[n]).digest
+		if apart != 0 {
+			continue
+		}
+		if from < n && !s.commutes(x[from:n+1], y[from:n+1]) {
+			return false
+		}
+		from = n + 1
+	}
+	return true
+}
+
+// commutes reports whether one side of a stretch would have ended as it did in the other's order. It picks the side as the judge does.
+func (s *sieve) commutes(own, other []int32) bool {
+	last := len(own) - 1
+	if s.bodies[s.uses[own[last]].body].ID.Compare(s.bodies[s.uses[other[last]].body].ID) < 0 {
+		own, other = other, own
+	}
+	s.inputs = append(s.inputs[:0], replay.Value{Seen: s.change(own[0]).Before})
+	for _, use := range other {
+		if !s.suppose(s.eventAt(use), s.inputs) {
+			return false
+		}
+	}
+	return bytes.Equal(s.inputs[0].Seen, s.change(own[last]).After)
+}
+
+// supposition is a damaged key while one lane's order is replayed from another's values.
+type supposition struct {
+	apart  bool // the two differ on it, and it shares events with other keys
+	value  []byte
+	taken  int    // events
+	digest uint64 // of the difference between the two lanes' first so many
+}
+
+// verifyTiedOrder is for stretches that may reach across keys. It replays all of one lane's order from the other's
+// values. If the keys on which they agree come out as recorded, it needn't know where a stretch ends.
+func (s *sieve) verifyTiedOrder(own, other int) {
+	for _, c := range s.rows[other].cells {
+		e, b := &s.events[c.event], &s.bodies[c.body]
+		if !e.matched() || !slices.ContainsFunc(s.usesIn(b.uses), func(use siftedUse) bool { return s.supposed(use) != nil }) {
+			continue
+		}
+		if group := s.groupOf(e); !group.unsure {
+			group.unsure = !s.supposeTied(own, e, b)
+		}
+	}
+}
+
+// supposed returns nil unless the lanes at hand are apart on a use's key.
+func (s *sieve) supposed(use siftedUse) *supposition {
+	if i := s.keys[use.key].damage; i != 0 && s.damaged[i-1].apart {
+		return &s.damaged[i-1].supposition
+	}
+	return nil
+}
+
+func (s *sieve) supposeTied(own int, e *siftedEvent, b *body) bool {
+	uses := s.usesIn(b.uses)
+	s.inputs = sized(s.inputs, len(uses))
+	for i, use := range uses {
+		s.inputs[i] = replay.Value{Seen: b.Changes[i].Before}
+		if supposed := s.supposed(use); supposed != nil {
+			s.inputs[i].Seen = supposed.value
+		}
+	}
+	if !s.suppose(e, s.inputs) {
+		return false
+	}
+	for i, use := range uses {
+		want, comparable := b.Changes[i].After, true
+		if supposed := s.supposed(use); supposed != nil {
+			recorded := s.strand(use.key, own)[supposed.taken]
+			supposed.value, supposed.taken = s.inputs[i].Seen, supposed.taken+1
+			supposed.digest += e.digest - s.eventAt(recorded).digest
+			want, comparable = s.change(recorded).After, supposed.digest == 0
+		}
+		if comparable && !bytes.Equal(s.inputs[i].Seen, want) {
+			return false
+		}
+	}
+	return true
+}
+
+// suppose replays a verified event on some values, in place, and reports whether the judge would get the same.
+func (s *sieve) suppose(e *siftedEvent, values []replay.Value) bool {
+	found := func(c history.Change, v replay.Value) bool { return bytes.Equal(c.Before, v.Seen) }
+	if b := s.findBody(e, func(b *body) bool { return slices.EqualFunc(b.Changes, values, found) }); b != nil {
+		for i := range values { // a record answers for the inputs that it had
+			values[i].Seen = b.Changes[i].After
+		}
+	} else {
+		after, err := s.replayer.Apply(s.entryOf(&s.bodies[e.body]), values)
+		if err != nil || after[0].Status != replay.Sure || after[0].Partial {
+			return false
+		}
+		copy(values, after)
+	}
+	// The judge would take such a record's word for the value.
+	roundsAlike := func(b *body) bool {
+		for i, v := range values {
+			if recorded := b.Changes[i].After; !bytes.Equal(v.Seen, recorded) && canon.RoundAlike(v.Seen, recorded) {
+				return true
+			}
+		}
+		return false
+	}
+	return !s.anyRounded() || s.findBody(e, roundsAlike) == nil
+}
+
+func (s *sieve) anyRounded() bool {
+	for i := range s.rows {
+		if s.rows[i].Rounded {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sieve) findBody(e *siftedEvent, fits func(*body) bool) *body {
+	for b := &s.bodies[e.body]; ; b = &s.bodies[b.next] {
+		if fits(b) {
+			return b
+		}
+		if b.next == 0 {
+			return nil
+		}
+	}
+}
