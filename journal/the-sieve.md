@@ -38,7 +38,33 @@ There are no leaps where a start is odd, or in the full pass, since there it may
 
 **The audit** does each landing again by a round, and compares the whole states but for the counts of replays. It doesn't compare the sweeper's evidence. The campaign and the pass's tests always run it, and each has a test that fails if no leaps happen.
 
-FIGURES
+## Figures
+
+**These are single runs, on four threads of a machine with a load of 140 to 210.** The same work took 26 µs an event once and 37 a minute later, so they show little more than a direction. Nothing was measured on 32 cores, nor for the sweeper or `bench fleet`.
+
+`go test ./internal/debug/pass -run - -bench Unswept -benchtime 1x -export FILE` times the pass alone, and both ways found the same splits in each room. The rooms are from `bench room --events 2000000 --seed 35`. All but the first were cut to 700,000 events, or to 300,000 for big values and state keys. So faults, moves and partitions lie far closer together than in a week.
+
+| Room | Rounds: s | CPU, µs an event | With sieves: s | CPU |
+| --- | --- | --- | --- | --- |
+| Plain | 41.2 | 13.6 | 22.6 | 9.7 |
+| Batches | 10.6 | 26.0 | 5.3 | 17.4 |
+| Own hashes | 5.8 | 16.6 | 3.0 | 12.0 |
+| Five replicas | 10.9 | 26.4 | 4.8 | 16.9 |
+| Big values | 6.5 | 62.9 | 4.4 | 43.6 |
+| Checks, repeats and moves | 5.2 | 13.3 | 5.2 | 13.5 |
+| State keys | 11.7 | 55.3 | 9.7 | 53.6 |
+| `many-splits` | 9.0 | 20.9 | 6.6 | 19.0 |
+| `hot-key` | 8.0 | 15.7 | 7.4 | 15.8 |
+| `fast`, at first | 15.2 | 26.3 | 26.4 | 40.5 |
+| `fast`, with a stricter test for a partition | 20.1 | 37.3 | 15.1 | 30.0 |
+
+At first any window that lacked 1,024 events passed for the start of a partition, and a fast room may have as many in flight. That is a guess at why it was slower, since that run had no profile. Afterwards the sieves took 3% of its CPU.
+
+Sieves made up to 13% more replays than rounds. Through a reducer command that may make a room slower, which wasn't measured.
+
+By profiles, sifting alone took 3.9 µs an event in a healthy room: 1.1 to decode, 1.4 to number and 0.8 to replay. With faults it took 5.8. **The goal of 2.4 is missed.**
+
+In whole rooms of 976 windows the audit held for 845 landings (healthy), 801 (own hashes), 765 (batches) and 441 (checks, repeats and moves). Why the last lands so seldom wasn't traced.
 
 ## What is left
 

@@ -170,7 +170,8 @@ func (c *course) siftLeg(s *scout, l *leg) {
 			l.results <- w
 			continue
 		}
-		if partitioned := outcome == crowded && s.lacked >= int(c.runUp/4); partitioned {
+		// Each side of a partition lacks about all that waits on the other. A fast room is crowded by far fewer events in flight.
+		if outcome == crowded && s.lacked >= int(c.runUp*3/4) {
 			number += c.siftPartition(&scout{sieve: sieve{origins: s.origins, replayer: s.replayer}, waiting: waiting}, l, w) - 1
 			s.waiting = nil
 		}
