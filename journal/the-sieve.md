@@ -64,7 +64,7 @@ Sieves made up to 13% more replays than rounds. Through a reducer command that m
 
 By profiles, sifting alone took 3.9 µs an event in a healthy room: 1.1 to decode, 1.4 to number and 0.8 to replay. With faults it took 5.8. **The goal of 2.4 is missed.**
 
-In whole rooms of 976 windows the audit held for 845 landings (healthy), 801 (own hashes), 765 (batches) and 441 (checks, repeats and moves). Why the last lands so seldom wasn't traced.
+In whole rooms of 976 windows the audit held for 845 landings (healthy), 801 (own hashes), 765 (batches) and 441 (checks, repeats and moves). Why the last lands so seldom wasn't traced. It also held for 129,305 landings in the campaign's rooms of seeds 3500 and 3501, 1,344 of them with damaged keys, and for 3,055 in 100 busy rooms served as blocks.
 
 ## What is left
 
