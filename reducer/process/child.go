@@ -36,6 +36,7 @@ type child struct {
 	started       time.Time
 	asked, spent  bool          // spent: its input is closed
 	afterClosing  time.Duration // what its answer took from then on
+	strayed       bool          // it has written a line too many
 	holds         bool          // its last answer said that it can hold states
 }
 
@@ -104,6 +105,7 @@ func (c *child) ask(request []byte, wait patience) ([]byte, error) {
 		return nil, err
 	}
 	if more, _ := c.answers.Peek(c.answers.Buffered()); len(bytes.TrimSpace(more)) > 0 {
+		c.strayed = true
 		return nil, private.Hide("it wrote more than one line", fmt.Errorf("%.200q, then %.200q", answer, more))
 	}
 	return answer, nil

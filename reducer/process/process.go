@@ -75,6 +75,7 @@ type Reducer struct {
 	slow     []*child      // those whose request has given up its place, oldest first
 	startUp  time.Duration // the least that a new copy has taken over its first answer; zero until one has answered
 	flushing flushing
+	strayed  error // how a copy fell out of step. Close says so again, since that casts doubt on other callers' answers.
 }
 
 // New returns a reducer that starts the command when it is first needed, and
@@ -134,6 +135,10 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	err = r.ask(c, request(event, keys), keys, reach{event.Beyond, event.Confined}, wait, leaveSlot)
 	if err == nil || errors.Is(err, reducer.ErrRejected) {
 		r.release(c, wait)
+	} else if c.strayed {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.strayed = err
 	}
 	return err
 }
@@ -184,6 +189,7 @@ func (r *Reducer) Close() error {
 	for _, k := range r.keepers {
 		idle, k.gone = append(idle, k.child), true
 	}
+	strayed := r.strayed
 	r.idle, r.keepers = nil, nil
 	r.mu.Unlock()
 	failures := make([]error, len(idle))
@@ -192,7 +198,7 @@ func (r *Reducer) Close() error {
 		finished.Go(func() { failures[i] = c.finish() })
 	}
 	finished.Wait()
-	for _, err := range failures {
+	for _, err := range append(failures, strayed) {
 		if err != nil && r.ctx.Err() == nil {
 			return within(fmt.Sprintf("the reducer command %q", r.options.Command), err)
 		}

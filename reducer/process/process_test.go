@@ -285,3 +285,11 @@ func TestAHeldStateIsLostWithItsCopyOfTheCommand(t *testing.T) {
 	}
 	expect.Check(r.Close())
 }
+
+func TestCloseReportsALineTooManyThatAnotherCallerHasMet(t *testing.T) {
+	r := New(t.Context(), Options{Command: answering(`{"after":{}}` + "\n" + `{"after":{}}`)})
+	_, _ = apply(r, "0")
+	if err := r.Close(); err == nil || !strings.Contains(err.Error(), "more") {
+		t.Errorf("Close returned %v", err)
+	}
+}

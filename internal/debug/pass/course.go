@@ -37,6 +37,7 @@ type course struct {
 	queue   chan *leg
 	long    chan struct{} // has an item for each long sieve at work
 	needed  atomic.Int64  // the first window that the pass may yet ask for
+	failed  atomic.Bool   // the reducer has
 	working sync.WaitGroup
 }
 
@@ -133,7 +134,9 @@ func (c *course) stop() {
 	c.working.Wait()
 }
 
-func (c *course) needs(window int) bool { return int64(window) >= c.needed.Load() }
+func (c *course) needs(window int) bool {
+	return int64(window) >= c.needed.Load() && !c.failed.Load()
+}
 
 // scout is a sieve that reads its own records.
 type scout struct {
@@ -148,7 +151,7 @@ var scouts = sync.Pool{New: func() any { return new(scout) }}
 func (c *course) work() {
 	s := scouts.Get().(*scout)
 	defer scouts.Put(s)
-	s.origins, s.replayer = c.opt.Origins, c.opt.Replayer.Fork()
+	s.origins, s.replayer, s.failed = c.opt.Origins, c.opt.Replayer.Fork(), false
 	for l := range c.queue {
 		c.siftLeg(s, l)
 		close(l.results)
@@ -229,6 +232,9 @@ func (c *course) sift(s *scout, l *leg, number, spans int) (*readWindow, sifting
 	outcome := unread
 	if c.brief(s, number, spans) && c.read(s, w, spans) {
 		outcome = s.sift(&w.window, int(c.runUp/2))
+	}
+	if s.failed {
+		c.failed.Store(true)
 	}
 	if outcome != sifted {
 		s.waiting = nil

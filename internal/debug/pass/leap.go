@@ -2,6 +2,7 @@ package pass
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -80,6 +81,11 @@ func (p *Pass) nextWindow() *readWindow {
 	}
 	c := p.course
 	if c == nil {
+		return nil
+	}
+	if c.failed.Load() { // each failure may cost a timeout. Rounds will meet it, if it matters.
+		p.Rest()
+		p.luck.resumes = math.MaxUint64
 		return nil
 	}
 	number, atItsStart := c.locate(p.lanes)

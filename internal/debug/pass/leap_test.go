@@ -23,6 +23,7 @@ import (
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/script"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -179,5 +180,25 @@ func TestALeapNoticesThatItHasReadAnotherChain(t *testing.T) {
 		if missing, ok := errors.AsType[*source.MissingError](err); !ok || missing.Missing[0].Reason != source.Chain {
 			t.Errorf("with another chain from %d on: %v", moved, err)
 		}
+	}
+}
+
+// broken counts its calls, and fails each.
+type broken struct {
+	kv.Reducer
+	calls atomic.Int64
+}
+
+func (b *broken) Apply(reducer.Event, []history.Change) error {
+	b.calls.Add(1)
+	return errors.New("no answer")
+}
+
+func TestEachSieveStopsAtTheReducersFirstFailure(t *testing.T) {
+	const sieves = 3
+	r, room := new(broken), expect.Must(timeline.Open(t.Context(), generate(sim.Config{Events: 2500, Rate: 100}), "r"))
+	_, err := splitsIn(room, pass.Options{Replayer: replay.New(r), Pace: 128, Sieves: sieves})
+	if err == nil || r.calls.Load() > sieves+1 {
+		t.Errorf("after %d calls: %v", r.calls.Load(), err)
 	}
 }

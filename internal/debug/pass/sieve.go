@@ -58,6 +58,7 @@ type sieve struct {
 	damaged          []damage
 	inputs           []replay.Value
 	entry            timeline.Entry
+	failed           bool // the reducer has, and gets no more replays
 	keptSizes        []bool
 }
 
@@ -158,11 +159,8 @@ func (s *sieve) sift(w *window, mostWaiting int) sifting {
 		return crowded
 	}
 	s.compareKeys(w)
-	if !s.cleared {
-		if !s.verifyEvents(w) {
-			return unread
-		}
-		s.verifyOrders()
+	if !s.cleared && !s.verify(w) {
+		return unread
 	}
 	s.thinOwns(w)
 	s.sumUp(w)

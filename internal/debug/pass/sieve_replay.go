@@ -12,6 +12,15 @@ import (
 
 // The sieve makes each replay that the screen or the judge would. Whatever one of them shows, an error too, is left for those to find again.
 
+// verify reports whether the reducer has worked, and has got the sample right.
+func (s *sieve) verify(w *window) bool {
+	if !s.verifyEvents(w) {
+		return false
+	}
+	s.verifyOrders()
+	return !s.failed
+}
+
 // verifyEvents replays the records that differ, and all those of a group with damage.
 // It reports whether the sample came out right. Only a round counts a failure against the reducer.
 func (s *sieve) verifyEvents(w *window) bool {
@@ -50,7 +59,7 @@ func (s *sieve) reproduces(w *window, e *siftedEvent) bool {
 		}
 		if !known {
 			w.tried++
-			if verdict, err := s.replayer.Verify(s.entryOf(b)); verdict != replay.Right || err != nil {
+			if !s.isRight(b) {
 				return false
 			}
 		}
@@ -58,6 +67,26 @@ func (s *sieve) reproduces(w *window, e *siftedEvent) bool {
 			return true
 		}
 	}
+}
+
+func (s *sieve) isRight(b *body) bool {
+	if s.failed {
+		return false
+	}
+	verdict, err := s.replayer.Verify(s.entryOf(b))
+	s.failed = err != nil
+	return verdict == replay.Right && !s.failed
+}
+
+// apply replays a record on some values, in place, and reports whether they are sure.
+func (s *sieve) apply(b *body, values []replay.Value) bool {
+	if s.failed {
+		return false
+	}
+	after, err := s.replayer.Apply(s.entryOf(b), values)
+	s.failed = err != nil
+	copy(values, after)
+	return !s.failed && after[0].Status == replay.Sure && !after[0].Partial
 }
 
 // entryOf returns an entry that lasts until the next call. It isn't Rounded, so only the reducer's very bytes are right.
@@ -190,12 +219,8 @@ func (s *sieve) suppose(e *siftedEvent, values []replay.Value) bool {
 		for i := range values { // a record answers for the inputs that it had
 			values[i].Seen = b.Changes[i].After
 		}
-	} else {
-		after, err := s.replayer.Apply(s.entryOf(&s.bodies[e.body]), values)
-		if err != nil || after[0].Status != replay.Sure || after[0].Partial {
-			return false
-		}
-		copy(values, after)
+	} else if !s.apply(&s.bodies[e.body], values) {
+		return false
 	}
 	// The judge would take such a record's word for the value.
 	roundsAlike := func(b *body) bool {
