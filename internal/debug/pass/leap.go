@@ -1,7 +1,6 @@
 package pass
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -61,10 +60,8 @@ func (p *Pass) leap() (leapt bool, err error) {
 // moor checks that what a lane reads next lies on the same chain as what it read last. The zero anchor stands for the cache.
 func (l *lane) moor(next timeline.Anchor) error {
 	last := l.anchor
-	if l.anchor = next; last == next {
-		return nil
-	}
-	return cmp.Or(l.life.Log.LeadsTo(l.At.Pos, last), l.life.Log.LeadsTo(l.At.Pos, next))
+	l.anchor = next
+	return l.life.Log.Joins(l.At.Pos, last, next)
 }
 
 // nextWindow returns the window at whose start the lanes stand, if there is one and the pass admits it.
@@ -133,7 +130,7 @@ func (p *Pass) leapOver(w *readWindow) error {
 			p.opt.Leapt(l.placeAhead(0), w.times[i])
 		}
 	}
-	if w.unsure > 3*w.calm {
+	if 2*w.unsure > w.calm { // an event that is left costs a copy and a round, on top of its sifting
 		p.noteMiss()
 	} else {
 		p.luck.lead = min(p.luck.lead+1, p.course.mostLead)

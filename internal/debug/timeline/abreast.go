@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -49,8 +50,17 @@ func (s *Strip) AnchorPast(pos history.Pos) Anchor {
 	return Anchor{}
 }
 
-// LeadsTo fails unless the cache's records after a position lead to an anchor. The log may have been rearranged between the two reads.
-func (l *Log) LeadsTo(after history.Pos, anchor Anchor) error {
+// Joins fails unless what was read through a position, and what was read after it, lie on one chain.
+// Each read gives its first anchor past the position. The zero anchor stands for the cache.
+func (l *Log) Joins(pos history.Pos, last, next Anchor) error {
+	if last == next {
+		return nil
+	}
+	return cmp.Or(l.leadsTo(pos, last), l.leadsTo(pos, next))
+}
+
+// leadsTo fails unless the cache's records after a position lead to an anchor. The log may have been rearranged between the two reads.
+func (l *Log) leadsTo(after history.Pos, anchor Anchor) error {
 	if anchor.Pos == 0 {
 		return nil
 	}

@@ -1,12 +1,13 @@
 package timeline
 
 import (
-	"maps"
+	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Prelude is what is known of a log with no opening restore, up to its first hash of the whole state.
@@ -19,8 +20,8 @@ type Prelude struct {
 	// Older returns sorted lists of the keys that were given before the prelude was stored. It is nil if there are none.
 	Older func() ([][]uint64, error)
 
-	given  map[uint64]bool // the keys that were given since
-	doubts []Find          // the values that no record since had written
+	given  hashSet // the keys that were given since
+	doubts []Find  // the values that no record since had written
 }
 
 // Find is a record, and the hash of a key in which it finds a value.
@@ -33,31 +34,93 @@ type Find struct {
 // In reports whether the value is that of a key.
 func (f Find) In(key string) bool { return f.Key == xxh3.HashString(key) }
 
+// preludeSegment is how many records of a prelude one core reads at a time. Fewer are read through the cache.
+const preludeSegment = 1 << 15
+
 // Extend reads on through a position, or to the prelude's end.
 func (p *Prelude) Extend(l *Log, through history.Pos) error {
+	if err := SkimPreludes(p.Bulk(l, through)); err != nil {
+		return err
+	}
 	if p.Ended || through <= p.Through {
 		return nil
-	}
-	if p.given == nil {
-		p.given = map[uint64]bool{}
 	}
 	for e, err := range l.Scan(p.Through+1, through) {
 		if err != nil {
 			return err
 		}
-		p.Through, p.Ended = e.Pos, e.Kind != history.Event || e.Whole()
+		p.take(e.Record)
 		if p.Ended {
 			break
 		}
-		for _, c := range e.Changes {
-			key := xxh3.HashString(c.Key)
-			if !p.given[key] && len(c.Before) > 0 {
-				p.doubts = append(p.doubts, Find{Pos: e.Pos, Key: key})
-			}
-			p.given[key] = true
-		}
 	}
 	return nil
+}
+
+func (p *Prelude) take(r *history.Record) {
+	p.Through, p.Ended = r.Pos, r.Kind != history.Event || r.Whole()
+	if p.Ended {
+		return
+	}
+	p.given.grow(len(r.Changes))
+	for i := range r.Changes {
+		key := xxh3.HashString(r.Changes[i].Key)
+		if p.given.add(key) && len(r.Changes[i].Before) > 0 {
+			p.doubts = append(p.doubts, Find{Pos: r.Pos, Key: key})
+		}
+	}
+}
+
+// Bulk returns what Extend would read on all cores: one range, or none if it hasn't far to go.
+func (p *Prelude) Bulk(l *Log, through history.Pos) []Skimmed {
+	saved := l.Saved(p.Through+1, through)
+	if p.Ended || len(saved) == 0 || saved[0].From != p.Through+1 || saved[0].To < p.Through+preludeSegment {
+		return nil
+	}
+	begin := func(_, _ history.Pos) (Digest, error) { return &preludePart{whole: p}, nil }
+	return []Skimmed{{Log: l, From: saved[0].From, To: saved[0].To, Begin: begin}}
+}
+
+// SkimPreludes reads the bulk of some logs' preludes. That costs little more than one's, since a block holds them all.
+func SkimPreludes(bulk []Skimmed) error {
+	err := Skim(bulk, preludeSegment)
+	if missing, ok := errors.AsType[*source.MissingError](err); ok && missing.Missing[0].Reason != source.Chain {
+		return nil // Extend reads right up to that, if it has to
+	}
+	return err
+}
+
+// preludePart is the prelude that some records would make, if their log began with them.
+type preludePart struct {
+	Prelude
+	whole *Prelude
+	keys  []uint64
+}
+
+func (p *preludePart) Add(records []*history.Record) {
+	for i := 0; i < len(records) && !p.Ended; i++ {
+		p.take(records[i])
+	}
+}
+
+func (p *preludePart) Close() {
+	p.keys = slices.AppendSeq(make([]uint64, 0, p.given.len), p.given.all())
+	p.given = hashSet{}
+}
+
+func (p *preludePart) Deliver() (more bool, _ error) {
+	whole := p.whole
+	whole.given.grow(len(p.keys))
+	for _, doubt := range p.doubts {
+		if whole.given.add(doubt.Key) {
+			whole.doubts = append(whole.doubts, doubt)
+		}
+	}
+	for _, key := range p.keys {
+		whole.given.add(key)
+	}
+	whole.Through, whole.Ended = p.Through, p.Ended
+	return !p.Ended, nil
 }
 
 // Settle brings Finds up to date, unless none that it may lack is wanted. Only this needs the older keys, which may be millions.
@@ -83,4 +146,4 @@ func (p *Prelude) Settle(wanted func(Find) bool) (err error) {
 }
 
 // Given returns the keys that were given since the prelude was stored, in order.
-func (p *Prelude) Given() []uint64 { return slices.Sorted(maps.Keys(p.given)) }
+func (p *Prelude) Given() []uint64 { return slices.Sorted(p.given.all()) }

@@ -37,9 +37,25 @@ func (in *input) settle(l *timeline.Log, wanted func(timeline.Find) bool) error 
 	return l.Prelude.Settle(wanted)
 }
 
+// skimPreludes reads the bulk of some roots' preludes side by side, through a position of each log.
+func (in *input) skimPreludes(roots []*lineage.Life, through func(*timeline.Log) history.Pos) error {
+	var bulk []timeline.Skimmed
+	for _, root := range roots {
+		bulk = append(bulk, in.prelude(root.Log).Bulk(root.Log, min(root.End, through(root.Log)))...)
+	}
+	return timeline.SkimPreludes(bulk)
+}
+
 // readPrelude reads a root's prelude through a position. Records that are missing past the range only end the search.
 func (g *gate) readPrelude(root *lineage.Life, through history.Pos) error {
 	p := g.prelude(root.Log)
+	if len(p.Bulk(root.Log, through)) > 0 { // the other roots' are mostly wanted next
+		unwanted := func(life *lineage.Life) bool { return life.Start != timeline.Born || !life.Needed }
+		roots := slices.DeleteFunc(slices.Clone(g.extent.Lives), unwanted)
+		if err := g.skimPreludes(roots, func(*timeline.Log) history.Pos { return through }); err != nil {
+			return err
+		}
+	}
 	if err := p.Extend(root.Log, min(through, root.Stop)); err != nil {
 		return err
 	}

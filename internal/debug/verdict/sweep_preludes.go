@@ -28,10 +28,14 @@ func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
 	return due
 }
 
-// extendPreludes reads those that are due through a position of each log.
-func (r *sweptRoom) extendPreludes(through map[string]history.Pos) error {
-	for _, root := range r.duePreludes() {
-		if err := r.prelude(root.Log).Extend(root.Log, min(root.End, through[root.Log.Replica])); err != nil {
+// extendPreludes reads those that are due, as far as the pass has.
+func (r *sweptRoom) extendPreludes(behind bool) error {
+	roots, through := r.duePreludes(), r.passed(behind)
+	if err := r.skimPreludes(roots, through); err != nil {
+		return err
+	}
+	for _, root := range roots {
+		if err := r.prelude(root.Log).Extend(root.Log, min(root.End, through(root.Log))); err != nil {
 			return err
 		}
 	}
