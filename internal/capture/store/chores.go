@@ -18,6 +18,8 @@ func (s *Store) startChores() {
 	s.every(time.Second, s.openOverdue)
 	s.every(time.Second, s.outlet.dropOld)
 	s.every(idleAfter, s.shipIdle)
+	s.every(evictEvery, s.journal.evict)
+	s.every(evictEvery, s.trimFeed)
 	s.every(expireEvery, func() {
 		if err := s.lapseMarksIfDue(); err != nil && s.calls.closing.Err() == nil {
 			s.options.Logger.Error("can't delete the marks that are past retention", "error", err)

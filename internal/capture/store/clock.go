@@ -25,7 +25,9 @@ const mostDowntime = 16
 const mostLost = 64
 
 // Now returns the time by the clock of Block.Arrived.
-func (s *Store) Now() time.Time { return s.clock.steady.Add(s.clock.uptime()) }
+func (s *Store) Now() time.Time { return s.clock.now() }
+
+func (c *clock) now() time.Time { return c.steady.Add(c.uptime()) }
 
 // Clock returns a Now that outlives the store, since a store that has failed can't save its reading.
 // It is nil if the disk may have been changed for another.

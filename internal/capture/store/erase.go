@@ -65,6 +65,9 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 			return err
 		}
 	}
+	if err := s.dropErasedChanges(); err != nil {
+		return err
+	}
 	if err := s.shedLog(ctx); err != nil {
 		return err
 	}

@@ -157,7 +157,7 @@ func (w *Wear) fallBehind() error {
 	// With no generation the node is found behind again, should it restart meanwhile.
 	w.generation = 0
 	w.unpurged.Store(true) // its blocks may be older than its count of erasures
-	if err := errors.Join(meta.Save(w.store, meta.Purged, 0), meta.Save(w.store, meta.Generation, 0), meta.Save(w.store, meta.Settled, 0)); w.store.Err() == nil {
+	if err := errors.Join(w.store.BreakFeed(), meta.Save(w.store, meta.Purged, 0), meta.Save(w.store, meta.Generation, 0), meta.Save(w.store, meta.Settled, 0)); w.store.Err() == nil {
 		return err
 	}
 	return nil // the disk stays as it is, and so is found behind again too

@@ -12,10 +12,12 @@ const (
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	JournalKeys = 'h' // a serial number: a block's header and location (journal.go)
 	FileKeys    = 'i' // a block file's name: its durable size; how much of it is bad, is waste, and is missing from its end; its earliest arrival
+	ChangeKeys  = 'j' // a serial number, room: when it was saved (feed_stored.go). It takes level 1.
 	ClockKey    = "k" // readings of the two clocks (clock.go)
 	ReplayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index
 	MarkKeys    = 'm' // room, key: version, value
 	MetaKeys    = 'n' // a key of the node's own
+	FeedKey     = "o" // which cursors of the feed hold (feed_stored.go). It takes level 1.
 
 	PastKeys   = 'p' // room: the runs that others have succeeded
 	RoomKeys   = 'r' // room: each log's newest run (runs.go)
