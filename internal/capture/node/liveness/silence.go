@@ -109,7 +109,7 @@ func (s *Silence) Watch(ctx context.Context) {
 	var version uint64
 	for rest := time.Duration(0); wait.For(ctx, rest) == nil; {
 		began, m := time.Now(), s.Nodes.Map()
-		err := s.reviewRooms(ctx, m, m.Version != version)
+		err := s.reviewRooms(ctx, m, !m.PlacesAs(version))
 		if version = 0; err == nil {
 			version, err = m.Version, s.findSilent(ctx, m)
 		}

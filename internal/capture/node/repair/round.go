@@ -142,6 +142,9 @@ func (f *follower) keepWitnessed(ctx context.Context) {
 // nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
 func (f *follower) nextRound() *round {
 	m, ready := f.view.Map(), f.standing.IsReady()
+	if m.PlacesAs(f.Map) {
+		f.Map = m.Version
+	}
 	if m.Version != f.Map || (ready && time.Since(f.listed) > fullRoundInterval) {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()

@@ -46,9 +46,15 @@ func (s *survey) step(ctx context.Context) {
 	if now := s.store.Stats().DamagedBlocks; now != s.damagedBlocks {
 		s.cursor, s.damagedBlocks = protocol.Cursor{}, now
 	}
-	if m.Version != s.version {
-		s.cursor, s.version = protocol.Cursor{}, m.Version
+	if !m.PlacesAs(s.version) {
+		s.cursor = protocol.Cursor{}
 		clear(s.strays)
+	}
+	if m.Version != s.version {
+		s.version = m.Version
+		for room := range s.strays { // a receipt holds under one map
+			s.strays[room] = receipt{}
+		}
 		s.store.SetRetention(m.Retention)
 	}
 	// Where every node is a home to every room, no change makes a stray.
