@@ -18,7 +18,6 @@ func (s *Store) startChores() {
 	s.every(time.Second, s.openOverdue)
 	s.every(time.Second, s.outlet.dropOld)
 	s.every(idleAfter, s.shipIdle)
-	s.every(evictEvery, s.journal.evict)
 	s.every(evictEvery, s.trimFeed)
 	s.every(expireEvery, func() {
 		if err := s.lapseMarksIfDue(); err != nil && s.calls.closing.Err() == nil {

@@ -24,8 +24,6 @@ const (
 	maxRoundPause = time.Minute
 	// restPerRoom keeps comparing to a small share of one core, however many rooms change.
 	restPerRoom = time.Millisecond
-	// fullRoundInterval bounds how long a difference that no feed names can last.
-	fullRoundInterval = 10 * time.Minute
 	// A round gives way to capture for this long at most. Where recorders keep sending two
 	// copies, the third must not fall ever further behind.
 	longestLeisure = 30 * time.Second
@@ -49,15 +47,14 @@ type follower struct {
 	*Repairer
 	peer *wire.Peer
 	place
-	noted  place
-	listed time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
+	noted     place
+	listedAll bool // it has begun with all rooms in this life, and not only gone on from a stored place
+	patrol    patrol
 	// outOfTouch says that the node may have missed marks, as well as records.
 	outOfTouch bool
-	// hasMarks says that it has compared the marks of all rooms since the node started. No feed names those.
-	hasMarks bool
-	unheard  atomic.Bool // the peer has failed to witness since the round began
-	hasRoll  atomic.Bool
-	synced   time.Time // as in Progress
+	unheard    atomic.Bool // the peer has failed to witness since the round began
+	hasRoll    atomic.Bool
+	synced     time.Time // as in Progress
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -74,7 +71,7 @@ type round struct {
 	// follows says that the peer may leave out what it will ship, and withheld is the age of the oldest such record.
 	follows  bool
 	withheld time.Duration
-	// allMarks says that it lists all rooms, and takes their marks.
+	// allMarks says that it takes the marks of all the rooms that it lists.
 	allMarks bool
 
 	peerUnready bool
@@ -107,8 +104,15 @@ func (f *follower) follow(ctx context.Context) {
 			r.copyMarks(ctx, r.copied[g])
 		}
 		pause := r.rest()
+		if err == nil {
+			if f.Cursor == (protocol.Cursor{}) {
+				f.patrol.finishLap()
+			}
+			f.Cursor = r.cursor
+			err = f.patrolIfDue(ctx, r.m)
+		}
 		if f.outOfTouch = err != nil; err == nil {
-			f.Cursor, f.hasMarks, failures = r.cursor, f.hasMarks || r.allMarks, 0
+			failures = 0
 		} else if errors.Is(err, errLostPlace) {
 			f.place, pause = place{}, 0
 		} else if ctx.Err() == nil {
@@ -139,21 +143,24 @@ func (f *follower) keepWitnessed(ctx context.Context) {
 	}
 }
 
-// nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
+// nextRound goes on from the last, unless rooms have moved since.
 func (f *follower) nextRound() *round {
-	m, ready := f.view.Map(), f.standing.IsReady()
-	if m.PlacesAs(f.Map) {
-		f.Map = m.Version
+	m := f.view.Map()
+	if !m.PlacesAs(f.Map) {
+		f.Cursor, f.outOfTouch, f.listedAll = protocol.Cursor{}, true, true
 	}
-	if m.Version != f.Map || (ready && time.Since(f.listed) > fullRoundInterval) {
-		f.outOfTouch = f.outOfTouch || m.Version != f.Map
-		f.place, f.listed = place{Map: m.Version}, time.Now()
-	}
+	f.Map = m.Version
+	r := f.newRound(m, f.Cursor)
+	r.allMarks = !f.patrol.hasMarks && f.Cursor == protocol.Cursor{}
+	return r
+}
+
+func (f *follower) newRound(m *cluster.Map, from protocol.Cursor) *round {
+	ready := f.standing.IsReady()
 	urgent := !ready || !f.standing.IsSettled(m)
 	return &round{
-		follower: f, m: m, term: f.standing.Term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(),
-		urgent: urgent, ready: ready, allMarks: !f.hasMarks && f.Cursor == protocol.Cursor{},
-		follows: !urgent && !f.isAwaited() && f.store.Lodges(f.peer.Name()),
+		follower: f, m: m, term: f.standing.Term(m), cursor: from, began: time.Now(), holes: f.store.Holes(),
+		urgent: urgent, ready: ready, follows: !urgent && !f.isAwaited() && f.store.Lodges(f.peer.Name()),
 	}
 }
 
@@ -210,7 +217,7 @@ func (r *round) run(ctx context.Context) error {
 	if r.unproven() {
 		return diskid.ErrUnproven
 	}
-	if r.listed.IsZero() && r.wear.Behind() {
+	if !r.listedAll && r.wear.Behind() {
 		return errLostPlace
 	}
 	from := r.cursor

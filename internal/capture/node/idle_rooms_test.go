@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// idleRooms are a little more than one page of a listing.
+const idleRooms = 9000
+
+func idleRoom(n int) string { return fmt.Sprintf("idle-%04d", n) }
+
+func withIdleRooms(t *testing.T, test func(*rig)) {
+	withCluster(t, 3, func(r *rig) {
+		claims := make([]store.Claim, idleRooms)
+		for n := range claims {
+			claims[n] = store.Claim{RunID: store.RunID{Room: idleRoom(n), Replica: "a", Epoch: 1}, Value: protocol.EncodeClaim(protocol.Claim{Epoch: 1, Closed: true})}
+		}
+		for _, h := range r.hosts {
+			Check(h.node.Store().Claim(claims))
+		}
+		time.Sleep(90 * time.Second)
+		test(r)
+	})
+}
+
+func (r *rig) roomReads() (reads int64) {
+	for _, h := range r.hosts {
+		reads += h.node.Store().Stats().RoomReads
+	}
+	return reads
+}
+
+func TestAMapThatMovesNoRoomLooksAtNone(t *testing.T) {
+	withIdleRooms(t, func(r *rig) {
+		before := r.roomReads()
+		r.editAsAdmin(membership.Revoke("nobody's"))
+		r.awaitWhole()
+		time.Sleep(10 * time.Second)
+		Equal(t, "rooms read", r.roomReads()-before, 0)
+	})
+}
+
+func TestAfterAPowerCutIdleRoomsAreComparedAPageAtATime(t *testing.T) {
+	withIdleRooms(t, func(r *rig) {
+		last, mark := idleRoom(idleRooms-1), source.Mark{Key: "k", Version: 1, Value: []byte("swept")}
+		r.kill("n0")
+		Must(r.reader.SaveMark(r.soon(), last, mark))
+		r.record("new", 1, 10, "x") // which sorts after the first page
+		r.kill("n1", "n2")
+		r.start(r.names()...)
+		r.awaitWhole()
+		time.Sleep(30 * time.Second)
+		Equal(t, "new records on the node that missed them", r.holds("n0", "new"), 10)
+		Equal(t, "its last idle room's mark at first", Must(r.hosts["n0"].node.Store().Mark(last, "k")), source.Mark{})
+		time.Sleep(2 * time.Minute)
+		Equal(t, "and after the next page", Must(r.hosts["n0"].node.Store().Mark(last, "k")), mark)
+	})
+}
