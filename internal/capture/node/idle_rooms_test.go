@@ -44,7 +44,7 @@ func TestAMapThatMovesNoRoomLooksAtNone(t *testing.T) {
 		r.editAsAdmin(membership.Revoke("nobody's"))
 		r.awaitWhole()
 		time.Sleep(10 * time.Second)
-		Equal(t, "rooms read", r.roomReads()-before, 0)
+		Equal(t, "rooms read", r.roomReads()-before, int64(0))
 	})
 }
 
