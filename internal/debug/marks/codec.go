@@ -13,6 +13,9 @@ import (
 // other rules are recomputed, not migrated.
 const formatVersion = 13
 
+// Version is that of the marks which this program reads and writes.
+const Version = formatVersion
+
 const maxBytes = 1 << 30 // of a mark, once expanded
 
 // These options are valid.

@@ -43,18 +43,24 @@ func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[strin
 // that the records alone show with the error, since the event that breaks a
 // reducer is often the one that split the room.
 func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error) {
-	var sweeper *verdict.Sweeper
-	for _, prefix := range e.prefixes {
-		if strings.HasPrefix(room, prefix) {
-			sweeper = e.sweepers[prefix]
-		}
-	}
-	swept, err := sweeper.Sweep(ctx, room)
+	swept, err := e.sweeperOf(room).Sweep(ctx, room)
 	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
 		found, _ := e.unaided.Sweep(ctx, room) // the room is failing already
 		swept.Splits, swept.Behind = found.Splits, found.Behind
 	}
 	return swept, err
+}
+
+// Release is for Options.Release.
+func (e *Examiner) Release(room string) { e.sweeperOf(room).Release(room) }
+
+func (e *Examiner) sweeperOf(room string) (sweeper *verdict.Sweeper) {
+	for _, prefix := range e.prefixes {
+		if strings.HasPrefix(room, prefix) {
+			sweeper = e.sweepers[prefix]
+		}
+	}
+	return sweeper
 }
 
 type noReducer struct{}

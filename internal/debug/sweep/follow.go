@@ -22,7 +22,7 @@ const (
 // follower is a sweeper's dealings with one node. Sweeper.mu guards it.
 type follower struct {
 	roster heard[reaches]
-	listed uint64 // the takeover since which the node has listed all its rooms
+	listed uint64 // the takeover since which all the rooms that the node may have news of are taken in
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
 }
@@ -102,75 +102,6 @@ func checkInWith(ctx context.Context, peer *wire.Peer, status Status, news []not
 		first = roster{cmp.Or(first.Life, reply.Life), reply.Sweepers}
 	}
 	return first, nil
-}
-
-// followChanges reads a node's feed. After a takeover it has the node list all
-// its rooms again, since nobody knows how far the last owner had got.
-func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Peer) {
-	var (
-		cursor          protocol.Cursor
-		takeover, lapse uint64
-		take            func(rooms []string)
-		inherit         []time.Time // when to read the Board
-	)
-	for {
-		s.mu.Lock()
-		latest, lapses, pause := s.takeovers, s.lapses, min(s.pace/2, time.Second)
-		s.mu.Unlock()
-
-		if takeover != latest || lapse != lapses {
-			// The last owner goes on filing reports until it notices.
-			lapse, inherit = lapses, []time.Time{{}, time.Now().Add(rosterTTL)}
-		}
-		if takeover != latest {
-			takeover, cursor = latest, protocol.Cursor{}
-		}
-		if len(inherit) > 0 && time.Now().After(inherit[0]) {
-			inherit = inherit[1:]
-			if board, err := readBoard(ctx, peer, ""); err == nil { // or else what is stale there has to age
-				s.inherit(board.Notices)
-			}
-		}
-		if takeover > 0 {
-			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
-				if cursor.From == "" {
-					take = s.takerFor(f, takeover, reply.Next.From != "" || cursor.Life != reply.Next.Life)
-				}
-				take(reply.Rooms)
-				s.hasten(reply.Busy)
-				if cursor = reply.Next; cursor.From != "" {
-					continue
-				}
-				s.mu.Lock()
-				f.listed, f.fed = takeover, time.Now()
-				s.mu.Unlock()
-			}
-		}
-		if wait.For(ctx, pause) != nil {
-			return
-		}
-	}
-}
-
-// takerFor says what to do with a feed's reply, and with any further pages of it.
-//
-// A node lists all its rooms when it has restarted. But each saved record is on
-// another node too, so if no other feed has had a break, the listing is no news.
-func (s *Sweeper) takerFor(f *follower, takeover uint64, listing bool) func(rooms []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now, m := time.Now(), s.options.Cluster.Map()
-	covered := listing && f.listed == takeover && m.SaveCount() > 1 && len(s.followers) == len(m.Nodes)
-	for _, other := range s.followers {
-		covered = covered && (other == f || other.unbrokenSince.Before(f.fed) && now.Sub(other.fed) < rosterTTL)
-	}
-	if listing {
-		f.unbrokenSince = now
-	}
-	if covered {
-		return s.check
-	}
-	return func(rooms []string) { s.note(rooms, listing) }
 }
 
 // allListed reports whether the nodes that answer have listed their rooms since the last takeover.

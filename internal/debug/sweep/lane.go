@@ -35,6 +35,11 @@ type lane struct {
 
 func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
 
+// isBehind reports whether more rooms wait than its workers can take at once, and not only since the last beat.
+func (l *lane) isBehind(now time.Time) bool {
+	return len(l.queue) > l.workers && now.Sub(l.queue[0].due) > beat
+}
+
 // next takes a room that is still ours, and says since when it has needed a visit.
 func (s *Sweeper) next(l *lane) (*room, time.Time) {
 	s.mu.Lock()

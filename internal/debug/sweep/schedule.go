@@ -29,6 +29,8 @@ const (
 	firstVisitGap = time.Second / 4000
 	// checkGap is the same for rooms that can have lost nothing but marks.
 	checkGap = time.Second / 250
+	// admitEvery is off the beat, at which the queue is at its longest.
+	admitEvery = 30 * time.Millisecond
 	// forgetAfter is how long an idle room is remembered.
 	forgetAfter = 2 * time.Minute
 	maxRetry    = time.Minute
@@ -65,6 +67,16 @@ func (r *room) unschedule() {
 	}
 }
 
+func (r *room) awaitsVisit() bool { return !r.unswept.IsZero() || r.timer != nil || r.inLane }
+
+// getsVisitAfter reports whether a visit has begun since some time, or one is yet to begin that is repeated until it succeeds.
+func (r *room) getsVisitAfter(t time.Time) bool {
+	if r.visited.After(t) {
+		return true
+	}
+	return !r.unswept.IsZero() && (r.began.IsZero() || r.began.After(t))
+}
+
 // find returns a known room, or a new one that the caller may add.
 func (s *Sweeper) find(name string) (r *room, known bool) {
 	if r = s.rooms[name]; r != nil {
@@ -73,48 +85,62 @@ func (s *Sweeper) find(name string) (r *room, known bool) {
 	return &room{name: name, partition: cluster.PartitionOf(name)}, false
 }
 
-// note takes in a page of a node's feed.
+// note takes in rooms that have changed, or else are only listed.
 func (s *Sweeper) note(names []string, listing bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, name := range names {
-		r, known := s.find(name)
-		if !known {
-			if listing && !s.owned[r.partition] {
-				continue
-			}
-			s.rooms[name] = r
-		}
-		r.heardOf = now
-		if !listing {
-			r.changed = now
-		}
-		if !s.owned[r.partition] {
-			continue
-		}
-		if r.unswept.IsZero() {
-			r.unswept = now
-		}
-		switch {
-		case r.inLane || r.failures > 0:
-		case !listing:
-			s.scheduleChanged(r, now)
-		case r.timer == nil || r.due.Sub(now) > maxPace && (!r.visited.IsZero() || r.due.After(s.nextFirst)):
-			s.nextFirst = later(s.nextFirst, now).Add(firstVisitGap)
-			s.schedule(r, &s.quiet, s.nextFirst)
-		}
+		s.noteRoom(name, listing, now)
 	}
 }
 
-// check takes in a page of a listing that can tell of no new record. Its rooms are visited at leisure.
-func (s *Sweeper) check(names []string) {
+func (s *Sweeper) noteRoom(name string, listing bool, now time.Time) {
+	r, known := s.find(name)
+	if !known {
+		if listing && !s.owned[r.partition] {
+			return
+		}
+		s.rooms[name] = r
+	}
+	r.heardOf = now
+	if !listing {
+		r.changed = now
+	}
+	if !s.owned[r.partition] {
+		return
+	}
+	if r.unswept.IsZero() {
+		r.unswept = now
+	}
+	switch {
+	case r.inLane || r.failures > 0:
+	case !listing:
+		s.scheduleChanged(r, now)
+	case r.timer == nil || r.due.Sub(now) > maxPace && (!r.visited.IsZero() || r.due.After(s.nextFirst)):
+		s.nextFirst = later(s.nextFirst, now).Add(firstVisitGap)
+		s.schedule(r, &s.quiet, s.nextFirst)
+	}
+}
+
+// admit takes in as many of some arrears as can be visited soon, so that a room which changes never waits behind many.
+func (s *Sweeper) admit(a *arrears) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	for _, name := range names {
-		if r, _ := s.find(name); s.owned[r.partition] && r.timer == nil && !r.inLane {
-			s.rooms[name], s.nextCheck = r, later(s.nextCheck, now).Add(checkGap)
+	now, booked := time.Now(), &s.nextFirst
+	if a.covered {
+		booked = &s.nextCheck
+	}
+	for ; len(a.rooms) > 0; a.rooms = a.rooms[1:] {
+		r, _ := s.find(a.rooms[0])
+		switch {
+		case !s.owned[r.partition] || r.getsVisitAfter(a.heard): // as when another node has listed it too
+		case booked.Sub(now) > beat || s.quiet.isBehind(now):
+			return
+		case !a.covered:
+			s.noteRoom(r.name, true, now)
+		case r.timer == nil && !r.inLane:
+			s.rooms[r.name], s.nextCheck = r, later(s.nextCheck, now).Add(checkGap)
 			s.schedule(r, &s.quiet, s.nextCheck.Truncate(beat))
 		}
 	}
@@ -127,6 +153,9 @@ func (s *Sweeper) hasten(names []string) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, name := range names {
+		if s.rooms[name] == nil { // it is far down among the arrears
+			s.noteRoom(name, true, now)
+		}
 		r := s.rooms[name]
 		if r != nil && r.visited.IsZero() && r.began.IsZero() && r.hastened.IsZero() && s.owned[r.partition] { // it may wait behind every other room
 			s.quiet.queue = slices.DeleteFunc(s.quiet.queue, func(other *room) bool { return other == r })

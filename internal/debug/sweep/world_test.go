@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/places"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -35,6 +36,8 @@ type world struct {
 	serial      uint64
 	rooms       map[string]*counters
 	marks       map[string]source.Mark
+	places      map[int][]byte        // by node
+	storesFeeds bool                  // cursors hold through a node's restart
 	posts       [][]Finding           // as the webhook took them
 	hook        func([]Finding) error // what it does first
 	groups      bool                  // it takes groups
@@ -61,7 +64,7 @@ func withWorld(t *testing.T, test func(*world)) { withNodes(t, 3, test) }
 
 func withNodes(t *testing.T, nodes int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{t: t, stop: make([]func(), nodes), rooms: map[string]*counters{}, marks: map[string]source.Mark{}}
+		w := &world{t: t, stop: make([]func(), nodes), rooms: map[string]*counters{}, marks: map[string]source.Mark{}, places: map[int][]byte{}}
 		var first cluster.Map
 		for i := range w.stop {
 			first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprintf("n%d:1", i)})
@@ -81,20 +84,23 @@ func withNodes(t *testing.T, nodes int, test func(*world)) {
 func (w *world) startNode(i int) {
 	view := cluster.NewView(w.nodes[i])
 	server, board := wire.NewServer(view, nil), NewBoard(view)
-	board.Register(server, feed{w, board.life})
+	f := feed{w, board.life, i}
+	board.Register(server, f)
+	places.NewKeeper(f, view).Register(server)
 	w.stop[i] = w.network.Serve(w.t, w.admin.Map.Nodes[i].Addr, server.Serve)
 }
 
 type feed struct {
 	*world
 	life uint64
+	node int
 }
 
 func (f feed) Changed(since protocol.Cursor) (rooms []string, _ protocol.Cursor, _ error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for name, r := range f.rooms {
-		if since.Life != f.life || r.serial > since.Serial {
+		if !f.reaches(since) || r.serial > since.Serial {
 			rooms = append(rooms, name)
 		}
 	}

@@ -1,11 +1,17 @@
 package faultsim
 
 import (
+	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer/kv"
 )
 
 // cursorKinds have a node come back to peers that have all restarted since it last read their feeds.
@@ -26,7 +32,7 @@ var cursorKinds = []kind{
 }
 
 func newCursorsSchedule(seed uint64) *schedule {
-	s := &schedule{seed: seed, serverNames: []string{"s0", "s1"}, generatedRooms: 4, sweeping: true}
+	s := &schedule{seed: seed, serverNames: []string{"s0", "s1"}, generatedRooms: 4, sweeping: true, sweepersRestart: true}
 	random := s.randomFor("schedule")
 	s.nodes, s.memory = oneOf(random, 3, 3, 5), oneOf[int64](random, 8<<20, 16<<10)
 	s.victim, s.retention = random.IntN(s.nodes), oneOf(random, cluster.DefaultRetention, cluster.DefaultRetention, cluster.DefaultRetention, shortRetention)
@@ -59,4 +65,36 @@ func (s *spell) restartTheOthers(resume func()) {
 		time.Sleep(between(s.random, 0, time.Second))
 		undo[i]()
 	}
+}
+
+// sweepInLives has a new sweeper take the last one's place now and then.
+func (w *world) sweepInLives() {
+	for random := w.randomFor("sweepers"); w.ctx.Err() == nil; {
+		life, end := context.WithTimeout(w.ctx, between(random, time.Second, 12*time.Second))
+		w.sweepUntil(life)
+		end()
+		_ = wait.For(w.ctx, between(random, 0, 3*time.Second))
+	}
+}
+
+// checkListed demands that the sweepers list each room in which one that begins afresh finds a split.
+func (w *world) checkListed() {
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	for _, r := range w.rooms {
+		for began := time.Now(); w.splitIsUnlisted(nodes, r.name); time.Sleep(time.Second) {
+			if time.Since(began) > 30*time.Second {
+				w.violate(liveness, "the sweepers don't list the split of %s", r.name)
+				break
+			}
+		}
+	}
+}
+
+func (w *world) splitIsUnlisted(nodes *client.Client, room string) bool {
+	examiner := verdict.NewSweeper(nodes, nil, kv.Reducer{})
+	examiner.Pace = pace
+	swept, _ := examiner.Sweep(w.ctx, room) // other checkers see that it can be read
+	listed, _ := sweep.Survey(w.ctx, nodes.Wire(), room)
+	return len(swept.Splits) > 0 && len(listed.Splits) == 0
 }

@@ -14,7 +14,7 @@
 //	zones_test.go                     clusters in three zones, with a recorder that counts nodes
 //	outage_test.go                    a whole zone that fails, or loses its disks
 //	healing_test.go                   a second fault, once the cluster has got over the first by itself
-//	cursors_test.go                   restarts on stored feeds and bookmarks
+//	cursors_test.go                   restarts on stored feeds and sweepers' places
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	world_test.go, recovery_test.go   one schedule, from start to end
 //	story_test.go                     what it prints and counts

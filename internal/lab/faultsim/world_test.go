@@ -97,6 +97,9 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 	w.clients.Wait()
 
 	if w.recover() {
+		if s.sweepersRestart {
+			w.checkListed()
+		}
 		w.checkEveryRoom("after recovery")
 		if w.erased {
 			w.checkErased()
@@ -207,6 +210,14 @@ func (f writerFunc) Write(b []byte) (int, error) {
 }
 
 func (w *world) sweep() {
+	if w.sweepersRestart {
+		w.sweepInLives()
+	} else {
+		w.sweepUntil(w.ctx)
+	}
+}
+
+func (w *world) sweepUntil(ctx context.Context) {
 	nodes := w.connect(sweeperMachine)
 	defer nodes.Close()
 	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
@@ -214,7 +225,7 @@ func (w *world) sweep() {
 	sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Delivery: sweep.Delivery{Receivers: []sweep.Receiver{w.checkFinding}},
 		Visit: examiner.Sweep,
-	}).Run(w.ctx)
+	}).Run(ctx)
 }
 
 // feed has the replicas apply their events, in bursts, and once more when ctx ends.

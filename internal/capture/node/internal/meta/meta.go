@@ -14,6 +14,7 @@ const (
 	Birth      = "birth"      // the inodes that tell its files from copies
 	Absent     = "absent"     // the absent recorders, as stored by releases that had no file for the roll
 	Witness    = "witness/"   // and a peer's name; protocol.Wear: the most that the peer has shown
+	Swept      = "swept"      // from level 1, a list: how far sweepers have followed this node's feed
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 )
 

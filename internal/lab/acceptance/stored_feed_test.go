@@ -1,0 +1,23 @@
+package acceptance
+
+import (
+	"os"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+func TestTheStoredFeedAndSweepersPlaceOfTheFirstVersion(t *testing.T) {
+	dir := t.TempDir()
+	Check(os.CopyFS(dir, os.DirFS("testdata/v7-feed/data")))
+	s := Must(store.Open(store.Options{Dir: dir}))
+	defer s.Close()
+	var kept []struct{ Place protocol.SweptPlace }
+	Check(protocol.Decode(Must(s.Meta("swept")), &kept))
+	place := kept[0].Place
+	Equal(t, "rooms owed", place.Owed.List(), []string{"split"})
+	changed, _, complete := s.Changed(store.Cursor{Life: place.Cursor.Life, Serial: place.Cursor.Serial})
+	Equal(t, "rooms changed since", []any{changed, complete}, []any{[]string{"unswept"}, true})
+}
