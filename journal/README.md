@@ -131,3 +131,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [An incident spares the service](an-incident-spares-the-service.md) | What keeps gaps, exports, a crowd of debuggers and a flood from hurting other rooms? |
 | [A long past](a-long-past.md) | What do a week of records, many closed rooms and a year of deploys cost the present? |
 | [An index of long logs](an-index-of-long-logs.md) | How do pages, diffs and start proofs stop reading whole logs, with the same answers? |
+| [Working by what changed](working-by-what-changed.md) | How do restarts, new maps and new sweepers avoid going over all rooms? |

@@ -1,0 +1,35 @@
+# Working by what changed
+
+## The problem
+
+A restart, a new credential and a sweeper's start each [went over all rooms](a-long-past.md), and so did every node with every peer each ten minutes. The feed of changed rooms lay in memory only, and no sweeper knew how far the last had got.
+
+## Four changes
+
+`bench aged --parts width --closed-rooms 50000 --nodes 3`. Each column adds one change. These are single runs on a busy machine, so compare the counts.
+
+| | Before | Stored feed | Cursors outlast maps | Patrol | Sweepers' places |
+| --- | --- | --- | --- | --- | --- |
+| All restart: room reads until ready | 745,000 | **61,000** | 15,000 | 51,000 | 17,000 |
+| The same until at rest | 1,196,000 | 883,000 | 894,000 | **389,000** | 385,000 |
+| A new credential: room reads | 900,000 | 900,000 | **0** | 0 | 0 |
+| A first sweeper: visits until a new split is listed | 50,036 | 50,033 | 50,017 | 50,033 | **706** |
+| Its memory, MB | 1,411 | 1,427 | 1,573 | 1,434 | **697** |
+| The next sweeper: all visits | 61,023 | 60,983 | 62,513 | 62,854 | **396** |
+
+With all four, at a million rooms: one node was ready in 1.1 s and all in 1.6 s, and a credential took 0.15 CPU-s. A first sweeper listed a new split in 1.1 s, and swept all rooms in 310 s and 1.1 GB. The next took 1.2 s, 207 visits and 68 MB. Five million were not run, and the stored feed's cost under peak capture was not measured.
+
+## Choices
+
+- **The feed is never flushed for its own sake.** The index lists the lives whose cursors hold, so a lost write only voids cursors. A disk that is found to be old voids them all.
+- **Each node keeps the sweepers' places in its own feed.** A mark would hold other nodes' cursors, and wouldn't roll back with their disks. Offering troubled rooms to the feed again, in place of listing them, would have peers compare them each time. Neither was built.
+- **The patrol's place isn't stored,** since it is a room's name, which an erasure would have to find. A node that restarts more often than a lap takes never patrols its last rooms.
+
+## What still goes by the number of rooms
+
+- After its start a node reads all its rooms twice, for damage and for silent logs: 38 s and 106 CPU-s for three nodes of a million. It is ready meanwhile, but lists no silent logs.
+- The scrub, and the search for lapsed marks eight times in a retention.
+
+## Retiring logs is not built
+
+A room still [costs far more on day 365](a-long-past.md). By reading, a head can't simply leave expired logs out: a book with an anchor in an absent log is discarded, a restore whose `from` is absent gets a guessed source, and an absent member reads as a gap. A first step that changes no verdict is to leave them out of `Follow`, summaries and the room's key in the index, behind one digest.
