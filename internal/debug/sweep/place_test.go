@@ -102,3 +102,19 @@ func TestANewSplitDoesNotWaitForTheArrears(t *testing.T) {
 		}
 	})
 }
+
+func TestARoomThatWasTakenInButNotSweptIsLeftToTheNextSweeper(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.storesFeeds, w.down = true, true
+		w.split("r")
+		_, crash := w.startSweeper()
+		time.Sleep(5 * time.Second)
+		crash()
+		w.mu.Lock()
+		w.down = false
+		w.mu.Unlock()
+		w.startSweeper()
+		time.Sleep(5 * time.Second)
+		w.wantSplits("r")
+	})
+}
