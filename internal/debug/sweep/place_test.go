@@ -118,3 +118,23 @@ func TestARoomThatWasTakenInButNotSweptIsLeftToTheNextSweeper(t *testing.T) {
 		w.wantSplits("r")
 	})
 }
+
+func TestAnOverloadedSweeperStillWorksOffItsArrears(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.delay = 4 * time.Second
+		live := roomNames(5000)
+		w.startSweeper()
+		w.chatter(live, 20*time.Second)
+		for _, stop := range w.stop {
+			stop()
+		}
+		w.split("missed")
+		w.restartNodes()
+		for waited := time.Duration(0); w.room("missed").swept == 0; waited += 10 * time.Second {
+			if waited > 5*time.Minute {
+				t.Fatal("a room that changed while no feed was read has had no visit")
+			}
+			w.chatter(live, 10*time.Second)
+		}
+	})
+}

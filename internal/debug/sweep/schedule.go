@@ -131,11 +131,13 @@ func (s *Sweeper) admit(a *arrears) {
 	if a.covered {
 		booked = &s.nextCheck
 	}
+	// A lane that is always behind gets the next few once it has taken the last, or they would wait for ever.
+	mustWait := s.quiet.isBehind(now) && !s.quiet.queue[0].due.After(*booked)
 	for ; len(a.rooms) > 0; a.rooms = a.rooms[1:] {
 		r, _ := s.find(a.rooms[0])
 		switch {
 		case !s.owned[r.partition] || r.getsVisitAfter(a.heard): // as when another node has listed it too
-		case booked.Sub(now) > beat || s.quiet.isBehind(now):
+		case mustWait || booked.Sub(now) > beat:
 			return
 		case !a.covered:
 			s.noteRoom(r.name, true, now)
