@@ -26,6 +26,8 @@ const (
 	storedFeedLevel = 1
 	readingBits     = 40 // of a serial; the rest counts openings
 	keptLives       = 64
+	// changesKeptFor bounds the feed, in which a room that wakes each minute has as many entries.
+	changesKeptFor = 24 * time.Hour
 	// changesPerTrim bounds one write. A trim each evictEvery still keeps up with 2,000 changes a second.
 	changesPerTrim = 1 << 16
 )
@@ -132,12 +134,12 @@ func (s *Store) addStored(list *changeList, after uint64) error {
 	})
 }
 
-// trimFeed forgets the changes that are past retention.
+// trimFeed forgets the old changes. A reader that has missed any begins again with all rooms.
 func (s *Store) trimFeed() {
 	past := &s.feed.past
 	past.mu.Lock()
 	defer past.mu.Unlock()
-	deadline := s.Now().Add(-time.Duration(s.retention.Load())).Unix()
+	deadline := s.Now().Add(-min(time.Duration(s.retention.Load()), changesKeptFor)).Unix()
 	var old [][]byte
 	// Before the last trim's end there are only tombstones.
 	untrimmed := index.Range{Prefix: []byte{index.ChangeKeys}, Start: binary.BigEndian.AppendUint64(nil, past.forgotten)}
