@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -62,5 +63,35 @@ func TestAfterAPowerCutIdleRoomsAreComparedAPageAtATime(t *testing.T) {
 		Equal(t, "its last idle room's mark at first", Must(r.hosts["n0"].node.Store().Mark(last, "k")), source.Mark{})
 		time.Sleep(2 * time.Minute)
 		Equal(t, "and after the next page", Must(r.hosts["n0"].node.Store().Mark(last, "k")), mark)
+	})
+}
+
+func TestANodeThatRestartsOftenStillPatrolsItsLastRooms(t *testing.T) {
+	withIdleRooms(t, func(r *rig) {
+		last, mark := idleRoom(idleRooms-1), source.Mark{Key: "k", Version: 1, Value: []byte("swept")}
+		r.kill("n0")
+		Must(r.reader.SaveMark(r.soon(), last, mark))
+		r.start("n0")
+		time.Sleep(time.Minute)
+		r.kill("n0")
+		r.start("n0")
+		time.Sleep(time.Minute)
+		Equal(t, "its mark", Must(r.hosts["n0"].node.Store().Mark(last, "k")), mark)
+	})
+}
+
+func TestAnErasedRoomLeavesThePatrolsPlace(t *testing.T) {
+	withIdleRooms(t, func(r *rig) {
+		r.kill("n0")
+		r.start("n0")
+		time.Sleep(30 * time.Second)
+		endOfPage := idleRoom(8191)
+		isNamed := func() bool {
+			return bytes.Contains(Must(r.hosts["n0"].node.Store().Meta("patrols")), []byte(endOfPage))
+		}
+		Equal(t, "named before", isNamed(), true)
+		r.editAsAdmin(membership.Erase(endOfPage))
+		time.Sleep(30 * time.Second)
+		Equal(t, "and after", isNamed(), false)
 	})
 }

@@ -2,9 +2,12 @@ package repair
 
 import (
 	"context"
+	"maps"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -16,11 +19,16 @@ const (
 	restAfterLap  = 10 * time.Minute
 )
 
+// patrolsLevel is the level from which a patrol's place is stored. It is a room's name, which an older program wouldn't erase.
+const patrolsLevel cluster.Level = 1
+
 type patrol struct {
 	from string    // the next room; empty between laps
 	due  time.Time // zero at the node's start
 	// hasMarks says that it has compared the marks of all rooms since the node started.
 	hasMarks bool
+	// isResumed says that the lap began before the node started.
+	isResumed bool
 }
 
 // finishLap is also for a round that has listed all rooms.
@@ -44,8 +52,42 @@ func (f *follower) patrolIfDue(ctx context.Context, m *cluster.Map) error {
 	}
 	r.reportMissing()
 	f.patrol.from, f.patrol.due = r.cursor.From, time.Now().Add(restAfterPage)
-	if f.patrol.from == "" {
+	switch {
+	case f.patrol.from != "":
+	case f.patrol.isResumed:
+		f.patrol.isResumed = false
+	default:
 		f.patrol.finishLap()
 	}
+	_ = f.notePatrols(map[string]string{f.peer.Name(): f.patrol.from}) // an older place only repeats a page
 	return nil
+}
+
+// resumePatrol goes on with the last life's lap, or a node that restarts often would never get to the last rooms.
+func (f *follower) resumePatrol() {
+	places, _ := meta.Load[map[string]string](f.store, meta.Patrols) // without them, it begins a lap
+	f.patrol.from = places[f.peer.Name()]
+	f.patrol.isResumed = f.patrol.from != ""
+}
+
+// ForgetErased takes the erased rooms' names out of the patrols' stored places.
+func (r *Repairer) ForgetErased() error { return r.notePatrols(nil) }
+
+// notePatrols stores the places of some peers' patrols.
+func (r *Repairer) notePatrols(moved map[string]string) error {
+	defer r.notingPatrols.Take()()
+	m := r.view.Map()
+	stored, err := meta.Load[map[string]string](r.store, meta.Patrols)
+	if err != nil || m.Level < patrolsLevel {
+		return err
+	}
+	places := map[string]string{}
+	maps.Copy(places, stored)
+	maps.Copy(places, moved)
+	// A page begins at a room's name, or just after one.
+	maps.DeleteFunc(places, func(_, from string) bool { return from == "" || m.Erased.Has(strings.TrimSuffix(from, "\x00")) })
+	if maps.Equal(places, stored) {
+		return nil
+	}
+	return r.store.NoteMeta(meta.Patrols, protocol.Encode(places))
 }

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/node/internal/leisure"
 	"example.com/splitpoint/internal/capture/store"
@@ -93,7 +94,8 @@ type Repairer struct {
 
 	started time.Time
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
-	wantedSince atomic.Int64
+	wantedSince   atomic.Int64
+	notingPatrols wait.Turn
 
 	copier *copier
 	damage *damage
@@ -107,7 +109,7 @@ func New(o Options) *Repairer {
 	l := local{name: view.Config().Name, store: o.Store, rooms: o.Rooms, tending: o.Tending, view: view, cluster: o.Nodes, log: o.Logger}
 	r := &Repairer{
 		local: l, standing: o.Standing, wear: o.Wear, unproven: o.Unproven, copyRoll: o.CopyRoll, saveClaims: o.SaveClaims,
-		pressure: o.Pressure, memory: o.Memory, started: o.Started, copyKeepsakes: o.CopyKeepsakes,
+		pressure: o.Pressure, memory: o.Memory, started: o.Started, copyKeepsakes: o.CopyKeepsakes, notingPatrols: wait.NewTurn(),
 	}
 	// Importing and serving have a gate each, so that a disk that hangs on writes holds up no peer.
 	r.copier = newCopier(o.Store, leisure.NewGate(o.Pressure, briskWhileImporting), view, o.Dial)

@@ -93,6 +93,7 @@ func (f *follower) follow(ctx context.Context) {
 	if f.store.Stats().DamagedBlocks == 0 {
 		f.place, _ = meta.Load[place](f.store, meta.Place+f.peer.Name()) // without it, all rooms are listed
 	}
+	f.resumePatrol()
 	var witnessing sync.WaitGroup
 	defer witnessing.Wait()
 	witnessing.Go(func() { f.keepWitnessed(ctx) })

@@ -15,6 +15,7 @@ const (
 	Absent     = "absent"     // the absent recorders, as stored by releases that had no file for the roll
 	Witness    = "witness/"   // and a peer's name; protocol.Wear: the most that the peer has shown
 	Swept      = "swept"      // from level 1, a list: how far sweepers have followed this node's feed
+	Patrols    = "patrols"    // from level 1, a map: the room at which repair's patrol of each peer goes on
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 )
 
