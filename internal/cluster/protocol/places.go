@@ -11,8 +11,8 @@ const PlacesLevel cluster.Level = 1
 
 // The methods by which a sweeper goes on where others have stopped.
 var (
-	NotePlace = method[SweptPlace, None](80, "note place", cluster.RoleSweeper, 16<<20).About(Unlogged, func(p SweptPlace) []string { return p.Owed.List() })
-	FindPlace = method[SweptPlace, SweptPlace](81, "find place", cluster.RoleSweeper, 0).Guarded(guardPlace)
+	NotePlace = method[SweptPlace, None](84, "note place", cluster.RoleSweeper, 16<<20).About(Unlogged, func(p SweptPlace) []string { return p.Owed.List() })
+	FindPlace = method[SweptPlace, SweptPlace](85, "find place", cluster.RoleSweeper, 0).Guarded(guardPlace)
 )
 
 // SweptPlace says how far some partitions have been swept, by one node's feed.
