@@ -23,7 +23,14 @@ With all four, at a million rooms: one node was ready in 1.1 s and all in 1.6 s,
 
 - **The feed is never flushed for its own sake.** The index lists the lives whose cursors hold, so a lost write only voids cursors. A disk that is found to be old voids them all.
 - **Each node keeps the sweepers' places in its own feed.** A mark would hold other nodes' cursors, and wouldn't roll back with their disks. Offering troubled rooms to the feed again, in place of listing them, would have peers compare them each time. Neither was built.
-- **The patrol's place isn't stored,** since it is a room's name, which an erasure would have to find. A node that restarts more often than a lap takes never patrols its last rooms.
+- **The feed keeps a day.** A room that wakes each minute adds an entry each time.
+
+## What a second reading found
+
+| Missed for good | Why | Rule |
+| --- | --- | --- |
+| A closed room's split, on an overloaded sweeper | It took in no arrears while its quiet lane was behind | It takes in the next few once the lane has reached the last |
+| The last rooms' marks and floors, on a node that restarts daily | The patrol began again at each start, since its place is a room's name | The place is stored, and an erasure takes it out |
 
 ## What still goes by the number of rooms
 
