@@ -36,7 +36,8 @@ type Shipment struct {
 //
 // Led sections are numbered by their turns. A draft holds back the earliest that has added to it, and so all later ones.
 type outlet struct {
-	limit int64 // bytes
+	life  uint64 // of its cursors
+	limit int64  // bytes
 	clock *clock
 
 	mu      sync.Mutex   // taken after a room's
@@ -144,7 +145,7 @@ func (s *Store) Shipped(since Cursor, wanted func(room string) bool, maxBytes in
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	shipment, end := Shipment{From: o.first}, o.first+uint64(len(o.items))
-	if since.Life == s.feed.life {
+	if since.Life == o.life {
 		shipment.From = min(max(since.Serial, o.first), end)
 	}
 	next := shipment.From
@@ -158,7 +159,7 @@ func (s *Store) Shipped(since Cursor, wanted func(room string) bool, maxBytes in
 			maxBytes -= len(item.block)
 		}
 	}
-	shipment.Next, shipment.More = Cursor{s.feed.life, next}, next < end
+	shipment.Next, shipment.More = Cursor{o.life, next}, next < end
 	return shipment
 }
 
