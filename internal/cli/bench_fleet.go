@@ -99,13 +99,13 @@ func (b *benchFleetCall) chooseProgram() error {
 	if err != nil {
 		return err
 	}
-	b.day.Program = []string{self, "bench", objects.Reducer.Name()}
+	b.day.Program, b.day.BisectFlags = []string{self, "bench", objects.Reducer.Name()}, []string{"--timing"}
 	if b.program != "" {
-		command := reducerCommandOf(b.day.Program)
-		b.day.Program, b.day.ReducerFlags = []string{b.program}, []string{"--reducer-cmd", command}
-		b.setup.create = initWithProgram
+		reducerFlags := []string{"--reducer-cmd", reducerCommandOf(b.day.Program)}
+		b.day.Program, b.day.BisectFlags = []string{b.program}, reducerFlags
+		b.setup.create, b.setup.SweeperArgs = initWithProgram, reducerFlags
 	}
-	b.setup.Program, b.setup.SweeperArgs = b.day.Program, b.day.ReducerFlags
+	b.setup.Program = b.day.Program
 	return nil
 }
 

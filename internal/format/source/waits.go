@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,14 @@ type waits struct {
 	underWay int           // waits may overlap, and then count once
 	told     map[string]bool
 	each     map[string]time.Duration
+	ended    []Wait
+}
+
+// Wait is a stretch of time for which a question waited.
+type Wait struct {
+	For   string
+	Began time.Time
+	Took  time.Duration
 }
 
 type waitsKey struct{}
@@ -40,6 +49,17 @@ func Waited(ctx context.Context) time.Duration {
 	defer w.mu.Unlock()
 	w.count(0)
 	return w.total
+}
+
+// Waits lists the question's waits that are over, in the order in which they began. One may lie within another.
+func Waits(ctx context.Context) []Wait {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.SortedStableFunc(slices.Values(w.ended), func(a, b Wait) int { return a.Began.Compare(b.Began) })
 }
 
 // count brings the total up to date, and adds to the waits that are under way. It needs w.mu.
@@ -91,7 +111,9 @@ func Await(ctx context.Context, awaited string) (done func()) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.count(-1)
-		w.each[awaited] += time.Since(began)
+		took := time.Since(began)
+		w.each[awaited] += took
+		w.ended = append(w.ended, Wait{For: awaited, Began: began, Took: took})
 	}
 }
 

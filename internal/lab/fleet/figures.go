@@ -39,6 +39,7 @@ type Figures struct {
 	Targets []Target `json:"targets"`
 	Rows    []Row    `json:"rows"`
 	Misses  []Miss   `json:"misses"`
+	Slowest []Slow   `json:"slowest"`
 	Leads   int      `json:"leads"` // that were checked
 
 	ReadBack ReadBack `json:"read_back,omitzero"`
@@ -75,6 +76,14 @@ type Miss struct {
 	Topics  map[Topic]int `json:"topics"`
 	Room    string        `json:"room"` // of the example
 	Example string        `json:"example"`
+}
+
+// Slow is a right answer that took longer than its goal.
+type Slow struct {
+	Room   string   `json:"room"`
+	Topic  Topic    `json:"topic"`
+	Took   float64  `json:"ms"`
+	Timing []string `json:"timing"`
 }
 
 // Target is a figure that the project has a goal for.
@@ -142,11 +151,13 @@ func (all answers) milliseconds() bench.Spread[float64] {
 	var times []float64
 	for _, a := range all {
 		if a.Topic != listed && a.Reason != absent {
-			times = append(times, float64(a.To.Sub(a.From).Microseconds())/1e3)
+			times = append(times, milliseconds(a.took()))
 		}
 	}
 	return bench.SpreadOf(times)
 }
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1e3 }
 
 func (f *Figures) addAnswers(all answers) {
 	f.Leads = len(all.where(func(a *answer) bool { return a.hasLead }))
@@ -156,7 +167,17 @@ func (f *Figures) addAnswers(all answers) {
 		}
 		f.addMisses(all.in(rooms))
 	}
+	f.addSlowest(all)
 	f.addTargets(all)
+}
+
+func (f *Figures) addSlowest(all answers) {
+	const most = 5
+	slow := all.graded(Right).where((*answer).slow)
+	slices.SortStableFunc(slow, func(a, b *answer) int { return cmp.Compare(b.took(), a.took()) })
+	for _, a := range slow[:min(len(slow), most)] {
+		f.Slowest = append(f.Slowest, Slow{Room: a.Room, Topic: a.Topic, Took: milliseconds(a.took()), Timing: a.Timing})
+	}
 }
 
 func (f *Figures) addRow(rooms Rooms, topic Topic, some answers) {
@@ -214,7 +235,7 @@ func (f *Figures) addTargets(all answers) {
 	shareRight("pages right, other", pages.in(otherRooms), 95)
 	shareRight("healthy rooms agree, guide", healthy.in(guideRooms), 99)
 	shareRight("healthy rooms agree, other", healthy.in(otherRooms), 95)
-	atMost("p99 to a page's answer", pages, pages.milliseconds().P99, 150, "ms")
-	atMost("p99 to agree at a live end", live, live.milliseconds().P99, 500, "ms")
+	atMost("p99 to a page's answer", pages, pages.milliseconds().P99, milliseconds(pageGoal), "ms")
+	atMost("p99 to agree at a live end", live, live.milliseconds().P99, milliseconds(liveGoal), "ms")
 	atMost("longest refusal, in any room", refusals, refusals.milliseconds().Max, 11_000, "ms")
 }

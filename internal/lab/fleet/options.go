@@ -30,9 +30,9 @@ type Options struct {
 	Duration time.Duration `json:"duration_ns"`
 	ReadBack bool          `json:"read_back"`
 
-	// Program is the splitpoint that is asked, and ReducerFlags give its bisect the reducer, unless that is built in.
+	// Program is the splitpoint that is asked, and BisectFlags go with each question.
 	Program        []string `json:"program"`
-	ReducerFlags   []string `json:"-"`
+	BisectFlags    []string `json:"-"`
 	ExportMissedTo string   `json:"-"`
 }
 
@@ -56,7 +56,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.WarmUp, "warm-up", 15*time.Second, "how long the rooms run before the day begins")
 	flags.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the day lasts")
 	flags.BoolVar(&o.ReadBack, "read-back", false, "read every log afterwards, and fail if one lacks a saved record")
-	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`")
+	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`, and the answers that were slow")
 }
 
 // Validate says why there can be no such day.

@@ -120,7 +120,7 @@ func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 			return nil, err
 		}
 		l, asked := new(listing), time.Now()
-		stdout, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
+		stdout, _, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
 		if err := json.Unmarshal(stdout, l); err != nil {
 			return nil, errors.Join(failure, err)
 		}

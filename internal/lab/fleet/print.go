@@ -36,8 +36,21 @@ func (f *Figures) Print(out io.Writer) error {
 	for _, rooms := range allRooms {
 		f.printRooms(w, rooms)
 	}
+	f.printSlowest(w)
 	f.PrintTargets(w)
 	return w.Flush()
+}
+
+func (f *Figures) printSlowest(w io.Writer) {
+	if len(f.Slowest) > 0 {
+		fmt.Fprint(w, "\nThe slowest right answers\n")
+	}
+	for _, slow := range f.Slowest {
+		fmt.Fprintf(w, "  %.0f ms in %s (%s)\n", slow.Took, render.Name(slow.Room), slow.Topic)
+		for _, line := range slow.Timing {
+			fmt.Fprintf(w, "      %s\n", render.Line(line))
+		}
+	}
 }
 
 // PrintTargets writes the targets' table.
