@@ -51,8 +51,12 @@ func (p *pump) newBarrier(ctx context.Context, flush bool, before func()) *barri
 }
 
 // vouchBarrier is an uplink.Barrier. The context must end when the pump's does.
-func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
-	b := p.newBarrier(ctx, false, nil)
+func (p *pump) vouchBarrier(ctx context.Context, awaited bool) uplink.Wait {
+	b := p.newBarrier(ctx, false, func() {
+		if awaited {
+			p.awaitedUntil = time.Now().Add(awaitedFor)
+		}
+	})
 	return func(patience time.Duration) ([]cluster.Partition, error) {
 		answer := make(chan []cluster.Partition, 1)
 		for impatient := time.After(patience); ; {

@@ -40,6 +40,8 @@ type pump struct {
 	recovery  recovery
 	past      past
 
+	awaitedUntil time.Time // by when a reader that waits for a barrier should have had its vouch
+
 	calls    int // in progress
 	callSize int // the most logs in one of those calls
 
@@ -145,9 +147,19 @@ func (p *pump) run() {
 	}
 }
 
+// While a reader waits for a vouch, rounds are only awaitedInterval apart, unless the host has chosen
+// an interval. A barrier that outlasts awaitedFor is held up by the nodes, and more packs wouldn't help.
+const awaitedInterval, awaitedFor = 5 * time.Millisecond, 100 * time.Millisecond
+
 // rest is how long the next round has yet to wait.
 func (p *pump) rest() time.Duration {
-	return time.Until(p.link.Flow.NextRound(p.recorder.options.FlushInterval))
+	chosen := p.recorder.options.FlushInterval
+	rest := time.Until(p.link.Flow.NextRound(chosen))
+	readerWaits := len(p.barriers) > 0 && time.Now().Before(p.awaitedUntil)
+	if readerWaits && chosen == 0 {
+		return min(rest, time.Until(p.link.Flow.NextRound(awaitedInterval)))
+	}
+	return rest
 }
 
 // gather takes the logs that the host has touched.
