@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -16,6 +17,8 @@ const (
 	mostTries = 8
 	// Poll is how soon a reader looks again for what is on its way.
 	Poll = 200 * time.Millisecond
+	// glimpse is how soon it looks at the head meanwhile, which costs far less than a try.
+	glimpse = 20 * time.Millisecond
 )
 
 // ErrPremature is how work says that records which are on their way may change its outcome. It must ask View.MayWait first.
@@ -58,7 +61,7 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 			if err := v.pause(ctx, pause); err != nil {
 				return err
 			}
-			pause *= 2
+			pause = min(2*pause, Grace)
 		case v.overtaken(outcome) && v.MayRetry():
 			v.noteOvertaken(outcome)
 		case q.MayBeUnheard == nil || !q.MayBeUnheard(outcome):
@@ -75,10 +78,26 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 	}
 }
 
-// pause gives what is on its way some time. No earlier roll call speaks for what it brings.
+// pause gives what is on its way some time, and ends as soon as a replica has come.
+// No earlier roll call speaks for what it brings.
 func (v *View) pause(ctx context.Context, longest time.Duration) error {
 	v.roll = rollCalls{}
-	return wait.For(ctx, min(longest, time.Until(v.graceEnds)))
+	pausing, stop := context.WithTimeout(ctx, min(longest, time.Until(v.graceEnds)))
+	defer stop()
+	for wait.For(pausing, glimpse) == nil {
+		head, err := v.src.Head(pausing, v.room)
+		if err == nil && hasArrival(v.latest, head) { // the next try meets any failure
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// hasArrival reports whether a replica has opened a run or loaded a snapshot between two heads.
+func hasArrival(earlier, later source.Head) bool {
+	return !slices.EqualFunc(earlier.Logs, later.Logs, func(x, y source.Log) bool {
+		return x.Replica == y.Replica && x.Epoch == y.Epoch && slices.Equal(x.Restores, y.Restores)
+	})
 }
 
 // UnheardError is a failure that a silent recorder's records may end.

@@ -168,7 +168,7 @@ func TestTheSilentAreAwaitedOnlyIfTheyWouldRefuse(t *testing.T) {
 		s.muster, s.full, s.newRuns = c.muster, c.full, c.newRuns
 		var silent error
 		transcript := Must(s.read(t, scope.Request{}, func(v *scope.View, head source.Head) (err error) {
-			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.Leased)
+			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.Leased, nil)
 			return err
 		}))
 		Equal(t, fmt.Sprint(c), transcript, c.transcript)

@@ -1,0 +1,36 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+func TestARecorderSendsAtOnceWhatAQuestionWaitsFor(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		logs := loadAt(r.recorder("home"), 1, "a", "b")
+		time.Sleep(5 * time.Second)
+		for n := 2; n <= 3; n++ { // the first leaves at once, and the second would wait for the next round
+			for _, log := range logs {
+				addOne(log, n, n)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		r.takesUnder(10*time.Millisecond, "the fresh head", func() {
+			Equal(r.T, "its end", int(Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[1].End), 3)
+		})
+	})
+}
+
+func TestAnAnswerComesAsSoonAsAMemberHasLoaded(t *testing.T) {
+	for _, loading := range []time.Duration{30 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		withCluster(t, 3, func(r *rig) {
+			open, _ := r.moveAmongStrangers()
+			time.AfterFunc(loading, func() { open('y', "c", 2) })
+			r.takesUnder(loading+50*time.Millisecond, "the answer", func() {
+				Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
+			})
+		})
+	}
+}
