@@ -1,0 +1,41 @@
+package inspect
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/script"
+)
+
+// Both load one snapshot by its hash. Then a first finds 5, and b finds 9. No record says which the snapshot held.
+func TestAPagesStateHashesSayWhoDriftedBeforeAnyRecord(t *testing.T) {
+	value := func(n int) []byte { return fmt.Append(nil, n) }
+	term := func(x int) history.StateHash { return history.KeyHash("x", value(x)) }
+	cut := history.NewCut(new(history.Origins))
+	cut.AddEvent(&history.Record{ID: history.ID{Origin: "p", Seq: 1}})
+	for stored, drifter := range map[int]string{5: "b", 9: "a"} {
+		src := new(memory.Source)
+		for replica, x := range map[string]int{"a": 5, "b": 9} {
+			Check(src.Append("r", replica,
+				history.Record{Pos: 1, Kind: history.Restore, Extra: &history.Extra{Cut: cut.Bytes(), State: term(stored)}},
+				history.Record{
+					Pos: 2, ID: history.ID{Origin: "p", Seq: 2}, Payload: []byte(`"x+1"`), Extra: &history.Extra{OwnHash: fmt.Sprint("own", x+1)},
+					Changes: []history.Change{{Key: "x", Before: value(x), After: value(x + 1)}},
+				}))
+		}
+		named := func(a, b any) string {
+			search := AlertQuery{Room: "r", Hashes: [2]string{fmt.Sprint("a=", a), fmt.Sprint("b=", b)}}
+			culprit := Must(AnswerPage(t.Context(), src, search, verdict.Query{Reducer: script.Calculator})).Report.Culprit
+			Equal(t, "the kind", culprit.Kind, verdict.Drift)
+			return culprit.Replica
+		}
+		running := func(found int) history.StateHash { return term(stored).Sub(term(found)).Add(term(found + 1)) }
+		Equal(t, "by the replicas' hashes", named(term(6), term(10)), drifter)
+		Equal(t, "by the logs' running hashes", named(running(5), running(9)), "")
+		Equal(t, "by the product's own hashes", named("own6", "own10"), "")
+	}
+}
