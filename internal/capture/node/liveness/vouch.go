@@ -149,7 +149,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 			r.await(ctx, s, due()-now)
 		}
 	}
-	awaited := max(s.poked, s.hurried) > s.issued
+	awaited := echoes && max(s.poked, s.hurried) > issued
 	s.issued = r.now()
 	token := protocol.Token{Life: r.life, Serial: uint64(s.issued)}
 	reply := protocol.VouchReply{Received: received, Answered: r.wall().UnixNano(), Token: token, Recorders: r.connected, Backlog: r.backlog, Awaited: awaited}
