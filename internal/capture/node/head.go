@@ -18,7 +18,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	}
 	if len(request.Rooms) == 1 && len(request.Replicas) == 0 { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
-		reply.WriteOffs = n.roll.WriteOffs()
+		reply.WriteOffs, reply.Arrivals = n.roll.WriteOffs(), n.arrivals(request.Rooms[0])
 	}
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
 	budget := calls.ReplyBytes

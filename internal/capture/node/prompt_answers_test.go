@@ -34,3 +34,30 @@ func TestAnAnswerComesAsSoonAsAMemberHasLoaded(t *testing.T) {
 		})
 	}
 }
+
+// Replica b seems to skip an event, and its log is idle from then on. No sweeper has seen that.
+func TestAHoleInAnIdleLogGetsOnlyTheRestOfItsGrace(t *testing.T) {
+	for _, c := range []struct {
+		askedAt, parentAt, takes time.Duration
+		want                     string
+	}{
+		{askedAt: 11 * time.Second, want: "skipped on b"},
+		{askedAt: 4 * time.Second, takes: 6 * time.Second, want: "skipped on b"},
+		{askedAt: 9 * time.Second, parentAt: 9900 * time.Millisecond, takes: time.Second, want: "agree "},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			logs := loadAt(r.recorder("home"), 1, "a", "b")
+			time.Sleep(15 * time.Second)
+			addOne(logs[0], 2, 2)
+			addOne(logs[0], 3, 3)
+			applyFound(logs[1], 3, 1)
+			if c.parentAt > 0 {
+				time.AfterFunc(c.parentAt, func() { applyFound(logs[1], 2, 2) })
+			}
+			time.Sleep(c.askedAt)
+			asked := time.Now()
+			Equal(r.T, "the answer", r.answer(r.reader), c.want)
+			Equal(r.T, "its time", time.Since(asked).Truncate(100*time.Millisecond), c.takes)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"time"
 
 	"example.com/splitpoint/internal/format/pack"
 )
@@ -69,7 +70,7 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 }
 
 // extendTips adds the runs that simply continue their tips, and returns the others, in order.
-func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin) (left []int) {
+func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin, now time.Duration) (left []int) {
 	dr.findTips(in, runs)
 	in.left = in.left[:0]
 	for first := 0; first < len(runs); first += groupRuns {
@@ -94,7 +95,7 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin) (left []
 		}
 		in.sink += sink
 		for i, r := range group {
-			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], from) {
+			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], from, now) {
 				in.left = append(in.left, first+i)
 			}
 		}
@@ -106,18 +107,18 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin) (left []
 }
 
 // extendAlone is extend for a room that may have to be waited for.
-func (dr *drafter) extendAlone(p *piece, run *pack.Run, from origin) bool {
+func (dr *drafter) extendAlone(p *piece, run *pack.Run, from origin, now time.Duration) bool {
 	if p == nil {
 		return false
 	}
 	p.room.mu.Lock()
 	defer p.room.mu.Unlock()
-	return dr.extend(p, run, from)
+	return dr.extend(p, run, from, now)
 }
 
 // extend adds a run to a locked room's tip, and reports false if it does anything but continue that.
 // A run that reaches a milestone takes the long way too.
-func (dr *drafter) extend(p *piece, run *pack.Run, from origin) bool {
+func (dr *drafter) extend(p *piece, run *pack.Run, from origin, now time.Duration) bool {
 	r := p.room
 	if r.disturbed && len(r.runs) < crowd {
 		dr.tips.check(r)
@@ -129,6 +130,7 @@ func (dr *drafter) extend(p *piece, run *pack.Run, from origin) bool {
 		return false
 	}
 	r.used, r.ahead, p.ahead = true, true, true
+	r.aheadBy = max(r.aheadBy, now)
 	dr.addToPiece(p, run, from)
 	dr.feed.note(r)
 	return true

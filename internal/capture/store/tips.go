@@ -86,7 +86,9 @@ func (r *room) catchUp() {
 	for _, d := range r.drafts {
 		for _, p := range d.pieces {
 			if p.ahead {
-				last := r.run(p.replica, p.epoch).held.last()
+				run := r.run(p.replica, p.epoch)
+				run.grew = growth{p.to, r.aheadBy}
+				last := run.held.last()
 				p.ahead, last.To, last.Chain, last.Time = false, p.to, p.chain, p.time
 			}
 		}

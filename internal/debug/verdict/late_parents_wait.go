@@ -110,7 +110,11 @@ func (l look) has(log *timeline.Log, pos history.Pos) bool {
 // graceEnds returns when a hole will have lasted. That counts from the query's first sight of it, since it may have opened during an earlier wait.
 func (in *inquiry) graceEnds(shown history.Place, left time.Duration) time.Time {
 	due := in.extent.measured.Add(left)
-	if log, err := in.extent.Log(shown.Replica); err == nil && in.firstLook.has(log, shown.Pos) {
+	log, err := in.extent.Log(shown.Replica)
+	if err == nil {
+		due = due.Add(-log.Idle) // what is left counts from the log's last record
+	}
+	if err == nil && in.firstLook.has(log, shown.Pos) {
 		due = in.firstLook.at.Add(min(holeGrace, due.Sub(in.firstLook.at)))
 	}
 	if known, seen := in.holesDue[shown]; seen && known.Before(due) {
