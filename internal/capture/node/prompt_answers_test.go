@@ -61,3 +61,13 @@ func TestAHoleInAnIdleLogGetsOnlyTheRestOfItsGrace(t *testing.T) {
 		})
 	}
 }
+
+func TestARecorderThatStallsWhileAMemberIsAwaitedGetsOnlyTheRestOfTheWait(t *testing.T) {
+	for cutAt := 5 * time.Second; cutAt < 10*time.Second; cutAt += 2 * time.Second {
+		withCluster(t, 3, func(r *rig) {
+			r.moveAmongStrangers() // and c never comes back
+			time.AfterFunc(cutAt, func() { r.cut("x", "*") })
+			r.refusalWithin(11 * time.Second)
+		})
+	}
+}

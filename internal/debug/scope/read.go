@@ -56,6 +56,7 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 		case errors.Is(outcome, errNewRun):
 		case errors.Is(outcome, ErrPremature) && v.MayWait():
 			if pause == Poll { // the further tries are part of this wait
+				source.NotePutOff(ctx)
 				defer source.Await(ctx, "a replica that may be loading the room")()
 			}
 			if err := v.pause(ctx, pause); err != nil {

@@ -79,6 +79,14 @@ func ForLead(ctx context.Context) context.Context { return context.WithValue(ctx
 // IsForLead reports whether a context comes from ForLead.
 func IsForLead(ctx context.Context) bool { return ctx.Value(leadKey{}) != nil }
 
+type putOffKey struct{}
+
+// NotePutOff has the question remember that it has put off a refusal, for what may be on its way.
+func NotePutOff(ctx context.Context) { NoteInVain(ctx, putOffKey{}) }
+
+// WasPutOff reports whether NotePutOff was called in this question. Its further tries are worth only what is left of its wait.
+func WasPutOff(ctx context.Context) bool { return WasInVain(ctx, putOffKey{}) }
+
 // NoteInVain has the question remember that it has waited for something, which must be comparable, to no avail.
 func NoteInVain(ctx context.Context, awaited any) {
 	if w, inQuestion := ctx.Value(waitsKey{}).(*waits); inQuestion {
