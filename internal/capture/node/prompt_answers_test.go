@@ -71,3 +71,18 @@ func TestARecorderThatStallsWhileAMemberIsAwaitedGetsOnlyTheRestOfTheWait(t *tes
 		})
 	}
 }
+
+func TestAnotherRoomsStuckLogHardlyHoldsUpAQuestion(t *testing.T) {
+	withCluster(t, 8, func(r *rig) {
+		server := r.recorder("home")
+		loadAt(server, 1, "a", "b")
+		time.Sleep(4500 * time.Millisecond)
+		r.cut("home", r.order("r")[2:]...)
+		for _, room := range "abcdefgh" {
+			give(server, string(room), 1, 1, "x")
+		}
+		r.takesUnder(50*time.Millisecond, "the fresh head", func() {
+			Equal(r.T, "it runs", Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Running, true)
+		})
+	})
+}

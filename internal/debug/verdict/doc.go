@@ -44,8 +44,8 @@
 //     difference that it is seen to leave.
 //   - Two lineages start unequal at one cut, and nothing that was captured is missing: a `drift`.
 //   - Two lineages have had one state hash, by a snapshot or by checks, and then first find different values
-//     in a key: a `drift` since then, also if the key's last write has expired. A later check names the
-//     replica, or else a vote.
+//     in a key: a `drift` since then, also if the key's last write has expired. A later check or a page's
+//     state hashes name the replica, or else a vote.
 //   - Two lineages start blind at different cuts, and a key differs and heals before each has all that the
 //     other has lost: the difference is dropped, since a lost event may have touched the key on one side
 //     alone.
