@@ -200,7 +200,8 @@ func (f *Forest) Log(replica string) (*timeline.Log, error) {
 func (life *Life) Need(through history.Pos) {
 	for ; life != nil; life, through = life.Source, life.From.Pos {
 		known := life.Needed
-		if life.Needed, life.Stop = true, max(life.Stop, life.Base, through); known {
+		life.Needed, life.Stop = true, max(life.Stop, life.Base, through)
+		if known {
 			return
 		}
 	}

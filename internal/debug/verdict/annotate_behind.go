@@ -10,12 +10,6 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// A replica's last lineage is in use if its log is open and its own writer vouches for it, or if the logs
-// that have gone furthest list it in their `members` lines. With no such lines, it is in use unless a restore
-// continues from its last record. The lines have no time, so under `--until` a replica also counts if it
-// moved after the bound, or has all the events through it and no successor yet. If it moved to a replica that
-// isn't named, its split has healed only if it has there too.
-
 // inFlight is how long an event may take to reach a replica, with room for clocks that differ.
 const inFlight = time.Minute
 

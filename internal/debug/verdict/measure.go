@@ -285,28 +285,6 @@ func (x *extent) silent() (replicas []string) {
 	return replicas
 }
 
-// requireWholeEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
-// A log that is silent from that cut on gets only the note, since a bound answers for what a dead recorder had saved.
-func (in *inquiry) requireWholeEdges() error {
-	for _, l := range in.extent.logs {
-		if l.part != nil && l.part.AtCut && l.Tail == source.Silent {
-			in.report.Notes = append(in.report.Notes, fmt.Sprintf(
-				"replica %q is compared through position %d, at the cut of --until. Its recorder is silent, so a later repeat or restore at that cut would not show", l.Replica, l.End))
-		}
-	}
-	edges := in.extent.edges
-	if len(edges) == 0 {
-		return nil
-	}
-	r := refuse(edges)
-	r.detail += ", which may hold a repeat, a check or a restore at the cut of --until"
-	if in.report.Outcome == Agree {
-		return r
-	}
-	in.report.Notes = append(in.report.Notes, r.detail)
-	return nil
-}
-
 // cutAt fills the cut's holes: a skipped event belongs where its descendants do.
 func (x *extent) cutAt(replica string, pos history.Pos) (*history.Cut, error) {
 	return x.bounds.CutAt(replica, pos)
@@ -445,83 +423,6 @@ func (x *extent) endAtSource(life *lineage.Life, through history.Pos) error {
 		}
 	}
 	return nil
-}
-
-// members returns a test of whether the other replicas' latest members lines list one, and of whether they say.
-// The latest are those of the logs that have gone furthest, since a replica that left long ago still lists its peers of then.
-func (x *extent) members() (func(*comparedLog) (listed, said bool), error) {
-	type line struct {
-		log   *timeline.Log
-		reach uint64
-	}
-	var lines []line
-	var lasts []*lineage.Life
-	differ := false
-	for _, l := range x.Room.Logs {
-		if lives := x.Of(l.Replica); len(lives) > 0 {
-			lasts = append(lasts, lives[len(lives)-1])
-			if !differ && len(l.Members) > 0 {
-				differ = !slices.Equal(slices.Sorted(slices.Values(l.Members)), x.replicas)
-			}
-		}
-	}
-	if !differ {
-		return func(l *comparedLog) (bool, bool) {
-			return true, slices.ContainsFunc(lasts, func(life *lineage.Life) bool { return life.Log != l.Log && len(life.Log.Members) > 0 })
-		}, nil
-	}
-	err := each(lasts, (*lineage.Life).Measure)
-	for _, life := range lasts {
-		if len(life.Log.Members) > 0 && !hasLeft(life, lasts) {
-			lines = append(lines, line{life.Log, life.Reach})
-		}
-	}
-	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(b.reach, a.reach) })
-	return func(l *comparedLog) (listed, said bool) {
-		lives := x.Of(l.Replica)
-		if l.stop == l.End && isOutlived(lives[len(lives)-1], lasts) {
-			return false, true
-		}
-		var furthest uint64
-		for _, line := range lines {
-			if said && line.reach < furthest {
-				break
-			} else if line.log != l.Log {
-				listed, said, furthest = listed || slices.Contains(line.log.Members, l.Replica), true, line.reach
-			}
-		}
-		if listed || l.stop < l.End {
-			return true, said
-		}
-		// The others may have ended before they could hear of it.
-		return lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
-	}, err
-}
-
-// isOutlived reports whether a log has no writer, no running replica lists it, and two with lists have gone as far.
-// Theirs are then the latest lines, also in a room that has had no event since.
-func isOutlived(life *lineage.Life, lasts []*lineage.Life) bool {
-	successors := 0
-	for _, other := range lasts {
-		switch {
-		case !other.Log.Running || len(other.Log.Members) == 0:
-		case slices.Contains(other.Log.Members, life.Log.Replica):
-			return false
-		case other.Reach >= life.Reach:
-			successors++
-		}
-	}
-	return life.Log.Unwritten() && successors >= 2
-}
-
-// hasLeft reports whether a log has ended in a move, by the word of another that has gone as far and hasn't.
-func hasLeft(life *lineage.Life, lasts []*lineage.Life) bool {
-	moved := func(life *lineage.Life) bool {
-		return ended(life.Log) && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos == life.End })
-	}
-	return moved(life) && slices.ContainsFunc(lasts, func(other *lineage.Life) bool {
-		return other.Reach >= life.Reach && len(other.Log.Members) > 0 && !slices.Contains(other.Log.Members, life.Log.Replica) && !moved(other)
-	})
 }
 
 // endAt compares the lineages of a page's states, on the events that both have.

@@ -16,7 +16,7 @@ const resendGrace = 20 * time.Second
 // head returns one that has all that the book rests on, if the recorders keep up.
 func (r *sweptRoom) head() (source.Head, error) {
 	head, err := r.src.Head(r.ctx, r.Room)
-	if ahead := r.sweptPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
+	if ahead := r.inquiry.sweptPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
 		return r.src.FreshHead(r.ctx, r.Room, ahead)
 	}
 	return head, err

@@ -169,10 +169,10 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 		return err
 	}
 	passed := passResult{cuts: cuts}
-	if err := passed.takeTally(&r.input, r.book.Head, ending.Tally); err != nil {
+	if err := passed.takeTally(r.input, r.book.Head, ending.Tally); err != nil {
 		return err
 	}
-	f, err := r.analyze(passed)
+	f, err := r.inquiry.analyze(passed)
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (x *extent) strikeNamed(keys map[string]bool) error {
 }
 
 // learnNames looks for the book's veiled keys in the records that it has yet to read.
-func (in *inquiry) learnNames() error {
+func (in *input) learnNames() error {
 	if len(in.book.Veiled) == 0 {
 		return nil
 	}

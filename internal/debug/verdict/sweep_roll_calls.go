@@ -19,14 +19,14 @@ const (
 	mostSlowRolls          = 8
 )
 
-// rollGate keeps the rooms that wait for a stalled recorder from taking up all of a sweeper's workers.
-type rollGate struct {
+// rollThrottle keeps the rooms that wait for a stalled recorder from taking up all of a sweeper's workers.
+type rollThrottle struct {
 	underWay atomic.Int64
 	lastSlow atomic.Pointer[time.Time]
 }
 
 // call fails as if a recorder were cut off where it may not wait.
-func (g *rollGate) call(ctx context.Context, caller source.RollCaller, room string) error {
+func (g *rollThrottle) call(ctx context.Context, caller source.RollCaller, room string) error {
 	defer g.underWay.Add(-1)
 	if calls, slow := g.underWay.Add(1), g.lastSlow.Load(); calls > mostSlowRolls && slow != nil && time.Since(*slow) < slowRollsFor {
 		return source.ErrCutOff
@@ -98,7 +98,7 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 	return kept, held, nil
 }
 
-// callRoll is source.CallRoll, through the sweeper's gate.
+// callRoll is source.CallRoll, through the sweeper's throttle.
 func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refusing source.Silence) error {
 	began := time.Now()
 	silent := source.Muster(r.ctx, caller, r.Room, reach)

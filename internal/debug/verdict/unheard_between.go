@@ -24,7 +24,7 @@ func (in *inquiry) runsBeforeBadLoads(culprits ...*Culprit) (runs []unheardRun) 
 }
 
 // mayHaveLoadedUnheard reports whether a place is a run's opening restore, and no provenance ties it to a record at hand.
-func (in *inquiry) mayHaveLoadedUnheard(at history.Place) bool {
+func (in *input) mayHaveLoadedUnheard(at history.Place) bool {
 	log, err := in.extent.Log(at.Replica)
 	if err != nil || !slices.Contains(log.Resumes, at.Pos) {
 		return false

@@ -17,7 +17,7 @@ type lostRun struct {
 }
 
 // lostRunAt returns nil if there is none.
-func (in *inquiry) lostRunAt(place source.Missing) *lostRun {
+func (in *input) lostRunAt(place source.Missing) *lostRun {
 	log, err := in.extent.Room.Log(place.Replica)
 	if err != nil || log.WriteOffAt(place.From) == nil {
 		return nil
@@ -62,7 +62,7 @@ func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
 
 // lostRunInHole returns one that may have applied an event which a record shows to be lacking, or else nil.
 // A killed recorder casts no doubt on a skip while it is on the roll, so it casts none afterwards.
-func (in *inquiry) lostRunInHole(shown history.Place, event history.Dot) *lostRun {
+func (in *input) lostRunInHole(shown history.Place, event history.Dot) *lostRun {
 	life := in.extent.At(shown)
 	if life == nil {
 		return nil

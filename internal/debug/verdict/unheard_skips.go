@@ -94,7 +94,7 @@ func (in *inquiry) refusingSkip(c *Culprit) source.Silence {
 
 // refusingHole says how much silence keeps a hole from being called a skip. One that was young when
 // its records ended hints at a late parent, and then no lease convicts. An old one would be named in a live log too.
-func (in *inquiry) refusingHole(shown history.Place, event history.Dot) source.Silence {
+func (in *input) refusingHole(shown history.Place, event history.Dot) source.Silence {
 	if life := in.extent.At(shown); life != nil && holeLasted(life, shown.Pos, event) {
 		return source.MemberMissing
 	}
