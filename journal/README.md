@@ -38,6 +38,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [What the verdict's core costs](verdict-cost.md) | What made it linear, how is a stretch that never closes kept small, and where is it dearer than before? |
 | [Workers for the pass](pass-workers.md) | What may the pass's goroutines write, and did restructuring it change anything? |
 | [The sieve](the-sieve.md) | How does an unswept pass use all cores, and what shows that it changes no state? |
+| [The verdict's stages](verdict-stages.md) | In which order is a verdict worked out, what may each stage ask, and why did the sweeper stay? |
 | [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and how were the targets met? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |

@@ -54,7 +54,7 @@ The unswept query then missed its two minutes, at 191 s and 9.5 µs of CPU an ev
 
 ## Round trips were the cost, on real machines
 
-With 3 ms between machines, a query made 25 to 35 calls one after another. Threading a plan through the verdict's logic would have tied every rule to the network. So a separate step guesses what the logic will ask for (`verdict/foresee.go`), from the book alone, and fills the caches all at once. A wrong guess costs bytes and nothing else. With that, and the heap in huge pages, the median went from 120 to 50 ms with round trips of 3 ms.
+With 3 ms between machines, a query made 25 to 35 calls one after another. Threading a plan through the verdict's logic would have tied every rule to the network. So a separate step guesses what the logic will ask for (`verdict/measure_foresee.go`), from the book alone, and fills the caches all at once. A wrong guess costs bytes and nothing else. With that, and the heap in huge pages, the median went from 120 to 50 ms with round trips of 3 ms.
 
 Three kinds of slow query went with it.
 
