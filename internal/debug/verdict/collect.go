@@ -13,7 +13,7 @@ import (
 type collector struct {
 	*findings
 	known    map[identity]*finding
-	private  []*judge.Incident                 // those between two lives of one replica
+	private  []sighting                        // those between two lives of one replica
 	spoilers map[history.Place]*timeline.Entry // the answers of spoiler
 }
 
@@ -54,7 +54,9 @@ func (c *collector) takeIncidents(incidents []*judge.Incident) error {
 		case slices.ContainsFunc(incident.Sides[:], unwritten):
 			continue
 		case ofOneReplica && len(c.States) == 0:
-			c.private = append(c.private, incident)
+			for _, split := range incident.Splits {
+				c.private = append(c.private, sighting{split, incident, split.Side})
+			}
 			continue
 		}
 		c.incidents = append(c.incidents, incident)
@@ -73,6 +75,14 @@ func (c *collector) takeSplit(shown *judge.Split, incident *judge.Incident) erro
 	}
 	if cameLate, err := c.lateParents.excuses(shown, incident); cameLate || err != nil {
 		return err
+	}
+	private, err := c.lateParents.staysInOneReplica(shown, incident)
+	if err != nil {
+		return err
+	}
+	if private {
+		c.private = append(c.private, sighting{shown, incident, shown.Side})
+		return nil
 	}
 	split, err := c.whereItArose(shown, incident)
 	if err != nil {
@@ -93,11 +103,9 @@ func (c *collector) takeSplit(shown *judge.Split, incident *judge.Incident) erro
 }
 
 func (c *collector) addPrivateSightings() {
-	for _, incident := range c.private {
-		for _, split := range incident.Splits {
-			if found := c.known[identify(split)]; found != nil {
-				found.private = append(found.private, sighting{split, incident, split.Side})
-			}
+	for _, s := range c.private {
+		if found := c.known[identify(s.Split)]; found != nil {
+			found.private = append(found.private, s)
 		}
 	}
 }

@@ -77,8 +77,32 @@ func (x *lateParents) excuses(split *judge.Split, incident *judge.Incident) (boo
 	return false, err
 }
 
+// staysInOneReplica reports whether a split rests on an event that came late for all on its side, but for the one replica
+// that is on the other. A side stands for several if the pass had yet to come to their copies, and that depends on its rounds.
+func (x *lateParents) staysInOneReplica(split *judge.Split, incident *judge.Incident) (bool, error) {
+	lacks, err := x.lacks(split)
+	if err != nil || len(x.States) > 0 { // a page may compare two lives of one replica
+		return false, err
+	}
+	for _, l := range lacks {
+		opponent, holders := x.owners(incident, 1-l.side), x.holders(incident, l.side)
+		isOpponents := func(e *end) bool { return e.life.Begins.Replica == opponent.replica }
+		if opponent.count != 1 || !slices.ContainsFunc(holders, isOpponents) {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(holders), isOpponents)
+		if came, err := x.cameFor(others, l, incident); came || err != nil {
+			return came, err
+		}
+	}
+	return false, nil
+}
+
 func (x *lateParents) came(l lack, incident *judge.Incident) (bool, error) {
-	holders := x.holders(incident, l.side)
+	return x.cameFor(x.holders(incident, l.side), l, incident)
+}
+
+func (x *lateParents) cameFor(holders []*end, l lack, incident *judge.Incident) (bool, error) {
 	if len(holders) == 0 || x.extent.At(incident.Sides[l.side]) == nil {
 		return false, nil
 	}
