@@ -79,52 +79,49 @@ func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool
 	return keys, nil
 }
 
+// drySpell is how many records are read in vain before the checkpoints are asked where the next event lies.
+const drySpell = 1 << 13
+
 // RecordsOf yields the life's first record of each of some events, in order.
 func (life *Life) RecordsOf(events *history.Cut) iter.Seq2[*timeline.Entry, error] {
 	return func(yield func(*timeline.Entry, error) bool) {
-		held, from, err := life.holding(events)
-		if err != nil {
+		if err := life.visitRecordsOf(events, func(e *timeline.Entry) bool { return yield(e, nil) }); err != nil {
 			yield(nil, err)
-			return
-		}
-		taken, left := history.NewCut(events.Origins()), held.Size()
-		if left == 0 {
-			return
-		}
-		for e, err := range life.Log.Scan(from, life.End) {
-			if err != nil {
-				yield(nil, err)
-				return
-			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
-				continue
-			}
-			left--
-			if !yield(e, nil) || left == 0 {
-				return
-			}
 		}
 	}
 }
 
-// holding returns those of some events that the life has records of, and a position that is past none of those.
-func (life *Life) holding(events *history.Cut) (*history.Cut, history.Pos, error) {
+func (life *Life) visitRecordsOf(events *history.Cut, visit func(*timeline.Entry) (more bool)) error {
 	first, err := life.First()
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	last, err := life.Last()
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	held := last.Cut.Without(first.Cut).Intersect(events)
-	if held.Size() == 0 {
-		return held, 0, nil
+	held, taken := last.Cut.Without(first.Cut).Intersect(events), history.NewCut(events.Origins())
+	for read, left := life.Base, held.Size(); left > 0 && read < life.End; {
+		awaited := held.Without(taken)
+		before, err := life.Seek(read, func(c *history.Cut) bool { return c.Intersect(awaited).Size() > 0 })
+		if err != nil {
+			return err
+		}
+		read = max(read, before.Pos)
+		for cursor, patience := life.Log.Cursor(read+1, life.End), read+drySpell; left > 0 && read < min(patience, life.End); read++ {
+			e, err := cursor.Next()
+			if err != nil {
+				return err
+			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
+				continue
+			}
+			if !visit(e) {
+				return nil
+			}
+			left, patience = left-1, e.Pos+drySpell
+		}
 	}
-	before, err := life.Seek(life.Base, func(c *history.Cut) bool { return c.Intersect(held).Size() > 0 })
-	if err != nil {
-		return nil, 0, err
-	}
-	return held, before.Pos + 1, nil
+	return nil
 }
 
 // ValuesFound returns those of some keys in which a root's first record past a position shows a value from before it. It uses the keys up.
