@@ -43,16 +43,18 @@ func (r *ranking) healedByTheCut(incident *judge.Incident) (bool, error) {
 		if !known || err != nil {
 			return false, err
 		}
+		if start != by { // the last record mostly settles it, and may lie days past the first
+			if healer, err := x.Entry(by); err != nil || healer.Kind != history.Event || !x.since.Has(healer.Dot) {
+				return false, err
+			}
+		}
 		for e, err := range x.Between(start, by) {
 			if err != nil {
 				return false, err
 			}
 			overtakes := e.Kind == history.Event && !x.since.Has(e.Dot)
-			heals := e.Log.Replica == by.Replica && e.Pos == by.Pos
 			switch {
 			case e.Log.Replica == r.Since.Replica: // on the bound's own log, the position decides
-				return false, nil
-			case heals && (overtakes || e.Kind != history.Event):
 				return false, nil
 			case !overtakes:
 				continue
