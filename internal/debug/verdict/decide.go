@@ -75,6 +75,7 @@ func (d *decision) lastingBeside(first *finding, current, older []*finding) (*fi
 	if healing == HealingUnknown && d.healer.mayHaveMissedAKey(first) {
 		return nil, nil
 	}
+	current = d.contenders(current)
 	mayLast := func(found *finding) bool {
 		return !d.damage.seemsHealed(found) || d.healer.mayLiveOn(cmp.Or(found.cause, found))
 	}

@@ -60,7 +60,7 @@ func (a *analysis) settled() (settled bool, _ error) {
 		return false, err
 	}
 	blind := a.extent.startsBlind()
-	for _, found := range current {
+	for _, found := range a.contenders(current) {
 		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
 		if abandoned && a.damage.seemsHealed(found) && a.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
 			return false, nil

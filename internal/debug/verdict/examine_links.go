@@ -75,6 +75,7 @@ func (f *facts) lackedPastTheRange(e *end) (*history.Cut, error) {
 // occupied reports whether a root seems to have skipped an event, and yet finds a value at its first use of that key, in the range or past it.
 // The pass hasn't seen it skip the unseen events.
 func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, error) {
+	f.foreseeSkips()
 	skipped, err := f.extent.KeysChangedBy(unseen, root)
 	if err != nil {
 		return false, err

@@ -18,6 +18,7 @@ import (
 const (
 	// foreseenSplits is how many of the book's splits are worth looking through for a guess.
 	foreseenSplits = 1 << 12
+	foreseenSkips  = 16
 	// waitingReach is how far back a busy key's last match usually lies, at most.
 	waitingReach = 1024
 )
@@ -190,6 +191,21 @@ func foreseeAncestors(life *lineage.Life, at history.Place, donor *timeline.Log)
 	if progress, err := life.Log.ProgressAt(at.Pos - 1); err == nil && progress.Cut.HasHoles() {
 		for _, back := range []history.Pos{history.DefaultInterval, 16 * history.DefaultInterval} {
 			go donor.Checkpoint(min(at.Pos-min(at.Pos, back), donor.End)) //nolint:errcheck // the query asks again
+		}
+	}
+}
+
+// foreseeSkips starts to read the first few skipped events.
+func (f *findings) foreseeSkips() {
+	left := foreseenSkips
+	for _, found := range f.all {
+		if found.Kind != judge.Skip || left == 0 {
+			continue
+		}
+		at := found.At[1-found.Side]
+		if life := f.extent.At(at); life != nil {
+			life.Log.Expect(at.Pos, at.Pos)
+			left--
 		}
 	}
 }
