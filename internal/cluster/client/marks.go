@@ -19,6 +19,11 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
 		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key, AtLeast: atLeast})
 	}
+	if atLeast > 0 { // any copy that is new enough will do, so as a rule only one is sent
+		if mark, err := askAny(ctx, c, c.pace.quickFirst(cluster.Names(unheard)), ask); err == nil && mark.Version >= atLeast && len(mark.Value) > 0 {
+			return mark, nil
+		}
+	}
 	// PutMarks waits for homes in two domains, so those of all domains but one know the newest version.
 	var newest source.Mark
 	var failures []error
