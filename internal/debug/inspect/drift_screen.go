@@ -1,12 +1,10 @@
 package inspect
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/lookup"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -14,15 +12,13 @@ import (
 
 // The search past drifts reads whole lineages, and nearly always finds nothing. Each place that it can find has a running
 // hash that differs from the wanted one by some sum of the lineage's drifts. A log's index lists those drifts, and
-// says where such hashes may lie. If no place there would change the pair, the search is needless.
+// says where such hashes may lie. If each place there is proved, or wouldn't change the pair, the search is needless.
 
-// mostOffsets bounds the sums that are looked up. Past that the index rules too little out.
-const mostOffsets = 1 << 14
-
-// seekByIndex does the work of the search for some hashes, and reports whether the indexes were enough for that.
-func (d *driftSearch) seekByIndex(hashes []*wanted) bool {
+// seekByIndex does the work of seekPastDrifts, and reports whether the indexes were enough for that.
+func (d *driftSearch) seekByIndex(all bool) bool {
+	hashes := d.stateHashes(all)
 	cleared := make([]bool, len(d.logs))
-	ties := make([][]tie, len(d.logs))
+	found := make([][]provedPlace, len(d.logs))
 	var group sync.WaitGroup
 	for i, log := range d.logs {
 		sought := slices.DeleteFunc(slices.Clone(hashes), func(w *wanted) bool { return !w.mayBeOn(log.Replica) })
@@ -30,21 +26,30 @@ func (d *driftSearch) seekByIndex(hashes []*wanted) bool {
 			cleared[i] = true
 		} else if d.logTellsAll(log, slices.ContainsFunc(sought, (*wanted).isUnfound)) {
 			unbroken := d.isUnbroken(log)
-			group.Go(func() { ties[i], cleared[i] = d.screen(log, sought, unbroken) })
+			group.Go(func() { found[i], cleared[i] = d.screen(log, sought, unbroken) })
 		}
 	}
 	group.Wait()
 	if slices.Contains(cleared, false) {
 		return false
 	}
-	for _, t := range slices.Concat(ties...) {
-		t.hash.note(t.place)
+	screened := map[*wanted]uint64{}
+	for _, w := range hashes {
+		screened[w] = d.reach(w)
 	}
-	return true
+	for _, unshown := range []bool{false, true} { // as in the two readings of the search
+		sought := d.stateHashes(all)
+		for _, p := range slices.Concat(found...) {
+			if (p.place.unshown.Pos != 0) == unshown && slices.Contains(sought, p.hash) {
+				p.hash.note(p.place)
+			}
+		}
+	}
+	return !slices.ContainsFunc(hashes, func(w *wanted) bool { return d.reach(w) > screened[w] })
 }
 
-// tie is a nearer place that no drift precedes, in a log where a hash was found. Records with one time make for those.
-type tie struct {
+// provedPlace is one that the search would find.
+type provedPlace struct {
 	hash  *wanted
 	place sighting
 }
@@ -123,58 +128,57 @@ func (d *driftSearch) sharesFirstValues(root *lineage.Life) bool {
 	})
 }
 
-// screen reports whether a log's index proves that some hashes have no place there that counts, but for some ties.
-func (d *driftSearch) screen(log *timeline.Log, sought []*wanted, unbroken bool) (ties []tie, cleared bool) {
+// screen returns the places of some hashes in a log that count, and reports whether its index proves them to be all.
+func (d *driftSearch) screen(log *timeline.Log, sought []*wanted, unbroken bool) (found []provedPlace, cleared bool) {
+	sought = slices.DeleteFunc(sought, func(w *wanted) bool { return d.witnessesClear(log, w) })
+	if len(sought) == 0 {
+		return nil, true
+	}
 	index := d.guide.Index(log)
-	ledger := index.Ledger()
-	offsets := offsetsOf(ledger)
-	if offsets == nil {
+	ledger := index.Ledger(log.End)
+	if ledger == nil {
 		return nil, false
 	}
-	keepsItsDrifts := unbroken && ledger.Checked == 0
+	sums := &driftSums{log: log, Ledger: ledger, kept: unbroken && ledger.Checked == 0}
 	for _, w := range sought {
+		var offsets map[uint64]bool
 		doubtful, reach := false, d.reach(w)
 		visit := func(e *timeline.Entry, at *position) error {
-			offset := w.ours.Lo - at.state.Lo
+			offset := w.ours.Sub(at.state)
 			drifted := len(ledger.Drifts) > 0 && ledger.Drifts[0].Pos <= e.Pos
 			switch {
-			case d.distance(e.Time) > reach, !at.blind && !offsets[offset], !d.wouldCount(w, e):
+			case d.distance(e.Time) > reach, !at.blind && !offsets[offset.Lo], !d.wouldCount(w, e):
 			case at.blind:
 				doubtful = true
-			case !drifted && at.state == *w.ours && log.Replica == w.nearest[0].Replica:
-				ties = append(ties, tie{w, d.sighting(w, e)})
-			case !keepsItsDrifts || mayBeOffBy(offset, e.Pos, ledger.Drifts):
+			case !drifted && at.state == *w.ours && log.Replica == w.nearest[0].Replica: // records with one time make for those
+				found = append(found, provedPlace{w, d.sighting(w, e)})
+			case !sums.kept:
 				doubtful = true
+			case sums.between(e.Pos, e.Pos)[offset.Lo]:
+				place, proved := sums.prove(d.sighting(w, e), offset)
+				found, doubtful = append(found, provedPlace{w, place}), doubtful || !proved
 			}
 			return nil
 		}
-		for _, part := range index.Narrow(d.queryFor(w, log, offsets)) {
-			if walk(log, part.From, part.To, visit) != nil || doubtful {
+		parts, narrowed := sums.narrow(index, d.queryFor(w, log), w.ours.Lo)
+		if !narrowed {
+			return nil, false
+		}
+		for _, part := range parts {
+			offsets = sums.between(part.From, part.To)
+			if offsets == nil || walk(log, part.From, part.To, visit) != nil || doubtful {
 				return nil, false
 			}
 		}
 	}
-	return ties, true
+	return found, true
 }
 
-// queryFor asks for the places within a hash's reach whose running hash is off by one of some offsets.
-func (s *search) queryFor(w *wanted, log *timeline.Log, offsets map[uint64]bool) lookup.Query {
-	q := lookup.Query{From: log.Expired + 1, To: log.End}
-	q.InTime = func(earliest, latest int64) bool {
+// queryFor asks about the records within a hash's reach.
+func (s *search) queryFor(w *wanted, log *timeline.Log) lookup.Query {
+	return lookup.Query{From: log.Expired + 1, To: log.End, InTime: func(earliest, latest int64) bool {
 		return s.distance(min(max(s.moment, earliest), latest)) <= s.reach(w)
-	}
-	for offset := range offsets {
-		q.Terms = append(q.Terms, lookup.Term(w.ours.Lo-offset))
-	}
-	return q
-}
-
-// mayBeOffBy is for a log with no check or restore. Its running hash misses all the drifts so far, and perhaps some that show later.
-func mayBeOffBy(offset uint64, pos history.Pos, drifts []lookup.Drift) bool {
-	for ; len(drifts) > 0 && drifts[0].Pos <= pos; drifts = drifts[1:] {
-		offset -= drifts[0].Added
-	}
-	return offsetsOf(&lookup.Ledger{Drifts: drifts})[offset]
+	}}
 }
 
 // reach is the greatest distance at which a place of a hash can change the pair, unless a nearer one does too.
@@ -190,24 +194,4 @@ func (s *search) wouldCount(w *wanted, e *timeline.Entry) bool {
 	tried := *w
 	tried.note(s.sighting(w, e))
 	return w.mayBeAt(e.Pos) && tried.nearest != w.nearest
-}
-
-// offsetsOf returns all that a log's drifts may add to the low half of a running hash, or nil if that is unknown or too much.
-func offsetsOf(ledger *lookup.Ledger) map[uint64]bool {
-	if ledger == nil {
-		return nil
-	}
-	offsets := map[uint64]bool{0: true}
-	for _, drift := range ledger.Drifts {
-		for _, sum := range slices.Collect(maps.Keys(offsets)) {
-			offsets[sum+drift.Added] = true
-			if drift.Kind == history.Event && drift.Pos < ledger.Checked { // a check shows only what no event has
-				offsets[sum-drift.Added] = true
-			}
-		}
-		if len(offsets) > mostOffsets {
-			return nil
-		}
-	}
-	return offsets
 }

@@ -155,7 +155,7 @@ func (s *search) seekPastDrifts(all bool) error {
 		return err
 	}
 	d := &driftSearch{search: s, forest: forest}
-	if d.seekByIndex(s.stateHashes(all)) {
+	if d.seekByIndex(all) {
 		return nil
 	}
 	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {

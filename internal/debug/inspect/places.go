@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lookup"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -179,7 +180,7 @@ func (b *lookBack) placesIn(log *timeline.Log, w *wanted, to history.Pos) (place
 	}
 	var since history.Pos // zero while the log hasn't the hash
 	loaded := false
-	err = walk(log, from, to, func(e *timeline.Entry, at *position) error {
+	visit := func(e *timeline.Entry, at *position) error {
 		hasHash := w.matches(e, at)
 		if !hasHash || e.Kind == history.Restore {
 			since = 0
@@ -195,11 +196,41 @@ func (b *lookBack) placesIn(log *timeline.Log, w *wanted, to history.Pos) (place
 			from, places = places[0].Pos+1, places[1:]
 		}
 		return nil
-	})
-	if err != nil {
-		return nil, 0, err
+	}
+	first := from
+	for _, part := range b.mayHold(log, w, first, to) {
+		since = 0
+		loaded, err = endsInARestore(log, first, part.From-1)
+		if err == nil {
+			err = walk(log, part.From, part.To, visit)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
 	}
 	return places, from, addEvents(log, places)
+}
+
+// mayHold returns the positions of a range that may have a hash. A short range is read sooner than the index is.
+func (b *lookBack) mayHold(log *timeline.Log, w *wanted, from, to history.Pos) history.Positions {
+	if to <= from+mostPlaces {
+		return history.Between(from, to)
+	}
+	q := lookup.Query{From: from, To: to}
+	w.addTo(&q)
+	return b.guide.Index(log).Narrow(q)
+}
+
+// endsInARestore reports whether the last saved record of a range, checks aside, is one.
+func endsInARestore(log *timeline.Log, from, to history.Pos) (bool, error) {
+	for _, part := range slices.Backward(log.Saved(from, to)) {
+		for e, err := range log.Backward(part.From, part.To) {
+			if err != nil || e.Kind != history.Check {
+				return err == nil && e.Kind == history.Restore, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // addEvents fills in the events of a log's places, which are in order.

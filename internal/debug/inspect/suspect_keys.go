@@ -21,8 +21,8 @@ const (
 	suspectPages         = 16 // of the sweeper's newest incidents
 )
 
-// driftsBefore returns all the drifts in a point's lineage, if that began empty and its log's index knows them.
-func driftsBefore(p *Point) (_ []lookup.Drift, known bool) {
+// driftsBefore returns a ledger's drifts in a point's lineage, if that began empty and is all of its log.
+func driftsBefore(p *Point, ledgerOf func() *lookup.Ledger) (_ []lookup.Drift, known bool) {
 	life := p.life
 	for life.Restarts() {
 		life = life.Source
@@ -30,7 +30,7 @@ func driftsBefore(p *Point) (_ []lookup.Drift, known bool) {
 	if life.Source != nil || life.FirstRecord() != 1 || !p.forest.Beginning(p.Place).Complete {
 		return nil, false
 	}
-	ledger := p.guide.Index(life.Log).Ledger()
+	ledger := ledgerOf()
 	if ledger == nil {
 		return nil, false
 	}
@@ -45,7 +45,28 @@ type account struct {
 
 // accountFor returns nil unless the drifts before a point are known, and events have found just what checks have shown.
 func accountFor(p *Point) *account {
-	drifts, known := driftsBefore(p)
+	return accountBy(p, func() *lookup.Ledger { return p.guide.Index(p.life.Log).Ledger(p.Pos) })
+}
+
+// accountsBeside is accountFor, but may miss a drift in a key that both points' newest records leave alike. That is no difference.
+func accountsBeside(x, y *Point) [2]*account {
+	ledgers := sync.OnceValue(func() [2]*lookup.Ledger {
+		projected := slices.AppendSeq(slices.Collect(maps.Keys(x.Keys)), maps.Keys(y.Keys))
+		return lookup.LedgersBeside([2]*lookup.Reader{x.guide.Index(x.life.Log), y.guide.Index(y.life.Log)}, projected, [2]history.Pos{x.Pos, y.Pos})
+	})
+	return [2]*account{accountBy(x, func() *lookup.Ledger { return ledgers()[0] }), accountBy(y, func() *lookup.Ledger { return ledgers()[1] })}
+}
+
+func wholeAccounts(x, y *Point) (accounts [2]*account) {
+	var reading sync.WaitGroup
+	reading.Go(func() { accounts[0] = accountFor(x) })
+	reading.Go(func() { accounts[1] = accountFor(y) })
+	reading.Wait()
+	return accounts
+}
+
+func accountBy(p *Point, ledgerOf func() *lookup.Ledger) *account {
+	drifts, known := driftsBefore(p, ledgerOf)
 	if !known {
 		return nil
 	}
@@ -81,12 +102,21 @@ func diffOfSuspects(begun [2]*gatherer, quick bool) (_ []Difference, all bool) {
 	if !x.Sure || !y.Sure || slices.ContainsFunc(begun[:], (*gatherer).hasUnsureKeys) {
 		return nil, false
 	}
-	var ours, theirs *account
+	var damaged []string
 	var reading sync.WaitGroup
-	reading.Go(func() { ours = accountFor(x) })
-	reading.Go(func() { theirs = accountFor(y) })
-	keys := damagedKeys(x, y)
+	reading.Go(func() { damaged = damagedKeys(x, y) })
+	accounts := accountsBeside(x, y)
 	reading.Wait()
+	if !slices.Contains(accounts[:], nil) {
+		if found, all := diffByAccounts(begun, damaged, accounts, quick); all {
+			return found, true
+		}
+	}
+	return diffByAccounts(begun, damaged, wholeAccounts(x, y), quick)
+}
+
+func diffByAccounts(begun [2]*gatherer, damaged []string, accounts [2]*account, quick bool) (_ []Difference, all bool) {
+	keys, ours, theirs := slices.Clone(damaged), accounts[0], accounts[1]
 	accounted := ours != nil && theirs != nil
 	if accounted {
 		keys = slices.Concat(keys, ours.drifted, theirs.drifted)
@@ -105,7 +135,7 @@ func diffOfSuspects(begun [2]*gatherer, quick bool) (_ []Difference, all bool) {
 	} else if !accounted {
 		return differences(a, b), len(a.doubted)+len(b.doubted) == 0 && addUp(a, b)
 	}
-	return differences(a, b), hashWithDifferences(a, b).Lo+ours.missed == y.Hash.Lo+theirs.missed
+	return differences(a, b), hashWithDifferences(a, b).Lo+ours.missed == b.point.Hash.Lo+theirs.missed
 }
 
 // damagedKeys lists those in which the sweeper has seen two replicas differ, at about two points.

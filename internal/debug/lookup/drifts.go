@@ -36,6 +36,12 @@ type Ledger struct {
 	Lists    []*List // the oldest first
 }
 
+// HasDriftOf reports whether it lists one of a key.
+func (g *Ledger) HasDriftOf(key string) bool {
+	term := Text(key)
+	return slices.ContainsFunc(g.Drifts, func(d Drift) bool { return d.Key == term })
+}
+
 func (g *Ledger) expire(expired history.Pos) {
 	g.Unsure = max(g.Unsure, expired)
 	if g.Complete <= expired {
@@ -53,8 +59,21 @@ func (g *Ledger) load(shelf Shelf) error {
 	return loading.Wait()
 }
 
-// settle adds the drifts of the next segment. It holds each key's first use there against the lists, which must be loaded.
-func (g *Ledger) settle(s *segment) {
+// A finder returns what a ledger's lists have of a key.
+type finder func(Term) (_ value, found bool)
+
+// find is the finder of a ledger whose lists are loaded.
+func (g *Ledger) find(key Term) (_ value, found bool) {
+	for _, list := range slices.Backward(g.Lists) {
+		if left, found := list.loaded.find(key); found {
+			return left, true
+		}
+	}
+	return value{}, false
+}
+
+// settle adds the drifts of the next segment: those that its own records show, and those at some of its keys' first uses.
+func (g *Ledger) settle(s *segment, uses []use, find finder) {
 	g.Checked = max(g.Checked, s.checked)
 	if s.opensFull {
 		g.Complete = 0
@@ -63,8 +82,8 @@ func (g *Ledger) settle(s *segment) {
 		g.Unsure = s.to
 	}
 	g.Drifts = append(g.Drifts, s.drifts...)
-	for _, u := range s.uses {
-		if left, known := g.leftBefore(s, u); known && left.hash != u.found {
+	for _, u := range uses {
+		if left, known := g.leftBefore(s, u, find); known && left.hash != u.found {
 			g.Drifts = append(g.Drifts, left.driftTo(u.found, u.first))
 		}
 	}
@@ -75,7 +94,7 @@ func (g *Ledger) settle(s *segment) {
 }
 
 // leftBefore returns what a key's first use in the next segment should have found, if that is known.
-func (g *Ledger) leftBefore(s *segment, u use) (_ value, known bool) {
+func (g *Ledger) leftBefore(s *segment, u use, find finder) (_ value, known bool) {
 	absent := value{key: u.key}
 	switch {
 	case u.first == 0:
@@ -83,10 +102,8 @@ func (g *Ledger) leftBefore(s *segment, u use) (_ value, known bool) {
 	case s.firstListing != 0 && u.first > s.firstListing:
 		return absent, true
 	}
-	for _, list := range slices.Backward(g.Lists) {
-		if left, found := list.loaded.find(u.key); found {
-			return left, true
-		}
+	if left, found := find(u.key); found {
+		return left, true
 	}
 	return absent, g.Complete != 0
 }

@@ -134,7 +134,7 @@ func (d *draft) addAll(rounds [][]*segment, i int) error {
 			d.Unread = s.from - 1
 		}
 		d.Through = s.to
-		d.Ledger.settle(s)
+		d.Ledger.settle(s, s.uses, d.Ledger.find)
 		d.Ledger.addValues(s)
 		if err := d.addRun(Run{From: s.to + 1 - d.Segment, Earliest: s.earliest, Latest: s.latest, Traits: s.traits}, s.terms); err != nil {
 			return err

@@ -16,10 +16,14 @@ const keptRows = 1024
 
 // Reader asks an index about its log. It is safe for concurrent use.
 type Reader struct {
-	log    *timeline.Log
-	index  *Index
-	shelf  Shelf
-	ledger func() (*Ledger, error)
+	log   *timeline.Log
+	index *Index
+	shelf Shelf
+
+	loadLists func() error
+	parts     wait.Memo[Ref, values]
+	tails     wait.Memo[history.Pos, *segment] // by their ends
+	ledgers   wait.Memo[history.Pos, *Ledger]  // the same
 
 	mu   sync.Mutex
 	rows map[Ref]row
@@ -31,7 +35,8 @@ func NewReader(log *timeline.Log, index *Index, shelf Shelf) *Reader {
 		index = New(1)
 	}
 	r := &Reader{log: log, index: index, shelf: shelf, rows: map[Ref]row{}}
-	r.ledger = wait.Once(r.readTail)
+	load := wait.Once(func() (struct{}, error) { return struct{}{}, index.Ledger.load(shelf) })
+	r.loadLists = func() error { _, err := load(); return err }
 	return r
 }
 
@@ -40,6 +45,8 @@ type Query struct {
 	Terms    []Term
 	Texts    []Term // of a product's own hashes, or of whole states
 	From, To history.Pos
+	// TermsIn, if set, returns more terms, which are sought only in some range.
+	TermsIn func(from, to history.Pos) []Term
 	// InTime, if set, reports whether a record with a time between two may matter.
 	InTime func(earliest, latest int64) bool
 
@@ -47,8 +54,11 @@ type Query struct {
 }
 
 // termsFor returns those that a run may have.
-func (q Query) termsFor(run Run) []Term {
+func (q Query) termsFor(run Run, end history.Pos) []Term {
 	terms := slices.Clone(q.Terms)
+	if q.TermsIn != nil {
+		terms = append(terms, q.TermsIn(run.From, end)...)
+	}
 	if run.Traits&hasTexts != 0 {
 		terms = append(terms, q.Texts...)
 	}
@@ -74,7 +84,7 @@ func (r *Reader) Narrow(q Query) history.Positions {
 			ruledOut[i] = history.Between(run.From, x.end(run))
 		default:
 			group.Go(func() error {
-				ruledOut[i] = r.ruleOut(run, q.termsFor(run))
+				ruledOut[i] = r.ruleOut(run, q.termsFor(run, x.end(run)))
 				return nil
 			})
 		}
@@ -128,72 +138,4 @@ func (r *Reader) row(ref Ref) (row, error) {
 		r.rows[ref] = held
 	}
 	return held, err
-}
-
-// BearingOn returns the positions of a range that may say what one of some keys holds.
-func (r *Reader) BearingOn(keys []string, from, to history.Pos) history.Positions {
-	var terms []Term
-	for _, key := range keys {
-		terms = append(terms, Text(key))
-	}
-	return r.Narrow(Query{Terms: terms, From: from, To: to, everyKey: true})
-}
-
-// LastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
-func (r *Reader) LastBearingOn(keys []string, from, to history.Pos) (history.Interval, error) {
-	x := r.index
-	if to > x.Through {
-		return history.Interval{From: max(from, x.Through+1), To: to}, nil
-	}
-	unusual := r.BearingOn(nil, from, to)
-	for _, part := range slices.Backward(r.BearingOn(keys, from, to)) {
-		for last := part.To; last >= part.From; {
-			first := max(part.From, (last-1)/x.Segment*x.Segment+1)
-			if unusual.Has(first) {
-				return history.Interval{From: first, To: last}, nil
-			}
-			blocks, err := r.log.Naming(keys, first, last)
-			if err != nil {
-				return history.Interval{}, err
-			} else if n := len(blocks); n > 0 {
-				return history.Interval{From: blocks[n-1].From, To: blocks[n-1].To}, nil
-			}
-			last = first - 1
-		}
-	}
-	return history.Interval{}, nil
-}
-
-// Ledger returns one that has all the drifts of the log's retained records, or nil if the index can't tell.
-// To settle the records past the index it reads them, and the last value of every key.
-func (r *Reader) Ledger() *Ledger {
-	if r.index.Through <= r.log.Expired || r.index.Ledger.Unsure > r.log.Expired || len(r.log.Missing) > 0 {
-		return nil
-	}
-	ledger, err := r.ledger()
-	if err != nil || ledger.Unsure > r.log.Expired { // a scan meets any error that matters again
-		return nil
-	}
-	return ledger
-}
-
-func (r *Reader) readTail() (*Ledger, error) {
-	ledger := r.index.Ledger
-	ledger.expire(r.log.Expired)
-	if r.index.Through >= r.log.End {
-		return &ledger, nil
-	}
-	r.log.Expect(r.index.Through+1, r.log.End)
-	if err := ledger.load(r.shelf); err != nil {
-		return nil, err
-	}
-	tail, err := newSegment(r.log, r.index.Through+1, r.log.End, fingerprintBits(r.index.Segment))
-	if err == nil {
-		err = tail.readOn(r.log.End)
-	}
-	if err != nil {
-		return nil, err
-	}
-	ledger.settle(tail)
-	return &ledger, nil
 }

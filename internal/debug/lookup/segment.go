@@ -84,6 +84,16 @@ func (s *segment) readOn(positions history.Pos) error {
 
 func (s *segment) lastUses() []use { return s.uses[len(s.uses)-len(s.numbers):] }
 
+// lastValue returns what a segment that has been read leaves in a key. Its position is zero if the segment doesn't name the key.
+func (s *segment) lastValue(key Term) value {
+	uses := s.lastUses()
+	i, found := slices.BinarySearchFunc(uses, key, func(u use, key Term) int { return cmp.Compare(u.key, key) })
+	if !found {
+		return value{}
+	}
+	return uses[i].value
+}
+
 func (s *segment) take(e *timeline.Entry) {
 	if e.Extra != nil {
 		s.takeExtra(e)
