@@ -25,7 +25,7 @@ Three smaller changes weren't timed alone: that search begins at the finder's ow
 | Find drifts by a sketch, or refute a place by one witness key | Not built. What a log leaves uncancelled is its whole state, and a drift past the sweeper's end may be in any key. |
 | Sorted fingerprints of hashes and keys, and each key's last value | Chosen: package `lookup`. |
 
-A search reads one row for each four million records of a log, and up to 30 more. The last values give the drifts that a log's own records show, whatever the other logs do. To settle the records past the index, `behind`, "nowhere" and `diff` read those values, at 16 bytes a key. That grows with the state, and not with the history.
+A search reads one row for each four million records of a log, and up to 30 more. The last values give the drifts that a log's own records show, whatever the other logs do.
 
 The index only rules records out. The old searches read what is left, and run whole wherever the index can't prove them needless. `diff` reads the keys that the sweeper saw differ, and those that drifted, and stops if they account for the two hashes. One output can change: past a drift, `diff --quick` may list all the differences where it stopped at some.
 
@@ -48,10 +48,4 @@ A first version gave up on any nearer place, also on one that only shares its ti
 
 [Probing only where two replicas have about the same events](../experiments/calm-probes/README.md) took `--quick` from 20,844 replays to 3,118 at 2 million events, and from 7,727 to 7,790 at 8 million. It misses the goal of 2,000, and other probes can lead to another lasting split. So it is left out.
 
-## What still takes a scan
-
-- A hash that only a drift gives.
-- `behind`, "nowhere" and `diff` on a log with a gap or over 64 drifts, or one that loaded another's snapshot without its values. The first two also give up at 16,384 sums of drifts.
-- "Nowhere" where two logs open with one bare hash, and a full `diff` unless both logs go back to an empty state.
-- The proofs that read a lineage: `hashIsVouchedFor`, `driftedAlone`, `sourceGaveAHash`, `possibleRepeats`, and the [full pass](short-cuts.md).
-- A room with `--with all` never got as far as its index. Its sweep read over 500 MB for each 8,000 events, also before the index existed, and its pages ran past 15 s.
+[Live long rooms](live-long-rooms.md) has what came next, and what still takes a scan.
