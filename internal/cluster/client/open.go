@@ -3,13 +3,17 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // tailReaders bounds the logs whose tails one Open works out at a time.
@@ -25,12 +29,12 @@ type claimed struct {
 // admit waits for the turn of a call about so many logs. When a whole fleet
 // starts at once, calls that all ran together would all time out, be made again,
 // and never end. One that waits here costs nothing, also if it is cancelled.
-func (c *Client) admit(ctx context.Context, logs int) (done func(), err error) {
+func admit(ctx context.Context, line *semaphore.Weighted, logs int) (done func(), err error) {
 	weight := int64(min(logs, protocol.MaxBatch))
-	if err := c.coordinating.Acquire(ctx, weight); err != nil {
+	if err := line.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	return sync.OnceFunc(func() { c.coordinating.Release(weight) }), nil
+	return sync.OnceFunc(func() { line.Release(weight) }), nil
 }
 
 // putClaims saves claims on their candidates.
@@ -64,7 +68,10 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 
 // Declare saves what writers say about their runs.
 func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (protocol.DeclareReply, error) {
-	done, err := c.admit(ctx, len(request.Logs))
+	if len(request.Logs) == 0 { // a recorder asks for a sign of life
+		return protocol.DeclareReply{}, c.checkInTouch()
+	}
+	done, err := admit(ctx, c.declaring, len(request.Logs))
 	if err != nil {
 		return protocol.DeclareReply{}, err
 	}
@@ -84,16 +91,25 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	return reply, err
 }
 
+// checkInTouch fails if more nodes leave calls unanswered than an opening can do without.
+func (c *Client) checkInTouch() error {
+	m := c.Map()
+	silent := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return c.wire.Peer(n.Name).Silence() < 2*patience })
+	if m.MaySave(silent) {
+		return source.ErrUnavailable
+	}
+	return nil
+}
+
 // Open claims a run on each log, and finds where it goes on from.
 func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protocol.OpenReply, error) {
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
-	var readers errgroup.Group
-	readers.SetLimit(tailReaders)
-	done, err := c.admit(ctx, len(request.Logs))
+	done, err := admit(ctx, c.opening, len(request.Logs))
 	if err != nil {
 		return reply, err
 	}
 	defer done()
+	began := time.Now()
 	logs, levels, err := c.screen(ctx, request.Logs, reply.Logs)
 	if err == nil && widen(request.Logs, logs) {
 		clear(reply.Logs)
@@ -119,22 +135,62 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	if err != nil {
 		return reply, err
 	}
+	waiting := make(map[uint64]bool, len(request.Waiting))
+	for _, tag := range request.Waiting {
+		waiting[tag] = true
+	}
+	var granted []grant
 	for k, r := range results {
 		o, opened := &request.Logs[indexes[k]], &reply.Logs[indexes[k]]
 		switch opened.Outcome = r.Outcome; {
 		case !r.Done():
 		case !o.Based && !r.view.logs[0].Holds(o): // something has come in between
 			opened.Outcome.Later = r.view.logs[0].Newest().Epoch
+		case waiting[o.Tag] && r.view.logs[0].UnendedBefore(o.Epoch):
+			opened.Epoch, opened.Unended = o.Epoch, true
 		default:
-			readers.Go(func() (err error) {
-				if *opened, err = c.begin(ctx, r, o); err != nil {
-					opened.Outcome.Retry = err.Error()
-				}
-				return ctx.Err()
-			})
+			granted = append(granted, grant{r, o, opened})
 		}
 	}
-	return reply, readers.Wait()
+	return reply, c.beginAll(ctx, granted, time.Since(began))
+}
+
+// grant is an opening whose claim stands, and the place for its answer.
+type grant struct {
+	claimed
+	opening *protocol.Opening
+	opened  *protocol.Opened
+}
+
+func (c *Client) beginAll(ctx context.Context, granted []grant, polled time.Duration) error {
+	questions := tailQuestions{}
+	for _, g := range granted {
+		questions.add(g.opening.Log, g.view.logs[0])
+	}
+	c.learnTails(ctx, questions, polled)
+	// Most logs need no more calls, and a goroutine for each would cost more than they do.
+	left := make(chan *grant, len(granted))
+	for i := range granted {
+		left <- &granted[i]
+	}
+	close(left)
+	var readers sync.WaitGroup
+	for range min(len(granted), tailReaders) {
+		readers.Go(func() {
+			for g := range left {
+				if ctx.Err() != nil {
+					return
+				}
+				opened, err := c.begin(ctx, g.claimed, g.opening)
+				if err != nil {
+					opened.Outcome.Retry = err.Error()
+				}
+				*g.opened = opened
+			}
+		})
+	}
+	readers.Wait()
+	return ctx.Err()
 }
 
 // widen has the openings look at all of their logs for which the last runs won't do, and reports whether there are any.

@@ -41,6 +41,12 @@ func (l *Log) Holds(o *protocol.Opening) bool {
 	return run != nil && run.Tag == o.Tag
 }
 
+// UnendedBefore is what Begin would say in Opened.Unended for the run of an epoch. It does no I/O.
+func (l *Log) UnendedBefore(epoch uint64) bool {
+	mayBe := slices.ContainsFunc(l.Runs, func(r *Run) bool { return r.Epoch < epoch && r.written() })
+	return mayBe && slices.ContainsFunc(l.asSeenBy(epoch, false).Open, (*Run).written)
+}
+
 // Begin says where the run of an opening that has claimed the log goes on from, and
 // returns the piece that ends there. A record is saved once it has so many copies.
 func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, everyone bool, copies int) (opened protocol.Opened, tail Piece, err error) {

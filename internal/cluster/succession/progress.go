@@ -10,6 +10,9 @@ import (
 // progressAt returns where the log stands after a position, all but its chain.
 // Records that are lost make it Blind, and don't keep the log from going on.
 func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, everyone bool) (history.Checkpoint, error) {
+	if at, told := l.toldAt(pos); told {
+		return at, nil
+	}
 	last, err := l.Checkpoint(ctx, store, max(pos, l.Expired))
 	if err != nil {
 		return last, err
@@ -47,6 +50,23 @@ func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, ever
 		progress.PassGap()
 	}
 	return progress.Checkpoint(history.ChainHash{}), err
+}
+
+// toldAt returns a run's Tail, if that ends at a position and all that it rests on holds for the log too.
+func (l *Log) toldAt(pos history.Pos) (at history.Checkpoint, holds bool) {
+	p := l.pieceAt(pos)
+	if p.Run == nil || p.Run.Tail.At.Pos == 0 || p.To != pos {
+		return at, false
+	}
+	at = p.Run.Tail.At
+	at.Pos += p.Move.By
+	since := p.Run.Tail.Since
+	if at.Pos != pos || (since == 0 && p.moved()) {
+		return at, false
+	}
+	first := max(since, 1) + p.Move.By
+	trusted := p.trusted() <= first && first <= pos
+	return at, trusted && first > l.Expired && len(l.missingAmong(Between(first, pos), false)) == 0
 }
 
 // outerCheckpoints returns an early one and the last of those that a moved run's recorder

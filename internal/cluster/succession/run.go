@@ -15,6 +15,7 @@ type Run struct {
 	Copies []Copy
 	Held   Set             // readable on some node
 	Last   protocol.Extent // the one that reaches furthest; zero if there are no records
+	Tail   protocol.Tail   // if a node has told it, which spares Begin its reads
 
 	gaps       Set
 	damaged    Set

@@ -40,6 +40,8 @@ type placing struct {
 // move that one is about to close, and records that needn't be moved are cheaper to read.
 const maxWaits = 3
 
+func (w *writer) mayWait() bool { return !w.recovered && w.waits < maxWaits }
+
 // handBack lets the run go first that has announced this one.
 func (p *pump) handBack(w *writer) {
 	p.resume(w.herald)
@@ -126,8 +128,14 @@ func (r *round) sendOpenings(unvouched uint64) {
 	if unvouched == 1 {
 		session = protocol.Session{}
 	}
+	var waiting []uint64
+	for _, w := range r.openings[unvouched].writers {
+		if w.herald != nil || w.mayWait() {
+			waiting = append(waiting, w.tag)
+		}
+	}
 	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []uplink.Result[protocol.Opened] {
-		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
+		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs, Waiting: waiting})
 	}, p.opened)
 }
 
@@ -144,7 +152,7 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 		w.epoch = answer.Epoch
 		p.handBack(w)
 		return false
-	case answer.Unended && !w.recovered && w.waits < maxWaits:
+	case answer.Unended && w.mayWait():
 		w.waits++
 		return true
 	case !w.begin(asked, answer):

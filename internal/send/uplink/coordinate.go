@@ -27,7 +27,7 @@ func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[
 		if isBulky(logs, func(o *protocol.Opening) protocol.Members { return o.Members }) {
 			return nil, wire.ErrTooLarge
 		}
-		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), protocol.OpenRequest{Session: request.Session, Logs: logs})
+		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), protocol.OpenRequest{Session: request.Session, Logs: logs, Waiting: request.Waiting})
 		return reply.Logs, err
 	}, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
 }
@@ -129,12 +129,14 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	case <-ctx.Done():
 	}
 	var last result
+	var latest string // the node that was asked last
 	for next, asked := true, time.Now(); ; {
 		if next {
 			nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })
 			asked = time.Now()
 			if len(nodes) > 0 {
 				waiting[nodes[0]] = true
+				latest = nodes[0]
 				l.running.Go(func() { ask(nodes[0]) })
 			} else if len(waiting) == 0 {
 				return last.reply, last.err
@@ -148,7 +150,9 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 			delete(waiting, last.node)
 			failed[last.node], next = true, true
 		case <-time.After(minPatience / 3):
-			next = time.Since(asked) >= l.patience()*time.Duration(len(waiting))
+			waited := time.Since(asked) / time.Duration(len(waiting))
+			busy := waiting[latest] && l.isBusy(latest, waited)
+			next = waited >= l.patience() && !busy
 			if next {
 				for node := range waiting {
 					l.Flow.Missed(node)
