@@ -44,6 +44,7 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 			from.NoteChange(trail.Seal, "room", c.Log.Room, "replica", c.Log.Replica)
 		}
 	}
+	defer n.claiming.Enter(len(claims))()
 	n.roll.NoteOpenings(claims)
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {

@@ -20,6 +20,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
 		reply.WriteOffs, reply.Arrivals = n.roll.WriteOffs(), n.arrivals(request.Rooms[0])
 	}
+	defer n.screening.Enter(len(request.Replicas))()
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
 	budget := calls.ReplyBytes
 	for i, room := range request.Rooms {
