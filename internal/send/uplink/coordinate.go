@@ -114,8 +114,11 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	l.coordinating.Add(int64(work))
 	defer l.coordinating.Add(int64(-work))
 	ask := func(node string) {
-		r := result{node: node}
+		r, began := result{node: node}, time.Now()
 		r.err = l.call(ctx, node, method.Method, body, &r.reply)
+		if r.err == nil && work >= manyLogs {
+			l.noteQueue(time.Since(began))
+		}
 		select {
 		case results <- r:
 		case <-ctx.Done():
@@ -170,10 +173,32 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 // minPatience is about what a paused node adds to the opening of a log.
 const minPatience = 60 * time.Millisecond
 
-// patience grows with the calls in progress, which slow each other down. Asking
-// more nodes then would only have the same work done again.
+// patience grows with the calls in progress, which slow each other down, and with the queues that they have
+// lately met. Asking more nodes then would only have the same work done again.
 func (l *Link) patience() time.Duration {
-	return minPatience + time.Duration(l.coordinating.Load())*time.Millisecond/4
+	return minPatience + time.Duration(l.coordinating.Load())*time.Millisecond/4 + l.queueing()
+}
+
+const (
+	// A call about fewer logs that was slow has more likely met a fault than a queue.
+	manyLogs = 16
+	// mostQueueing leaves time to ask another node within protocol.MaxLag.
+	mostQueueing = 4 * time.Second
+)
+
+// noteQueue takes in how long a call took. Others get twice as long, less the time that has passed since.
+func (l *Link) noteQueue(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if until := time.Now().Add(min(2*took, 2*mostQueueing)); until.After(l.queuedUntil) {
+		l.queuedUntil = until
+	}
+}
+
+func (l *Link) queueing() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(max(time.Until(l.queuedUntil), 0), mostQueueing)
 }
 
 // coordinators returns the room's candidates, those that have been answering first.
