@@ -59,7 +59,7 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 		r.view, r.answers = &view{room: p.rooms[i], logs: succession.ResolveSince(t.answers, claims[i].Since), level: t.level}, t.answers
 		if t.level < accept && errors.Is(t.failure, wire.ErrTooLarge) { // its recorder finds out which log that is about
 			return nil, t.failure
-		} else if t.level < accept || len(r.view.logs) == 0 {
+		} else if t.level < accept || (len(r.view.logs) == 0 && claims[i].Since != protocol.NoRuns) {
 			r.Retry = t.err().Error()
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	defer done()
 	claims := make([]protocol.LogClaim, len(request.Logs))
 	for i, d := range request.Logs {
-		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder(), Since: d.Claim.Epoch}
+		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder(), Since: protocol.NoRuns}
 	}
 	results, err := c.putClaims(ctx, claims, stored, stored)
 	var reply protocol.DeclareReply

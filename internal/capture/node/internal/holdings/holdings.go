@@ -32,6 +32,9 @@ func (r *Rooms) Holding(room string, only *string) (protocol.Holding, error) {
 func (r *Rooms) HoldingSince(room string, only *string, epoch uint64) (protocol.Holding, error) {
 	// The standing comes first: it must not vouch for a catch-up that the rest predates.
 	standing := r.standing(cluster.PartitionOf(room))
+	if epoch == protocol.NoRuns {
+		return protocol.Holding{Standing: standing}, nil
+	}
 	var stored store.Room
 	var err error
 	if only != nil {
