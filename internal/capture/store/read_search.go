@@ -58,7 +58,7 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			}
 		}
 	}
-	room, err := s.logOf(id.Room, id.Replica)
+	room, err := s.logOf(id.Room, id.Replica, id.Epoch)
 	held = room.run(id)
 	after := best.Pos
 	if pos >= held.Expired { // the floor there beats any earlier checkpoint

@@ -51,7 +51,10 @@ func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
 }
 
 // Log is Room with one replica's log at most, at a cost that doesn't grow with the others.
-func (s *Store) Log(name, replica string) (Room, error) {
+func (s *Store) Log(name, replica string) (Room, error) { return s.LogSince(name, replica, 0) }
+
+// LogSince is Log without the runs before an epoch, which cost nothing either.
+func (s *Store) LogSince(name, replica string, epoch uint64) (Room, error) {
 	if err := s.calls.enter(); err != nil {
 		return Room{}, err
 	}
@@ -59,26 +62,26 @@ func (s *Store) Log(name, replica string) (Room, error) {
 	if s.options.Erased(name) {
 		return Room{}, nil
 	}
-	return s.logOf(name, replica)
+	return s.logOf(name, replica, epoch)
 }
 
-func (s *Store) logOf(name, replica string) (_ Room, err error) {
+func (s *Store) logOf(name, replica string, since uint64) (_ Room, err error) {
 	r := s.rooms.resident(name, false)
 	if r == nil {
 		r = new(room)
 		if r.runs, err = loadRuns(s.index, name); err != nil || len(r.runs) < crowd {
-			return r.log(replica), err
+			return r.log(replica, since), err
 		}
 		if r, err = s.rooms.lock(name); err != nil { // its other logs are likely to be asked for too
 			return Room{}, err
 		}
 	}
 	defer r.mu.Unlock()
-	return r.log(replica), nil
+	return r.log(replica, since), nil
 }
 
-func (r *room) log(replica string) Room {
-	first, _ := r.find(replica, 0)
+func (r *room) log(replica string, since uint64) Room {
+	first, _ := r.find(replica, since)
 	end := first
 	for end < len(r.runs) && r.runs[end].replica == replica {
 		end++

@@ -38,7 +38,7 @@ func (r *Rooms) HoldingSince(room string, only *string, epoch uint64) (protocol.
 	var stored store.Room
 	var err error
 	if only != nil {
-		stored, err = r.store.Log(room, *only)
+		stored, err = r.store.LogSince(room, *only, epoch)
 	} else {
 		stored, err = r.store.Room(room)
 	}
@@ -113,7 +113,7 @@ func describeRun(s *store.Store, log protocol.LogID, stored *store.Run) (protoco
 
 // storedRun returns an empty run if the store has none.
 func storedRun(s *store.Store, log protocol.LogID, epoch uint64) (*store.Run, error) {
-	room, err := s.Log(log.Room, log.Replica)
+	room, err := s.LogSince(log.Room, log.Replica, epoch)
 	for _, held := range room.Logs {
 		if i := slices.IndexFunc(held.Runs, func(r store.Run) bool { return r.Epoch == epoch }); i >= 0 && held.Replica == log.Replica {
 			return &held.Runs[i], err
