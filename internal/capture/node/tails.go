@@ -16,10 +16,12 @@ func (n *Node) tails(ctx context.Context, from *wire.Session, parts []protocol.P
 	}
 	tails := make([]protocol.Tail, len(parts))
 	for i, p := range parts { // each takes a turn of its own, so that a question waits for only one
-		err := n.readers.Admit(ctx, from.Context(), readers.Service, func(budget int) (_ int, err error) {
+		turn, release := context.WithCancel(ctx)
+		err := n.readers.Admit(turn, from.Context(), readers.Service, func(budget int) (_ int, err error) {
 			tails[i].Since, tails[i].At, err = n.store.Tail(holdings.RunID(p.Log, p.Epoch), p.From, p.To, budget)
 			return 0, err
 		})
+		release()
 		if err != nil {
 			return nil, err
 		}

@@ -130,7 +130,8 @@ func (r *round) sendOpenings(unvouched uint64) {
 	}
 	var waiting []uint64
 	for _, w := range r.openings[unvouched].writers {
-		if w.herald != nil || w.mayWait() {
+		asksAgain := w.herald != nil || w.mayWait()
+		if asksAgain && !w.recovered { // a recovered run's tag may be another's too
 			waiting = append(waiting, w.tag)
 		}
 	}
