@@ -55,19 +55,6 @@ func TestAnOpeningThatWaitsForACloseAsksForOneTail(t *testing.T) {
 	})
 }
 
-func TestARunThatIsClosedAsItsLastRecordLeavesEndsInACheckpoint(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.cut("recorder", "*")
-		rec := r.recorder("recorder")
-		give(rec, "r", 1, 21, "x")
-		Check(Must(rec.Log("r", "a")).Close())
-		r.heal()
-		r.flush(rec)
-		Equal(r.T, "the last checkpoint", int(Must(r.reader.Checkpoint(r.soon(), "r", "a", 21)).Pos), 21)
-		r.expectSound("x1-21 closed")
-	})
-}
-
 func TestOpeningsAreNotRepeatedOnOtherNodesWhileAllAreBusy(t *testing.T) {
 	sent := map[time.Duration]uint64{}
 	const slow = 20 * time.Microsecond

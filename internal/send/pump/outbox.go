@@ -60,12 +60,6 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
 	lapped = lapped || (!w.wrote && w.atEnd) // so that the next opening needn't look further back
 	w.jumps, w.large = false, false
-	checkpointed := history.Pos(0)
-	addCheckpoint := func() {
-		w.checkpointed, lapped, checkpointed = now, false, progress.Pos
-		checkpoint := progress.Checkpoint(history.ChainHash{})
-		run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
-	}
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
 			return true
@@ -87,7 +81,9 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 		}
 		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
 		if progress.CheckpointDue(&r.record, interval) || lapped {
-			addCheckpoint()
+			w.checkpointed, lapped = now, false
+			checkpoint := progress.Checkpoint(history.ChainHash{})
+			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
 		}
 		size += bytesOfRecord + len(content)
 		b.contents, b.times = append(b.contents, b.keep(content)), append(b.times, r.record.Time)
@@ -96,22 +92,11 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	if len(b.contents) == first {
 		return false
 	}
-	if checkpointed != progress.Pos && w.closesAt(progress.Pos) { // so that the next opening reads no records
-		addCheckpoint()
-	}
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
 	b.receipts = append(b.receipts, receipt{from: w, chain: &w.chain, first: run.First, pos: run.Last(), lastTag: w.lastTag, offset: w.unread, bytes: size, restore: restore})
 	return true
-}
-
-// closesAt reports whether the host has closed the log, with its last record at a position.
-func (w *writer) closesAt(pos history.Pos) bool {
-	l := w.log
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.ending == closed && w.position(l.last) == pos
 }
 
 func (w *writer) returned(err error) {
