@@ -37,6 +37,28 @@ func admit(ctx context.Context, line *semaphore.Weighted, logs int) (done func()
 	return sync.OnceFunc(func() { line.Release(weight) }), nil
 }
 
+// claimGrace lets a claim leave for the last nodes though the first have answered already. They would otherwise lack it until a repair.
+const claimGrace = 20 * time.Millisecond
+
+// outlast returns a context that ends with a poll's, but is cancelled no sooner than some time from now.
+func outlast(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
+	deadline, _ := ctx.Deadline()
+	longer, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	timer := time.AfterFunc(least, func() {
+		select {
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				cancel()
+			}
+		case <-longer.Done():
+		}
+	})
+	return longer, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
 // putClaims saves claims on their candidates.
 func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want, accept level) ([]claimed, error) {
 	p := poll{rooms: make([]string, len(claims)), want: want, accept: accept, writes: true}
@@ -44,6 +66,8 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 		p.rooms[i] = claims[i].Log.Room
 	}
 	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int, hears protocol.Hears) ([]protocol.Holding, error) {
+		ctx, cancel := outlast(ctx, claimGrace)
+		defer cancel()
 		if hears != nil {
 			return protocol.PutClaimsHearing.Call(ctx, node, protocol.ClaimsRequest{Claims: pick(claims, indexes), Hears: hears})
 		}
