@@ -1,0 +1,45 @@
+# Making a deploy cheap
+
+When twelve servers handed 24,000 logs to twelve others, saving all but stopped for nearly a minute. As many new logs took a few seconds.
+
+The load is real Go recorders at 10,000 records a second, which take a snapshot, close, open elsewhere and restore. Six nodes share two cores, and the recorders two more. It doesn't read the records back.
+Other work ran on those cores throughout, at a load average of 100 to 300 on 32. One program's wait varied from 6 to 18 s, so only the counts are firm.
+
+## What was wrong
+
+The first guess was the checkpoint and the read that each existing log cost. Batching them took off only a quarter. Counting the claims showed the rest: **the work was done three or four times.**
+24,000 closes reached the nodes as 87,000. A recorder asked a second coordinator after 60 ms and a quarter of a millisecond for each of its own logs. It knew nothing of the other recorders' queues, so the slower the nodes were, the more it asked.
+
+## What was tried
+
+One run each, and each row adds to the one above. The CPU is all that the nodes used until they had caught up.
+
+| | Longest wait | In other rooms | CPU-s | Counts |
+| --- | --- | --- | --- | --- |
+| As it was, cut short with most logs still behind | 53 s | 6.5 s | 107 | 140,000 reads and checkpoints |
+| Tails in batches, and none for an opening that will wait for a close. Declarations are admitted apart. A coordinator that shows signs of life gets up to 4 s. | 39 s | 11.6 s | 100 | 1,145 calls for tails, and 18,000 or so for signs of life |
+| Logs and claims are encoded without reflection. One sign of life serves all of a recorder's calls, and the 4 s limit is gone. | 19, 26 s | 9.4, 11.6 s | 57, 77 | The CBOR library had been 42% of the profile |
+| A node's calls about many logs take turns | 22, 29 s | 2.4, 2.5 s | 67, 75 | Six declarations in ten are still repeated |
+| A recorder's patience follows how long its calls took. Declarations get no runs back. | 6 s | 1.1 s | 28 | 38 cancelled calls, from over 600 |
+
+The middle rows also had [a checkpoint at each run's last record](../experiments/closing-checkpoint/README.md), which was left out.
+Without it, in turn with e290307b:
+
+| | Longest wait | In other rooms | CPU-s |
+| --- | --- | --- | --- |
+| Old, cut short each time | Over 52, 55, 52 s | 6.8, 6.2, 7.0 s | Over 110, 115, 111 |
+| New | 18, 13, 13 s | 0.7, 0.9, 0.8 s | 45, 46, 55 |
+
+## Why it is safe
+
+The polls and their quorums are as they were. A tail is one node's checkpoint taken over its own unbroken records, and counts only where the merged log has that very stretch, sound and trusted. Any other log is read as before, as are all on a node of cfadaba.
+In 200 fault schedules each such tail was also worked out the old way: 466 were equal, none differed, and in 62 the old way returned an error.
+
+An empty `Declare` is the sign of life, so no method was needed. It fails on a node whose peers have been silent for 2 s. That is a cost: a large batch waits a few seconds for a coordinator that is cut off from its peers, where it waited under one. A few logs wait no longer than before.
+
+**A race got likelier.** A poll cancels its last calls once enough nodes have answered, sometimes before one has left. With quicker declarations a third node lacked a run's base often enough to fail `TestFollowNoticesALateTail` in 2 runs of 66. A claim now outlasts its poll for its first 20 ms, and 475 runs passed.
+
+## What is left
+
+- A move is still five or six polls of five candidates each: the screen, the claim, the base, the first restore and the old run's close. Each claim saves its room to the index, which is 10% of the profile.
+- **A log's 10,000th run is still slower than its first.** At 2,000 runs a load took 30 ms against 17, an opening on another server 0.84 s against 0.1, and `bisect` 0.51 s against 0.04. A fifth of the load was copying all runs to describe the last, which is gone. A third is writing all past runs under one key at each save, which needs a new stored format. Readers and other servers' openings still get every run.
