@@ -30,6 +30,15 @@ Without it, in turn with e290307b:
 | Old, cut short each time | Over 52, 55, 52 s | 6.8, 6.2, 7.0 s | Over 110, 115, 111 |
 | New | 18, 13, 13 s | 0.7, 0.9, 0.8 s | 45, 46, 55 |
 
+With three nodes on those two cores and 40,000 logs, as 240,000 are to twelve cores, but only 17,000 records a second, one run each:
+
+| | Longest wait | Aim |
+| --- | --- | --- |
+| All move within two minutes | 2.4 s; 0.4 to 1.4 s in the other four fifths of it | 2 s |
+| All move at once | 20 s, with the nodes getting about one core | 10 s, at twelve times that rate |
+
+**Both aims are missed here.** In the slow move a call has one or two logs, so batching gains little: a move costs the nodes 2.6 ms, and a third of the openings go to a second node after their 60 ms.
+
 ## Why it is safe
 
 The polls and their quorums are as they were. A tail is one node's checkpoint taken over its own unbroken records, and counts only where the merged log has that very stretch, sound and trusted. Any other log is read as before, as are all on a node of cfadaba.
