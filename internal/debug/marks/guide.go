@@ -79,3 +79,13 @@ func (g *Guide) Incidents(mostPages int) []*judge.Incident {
 	paged, _ := book.Incidents(g.ctx, pages[max(len(pages)-mostPages, 0):]) // the others still serve
 	return append(paged, book.Head.State.Incidents()...)
 }
+
+// NewestPrelude returns a log's prelude from the book that is stored now, which may have read past the log's end. It is nil if there is none.
+func NewestPrelude(l *timeline.Log) *timeline.Prelude {
+	ctx, src := l.Room.Source()
+	book, err := Load(ctx, src, l.Room.Name, nil)
+	if _, stored := book.Preludes[l.Replica]; err != nil || !stored || !book.Anchors[l.Replica].holds(l) {
+		return nil
+	}
+	return book.Prelude(ctx, l.Replica)
+}

@@ -49,7 +49,7 @@ func (d *decision) followHeirs() error {
 	}
 	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(d.ctx, d.src, q)
 	wider.replayer, wider.asked, wider.holesDue = d.replayer, d.inquiry.asked, d.inquiry.holesDue
-	_ = wider.readBook(nil) // it can do without marks
+	wider.borrowBook(d.inquiry)
 	d.inquiry.sat += wider.sat
 	if linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
 		wider.lasting = 0 // or the judge would make haste

@@ -56,7 +56,7 @@ func (in *inquiry) rangeBefore() *inquiry {
 
 // judgeBefore gives the verdict on the range before, from the same head as this one's.
 func (in *inquiry) judgeBefore(before *inquiry) error {
-	_ = before.readBook(nil) // it can do without marks
+	before.borrowBook(in)
 	in.sat += before.sat
 	if err := before.measure(in.extent.Room.Head()); err != nil {
 		return err

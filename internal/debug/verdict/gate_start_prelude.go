@@ -30,6 +30,12 @@ func (in *input) settle(l *timeline.Log, wanted func(timeline.Find) bool) error 
 	if err == nil || in.sweeps && errors.Is(err, marks.ErrOutOfReach) { // a sweeper can wait for them
 		return err
 	}
+	if !in.sweeps { // a live log's lists are merged away within seconds
+		if newest := marks.NewestPrelude(l); newest != nil && newest.Extend(l, stored.Through) == nil && newest.Settle(wanted) == nil {
+			l.Prelude = newest
+			return nil
+		}
+	}
 	l.Prelude = new(timeline.Prelude)
 	if err := l.Prelude.Extend(l, stored.Through); err != nil {
 		return err
