@@ -17,6 +17,8 @@ The figures are from two live `bench room`s, of about 3 and 17 million events, o
 | `diff` and `state` read from the first to the last origin's first event that a replica had skipped | 9.7 million records at 17M | It asks the checkpoints again after 8,192 records in vain: 0.3 million. |
 | A `--since` position read on to where an older split healed | All that lay between, twice | The healing's own record is looked at first. |
 | A hash with no replica was sought on the other logs from its place to their ends | The same | The index rules that out. A test of own hashes found this one, and the benchmark always names replicas. |
+| The range before `--since` read the book again, found it newer than the query's head, and did without it | The room, in 3 of 61 questions | It takes a copy of the query's book. |
+| A query of some seconds could find a prelude's lists merged away. Only a test has shown that. | A log | It takes the newest book's. |
 | Every query proved the healing of all 50 splits | About 30 blocks, one after another | Those past a watershed can't be named: see `rank_watershed.go`. |
 | A mark was sent by all three nodes | 82 MB for 25 | One of a known version is asked of one node, and of the next if that is slow. |
 | `diff` read every key's last value, to find the drifts past the index | 48 MB | It looks up only the keys that the two logs' newest records leave unlike: 3.7 MB. |
