@@ -47,7 +47,9 @@ A small program over the syntax tree counted them in `verdict`, `lineage` and `j
 
 The others differ only in stored marks, for the reasons in [Workers for the pass](pass-workers.md).
 
-One thing changed. `agreedBefore` was a field of the inquiry, and only the next decision cleared it. So a query that judged a second range, as for a lead, weighed its haste by the first's value. It now belongs to one ranking.
+The last step came after the index and the sieve, so it was compared with the commit before it, on 670 rooms: none differed in an answer, and 34 in a count of work. That step includes [one fix](bugs/hole-between-two-lives-of-one-replica-depends-on-the-pace.md).
+
+One thing changed by design. `agreedBefore` was a field of the inquiry, and only the next decision cleared it. So a query that judged a second range, as for a lead, weighed its haste by the first's value. It now belongs to one ranking.
 
 ## The tests' time
 
