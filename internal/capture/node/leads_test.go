@@ -58,6 +58,17 @@ func TestFollowersOpenAndCopyNothingWhileAllIsWell(t *testing.T) {
 	}
 }
 
+func TestALargeClusterGetsPlainPacks(t *testing.T) {
+	withClusterAs(t, 7, withBundles, func(r *rig) {
+		r.awaitWhole()
+		r.save(r.recorder("recorder"), "r", 1, 10, "x")
+		time.Sleep(time.Second)
+		for _, home := range r.order("r")[:3] {
+			Equal(t, "records that a home has opened", r.hosts[home].node.Store().Stats().Records, int64(10))
+		}
+	})
+}
+
 // lodgeOnOne leaves positions 11 to 40 of room r opened by its lead, lodged on a follower, and missed by the third home.
 func (r *rig) lodgeOnOne() (lead, follower, third string) {
 	r.awaitWhole()

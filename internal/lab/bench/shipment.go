@@ -78,7 +78,7 @@ func (s *clusterShipper) Pack(next []PackedRun) (Shipment, error) {
 			byNode[node] = append(byNode[node], &runs[i])
 		}
 	}
-	if s.m.Bundles {
+	if s.m.SendsBundles() {
 		sections := s.packSections(next, runs)
 		return func(ctx context.Context) (bool, error) { return s.sendSections(ctx, sections) }, nil
 	}

@@ -89,7 +89,7 @@ func (f *Flow) Plan(layout *Layout, overdue bool, now time.Time) *Plan {
 	// Among many busy nodes some are always quick by chance, and aren't worth a spill.
 	likely := min(median(nodes, (*node).delay, now), MinStall)
 	p := &Plan{layout: layout, outlooks: make([]outlook, len(nodes))}
-	p.rush = !layout.Map.Bundles && f.rushing(usual, now) // a lodged copy costs too little to leave out
+	p.rush = !layout.Map.SendsBundles() && f.rushing(usual, now) // a lodged copy costs too little to leave out
 	for i, n := range nodes {
 		p.outlooks[i] = outlook{
 			takesPacks: n.takesPacks(now), spared: n.spare(usual, now), failing: n.failing, refusing: n.refusing,

@@ -16,7 +16,9 @@ type section struct {
 }
 
 // bundles reports whether the next try is made of bundles. Only the first is, so a retry never waits for a lead.
-func (s *Shipment) bundles() bool { return !s.tried && s.routes.Map.Bundles && s.routes.Homes > 1 }
+func (s *Shipment) bundles() bool {
+	return !s.tried && s.routes.Map.SendsBundles() && s.routes.Homes > 1
+}
 
 // planSections is plan for a try in bundles.
 func (s *Shipment) planSections() []section {
