@@ -2,18 +2,36 @@
 
 [One home opens](one-home-opens.md) needs recorders that name a lead for each run. Once two of three copies are only logged, receiving and answering become a large share of a node's work.
 
-**None of the changes here has been measured yet.** The gains below are those of a prototype on cfadaba, at a quarter of the peak.
-
 ## What was measured
 
-`bench/compare.sh` at a tenth of the peak, packs made ahead, no sweeper, data in memory, plain packs. These are single runs on a busy machine.
+All figures are the nodes' CPU-s per million records, on eight cores of a busy machine, with packs made ahead, data in memory and a sweeper. Everything was read back.
 
-| Nodes | CPU-s per million |
-| --- | --- |
-| 3 | 13.9 |
-| 12, with the same traffic | 42.5 |
+**The queue and the loop** save by the call. So these runs have the peak's 400 senders and a tenth of its records. They took turns, with three nodes on four cores.
 
-On three nodes admitting was 46% of the profile, system calls 14%, and waking threads 8%. Twelve nodes get four times the calls, with a quarter of the records in each.
+    splitpoint bench load --rate 1250000 --scale 0.1 --senders 4000 --ahead 25s --warm-up 4s --duration 10s --bundles
+
+| | Three runs | Against the row above |
+| --- | --- | --- |
+| Bundles, a goroutine for each call | 23.2, 20.2, 22.5 | |
+| The queue | 20.0, 18.7, 20.5 | -10% |
+| The queue and the loop | 15.1, 14.6, 15.4 | -24% |
+| ... and replies that skip the connection's writer | 15.7, 14.4 | Nothing, so it is in `experiments/data-path` |
+
+Without the loop four of six runs saved 6 to 16% less than was offered, and with it all were within 3%. With 40 senders the loop adds about 9 ms to the median acknowledgement.
+A first series shared its cores with other work, fell behind, and showed only 19.5, 18.4 and 17.7.
+
+**Bundles lose beyond three nodes.** These are single runs with the queue and the loop, with `--retention 160s` for drafts of 20 s, and `--warm-up 25s --duration 20s`. Compare within a row.
+
+| Nodes | Share of the peak | Plain packs | Bundles | Bundles on fixed triples |
+| --- | --- | --- | --- | --- |
+| 3 | 1/20 | 14.6 | 11.4 | |
+| 6 | 1/40 | 29.4 | 34.7 | |
+| 12 | 1/20 | 29.3 | 79.7, and 6 s behind | 33.8 |
+
+The aim was at most 1.2 times the cost on three. Plain packs take 2.0 times, and triples 3.0, though at this load much of that is the cost of a nearly idle node.
+In a profile of 12 nodes at 1/40, taking leads' shipments was 16%, and decoding CBOR 8%: every cover goes to all 11 peers, which each search for it. Taking sections in was under 10%.
+Sending covers only to their homes would mend that part, but triples show that it wouldn't bring a gain. So recorders send plain packs to over six nodes, whatever the switch says.
+Four to six nodes still obey it: the loss there is small, and the fault schedules that move rooms need those sizes.
 
 ## Sections
 
@@ -21,7 +39,7 @@ A section is the runs with one lead and one set of homes. It is compressed once,
 The prototype made a section for each lead and node. Beyond three nodes it so compressed three times, and followers held bytes that nobody had checked.
 
 The price is small sections in a large cluster: 12 nodes have 660 pairs of a lead and a set, and a recorder's round at the peak has about 230 records.
-Fixed triples would have 12. `experiments/data-path/triples.patch` places rooms so, for measuring only, and has not been run. Recorders of cfadaba work placement out for themselves, so triples can't be turned on while any runs.
+Fixed triples would have 12. `experiments/data-path/triples.patch` places rooms so, for measuring only. Recorders of cfadaba work placement out for themselves, so triples can't be turned on while any runs.
 
 ## Who leads
 
@@ -47,5 +65,5 @@ The prototype gained 9% by a queue for each core, and 5 to 8% more by having onl
 ## The loop
 
 The prototype ran every reader as a coroutine of one loop, and gained 15% at a quarter of the peak, and 4%, within noise, at the peak. A client that stopped reading stalled all others.
-Here readers stay goroutines, and the loop only wakes them, every 10 ms. Replies go through each connection's own writer, which the prototype skipped, so expect less of its gain.
+Here readers stay goroutines, and the loop only wakes them, every 10 ms. Replies go through each connection's own writer, which the prototype skipped.
 A connection joins at an append, on Linux, if the node has 16 or more. A lone recorder or a debugger so waits for no round.

@@ -59,8 +59,15 @@ type lodge struct {
 	mu     sync.Mutex
 	byLead map[string]map[uint64][]*lodged // and by sender, in the order that they came
 
+	visiting wait.Turn    // held by one OpenRoom
+	visitors atomic.Int64 // that one, and those that wait
+
 	bytes                    atomic.Int64 // of their packs
 	covered, opened, visited atomic.Int64 // since the store was opened
+}
+
+func newLodge(backlog *backlog, clock *clock) *lodge {
+	return &lodge{backlog: backlog, clock: clock, byLead: map[string]map[uint64][]*lodged{}, visiting: wait.NewTurn()}
 }
 
 // add lodges a section whose pack is durable at a place. The caller holds a pin of the commit, or is replaying it.
@@ -86,6 +93,26 @@ func (g *lodge) free(section *lodged) {
 	g.backlog.unpin(section.pin)
 }
 
+// hasAny reports whether sections of some leads are lodged, or were a moment ago.
+func (g *lodge) hasAny(wanted func(lead string) bool) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for lead := range g.byLead {
+		if wanted(lead) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropFreed shortens a sender's queue by the freed sections at its start.
+func dropFreed(queue []*lodged) []*lodged {
+	for len(queue) > 0 && queue[0].freed.Load() {
+		queue[0], queue = nil, queue[1:]
+	}
+	return queue
+}
+
 // of returns the sections of some leads.
 func (g *lodge) of(wanted func(lead string) bool) (sections []*lodged) {
 	g.mu.Lock()
@@ -94,8 +121,9 @@ func (g *lodge) of(wanted func(lead string) bool) (sections []*lodged) {
 		if !wanted(lead) {
 			continue
 		}
-		for _, queue := range bySender {
-			sections = append(sections, queue...)
+		for sender, queue := range bySender {
+			bySender[sender] = dropFreed(queue)
+			sections = append(sections, bySender[sender]...)
 		}
 	}
 	return sections
@@ -108,9 +136,7 @@ func (g *lodge) overdue() (sections []*lodged) {
 	now := g.clock.uptime()
 	for lead, bySender := range g.byLead {
 		for sender, queue := range bySender {
-			for len(queue) > 0 && queue[0].freed.Load() {
-				queue[0], queue = nil, queue[1:]
-			}
+			queue = dropFreed(queue)
 			bySender[sender] = queue
 			if len(queue) == 0 {
 				delete(bySender, sender)
@@ -147,9 +173,7 @@ func (g *lodge) reach(lead string, name pack.SectionName) *lodged {
 
 // Lodges reports whether some sections of a lead are lodged, or were a moment ago.
 func (s *Store) Lodges(lead string) bool {
-	s.lodge.mu.Lock()
-	defer s.lodge.mu.Unlock()
-	return s.lodge.byLead[lead] != nil
+	return s.lodge.hasAny(func(other string) bool { return other == lead })
 }
 
 // ImportShipped is Import that fails with ErrConflict unless it has taken all of every block, as a Cover needs.

@@ -63,14 +63,31 @@ func inLogOrder(sections []*lodged) {
 }
 
 // OpenRoom makes a room's lodged records readable, but for those of some leads.
+//
+// Calls take turns, since a sweeper's thousand would otherwise all queue for the cores ahead of arriving packs.
+// If many wait, the sections are opened whole, which expands each only once.
 func (s *Store) OpenRoom(name string, except []string) error {
 	if err := s.calls.enter(); err != nil {
 		return err
 	}
 	defer s.calls.leave()
+	wanted := func(lead string) bool { return !slices.Contains(except, lead) }
+	if !s.lodge.hasAny(wanted) {
+		return nil
+	}
+	s.lodge.visitors.Add(1)
+	defer s.lodge.visitors.Add(-1)
+	defer s.lodge.visiting.Take()()
+	if s.lodge.visitors.Load() > mostVisits {
+		return s.openWhole(s.lodge.of(wanted))
+	}
+	return s.visit(name, s.lodge.of(wanted))
+}
+
+// visit takes one room's runs from some sections.
+func (s *Store) visit(name string, sections []*lodged) error {
 	room := pack.Tag(name, "", 0) & pack.RoomBits
 	inRoom := func(tag uint32) bool { return tag&pack.RoomBits == room }
-	sections := s.lodge.of(func(lead string) bool { return !slices.Contains(except, lead) })
 	sections = slices.DeleteFunc(sections, func(section *lodged) bool { return section.freed.Load() || !anyTag(section.tags, inRoom) })
 	inLogOrder(sections)
 	return s.eachLodged(sections, func(reader *wal.Reader, section *lodged) error {

@@ -6,7 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,6 +113,32 @@ func TestAPowerCutAtAnyMomentLosesNothingThatWasLodged(t *testing.T) {
 			Equal(t, "some were covered, and some opened", stats.Covered > 0 && stats.Opened > 0, true)
 		})
 	}
+}
+
+func TestACrowdOfPollsExpandsASectionOnce(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s := openAs(t, "follower", vfs.NewMem())
+		var logs []*packtest.Log
+		var runs []pack.Run
+		for i := range 50 {
+			logs = append(logs, packtest.NewLog(fmt.Sprint("r", i), "a", uint64(i), 10))
+			runs = append(runs, logs[i].Run(1, 1, 10))
+		}
+		putSection(t, packtest.Section("silent", 1, runs...), s)
+		endVisit := s.lodge.visiting.Take()
+		var polls sync.WaitGroup
+		for _, l := range logs {
+			polls.Go(func() {
+				Check(s.OpenRoom(l.Room, nil))
+				Equal(t, "shown", shows(s, l), true)
+			})
+		}
+		synctest.Wait()
+		endVisit()
+		polls.Wait()
+		stats := s.Stats()
+		Equal(t, "visited and opened", []int64{stats.Visited, stats.Opened}, []int64{0, 1})
+	})
 }
 
 func TestOpeningARoomLeavesOtherRoomsAndNamedLeads(t *testing.T) {
