@@ -54,12 +54,37 @@ the prototype's reading of every room timed out.
 - **A mutex was held across a read of the log.** That stops the simulation's clock on a slow disk, and hung four schedules.
 - **A bundle from a sender that counts only nodes was acknowledged in one zone,** in two schedules. The node's guard saw only
   the last section that it opened. It now opens and checks all of such a bundle. No released recorder sends one.
+- **A restart under a sweeper stalled capture.** At a tenth of the peak, with a minute's sections lodged, acknowledgements took up to 97 s, and the node
+  91 s to be ready. Nothing was lost. Over a thousand polls each scanned every tag and expanded their room's sections, 470,000 on each survivor,
+  and all queued for the cores ahead of the few goroutines that take packs. Polls now take turns, and a crowd of them opens the sections whole.
+  The same run then gave 166 ms and 5.1 s. Plain packs gave 164 ms and 11.6 s. Neither 3,000 fault schedules nor the same fault at 10,000 records a second had shown it.
 
 ## Measured
 
-With every shipment bundled, 318 of 320 fault schedules passed, 40 of each family. The two were those above.
-After that mend the outage, healing and lead families ran again, and all 120 passed.
+The nodes' CPU-s per million records, on eight cores of a busy machine, with a sweeper and data in memory. The runs in a column shared the cores at the same time, and all read back.
 
-The gain has not been measured. One pair of runs, with a sweeper, was offered a tenth of the peak on a machine under a load
-of 150 to 175, where its nodes got 0.37 cores. Both fell a minute behind, so the figures are no result: 18.5 CPU-s per
-million without bundles and 18.0 with, and the sweeper 8.8 and 10.3. Both read back all that was sent.
+    splitpoint bench load --rate 1250000 --scale 0.1 --ahead 101s --warm-up 65s --duration 25s --bundles=true|false
+
+| A tenth of the peak, three nodes | First, for 40 s | Second | Third |
+| --- | --- | --- | --- |
+| Plain packs | 15.4 | 13.6 | 13.8 |
+| Bundles alone | | 9.9 | |
+| [The queue and the loop](sending-bundles.md) alone | | | 12.3 |
+| All three | 9.2 | 8.2 | 7.9 |
+
+NATS JetStream took 10.5 in one run by itself. Much of that is its cost of being idle, so it doesn't say what the ratio is at the peak, which wasn't run.
+The sweeper took 3.2 to 3.6 and a copy 14.5 to 14.9 bytes, either way. A follower had opened no section after 90 s.
+
+With JSON values at 19,000 records a second, in single runs, plain packs took 58.7, bundles 39.2 and the peer 22.2. So the aim of matching the peer there is missed.
+
+What remains is spread thin: admitting 20%, system calls 17%, encoding 14%, the scheduler 9%, repair's listing and comparing 8%, and the sweeper's reads 8%.
+Half the peer's CPU would take cuts in all of them, as only [cells](data-paths-that-lost.md) made.
+
+Two pairs of runs on cores that other work was using fell 20 s to a minute behind, and are no result.
+
+## Fault schedules
+
+With every shipment bundled, 318 of the first 320 passed. The two were those with one zone, above. After that mend 3,000 new ones passed, 375 of each of
+eight families, before polls took turns, and 450 of nine families after. The switch was to go on by default only after 10,000.
+
+    go test ./internal/lab/faultsim -run 'Schedules$' -bundles -first 1001 -schedules 375 -timeout 0
