@@ -3,7 +3,7 @@
 When twelve servers handed 24,000 logs to twelve others, saving all but stopped for nearly a minute. As many new logs took a few seconds.
 
 The load is real Go recorders at 10,000 records a second, which take a snapshot, close, open elsewhere and restore. Six nodes share two cores, and the recorders two more. It doesn't read the records back.
-Other work ran on those cores throughout, at a load average of 100 to 300 on 32. One program's wait varied from 6 to 18 s, so only the counts are firm.
+Other work ran on those cores throughout, at a load average of 100 to 300 on 32. One program's wait varied from 19 to 32 s, so only the counts are firm.
 
 ## What was wrong
 
@@ -29,6 +29,9 @@ Without it, in turn with e290307b:
 | --- | --- | --- | --- |
 | Old, cut short each time | Over 52, 55, 52 s | 6.8, 6.2, 7.0 s | Over 110, 115, 111 |
 | New | 18, 13, 13 s | 0.7, 0.9, 0.8 s | 45, 46, 55 |
+
+Two more runs, at bf6b41a5, took **32 s** at a load average of 330 and 19 s at 230. In the first some polls passed their 8 s and were made again.
+Admitting a quarter as many declarations and half as many openings at once should prevent that. It gave 21 and 16 s beside the 19, which is no clear gain, so it wasn't kept.
 
 With three nodes on those two cores and 40,000 logs, as 240,000 are to twelve cores, but only 17,000 records a second, one run each:
 

@@ -12,4 +12,4 @@ Status: open
 
 **Test.** `splitpoint bench load --small --replicas 3,4,5 --warm-up 0s`, at 250,000 records a second for each node. The longest acknowledgement should be under 10 s.
 
-**Opening them again was far slower.** When a deploy handed over 24,000 to 48,000 logs at once, a model tester saw waits of 28 to 122 s, on nodes with one to four cores in all. As many new logs took 3 to 6 s. After the fix 24,000 took 13 to 18 s, on two busy cores.
+**Opening them again was far slower.** When a deploy handed over 24,000 to 48,000 logs at once, a model tester saw waits of 28 to 122 s, on nodes with one to four cores in all. As many new logs took 3 to 6 s. After the fix 24,000 took 13 to 32 s, on two busy cores.
