@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/ask"
+	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
 )
 
 func TestARecorderSendsAtOnceWhatAQuestionWaitsFor(t *testing.T) {
@@ -83,6 +87,22 @@ func TestAnotherRoomsStuckLogHardlyHoldsUpAQuestion(t *testing.T) {
 		}
 		r.takesUnder(50*time.Millisecond, "the fresh head", func() {
 			Equal(r.T, "it runs", Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Running, true)
+		})
+	})
+}
+
+func TestAHashThatADriftExplainsWaitsForNoStranger(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		logs := loadAt(r.amongStrangers(), 1, "a", "b")
+		applyFound(logs[0], 2, 1)
+		applyFound(logs[1], 2, 7)
+		r.cut("y", "*")
+		time.Sleep(5 * time.Second)
+		hash := func(count int) string { return Must(recorder.HashState(maps.All(counterAt(2, count).Values))).String() }
+		asker := ask.Asker{Source: r.reader, OnCluster: true, Reducer: kv.Reducer{}}
+		r.takesUnder(50*time.Millisecond, "the answer", func() {
+			answer := Must(asker.Bisect(r.soon(), ask.Question{Room: "r", Hashes: []string{"a=" + hash(2), "b=" + hash(8)}}))
+			Equal(r.T, "who drifted", answer.Culprit.Replica, "b")
 		})
 	})
 }
