@@ -128,7 +128,7 @@ Seed 21, before these rules and at a low priority, collapsed. Its judge called o
 
 ### The waits on an answer's path
 
-On the fake clock, work takes no time, so only the waits show. This is a live, unswept room of three, while two strangers have long been cut off. None of these waits has been shortened.
+On the fake clock, work takes no time, so only the waits show. This is a live, unswept room of three, while two strangers have long been cut off. The next section shortens the third.
 
 | Just before the question | Two hashes | A split, or `agree` | What would end it |
 | --- | --- | --- | --- |
@@ -137,18 +137,50 @@ On the fake clock, work takes no time, so only the waits show. This is a live, u
 | The last event was unsaved | 65 ms | 65 ms | A poke that brings the recorder's next pack forward. In a large fleet packs are up to a second apart. |
 | A third stranger froze, and then the room was loaded | 0 | 550 ms | Nothing sound was found: until it is overdue, it looks like a recorder that is about to bring a run. |
 
+## The slow answers
+
+The benchmark kept only misses, so the tail was a guess. `bisect --timing` lists a question's waits, and the benchmark keeps each answer that is over its goal. Each rule below has a test on the fake clock, which gives its own gain.
+
+| Cause, as seen in a day | Rule | On the fake clock |
+| --- | --- | --- |
+| A skip of 11 to 14 s in an idle log waited 6 to 8 s more, if the sweeper hadn't yet seen it last | A node says for how long it has had each log's last record, by its steady clock. That counts toward the grace. | 10 s to 0 |
+| A drifted state's hash counted as not found, so the search waited 0.8 to 1.6 s for the silent before it tried the drifts | Drifts are tried first. | 503 ms to under 50 |
+| A member that took 0.1 s to load cost 2.5 s: a full roll call, and then a pause that doubled | The member is awaited first, with a look at the head every 20 ms. | For a load of 30 ms, 209 ms to under 80 |
+| Flushes took 300 ms, most of all while a node came back. Likely cause: a vouch waited for the recorder's slowest log. | While a reader waits, the others are vouched for after 20 ms. | 300 ms to under 50 |
+| The last record waited for its recorder's next round | The node marks the token, and rounds are 5 ms apart until it is echoed. | 73 ms to under 10 |
+| A recorder that stalled while a member was awaited got 3 s of its own | It gets the rest of the 10 s. | A refusal of 13 s to under 11 |
+
+Preparing a query's heap ran three collections, and runs one. Over 39 rooms, asked alternately, the median process took 74 ms of CPU and 60 ms before, and 63 and 55 after. With no preparation and no collector it took 48 and 47, but large rooms need both.
+
+Not chosen:
+
+- **To age a hole by the recorder's clock,** which needs nothing of the store. A host may give its records their own times, and an old one would make a late parent a skip.
+- **To read the sweeper's word again during the wait.** It lags by a second or more, which is still the tail.
+- **To stop a roll call once some silence is sure.** An overdue recorder may yet bring the run that ends the refusal.
+- **To call a recorder overdue by its usual echo,** and not after 0.5 s. That answers on less evidence.
+
+Two more misses were ended:
+
+| Miss | Rule | Not chosen, and why |
+| --- | --- | --- |
+| A page's drift names no replica | Its two state hashes count as checks. One is off from its log's running hash by just the difference in the key, and the other isn't off. All five such exports then named the planted replica. | A vote of the other replicas: two hashes compare only two lineages. |
+| A restarted server had sent a killed one's logs, and was then lost. Their rooms refused for good. That was every refusal of a guide room that was read in seed 41. | Such a log is whole. Once the room's lists have dropped its replica, its heir is a stranger like any other. | The same for any inherited log: a replica that is still listed has likely gone on there. To count those rooms as held by a sick server would only hide them. |
+
 ### Still missed
 
-- **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
-- **A page's drift with no third vote** names no replica, in 0.3 to 1% of the guide's pages. Two hashes compare only two lineages. The room's own verdict named the replica for six of seven.
+- **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot, and then the culprit is an event there, so not even a drift with no replica is true in every past. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
+- **A drift that is paged with the product's own hashes** names no replica, if no record had given its key. Those hashes can't be added up. The report gives the command for the room's own verdict, which has the votes.
+- **The p99 of a page.** Three waits each take about half a percent of the pages: a member that loads for seconds and may as well be on a silent server, the roll call of a refused bad load, and 0.55 s for a stranger that has just frozen. Below those comes the start of a process.
 - A live room that unloads during the question, or whose member has yet to open on its next server. That is an `agree` past a close.
 - Two drifts in rooms with no provenance were `undecided` after their incidents, which wasn't traced.
 - A young hole whose replica moves, and a short run that ends while a member loads, with no older peer.
-- **Refusals over 11 s** where a second thing goes wrong: a hole is first seen after a long flush, or a recorder first stalls in the last 3 s.
-- A live room waits while a member loads. By estimate that is 1% of questions, for up to 4 s, so it may decide that p99.
-- A sick server that has inherited a killed one's logs refuses their rooms, which the benchmark counts as untouched.
+- Likely, a killed run that was idle: it seems to end at its last record, so a member that it listed later had no run beside it.
+- **Refusals over 11 s** where a recorder first stalls at the end of a hole's wait. It gets 3 s, since a hard stop would refuse a young skip whenever its last flush is slow.
 
 ## What failed
 
 - The judge first read the listing 30 s after the last fault, and then once the sweeper's lag had passed it. Both left late posts unchecked: the lag leaves out rooms whose visit has lasted 30 s, and a starved sweeper had up to 26.
 - Nodes built with the race detector couldn't save even 300 records a second on that machine, and the deploy went on adding servers whose predecessors couldn't close. It replaces at most a quarter at once.
+- 16 questions a second at 3,000 records a second collapsed six shared cores: the median page took 14 s. A `bisect` process costs about 60 ms of CPU.
+- To export each slow answer's room made more answers slow, so only misses are exported.
+- On a disk that others wrote to heavily, flushes stalled for up to 8 s, and the p99 of a page was 7.1 s.
