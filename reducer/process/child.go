@@ -104,11 +104,17 @@ func (c *child) ask(request []byte, wait patience) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if more, _ := c.answers.Peek(c.answers.Buffered()); len(bytes.TrimSpace(more)) > 0 {
-		c.strayed = true
-		return nil, private.Hide("it wrote more than one line", fmt.Errorf("%.200q, then %.200q", answer, more))
+	return answer, c.checkIsLast(answer)
+}
+
+// checkIsLast fails if more has come after an answer.
+func (c *child) checkIsLast(answer []byte) error {
+	more, _ := c.answers.Peek(c.answers.Buffered())
+	if len(bytes.TrimSpace(more)) == 0 {
+		return nil
 	}
-	return answer, nil
+	c.strayed = true
+	return private.Hide("it wrote more than one line", fmt.Errorf("%.200q, then %.200q", answer, more))
 }
 
 // readLine returns the next line that isn't blank. It can go on after a missed deadline.

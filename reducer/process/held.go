@@ -191,7 +191,8 @@ func (r *Reducer) dropAbandoned(k *keeper) bool {
 // tell makes one request of a keeper, whose turn the caller has.
 func (r *Reducer) tell(k *keeper, handle uint64, member []byte, build string, keys []history.Change) error {
 	request := endRequest(append(fmt.Appendf(nil, `{"handle":%d,`, handle), member...), build)
-	err := r.ask(k.child, request, keys, reach{}, patience{open: r.options.Timeout, total: r.options.Timeout}, func() {
+	wait := patience{open: r.options.Timeout, total: r.options.Timeout}
+	err := r.ask(k.child, func() error { return k.child.apply(request, keys, reach{}, wait) }, func() {
 		k.slow = true
 		close(k.stalled)
 	})

@@ -9,8 +9,8 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-func request(event reducer.Event, keys []history.Change) []byte {
-	line := append(appendEvent(nil, event), `,"before":{`...)
+func appendRequest(line []byte, event reducer.Event, keys []history.Change) []byte {
+	line = append(appendEvent(line, event), `,"before":{`...)
 	for i, key := range keys {
 		if i > 0 {
 			line = append(line, ',')

@@ -58,7 +58,7 @@ type Options struct {
 }
 
 // Reducer is a reducer.Reducer that asks a command. Each copy of the command
-// has one request at a time, so a failure is tied to its event.
+// serves one caller at a time, so a failure is tied to its event.
 type Reducer struct {
 	options Options
 	name    string
@@ -75,7 +75,9 @@ type Reducer struct {
 	slow     []*child      // those whose request has given up its place, oldest first
 	startUp  time.Duration // the least that a new copy has taken over its first answer; zero until one has answered
 	flushing flushing
-	strayed  error // how a copy fell out of step. Close says so again, since that casts doubt on other callers' answers.
+	// batchesResume is when to try a batch again, after one has failed.
+	batchesResume time.Time
+	strayed       error // how a copy fell out of step. Close says so again, since that casts doubt on other callers' answers.
 }
 
 // New returns a reducer that starts the command when it is first needed, and
@@ -125,6 +127,13 @@ func within(where string, err error) error {
 }
 
 func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
+	return r.withCopy(func(c *child, wait patience) error {
+		return c.apply(appendRequest(nil, event, keys), keys, reach{event.Beyond, event.Confined}, wait)
+	})
+}
+
+// withCopy has an exchange with a copy of the command that is free.
+func (r *Reducer) withCopy(exchange func(*child, patience) error) error {
 	r.slots <- struct{}{}
 	leaveSlot := sync.OnceFunc(func() { <-r.slots })
 	defer leaveSlot()
@@ -132,7 +141,7 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	if err != nil {
 		return err
 	}
-	err = r.ask(c, request(event, keys), keys, reach{event.Beyond, event.Confined}, wait, leaveSlot)
+	err = r.ask(c, func() error { return exchange(c, wait) }, leaveSlot)
 	if err == nil || errors.Is(err, reducer.ErrRejected) {
 		r.release(c, wait)
 	} else if c.strayed {

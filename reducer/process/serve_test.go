@@ -35,8 +35,8 @@ func (teller) Apply(event reducer.Event, keys []history.Change) error {
 
 func TestServe(t *testing.T) {
 	id := history.ID{Origin: "a", Seq: 4}
-	requests := string(request(reducer.Event{ID: id, Payload: []byte("1e+21")}, []history.Change{{Key: "k"}, {Key: "l\n", Before: []byte("1")}})) +
-		string(request(reducer.Event{ID: id, Payload: []byte(`"reject"`), Build: "v2"}, nil)) +
+	requests := string(appendRequest(nil, reducer.Event{ID: id, Payload: []byte("1e+21")}, []history.Change{{Key: "k"}, {Key: "l\n", Before: []byte("1")}})) +
+		string(appendRequest(nil, reducer.Event{ID: id, Payload: []byte(`"reject"`), Build: "v2"}, nil)) +
 		`{"handle":1,"load":7,"build":"v2"}
 {"handle":1,"events":[{"id":"a:5","payload":null}],"build":"v2"}
 {"handle":1,"save":true}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/reducer"
 )
 
@@ -17,11 +16,11 @@ const (
 	maxSlow   = 3 * maxCopies
 )
 
-// ask has a copy answer one request. If that turns out slow in a shared Reducer, it calls giveWay, with r.mu held.
-func (r *Reducer) ask(c *child, request []byte, keys []history.Change, asked reach, wait patience, giveWay func()) error {
+// ask has a copy answer one request, or one batch. If that turns out slow in a shared Reducer, it calls giveWay, with r.mu held.
+func (r *Reducer) ask(c *child, exchange func() error, giveWay func()) error {
 	starting := !c.asked
 	wasCutOff := r.watch(c, giveWay)
-	err := c.apply(request, keys, asked, wait)
+	err := exchange()
 	answered := err == nil || errors.Is(err, reducer.ErrRejected)
 	if wasCutOff() {
 		return c.abort(fmt.Errorf("it was cut off as the slowest of %d slow requests", maxSlow+1))

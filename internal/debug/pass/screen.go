@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 const (
@@ -164,12 +165,18 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 	share := max(len(suspects)/runtime.GOMAXPROCS(0)+1, replaysEach)
 	shares := (len(suspects) + share - 1) / share
 	err := p.each(shares, p.replayWidth(shares), (*Pass).replayWorker, func(w *worker, task int) error {
-		for i := task * share; i < min((task+1)*share, len(suspects)); i++ {
-			e, err := p.entry(suspects[i])
-			if err == nil {
-				verdicts[i], err = w.replayer.Verify(e)
+		from, to := task*share, min((task+1)*share, len(suspects))
+		entries := make([]*timeline.Entry, 0, min(to-from, replay.Seats))
+		for ; from < to; from += len(entries) {
+			entries = entries[:0]
+			for _, step := range suspects[from:min(from+replay.Seats, to)] {
+				e, err := p.entry(step)
+				if err != nil {
+					return err
+				}
+				entries = append(entries, e)
 			}
-			if err != nil {
+			if err := w.replayer.VerifyAll(entries, verdicts[from:]); err != nil {
 				return err
 			}
 		}

@@ -56,8 +56,9 @@ type sieve struct {
 
 	tangled, strands []int32
 	damaged          []damage
-	inputs           []replay.Value
-	entry            timeline.Entry
+	verifiers        [replay.Seats]verifier
+	unverified       []int32 // events
+	stretches        []stretch
 	failed           bool // the reducer has, and gets no more replays
 	keptSizes        []bool
 }

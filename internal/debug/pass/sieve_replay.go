@@ -21,30 +21,55 @@ func (s *sieve) verify(w *window) bool {
 	return !s.failed
 }
 
+// verifier is a sieve, as one of the tasks that replay together has it.
+type verifier struct {
+	*sieve
+	replayer *replay.Replayer
+	inputs   []replay.Value
+	entry    timeline.Entry
+}
+
+func (s *sieve) together(tasks int, do func(v *verifier, task int)) {
+	s.replayer.Together(tasks, func(r *replay.Replayer, seat, task int) {
+		v := &s.verifiers[seat]
+		v.sieve, v.replayer = s, r
+		do(v, task)
+	})
+}
+
 // verifyEvents replays the records that differ, and all those of a group with damage.
 // It reports whether the sample came out right. Only a round counts a failure against the reducer.
-func (s *sieve) verifyEvents(w *window) bool {
+func (s *sieve) verifyEvents(w *window) (sampleIsRight bool) {
+	s.unverified = s.unverified[:0]
 	for i := range s.events {
 		e := &s.events[i]
 		sampled := s.sampleEvery > 0 && (s.sampleFrom+i)%s.sampleEvery == 0
 		if !e.matched() || !sampled && !e.differs && len(s.damaged) == 0 {
 			continue
 		}
-		switch group := s.groupOf(e); {
-		case group == nil || group.unsure:
-		case group.damaged && e.builds:
-			group.unsure = true // the judge tries each build on the other's inputs
-		case group.damaged || e.differs:
-			group.unsure = !s.reproduces(w, e)
-		case sampled && !s.reproduces(w, e):
-			return false
+		if group := s.groupOf(e); group != nil && (sampled || e.differs || group.damaged) {
+			s.unverified = append(s.unverified, int32(i))
 		}
 	}
-	return true
+	sampleIsRight = true
+	s.together(len(s.unverified), func(v *verifier, task int) {
+		e := &s.events[s.unverified[task]]
+		switch group := s.groupOf(e); {
+		case group.unsure || !sampleIsRight:
+		case group.damaged && e.builds:
+			group.unsure = true // the judge tries each build on the other's inputs
+		case v.reproduces(w, e):
+		case group.damaged || e.differs:
+			group.unsure = true
+		default:
+			sampleIsRight = false
+		}
+	})
+	return sampleIsRight
 }
 
 // reproduces reports whether the reducer gives all of an event's records, and those with the same inputs have the same outputs.
-func (s *sieve) reproduces(w *window, e *siftedEvent) bool {
+func (s *verifier) reproduces(w *window, e *siftedEvent) bool {
 	for b := &s.bodies[e.body]; ; b = &s.bodies[b.next] {
 		known := false
 		for other := &s.bodies[e.body]; other != b; other = &s.bodies[other.next] {
@@ -69,7 +94,7 @@ func (s *sieve) reproduces(w *window, e *siftedEvent) bool {
 	}
 }
 
-func (s *sieve) isRight(b *body) bool {
+func (s *verifier) isRight(b *body) bool {
 	if s.failed {
 		return false
 	}
@@ -79,7 +104,7 @@ func (s *sieve) isRight(b *body) bool {
 }
 
 // apply replays a record on some values, in place, and reports whether they are sure.
-func (s *sieve) apply(b *body, values []replay.Value) bool {
+func (s *verifier) apply(b *body, values []replay.Value) bool {
 	if s.failed {
 		return false
 	}
@@ -90,13 +115,14 @@ func (s *sieve) apply(b *body, values []replay.Value) bool {
 }
 
 // entryOf returns an entry that lasts until the next call. It isn't Rounded, so only the reducer's very bytes are right.
-func (s *sieve) entryOf(b *body) *timeline.Entry {
+func (s *verifier) entryOf(b *body) *timeline.Entry {
 	s.entry = timeline.Entry{Record: b.Record}
 	return &s.entry
 }
 
 // verifyOrders replays the stretches that end unequal in the other lane's order.
 func (s *sieve) verifyOrders() {
+	s.stretches = s.stretches[:0]
 	for own := range s.rows {
 		for other := range s.rows {
 			anyTied := false
@@ -108,14 +134,19 @@ func (s *sieve) verifyOrders() {
 				case group.tied:
 					d.supposition, anyTied = supposition{apart: true, value: s.change(s.strand(d.key, own)[0]).Before}, true
 				case own < other:
-					group.unsure = !s.stretchesCommute(s.strand(d.key, own), s.strand(d.key, other))
+					s.listStretches(group, s.strand(d.key, own), s.strand(d.key, other))
 				}
 			}
 			if anyTied {
-				s.verifyTiedOrder(own, other)
+				s.together(1, func(v *verifier, _ int) { v.verifyTiedOrder(own, other) })
 			}
 		}
 	}
+	s.together(len(s.stretches), func(v *verifier, task int) {
+		if stretch := &s.stretches[task]; !stretch.group.unsure && !v.commutes(stretch.own, stretch.other) {
+			stretch.group.unsure = true
+		}
+	})
 }
 
 func (s *sieve) change(use int32) *history.Change {
@@ -123,8 +154,14 @@ func (s *sieve) change(use int32) *history.Change {
 	return &b.Changes[use-b.uses.from]
 }
 
-// stretchesCommute goes through two lanes' uses of a key that shares no event with another.
-func (s *sieve) stretchesCommute(x, y []int32) bool {
+// stretch is two lanes' uses of a key by the same events, in different orders.
+type stretch struct {
+	group      *siftedKey
+	own, other []int32
+}
+
+// listStretches goes through two lanes' uses of a key that shares no event with another.
+func (s *sieve) listStretches(group *siftedKey, x, y []int32) {
 	var apart uint64
 	from := 0
 	for n := range x {
@@ -132,16 +169,15 @@ func (s *sieve) stretchesCommute(x, y []int32) bool {
 		if apart != 0 {
 			continue
 		}
-		if from < n && !s.commutes(x[from:n+1], y[from:n+1]) {
-			return false
+		if from < n {
+			s.stretches = append(s.stretches, stretch{group, x[from : n+1], y[from : n+1]})
 		}
 		from = n + 1
 	}
-	return true
 }
 
 // commutes reports whether one side of a stretch would have ended as it did in the other's order. It picks the side as the judge does.
-func (s *sieve) commutes(own, other []int32) bool {
+func (s *verifier) commutes(own, other []int32) bool {
 	last := len(own) - 1
 	if s.bodies[s.uses[own[last]].body].ID.Compare(s.bodies[s.uses[other[last]].body].ID) < 0 {
 		own, other = other, own
@@ -165,7 +201,7 @@ type supposition struct {
 
 // verifyTiedOrder is for stretches that may reach across keys. It replays all of one lane's order from the other's
 // values. If the keys on which they agree come out as recorded, it needn't know where a stretch ends.
-func (s *sieve) verifyTiedOrder(own, other int) {
+func (s *verifier) verifyTiedOrder(own, other int) {
 	for _, c := range s.rows[other].cells {
 		e, b := &s.events[c.event], &s.bodies[c.body]
 		if !e.matched() || !slices.ContainsFunc(s.usesIn(b.uses), func(use siftedUse) bool { return s.supposed(use) != nil }) {
@@ -185,7 +221,7 @@ func (s *sieve) supposed(use siftedUse) *supposition {
 	return nil
 }
 
-func (s *sieve) supposeTied(own int, e *siftedEvent, b *body) bool {
+func (s *verifier) supposeTied(own int, e *siftedEvent, b *body) bool {
 	uses := s.usesIn(b.uses)
 	s.inputs = sized(s.inputs, len(uses))
 	for i, use := range uses {
@@ -213,7 +249,7 @@ func (s *sieve) supposeTied(own int, e *siftedEvent, b *body) bool {
 }
 
 // suppose replays a verified event on some values, in place, and reports whether the judge would get the same.
-func (s *sieve) suppose(e *siftedEvent, values []replay.Value) bool {
+func (s *verifier) suppose(e *siftedEvent, values []replay.Value) bool {
 	found := func(c history.Change, v replay.Value) bool { return bytes.Equal(c.Before, v.Seen) }
 	if b := s.findBody(e, func(b *body) bool { return slices.EqualFunc(b.Changes, values, found) }); b != nil {
 		for i := range values { // a record answers for the inputs that it had

@@ -47,6 +47,7 @@ const (
 type Replayer struct {
 	*memory
 	calls atomic.Int64
+	await func(*reducer.Call) bool // nil, except in a task of Together
 }
 
 // memory is what a replayer shares with its forks.
@@ -123,25 +124,33 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 
 // Verify is Check without the values. It replays a record that reproduces only once.
 func (r *Replayer) Verify(e *timeline.Entry) (Verdict, error) {
+	if err := r.tryToReproduce(e); err != nil {
+		return Unknown, err
+	}
+	return r.verdictOn(e)
+}
+
+// tryToReproduce notes in a keyed record if the reducer gives its very bytes.
+func (r *Replayer) tryToReproduce(e *timeline.Entry) error {
+	if e.Whole() || e.Reproduced.Load() {
+		return nil
+	}
+	right, err := r.reproduces(e)
+	if right {
+		e.Reproduced.Store(true)
+	}
+	return err
+}
+
+// verdictOn checks a record, unless it has been reproduced.
+func (r *Replayer) verdictOn(e *timeline.Entry) (Verdict, error) {
 	if e.Reproduced.Load() {
 		return Right, nil
 	}
-	verdict, err := r.verify(e)
+	verdict, _, err := r.Check(e)
 	if verdict == Right {
 		e.Reproduced.Store(true)
 	}
-	return verdict, err
-}
-
-func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
-	if !e.Whole() {
-		if right, err := r.reproduces(e); err != nil {
-			return Unknown, err
-		} else if right {
-			return Right, nil
-		}
-	}
-	verdict, _, err := r.Check(e)
 	return verdict, err
 }
 
@@ -234,6 +243,9 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	event := eventOf(e)
 	if reach != nil {
 		event.Beyond, event.Confined = &reach.beyond, &reach.confined
+	}
+	if r.await != nil {
+		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })
 	}
 	return guard(e.ID, func() error { return r.reducer.Apply(event, keys) })
 }
