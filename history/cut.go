@@ -6,9 +6,6 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
-	"strings"
-
-	"example.com/splitpoint/internal/format/field"
 )
 
 // Cut is a set of events: those that a replica has applied. For each origin it
@@ -280,23 +277,19 @@ func (c *Cut) CheckLimits() error {
 // AppendBinary appends the cut's one encoding: a count, the origins' names in
 // order, and then for each its top, a count, and its holes as distances.
 func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
-	type entry struct {
-		ID
-		holes holeList
+	if len(c.top) == 0 {
+		return append(b, 0), nil
 	}
-	entries := make([]entry, 0, len(c.top))
-	for top := range c.Tops() {
-		entries = append(entries, entry{c.origins.ID(top), c.holes[top.Origin]})
-	}
-	slices.SortFunc(entries, func(x, y entry) int { return strings.Compare(x.Origin, y.Origin) })
-	b = binary.AppendUvarint(b, uint64(len(entries)))
-	for _, e := range entries {
-		b = field.Text(b, e.Origin)
-	}
-	for _, e := range entries {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Seq), uint64(e.holes.len()))
+	heard := slices.DeleteFunc(slices.Clone(c.origins.inOrder(len(c.top))), func(origin uint32) bool { return c.Top(origin) == 0 })
+	b = c.origins.appendNames(binary.AppendUvarint(b, uint64(len(heard))), heard)
+	for _, origin := range heard {
+		var holes holeList
+		if c.mayHaveHoles(origin) {
+			holes = c.holes[origin]
+		}
+		b = binary.AppendUvarint(binary.AppendUvarint(b, c.top[origin]), uint64(holes.len()))
 		next := uint64(1)
-		for h := range e.holes.all() {
+		for h := range holes.all() {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, h.from-next), h.to-h.from)
 			next = h.to + 2
 		}

@@ -2,8 +2,13 @@ package history
 
 import (
 	"hash/maphash"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"unsafe"
+
+	"example.com/splitpoint/internal/format/field"
 )
 
 // Origins numbers a room's origins, so that a cut can be a plain slice. Only
@@ -17,6 +22,8 @@ type Origins struct {
 	slots []uint32 // 1 plus a number, or 0; open addressing, a power of two of them, at most half used
 	ends  []int    // where each name ends
 	names []byte   // never written over
+
+	sorted atomic.Pointer[[]uint32] // the first numbers in the order of their names, if they are many
 }
 
 // Dot is an ID whose origin is a number in some Origins.
@@ -66,6 +73,39 @@ func (o *Origins) ID(dot Dot) ID {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return ID{Origin: o.name(dot.Origin), Seq: dot.Seq}
+}
+
+// manyOrigins is how many are worth keeping in order.
+const manyOrigins = 256
+
+// inOrder returns the first n numbers, and maybe more, in the order of their names. The caller must not change them.
+func (o *Origins) inOrder(n int) []uint32 {
+	kept := o.sorted.Load()
+	covers := kept != nil && n <= len(*kept)
+	if covers && len(*kept) <= 16*n {
+		return *kept
+	}
+	numbers := make([]uint32, n)
+	for i := range numbers {
+		numbers[i] = uint32(i)
+	}
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	slices.SortFunc(numbers, func(x, y uint32) int { return strings.Compare(o.name(x), o.name(y)) })
+	if n >= manyOrigins && !covers {
+		sorted := numbers
+		o.sorted.Store(&sorted)
+	}
+	return numbers
+}
+
+func (o *Origins) appendNames(b []byte, numbers []uint32) []byte {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	for _, number := range numbers {
+		b = field.Text(b, o.name(number))
+	}
+	return b
 }
 
 func (o *Origins) nameBytes() int {

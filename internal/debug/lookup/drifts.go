@@ -3,6 +3,7 @@ package lookup
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,15 +83,31 @@ func (g *Ledger) settle(s *segment, uses []use, find finder) {
 		g.Unsure = s.to
 	}
 	g.Drifts = append(g.Drifts, s.drifts...)
-	for _, u := range uses {
-		if left, known := g.leftBefore(s, u, find); known && left.hash != u.found {
-			g.Drifts = append(g.Drifts, left.driftTo(u.found, u.first))
-		}
-	}
+	g.Drifts = append(g.Drifts, g.firstUsesDrifts(s, uses, find)...)
 	slices.SortStableFunc(g.Drifts, func(x, y Drift) int { return cmp.Compare(x.Pos, y.Pos) })
 	if excess := len(g.Drifts) - mostDrifts; excess > 0 {
 		g.Unsure, g.Drifts = max(g.Unsure, g.Drifts[excess-1].Pos), slices.Clone(g.Drifts[excess:])
 	}
+}
+
+// usesEach is one goroutine's share of a segment's keys. Each misses the processor's cache, and the next segment waits for them all.
+const usesEach = 1024
+
+func (g *Ledger) firstUsesDrifts(s *segment, uses []use, find finder) []Drift {
+	shares := slices.Collect(slices.Chunk(uses, usesEach))
+	drifts := make([][]Drift, len(shares))
+	var work sync.WaitGroup
+	for i, share := range shares {
+		work.Go(func() {
+			for _, u := range share {
+				if left, known := g.leftBefore(s, u, find); known && left.hash != u.found {
+					drifts[i] = append(drifts[i], left.driftTo(u.found, u.first))
+				}
+			}
+		})
+	}
+	work.Wait()
+	return slices.Concat(drifts...)
 }
 
 // leftBefore returns what a key's first use in the next segment should have found, if that is known.

@@ -3,6 +3,7 @@ package lookup
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -15,8 +16,7 @@ type segment struct {
 	from, to history.Pos
 	width    int // of its fingerprints
 
-	read    history.Pos // the last position so far
-	running uint64      // the low half of the state hash there
+	running uint64 // the low half of the state hash so far
 
 	terms            row
 	earliest, latest int64
@@ -46,7 +46,7 @@ func newSegment(log *timeline.Log, from, to history.Pos, width int) (*segment, e
 	}
 	size := min(to+1-from, longestSegment)
 	s := &segment{
-		log: log, from: from, to: to, width: width, read: from - 1, running: start.State.Lo, lacksRecords: len(log.Lacks(from, to)) > 0,
+		log: log, from: from, to: to, width: width, running: start.State.Lo, lacksRecords: len(log.Lacks(from, to)) > 0,
 		terms: make(row, 0, 2*size), earliest: math.MaxInt64, latest: math.MinInt64, uses: make([]use, 0, size), numbers: make(map[Term]int32, size),
 	}
 	if start.Blind || s.lacksRecords {
@@ -58,28 +58,54 @@ func newSegment(log *timeline.Log, from, to history.Pos, width int) (*segment, e
 
 func (s *segment) add(term Term) { s.terms = append(s.terms, term.fingerprint(s.width)) }
 
-// readOn takes the records of so many more positions, and sorts what it has once they are all.
-func (s *segment) readOn(positions history.Pos) error {
-	from, to := s.read+1, min(s.read+positions, s.to)
-	if from > to {
-		return nil
-	}
-	s.log.Expect(from, to)
-	for _, part := range s.log.Saved(from, to) {
+// readCached takes all the records through the cache.
+func (s *segment) readCached() error {
+	s.log.Expect(s.from, s.to)
+	for _, part := range s.log.Saved(s.from, s.to) {
 		for e, err := range s.log.Scan(part.From, part.To) {
 			if err != nil {
 				return err
 			}
-			s.take(e)
+			s.take(e.Record)
 		}
 	}
-	s.read = to
-	if to == s.to {
-		slices.Sort(s.terms)
-		s.terms = slices.Compact(s.terms)
-		slices.SortFunc(s.lastUses(), func(x, y use) int { return cmp.Compare(x.key, y.key) })
-	}
+	s.Close()
 	return nil
+}
+
+func (s *segment) Add(records []*history.Record) {
+	for _, r := range records {
+		s.take(r)
+	}
+}
+
+func (s *segment) Close() {
+	sortHashes(s.terms, func(term *uint32) uint64 { return uint64(*term) << (64 - s.width) })
+	s.terms = slices.Compact(s.terms)
+	sortHashes(s.lastUses(), func(u *use) uint64 { return uint64(u.key) })
+}
+
+// sortHashes sorts by numbers that are spread evenly: into about as many buckets as there are items, and then within each.
+func sortHashes[T any](items []T, hash func(*T) uint64) {
+	shift := 64 - bits.Len(uint(len(items)))
+	starts := make([]int32, 1<<(64-shift)+1)
+	for i := range items {
+		starts[hash(&items[i])>>shift]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	unsorted := slices.Clone(items)
+	for i := range unsorted {
+		start := &starts[hash(&unsorted[i])>>shift]
+		*start--
+		items[*start] = unsorted[i]
+	}
+	for i := 1; i < len(items); i++ {
+		for j := i; j > 0 && hash(&items[j]) < hash(&items[j-1]); j-- {
+			items[j], items[j-1] = items[j-1], items[j]
+		}
+	}
 }
 
 func (s *segment) lastUses() []use { return s.uses[len(s.uses)-len(s.numbers):] }
@@ -94,7 +120,7 @@ func (s *segment) lastValue(key Term) value {
 	return uses[i].value
 }
 
-func (s *segment) take(e *timeline.Entry) {
+func (s *segment) take(e *history.Record) {
 	if e.Extra != nil {
 		s.takeExtra(e)
 	}
@@ -129,7 +155,7 @@ func (s *segment) take(e *timeline.Entry) {
 	s.earliest, s.latest = min(s.earliest, e.Time), max(s.latest, e.Time)
 }
 
-func (s *segment) takeExtra(e *timeline.Entry) {
+func (s *segment) takeExtra(e *history.Record) {
 	if e.Extra.OwnHash != "" {
 		s.add(Text(e.Extra.OwnHash))
 		s.traits |= hasTexts
@@ -145,7 +171,7 @@ func (s *segment) takeExtra(e *timeline.Entry) {
 	}
 }
 
-func (s *segment) takeState(e *timeline.Entry) {
+func (s *segment) takeState(e *history.Record) {
 	switch added := e.Extra.State.Lo - s.running; {
 	case e.Kind == history.Restore && e.Pos == 1:
 		s.opensFull = e.Extra.State != history.StateHash{}

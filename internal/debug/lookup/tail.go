@@ -111,6 +111,6 @@ func (r *Reader) tail(through history.Pos) (*segment, error) {
 		if err != nil {
 			return nil, err
 		}
-		return tail, tail.readOn(through)
+		return tail, tail.readCached()
 	})
 }

@@ -36,11 +36,30 @@ func (v value) driftTo(found uint64, pos history.Pos) Drift {
 type values []value
 
 func (vs values) find(key Term) (_ value, found bool) {
-	i := sort.Search(len(vs), func(i int) bool { return vs[i].key >= key })
+	i := vs.search(key)
 	if i == len(vs) || vs[i].key != key {
 		return value{key: key}, false
 	}
 	return vs[i], true
+}
+
+// search returns how many keys are less than one. They are hashes, so how far apart two are says about how many lie between.
+func (vs values) search(key Term) int {
+	rank := func(key Term) int {
+		rank, _ := bits.Mul64(uint64(key), uint64(len(vs)))
+		return int(rank)
+	}
+	i := rank(key)
+	for range min(3, len(vs)) {
+		i = min(max(i+rank(key)-rank(vs[i].key), 0), len(vs)-1)
+	}
+	for i > 0 && vs[i-1].key >= key {
+		i--
+	}
+	for i < len(vs) && vs[i].key < key {
+		i++
+	}
+	return i
 }
 
 // List has what a range of the log left in each key that it names. Its parts take equal ranges of keys, so one key costs one read.

@@ -112,10 +112,7 @@ func (b *Book) addKeys(ctx context.Context, stored *StoredPrelude, name string, 
 		return err
 	}
 	for _, list := range older {
-		keys = slices.DeleteFunc(keys, func(key uint64) bool {
-			_, known := slices.BinarySearch(list, key)
-			return known
-		})
+		keys = without(keys, list)
 	}
 	if len(keys) == 0 {
 		return nil
@@ -131,6 +128,20 @@ func (b *Book) addKeys(ctx context.Context, stored *StoredPrelude, name string, 
 	ref := Ref{name, b.next()}
 	stored.Keys, b.keys[ref] = append(stored.Keys, List{ref, len(keys)}), keys
 	return b.put(name, words(keys))
+}
+
+// without takes one sorted list out of another, in place.
+func without(keys, known []uint64) []uint64 {
+	kept := keys[:0]
+	for _, key := range keys {
+		for len(known) > 0 && known[0] < key {
+			known = known[1:]
+		}
+		if len(known) == 0 || known[0] != key {
+			kept = append(kept, key)
+		}
+	}
+	return kept
 }
 
 // KeepPreludes deletes the preludes of all but some replicas.

@@ -33,6 +33,7 @@ type course struct {
 
 	legs    []*leg // that have been queued, and that the pass has yet to leave
 	planned int    // the first window that is in none
+	coasts  bool   // it plans no more
 	workers int
 	queue   chan *leg
 	long    chan struct{} // has an item for each long sieve at work
@@ -61,9 +62,6 @@ var readWindows = sync.Pool{New: func() any { return new(readWindow) }}
 func (p *Pass) newCourse(bases []history.Pos, windows int) *course {
 	c := &course{opt: p.opt, hasty: p.Hasty(), forest: p.forest, bases: bases, span: history.Pos(p.span()), runUp: history.Pos(p.runUp()), windows: windows}
 	c.mostLead = 2 * p.opt.Sieves * longestLeg
-	if p.opt.Growing { // a visit ends soon, and what was sifted ahead is lost then
-		c.mostLead /= 4
-	}
 	c.queue, c.long = make(chan *leg, (firstLead+c.mostLead)/shortestLeg+1), make(chan struct{}, longSieves)
 	for _, l := range p.lanes {
 		c.lives, c.logs = append(c.lives, l.life), append(c.logs, l.life.Log)
@@ -97,17 +95,25 @@ func (c *course) locate(lanes []*lane) (number int, atItsStart bool) {
 	return number, true
 }
 
+// end is the first window that won't be sifted.
+func (c *course) end() int {
+	if c.coasts {
+		return c.planned
+	}
+	return c.windows
+}
+
 // await returns a window, or nil if it couldn't be sifted. It sets the sieves to work on some number from there on.
 func (c *course) await(number, lead int, skipsApart uint64) *readWindow {
 	c.needed.Store(int64(number))
 	c.legs = slices.DeleteFunc(c.legs, func(l *leg) bool { return l.end <= number })
 	lead = min(lead, firstLead+c.mostLead)
-	for c.planned = max(c.planned, number); c.planned < min(number+lead, c.windows); {
+	for c.planned = max(c.planned, number); c.planned < min(number+lead, c.end()); {
 		length := min(max(min(lead, c.windows-number)/c.opt.Sieves, shortestLeg), longestLeg)
 		l := &leg{first: c.planned, end: min(c.planned+length, c.windows), results: make(chan *readWindow, length)}
 		l.skipsApart = skipsApart + uint64(c.span)/256 // more may be found by then
 		c.legs, c.planned = append(c.legs, l), l.end
-		if c.workers < min(c.opt.Sieves, len(c.legs)) {
+		if c.workers < min(c.opt.Sieves*3/2, len(c.legs)) { // some wait for their blocks
 			c.workers++
 			c.working.Go(c.work)
 		}

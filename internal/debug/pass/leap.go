@@ -86,7 +86,7 @@ func (p *Pass) nextWindow() *readWindow {
 		return nil
 	}
 	number, atItsStart := c.locate(p.lanes)
-	if number >= c.windows || atItsStart && p.outOfStep() {
+	if number >= c.end() || atItsStart && p.outOfStep() {
 		p.Rest()
 		return nil
 	}
@@ -166,6 +166,16 @@ func (p *Pass) plot() *course {
 		return nil
 	}
 	return p.newCourse(bases, windows)
+}
+
+// Coast starts no more work ahead of the pass. It reports whether Rest would waste some.
+func (p *Pass) Coast() bool {
+	c := p.course
+	if c == nil {
+		return false
+	}
+	c.coasts = true
+	return int(c.needed.Load())+1 < c.planned && p.steady()
 }
 
 // Rest stops the work ahead of the pass. Its owner calls it before it counts replays, or changes or lets go of the forest or the reducer.

@@ -202,3 +202,31 @@ func TestEachSieveStopsAtTheReducersFirstFailure(t *testing.T) {
 		t.Errorf("after %d calls: %v", r.calls.Load(), err)
 	}
 }
+
+// batching is kv as a reducer.Batcher.
+type batching struct {
+	kv.Reducer
+	batches, calls atomic.Int64
+}
+
+func (b *batching) ApplyAll(calls []*reducer.Call) {
+	b.batches.Add(1)
+	b.calls.Add(int64(len(calls)))
+	for _, call := range slices.Backward(calls) {
+		call.Err = b.Apply(call.Event, call.Keys)
+	}
+}
+
+func TestBatchesOfReplaysFindWhatSingleOnesDo(t *testing.T) {
+	for _, sieves := range []int{0, 3} {
+		r := new(batching)
+		for seed := *firstSeed; seed < *firstSeed+*rooms/4; seed++ {
+			src := generate(anyBusyRoom(seed))
+			found := expect.Must(splitsIn(expect.Must(timeline.Open(t.Context(), src, "r")), pass.Options{Replayer: replay.New(r), Pace: 128, Sieves: sieves}))
+			expect.Equal(t, fmt.Sprint("the splits of seed ", seed), found, expect.Must(splitsOf(t.Context(), src, 0)))
+		}
+		if r.calls.Load() <= 4*r.batches.Load() {
+			t.Errorf("%d sieves made %d calls in %d batches", sieves, r.calls.Load(), r.batches.Load())
+		}
+	}
+}

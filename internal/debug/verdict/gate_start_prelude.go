@@ -43,13 +43,12 @@ func (in *input) settle(l *timeline.Log, wanted func(timeline.Find) bool) error 
 	return l.Prelude.Settle(wanted)
 }
 
-// skimPreludes reads the bulk of some roots' preludes side by side, through a position of each log.
-func (in *input) skimPreludes(roots []*lineage.Life, through func(*timeline.Log) history.Pos) error {
-	var bulk []timeline.Skimmed
+// preludesBulk returns what some roots' preludes would read on all cores, through a position of each log.
+func (in *input) preludesBulk(roots []*lineage.Life, through func(*timeline.Log) history.Pos) (bulk []timeline.Skimmed) {
 	for _, root := range roots {
 		bulk = append(bulk, in.prelude(root.Log).Bulk(root.Log, min(root.End, through(root.Log)))...)
 	}
-	return timeline.SkimPreludes(bulk)
+	return bulk
 }
 
 // readPrelude reads a root's prelude through a position. Records that are missing past the range only end the search.
@@ -58,7 +57,8 @@ func (g *gate) readPrelude(root *lineage.Life, through history.Pos) error {
 	if len(p.Bulk(root.Log, through)) > 0 { // the other roots' are mostly wanted next
 		unwanted := func(life *lineage.Life) bool { return life.Start != timeline.Born || !life.Needed }
 		roots := slices.DeleteFunc(slices.Clone(g.extent.Lives), unwanted)
-		if err := g.skimPreludes(roots, func(*timeline.Log) history.Pos { return through }); err != nil {
+		bulk := g.preludesBulk(roots, func(*timeline.Log) history.Pos { return through })
+		if err := timeline.SkimPreludes(bulk); err != nil {
 			return err
 		}
 	}

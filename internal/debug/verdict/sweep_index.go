@@ -12,13 +12,13 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// The sweeper indexes long logs once its pass has caught up, so that no split waits for that.
+// The sweeper indexes long logs as far as its pass has come. With no index, each search for a cold key reads all the history.
 
 const (
 	// segmentRounds is the length of an index's segments, in rounds of the pass.
 	segmentRounds = 4
-	// indexCacheBytes holds the blocks at which the index's readers stand, or each would be decoded once for every log.
-	indexCacheBytes = 64 << 20
+	// backlogSegments is how many are indexed at a time in a backlog, since each time may store every key's value again.
+	backlogSegments = 256
 )
 
 // indexing is how far a room's indexes have come.
@@ -26,6 +26,8 @@ type indexing struct {
 	indexesDue map[string]history.Pos // by replica, as in lookup.Index.Due
 	// indexesLag says that a visit had no time for all that was due.
 	indexesLag bool
+	// unindexed says that a visit began with much still to index. A full listing would search all that for each cold key.
+	unindexed bool
 }
 
 // indexOf returns a log's index, or a new one.
@@ -36,18 +38,39 @@ func (r *sweptRoom) indexOf(l *timeline.Log) *lookup.Index {
 	return lookup.New(history.Pos(segmentRounds * r.pace()))
 }
 
+// skim extends the preludes and, if they are stored, the indexes.
+func (r *sweptRoom) skim(behind, indexes bool, deadline time.Time) error {
+	through := r.passed(behind)
+	lagsFar := slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool {
+		index := r.indexOf(l)
+		return through(l) >= index.Due(l.Expired)+backlogSegments*index.Segment
+	})
+	r.unindexed = lagsFar && indexes
+	if lagsFar {
+		deadline = time.Now().Add(sweepSlice) // the pass may have used it up
+	} else if behind {
+		return nil
+	}
+	if indexes {
+		if err := r.extendIndexes(behind, deadline); err != nil {
+			return err
+		}
+	}
+	return r.extendPreludes(behind)
+}
+
 // extendIndexes adds the segments that are due, until a deadline.
-func (r *sweptRoom) extendIndexes(deadline time.Time) error {
-	logs := r.extent.Room.Logs
-	isDue := func(l *timeline.Log) bool { return l.End >= r.indexOf(l).Due(l.Expired) }
+func (r *sweptRoom) extendIndexes(behind bool, deadline time.Time) error {
+	logs, through := r.extent.Room.Logs, r.passed(behind)
+	isDue := func(l *timeline.Log) bool { return through(l) >= r.indexOf(l).Due(l.Expired) }
 	var due []lookup.Growth
 	for _, l := range logs {
 		if isDue(l) && len(due) < sideBySide {
 			r.book.Indexes[l.Replica] = r.indexOf(l)
-			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, Shelf: r.book.IndexShelf(r.ctx, l.Replica)})
+			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book.IndexShelf(r.ctx, l.Replica)})
 		}
 	}
-	switch err := lookup.Extend(due, deadline); {
+	switch err := lookup.Extend(due, deadline, r.preludesBulk(r.duePreludes(), through)); {
 	case errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach): // they are made again, and the pass's work stays
 		for _, growth := range due {
 			r.book.DropIndex(growth.Log.Replica)

@@ -1,0 +1,28 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer/kv"
+)
+
+func TestALongRoomIsListedInFullOnlyOnceItsIndexIsStored(t *testing.T) {
+	logs, truth, err := sim.Generate(sim.Config{Events: 9000, Replicas: 2, Origins: 3})
+	expect.Check(err)
+	src := new(memory.Source)
+	for i, records := range logs {
+		expect.Check(src.Append(room, truth.Replicas[i], records...))
+	}
+	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	sweeper.Pace = pace
+	indexes := 0
+	for expect.Must(sweeper.Sweep(t.Context(), room)).Behind {
+		indexes = len(expect.Must(marks.Load(t.Context(), src, room, nil)).Indexes)
+	}
+	expect.Equal(t, "the indexes before the last visit", indexes, len(logs))
+}
