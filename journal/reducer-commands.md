@@ -27,7 +27,23 @@ The last column is `release` with its loop of spares taken out. Spares gain 3 to
 
 ## One request for each copy
 
-One process with many requests in flight would need a queue of waiters, and a crash couldn't be tied to its event. Up to eight copies with one request each need neither. The cost is a pipe round trip for each event, which wasn't measured against pipelining.
+One process with many requests in flight would need a queue of waiters, and a crash couldn't be tied to its event. Up to eight copies with one request each need neither. The cost is a pipe round trip for each event.
+
+## Batches
+
+That round trip cost twice as much as the replay. So one caller may write up to 128 requests to a copy before it reads their answers. The protocol is the same. A batch that fails is asked again one event at a time, which ties the failure to its event, and no batch is tried for ten minutes.
+
+A stretch's replays depend on each other, but stretches don't. So the sieve's and the screen's tasks are coroutines, which each run until they need a replay.
+
+An unswept `bisect` of 200,000 events through `kv.py`, one run each on five busy cores, with equal reports:
+
+| | s | CPU-s, with Python's | Replays |
+| --- | --- | --- | --- |
+| Rounds | 15.3 | 22.0 | 176,539 |
+| Sieves, which keep all copies at work | 12.4 | 18.0 | 182,105 |
+| Batches too | 5.5 | 8.4 | 182,109 |
+
+These still go one at a time: the judge's own replays, orders across damaged keys that share events, and all of `--build-cmd`.
 
 ## Never a culprit
 

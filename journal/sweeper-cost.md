@@ -149,3 +149,16 @@ At a million records a second, one sweeper took 2.3 to 2.4 cores of a virtual ma
 One busy room with an unhealed split costs 0.2 cores by itself. Its rate is taken from its highest recent sample, so it is visited five to ten times a second where two would do. I left that: the tail that it keeps short is what a query replays.
 
 A drift of a key that was never touched before stopped the sweep of the big room for over a minute, at 0.6 cores: the search back fetches every block, to look at its names. Both pairs made the same search, and now share it. It still grows with the history, and such a split can be listed late.
+
+## Replies that are used again
+
+A prototype, on the first release at a tenth of the peak, gave these, in CPU-s per million records:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Replies and lists used again, and a block's twins sifted once | 2.26 | 1.91 |
+| Visits on a half-second beat, and rooms gathered for 10 ms | 2.01 | 1.60 |
+
+The replies alone showed no clear gain, and are in `experiments/reused-replies/`. Visits in bulk weren't built: two gatherings of 10 ms would hold the 16 busy workers to 800 visits a second.
+
+At 4% of the peak one run took 2.47, with 200 records a visit. **The goal of 0.5 is missed.** The profile is flat: decoding 15%, `Settle` 15%, feeding 11%, the network about 15%, replays 5% and saving 5%.

@@ -66,9 +66,47 @@ By profiles, sifting alone took 3.9 µs an event in a healthy room: 1.1 to decod
 
 In whole rooms of 976 windows the audit held for 845 landings (healthy), 801 (own hashes), 765 (batches) and 441 (checks, repeats and moves). Why the last lands so seldom wasn't traced. It also held for 129,305 landings in the campaign's rooms of seeds 3500 and 3501, 1,344 of them with damaged keys, and for 3,055 in 100 busy rooms served as blocks.
 
+## Preludes
+
+The search for what a log began with read each log apart, through the cache, and so decoded every block once for each replica. `timeline.Skim` reads segments of all logs side by side, on all cores and past the cache, and hands their digests over in order.
+
+Whole unswept `bisect`s of `bench room --events 1500000 --seed 351` (400,000 for state keys), from an export. Old and new ran at the same time on five cores that other work used too, once each. The reports were equal.
+
+| CPU-s | Rounds | Sieves and skims |
+| --- | --- | --- |
+| Plain | 36.0 | 21.1 |
+| `healthy` | 27.2 | 13.4 |
+| Own hashes | 39.2 | 23.4 |
+| Five replicas | 65.5 | 27.3 |
+| Batches | 76.1 | 71.1 |
+| State keys | 26.4 | 25.6 |
+| `hot-key` | 23.7 | 23.8 |
+| Checks, repeats and moves | 39.6 | 45.9 |
+
+**With checks, repeats and moves it takes 16% more**, as it did in an earlier run. The sieves take a quarter of that room's CPU, mostly to number windows. A course that ends because the lanes fell out of step counts as no miss, which may be why.
+
+At first a window counted as a miss only if it left three quarters of its events to the judge. `many-splits` then took 94 CPU-s against 71, and copying those events was a ninth of a profile. The limit is a third.
+
+A sieve leaves a reducer's error for a round to find. It used to go on to its next event, though, so a command that hangs would have cost a timeout for each. The first failure ends all sifting.
+
+## A first sweep
+
+The index was built after the pass, so that no split would wait for it. That was a wrong guess: with no index, each search for a cold key reads all the history. At 400 million events a listing took two minutes for each such key, and left the index no time. It is built in step with the pass, and the full listing waits for it.
+
+One run each of 12 million events, 286 MB, from an export with 2 ms added to each call:
+
+| | MB read | MB of marks written |
+| --- | --- | --- |
+| The index last; stopped before that was whole | 5,611 | 202 |
+| The index after each visit, in one skim with the preludes | 2,344 | 578 |
+
+Each extension stores the lists of values again, so a backlog is indexed 256 segments at a time. That last form wasn't measured. Both runs got under two cores and took about 100 s, so they show nothing about time.
+
+Sorting the origins for each snapshot was 2.9 of the 18 CPU-s on the pass's own goroutine, so their order is kept. On separate machines a sweeper used 2.8 of eight cores. So there are half as many sieves again as cores, they go as far ahead as a query's, and a visit lands what has been sifted before it ends. Those gains aren't measured either.
+
 ## What is left
 
 - The sweeper leaps only in a backlog. Its visits that merely follow the logs don't use the sieve.
-- The prototype's filters of keys, and its decoder that shares twins, aren't ported.
+- An unswept query has no index, so its searches for cold keys still read the room many times. Its preludes decode it a second time.
+- The pass, the skim and the saving of marks take turns.
 - No window lands while a check's change is unexplained, a hole is undecided or over 4,096 keys differ. Nor does one with a thinned key, a late parent or a whole state. A cold drift in a room with checks may so keep the pass to rounds for good.
-- The search for what a log with no opening restore began with reads each log apart, and so decodes every block once for each replica. In a room of 6 million records it took 18 million through the cache, and 36 million with faults. That is about half of an unswept `bisect`'s CPU.

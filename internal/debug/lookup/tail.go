@@ -106,7 +106,6 @@ func (r *Reader) tail(through history.Pos) (*segment, error) {
 		if through <= r.index.Through {
 			return new(segment), nil
 		}
-		r.log.Expect(r.index.Through+1, through)
 		tail, err := newSegment(r.log, r.index.Through+1, through, fingerprintBits(r.index.Segment))
 		if err != nil {
 			return nil, err
