@@ -24,6 +24,13 @@ func (s *Store) startChores() {
 			s.options.Logger.Error("can't delete the marks that are past retention", "error", err)
 		}
 	})
+	if s.options.Idle != nil {
+		s.every(mergeEvery, func() {
+			if err := s.mergeCold(); err != nil && s.calls.closing.Err() == nil {
+				s.options.Logger.Warn("merging failed, and will be tried again", "error", err)
+			}
+		})
+	}
 	s.repeat(expireEvery, s.health.Fatal, func() {
 		if err := s.freeSpace(); err != nil && s.calls.closing.Err() == nil {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)

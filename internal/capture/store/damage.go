@@ -85,7 +85,7 @@ func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 	}
 	return errors.Join(
 		s.journal.save(r, changes...),
-		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
+		s.shelf.update(e.at.file, func(f *blockFile) { f.bad, f.losses = max(f.bad, 1), f.losses+1 }),
 	)
 }
 

@@ -101,7 +101,7 @@ func (s *Store) listRows(filter index.Filter, visit func(id RunID, row []entry) 
 }
 
 // editEntries prepares a change to a run's entries that meet a stretch. Change may
-// alter an entry's location, and reports whether to keep it. The room must be saved and locked.
+// alter an entry, and reports whether to keep it. The room must be saved and locked.
 func editEntries(x *index.Index, id RunID, s Stretch, change func(*entry) (keep bool)) (func(index.Batch), error) {
 	var keys [][]byte
 	var kept []entry
@@ -180,16 +180,14 @@ func (s *Store) entriesBack(id RunID, pos history.Pos, visit func(entry) bool) (
 		return nil
 	}
 	pos = min(pos, border-1)
-	if err = walkRows(s.index, id, pos, index.Range{}, func(row []entry) bool { visitAll(row); return false }); err != nil || !more {
-		return err
-	}
-	return walkRows(s.index, id, pos, index.Range{Backward: true}, visitAll)
+	// It takes one walk, since between two a merge could move earlier entries into the row that holds pos.
+	return walkRows(s.index, id, pos, index.Range{Backward: true, FromNext: true}, visitAll)
 }
 
-// current returns the entry that is in another's place now, or the zero entry.
+// current returns the entry that has all of another's positions now, or the zero entry. After a merge it has more.
 func (s *Store) current(id RunID, old entry) (now entry, err error) {
 	err = s.entries(id, old.To, nil, func(e entry) bool {
-		if e.Stretch == old.Stretch {
+		if e.From <= old.From {
 			now = e
 		}
 		return false

@@ -51,19 +51,9 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	if err := s.dropErasedKeepsakes(); err != nil {
 		return err
 	}
-	var files []blockFile
-	// The second flush is for the writes that were under way at the first.
-	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {
-		err := s.flush(ctx)
-		if err == nil {
-			files, err = s.finishFiles(ctx)
-		}
-		if err == nil {
-			dropped, err = s.dropErased()
-		}
-		if err != nil {
-			return err
-		}
+	files, err := s.unlistErased(ctx)
+	if err != nil {
+		return err
 	}
 	if err := s.dropErasedChanges(); err != nil {
 		return err
@@ -86,6 +76,26 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	return errors.Join(unread, s.compactIndex(ctx))
 }
 
+// unlistErased takes the erased rooms out of the index, and returns the files that may hold their blocks.
+// Later merges copy none of those, since they go by the index.
+func (s *Store) unlistErased(ctx context.Context) (files []blockFile, _ error) {
+	defer s.merger.pause()()
+	// The second flush is for the writes that were under way at the first.
+	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {
+		err := s.flush(ctx)
+		if err == nil {
+			files, err = s.finishFiles(ctx)
+		}
+		if err == nil {
+			dropped, err = s.dropErased()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
 // shedLog returns once the write-ahead log has none of the files that it has now.
 func (s *Store) shedLog(ctx context.Context) error {
 	err := s.log.shed()
@@ -103,6 +113,7 @@ func (s *Store) BlankErased(ctx context.Context, bytesPerSecond int64) (err erro
 		return err
 	}
 	defer s.calls.leave()
+	defer s.merger.pause()()
 	pace := pacer(ctx, bytesPerSecond)
 	for _, f := range s.shelf.list() {
 		err = cmp.Or(err, s.blankFile(f.id, false, pace)) // the other files are still done

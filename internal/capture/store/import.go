@@ -73,19 +73,22 @@ func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.flushDamage(); err != nil {
 		return err
 	}
-	return s.log.write(importEntry, entry, func(uint64) error {
-		for rest := imported; len(rest) > 0; {
-			n := 1
-			for n < len(rest) && rest[n].room == rest[0].room {
-				n++
-			}
-			if err := s.journal.fileImported(rest[:n]...); err != nil {
-				return err
-			}
-			rest = rest[n:]
+	return s.log.write(importEntry, entry, func(uint64) error { return s.journal.fileByRoom(imported) })
+}
+
+// fileByRoom files durable blocks, with neighbours of one room together.
+func (j *journal) fileByRoom(blocks []shelved) error {
+	for rest := blocks; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].room == rest[0].room {
+			n++
 		}
-		return nil
-	})
+		if err := j.fileImported(rest[:n]...); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
 }
 
 // needs reports whether a block holds anything that is lacking here.

@@ -25,14 +25,20 @@ func (w Want) meets(p *piece) bool {
 
 // fetch reads an entry's block. If that is damaged it notes so, and returns no data.
 func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
+	b, _, err := s.fetchAndLocate(h, id, e)
+	return b, err
+}
+
+// fetchAndLocate also returns where the block lies by now.
+func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, location, error) {
 	b, err := s.shelf.get(h, e.at)
 	if !errors.Is(err, frame.ErrDamaged) {
-		return b, err
+		return b, e.at, err
 	}
 	if now, _ := s.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
-		return s.fetch(h, id, now)
+		return s.fetchAndLocate(h, id, now)
 	}
-	return Block{}, s.lose(id, e)
+	return Block{}, e.at, s.lose(id, e)
 }
 
 // Read returns blocks, each once, that hold whatever is soundly held of the
@@ -109,14 +115,18 @@ func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []v
 				break
 			}
 			s.shelf.announce(&h.hand, h.entries)
-			for _, e := range h.entries {
-				b, err := s.fetch(&h.hand, w.run(room), e)
-				if b.Data != nil && !seen[e.at] {
-					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
+			for n, e := range h.entries {
+				b, at, err := s.fetchAndLocate(&h.hand, w.run(room), e)
+				if b.Data != nil && !seen[at] {
+					blocks, seen[at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
 					err = h.passOver(left[i+1:], b.Data)
 				}
 				if err != nil {
 					return nil, 0, err
+				}
+				if at != e.at { // the next ones have moved too, perhaps into this very block
+					h.entries = h.entries[:n+1]
+					break
 				}
 			}
 		}

@@ -98,13 +98,15 @@ func (s *Store) checkpointIn(h *hand, id RunID, e entry, pos history.Pos) (histo
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
-	c, err := opened.Checkpoint(pos, func(span *block.Extent) bool {
-		return span.Replica == id.Replica && span.Epoch == id.Epoch && span.First <= e.From && e.To <= span.Last
-	})
+	c, err := opened.Checkpoint(pos, func(span *block.Extent) bool { return holdsEntry(span, id, e) })
 	if c.Pos == 0 {
 		err = cmp.Or(err, ErrIndex)
 	}
 	return c, err
+}
+
+func holdsEntry(span *block.Extent, id RunID, e entry) bool {
+	return span.Replica == id.Replica && span.Epoch == id.Epoch && span.First <= e.From && e.To <= span.Last
 }
 
 // SeekTime returns the run's first soundly held position in from..to whose

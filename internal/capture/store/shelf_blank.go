@@ -12,13 +12,16 @@ import (
 func isBlank(payload []byte) bool { return len(payload) == 0 || payload[0] == 0 }
 
 func writeBlank(file disk.File, at location) error {
+	if at.size == 0 { // the opening or closing of a file's own index, whose tag must stay
+		return nil
+	}
 	blank := make([]byte, frame.HeadSize+at.size)
 	frame.Seal(blank, at.offset, 0)
 	_, err := file.WriteAt(blank, at.offset)
 	return err
 }
 
-// blank writes over some of a file's blocks.
+// blank writes over some of a file's blocks, and first over their labels.
 func (sh *shelf) blank(id fileID, blocks []location) error {
 	if len(blocks) == 0 {
 		return nil
@@ -27,6 +30,7 @@ func (sh *shelf) blank(id fileID, blocks []location) error {
 	if file == nil {
 		return err
 	}
+	err = blankLabels(file, blocks)
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		err = writeBlank(file, blocks[i])
 	}

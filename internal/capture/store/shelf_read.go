@@ -1,9 +1,13 @@
 package store
 
 import (
+	"fmt"
+
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/format/frame"
 )
+
+var errBlank = fmt.Errorf("%w: it has been erased", frame.ErrDamaged)
 
 // hand is the file that one caller read from last. A quiet room's blocks are so
 // small that opening their file costs more than reading them.
@@ -40,7 +44,7 @@ func (sh *shelf) get(h *hand, at location) (Block, error) {
 	}
 	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), &disk.Salvage{File: h.file}, at.offset)
 	if err == nil && isBlank(found.Payload) {
-		err = frame.ErrDamaged
+		err = errBlank
 	}
 	return blockIn(found), err
 }

@@ -160,6 +160,11 @@ func (b *Block) Verify() error {
 	if err != nil {
 		return err
 	}
+	return VerifySpans(spans)
+}
+
+// VerifySpans is Verify for what has been decoded already.
+func VerifySpans(spans []history.Span) error {
 	var chainer history.Chainer
 	for _, span := range spans {
 		chain, checkpoints := span.Prev, span.Checkpoints

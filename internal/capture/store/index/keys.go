@@ -11,7 +11,7 @@ const (
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	JournalKeys = 'h' // a serial number: a block's header and location (journal.go)
-	FileKeys    = 'i' // a block file's name: its durable size; how much of it is bad, is waste, and is missing from its end; its earliest arrival
+	FileKeys    = 'i' // a block file's name: its durable size; how much of it is bad, is waste, and is missing from its end; its earliest arrival; its series
 	ChangeKeys  = 'j' // a serial number, room: when it was saved (feed_stored.go). It takes level 1.
 	ClockKey    = "k" // readings of the two clocks (clock.go)
 	ReplayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index

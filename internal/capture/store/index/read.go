@@ -25,6 +25,7 @@ type Range struct {
 	Prefix   []byte
 	Start    []byte // follows Prefix. A forward walk includes it, and a backward one begins before it.
 	Backward bool
+	FromNext bool   // a backward walk begins one key later, if there is one
 	Filter   Filter // may be nil
 }
 
@@ -42,6 +43,9 @@ func (x *Index) Walk(w Range, visit func(key, value []byte) bool) error {
 	seek, step := it.SeekGE, it.Next
 	if w.Backward {
 		seek, step = it.SeekLT, it.Prev
+	}
+	if w.FromNext {
+		seek = func(key []byte) bool { return it.SeekGE(key) || (it.Error() == nil && it.Last()) }
 	}
 	for more := seek(slices.Concat(w.Prefix, w.Start)); more && visit(it.Key()[len(w.Prefix):], it.Value()); more = step() {
 	}

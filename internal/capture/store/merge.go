@@ -1,0 +1,222 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/base/wait"
+)
+
+// Blocks are first written as they come: small, and mixed with other rooms'. Once a period has ended, a merge
+// writes its files again in order of room and in full blocks. Only entries change: what a room holds stays
+// the same, so peers and sweepers see nothing. A crash may come between any two of these steps:
+//
+//  1. The blocks that the index points at are joined, decoded again, and their chains verified (merge_join.go).
+//  2. They are written under a name that isn't a block file's, synced, and read back (merge_file.go).
+//  3. The durable index is told to expect the file, which then gets its name. If the index
+//     hears no more of it, the next start deletes it (merge_recover.go).
+//  4. Each room's entries are replaced in one write, unless one has changed meanwhile (merge_entries.go).
+//  5. The index is flushed, and only then are sources deleted: those whose every entry was replaced.
+
+const (
+	mergeEvery = 2 * time.Second
+	mergeLevel = 1
+	// mergeRetry is how long a file is left alone once a merge has failed on it. Damage is for the scrub to account for.
+	mergeRetry = 10 * time.Minute
+)
+
+// merger is what outlasts one merge.
+type merger struct {
+	turn    wait.Turn    // held from the reading of blocks until their new file is in the index
+	waiting atomic.Int32 // erasures that want the turn
+	files   atomic.Int64 // written since the store was opened
+
+	failed map[fileID]time.Time // when a merge last failed on each; only the chore uses it
+}
+
+// pause returns once no records are on their way between files.
+func (m *merger) pause() (resume func()) {
+	m.waiting.Add(1)
+	defer m.waiting.Add(-1)
+	return m.turn.Take()
+}
+
+// mergeCold merges until there is nothing left to merge, or no room for it.
+func (s *Store) mergeCold() error {
+	version, err := s.version()
+	if err != nil || version < levelZeroVersion+mergeLevel {
+		return err
+	}
+	for sources := s.nextMerge(); len(sources) > 0; sources = s.nextMerge() {
+		err := (&merge{store: s, kept: map[fileID]bool{}}).run(sources)
+		if err == nil {
+			continue
+		}
+		unsound, blamed := errors.AsType[unsoundSource](err)
+		for _, f := range sources {
+			if !blamed || f.id == unsound.id {
+				s.merger.failed[f.id] = time.Now()
+			}
+		}
+		return err
+	}
+	return nil
+}
+
+// unsoundSource is a file that a merge can't wholly read. Expiry or reclaim may have deleted it.
+type unsoundSource struct{ id fileID }
+
+func (u unsoundSource) Error() string { return fmt.Sprintf("%s is damaged or has gone", u.id) }
+
+// merge turns some files of one period into one series.
+type merge struct {
+	store   *Store
+	series  uint64
+	sources []mergeSource
+	unread  int64           // bytes of their blocks
+	kept    map[fileID]bool // sources that an entry may still point at
+}
+
+func (m *merge) run(files []blockFile) error {
+	queue, err := m.listSources(files)
+	m.series = m.store.shelf.nextSerial()
+	for err == nil {
+		queue, err = m.writeFile(queue)
+		if err == nil {
+			err = m.freeSources()
+		}
+		if len(queue) == 0 {
+			break
+		}
+	}
+	return err
+}
+
+// writeFile merges the first of the rooms into one file, and returns the rest.
+func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
+	s := m.store
+	defer s.merger.turn.Take()()
+	if len(queue) == 0 {
+		return nil, nil
+	}
+	out := &mergedFile{shelf: s.shelf, series: m.series}
+	defer func() { _ = s.health.Fail(out.discard()) }() // or an erasure would miss what it holds
+	var changes []roomChange
+	for entries := 0; len(queue) > 0; {
+		var taken []roomBlocks
+		taken, queue = takeBlocks(queue, max(s.options.Memory/32, 64<<10))
+		rooms, err := m.join(taken)
+		if err != nil {
+			return nil, err
+		}
+		for i, blocks := range rooms {
+			change, err := out.addRoom(taken[i].room, blocks)
+			if err != nil {
+				return nil, s.health.Fail(err)
+			}
+			changes, entries = append(changes, change), entries+change.oldEntries()
+		}
+		const memoryPerEntry = 1 << 10
+		full := out.size >= s.shelf.fileBytes.Load() || int64(entries) > s.options.Memory/memoryPerEntry
+		if full || s.merger.waiting.Load() > 0 {
+			break
+		}
+	}
+	if out.size == 0 { // the index points at none of the blocks
+		return queue, nil
+	}
+	return queue, m.publish(out, changes)
+}
+
+// join reads some rooms' blocks, and returns each room's new ones. It takes a quarter of the cores at most.
+func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
+	s := m.store
+	if err := s.awaitIdle(); err != nil {
+		return nil, err
+	}
+	if !s.hasRoomToMerge(m.unread) {
+		return nil, ErrFull
+	}
+	stored, err := m.readBlocks(rooms)
+	if err != nil {
+		return nil, err
+	}
+	joined := make([][]joinedBlock, len(rooms))
+	var joiners errgroup.Group
+	joiners.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	for i := range rooms {
+		joiners.Go(func() (err error) {
+			joined[i], err = s.joinRoom(rooms[i].room, stored[i])
+			return err
+		})
+	}
+	return joined, joiners.Wait()
+}
+
+// awaitIdle doesn't wait while an erasure is waiting for the merge.
+func (s *Store) awaitIdle() error {
+	busy := func() bool { return s.admission.saturated.Load() || !s.options.Idle() }
+	for busy() && s.merger.waiting.Load() == 0 && s.Err() == nil {
+		if err := wait.For(s.calls.closing, regroupEvery); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.Err(), s.calls.closing.Err())
+}
+
+// publish makes a file one of the shelf's, and points the index at it.
+func (m *merge) publish(out *mergedFile, changes []roomChange) error {
+	s := m.store
+	if err := out.finish(); err != nil {
+		return s.health.Fail(err)
+	}
+	if err := out.readBack(); err != nil {
+		return err
+	}
+	id, err := s.shelf.expect(m.sources[0].id.period, m.series)
+	defer s.shelf.filed(location{file: id})
+	if err = errors.Join(err, s.flushIndex()); err != nil {
+		return err
+	}
+	if err := out.name(id); err != nil {
+		return s.health.Fail(err)
+	}
+	for _, change := range changes {
+		applied, err := s.applyChange(change, id)
+		if err != nil {
+			return err
+		}
+		if !applied {
+			maps.Insert(m.kept, change.oldFiles)
+		}
+	}
+	s.merger.files.Add(1)
+	return nil
+}
+
+// freeSources deletes the sources that have no block left to merge.
+func (m *merge) freeSources() error {
+	s := m.store
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	for _, source := range m.sources {
+		// What a read has lost meanwhile wasn't copied, and the scrub may yet find it sound and point the index there.
+		now, present := s.shelf.lookUp(source.id)
+		if !present || source.unread > 0 || m.kept[source.id] || now.losses != source.losses {
+			continue
+		}
+		if err := s.shelf.remove(source.blockFile); err != nil {
+			return s.health.Fail(err) // the shelf has forgotten it, so an erasure would miss it
+		}
+	}
+	return s.health.Fail(disk.SyncDir(s.options.FS, s.path(blockDir)))
+}

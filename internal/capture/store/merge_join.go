@@ -1,0 +1,213 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+)
+
+// joinedBlock is a block of a merged file, with the entries that will point at it.
+type joinedBlock struct {
+	Block
+	replacements []replacement
+}
+
+// usedBlock is an opened block, with the entries that point at it.
+type usedBlock struct {
+	Block
+	entries []runEntry
+}
+
+type runEntry struct {
+	run RunID
+	entry
+}
+
+var joinMemory = sync.Pool{New: func() any { return new(block.Memory) }}
+
+// joinRoom returns what takes the place of a room's blocks. It cuts no entry, so a reader who
+// holds an old one finds all of it in one new block (Store.current).
+func (s *Store) joinRoom(room string, stored []storedBlock) (joined []joinedBlock, _ error) {
+	used, err := s.findUses(room, stored)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(used, func(a, b usedBlock) int { return a.Arrived.Compare(b.Arrived) })
+	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
+		if err := s.awaitIdle(); err != nil {
+			return nil, err
+		}
+		group := used[:fitInOne(used)]
+		used = used[len(group):]
+		if len(group) > 1 {
+			b, err := joinBlocks(room, group)
+			if err == nil {
+				joined = append(joined, b)
+				continue
+			}
+			s.options.Logger.Error("blocks can't be joined, and are kept as they are", "room", room, "error", err)
+		}
+		for _, b := range group {
+			joined = append(joined, b.unchanged())
+		}
+	}
+	return joined, nil
+}
+
+// findUses returns those of a room's blocks that the index points at.
+func (s *Store) findUses(room string, stored []storedBlock) ([]usedBlock, error) {
+	used, places, reach := make([]usedBlock, len(stored)), make(map[location]int, len(stored)), map[RunID]Stretch{}
+	for i, b := range stored {
+		opened, err := block.Open(b.Data)
+		if err != nil {
+			return nil, errors.Join(unsoundSource{b.at.file}, err)
+		}
+		used[i].Block, places[b.at] = Block{Data: b.Data, Arrived: b.Arrived, Opened: opened}, i
+		for _, span := range opened.Extents {
+			id := RunID{room, span.Replica, span.Epoch}
+			reach[id] = Stretch{From: min(span.First, cmp.Or(reach[id].From, span.First)), To: max(span.Last, reach[id].To)}
+		}
+	}
+	for id, stretch := range reach {
+		err := s.entries(id, stretch.From, nil, func(e entry) bool {
+			if i, found := places[e.at]; found {
+				used[i].entries = append(used[i].entries, runEntry{id, e})
+			}
+			return e.To < stretch.To
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(used, func(b usedBlock) bool { return len(b.entries) == 0 }), nil
+}
+
+// fitInOne counts the first blocks that together are no larger than a busy room's. It is at least one.
+func fitInOne(blocks []usedBlock) int {
+	weight, positions, longest := 0, map[RunID]history.Pos{}, history.Pos(0)
+	for n, b := range blocks {
+		weight += b.Opened.Weight() + len(b.Data) // the weight leaves out checkpoints
+		for _, e := range b.entries {
+			positions[e.run] += e.To - e.From + 1
+			longest = max(longest, positions[e.run])
+		}
+		if weight > draftBytes || longest > windowPositions {
+			return max(n, 1)
+		}
+	}
+	return len(blocks)
+}
+
+func (b usedBlock) unchanged() joinedBlock {
+	same := joinedBlock{Block: b.Block}
+	for _, e := range b.entries {
+		same.replacements = append(same.replacements, replacement{e.run, []entry{e.entry}, e.entry})
+	}
+	return same
+}
+
+// entrySpan is an entry with its records.
+type entrySpan struct {
+	runEntry
+	span history.Span
+}
+
+// joinBlocks makes one verified block of what the index needs of several, which are in order of arrival.
+// It counts as having arrived with the last, so that no record expires early.
+func joinBlocks(room string, group []usedBlock) (joined joinedBlock, err error) {
+	memory := joinMemory.Get().(*block.Memory)
+	defer joinMemory.Put(memory)
+	defer memory.Reset()
+	parts, err := decodeEntries(group, memory)
+	if err != nil {
+		return joined, err
+	}
+	var spans []history.Span
+	for len(parts) > 0 {
+		n := 1
+		for n < len(parts) && parts[n].continues(&parts[n-1]) {
+			n++
+		}
+		span, old := concatenate(parts[:n])
+		spans, joined.replacements = append(spans, span), append(joined.replacements, replacement{run: parts[0].run, old: old})
+		parts = parts[n:]
+	}
+	joined.Arrived = group[len(group)-1].Arrived
+	if joined.Data, err = block.Append(nil, room, spans); err != nil {
+		return joined, err
+	}
+	if joined.Opened, err = block.Open(joined.Data); err != nil {
+		return joined, err
+	}
+	if err := checkHolds(joined.Opened, spans, memory); err != nil {
+		return joined, err
+	}
+	for i := range joined.replacements {
+		span := &joined.Opened.Extents[i]
+		joined.replacements[i].merged = entryOf(span, Stretch{From: span.First, To: span.Last}, location{})
+	}
+	return joined, nil
+}
+
+// decodeEntries returns the blocks' entries in order of run and position.
+func decodeEntries(blocks []usedBlock, memory *block.Memory) (parts []entrySpan, _ error) {
+	for _, b := range blocks {
+		spans, err := b.Opened.SpansIn(memory)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range b.entries {
+			i := slices.IndexFunc(b.Opened.Extents, func(span block.Extent) bool { return holdsEntry(&span, e.run, e.entry) })
+			if i < 0 {
+				return nil, errors.New("a block lacks what the index says of it")
+			}
+			parts = append(parts, entrySpan{e, block.Trim(&spans[i], e.From, e.To)})
+		}
+	}
+	slices.SortFunc(parts, func(a, b entrySpan) int {
+		return cmp.Or(strings.Compare(a.run.Replica, b.run.Replica), cmp.Compare(a.run.Epoch, b.run.Epoch), cmp.Compare(a.From, b.From))
+	})
+	return parts, nil
+}
+
+func (p *entrySpan) continues(before *entrySpan) bool {
+	adjoins := p.run == before.run && p.From == before.To+1 && p.span.Gap == 0
+	return adjoins && p.span.Prev == before.span.Chain && p.span.Move == before.span.Move
+}
+
+// concatenate takes parts of which each continues the one before.
+func concatenate(parts []entrySpan) (span history.Span, entries []entry) {
+	first, last := &parts[0], &parts[len(parts)-1]
+	span = first.span
+	span.Chain, span.Records, span.Checkpoints = last.span.Chain, make([]history.Record, 0, last.To-first.From+1), nil
+	for i := range parts {
+		span.Records = append(span.Records, parts[i].span.Records...)
+		span.Checkpoints = append(span.Checkpoints, parts[i].span.Checkpoints...)
+		entries = append(entries, parts[i].entry)
+	}
+	return span, entries
+}
+
+// checkHolds decodes a new block. Its chains vouch for the records' content, and the rest is compared.
+func checkHolds(b *block.Block, want []history.Span, memory *block.Memory) error {
+	got, err := b.SpansIn(memory)
+	if err != nil {
+		return err
+	}
+	same := slices.EqualFunc(got, want, func(got, want history.Span) bool {
+		sameTimes := slices.EqualFunc(got.Records, want.Records, func(a, b history.Record) bool { return a.Time == b.Time })
+		got.Records, want.Records = nil, nil
+		return sameTimes && reflect.DeepEqual(got, want)
+	})
+	if !same {
+		return errors.New("a new block doesn't hold what it was made of")
+	}
+	return block.VerifySpans(got)
+}
