@@ -202,19 +202,27 @@ func (m *merge) publish(out *mergedFile, changes []roomChange) error {
 	return nil
 }
 
-// freeSources deletes the sources that have no block left to merge.
+// freeSources deletes the sources that have no block left to merge. The index first
+// hears that they are all waste, so that after a crash reclaim finishes the work.
 func (m *merge) freeSources() error {
 	s := m.store
-	if err := s.flushIndex(); err != nil {
-		return err
-	}
+	var spent []blockFile
 	for _, source := range m.sources {
 		// What a read has lost meanwhile wasn't copied, and the scrub may yet find it sound and point the index there.
 		now, present := s.shelf.lookUp(source.id)
 		if !present || source.unread > 0 || m.kept[source.id] || now.losses != source.losses {
 			continue
 		}
-		if err := s.shelf.remove(source.blockFile); err != nil {
+		spent = append(spent, source.blockFile)
+		if err := s.shelf.update(source.id, func(f *blockFile) { f.waste = f.size }); err != nil {
+			return err
+		}
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	for _, f := range spent {
+		if err := s.shelf.remove(f); err != nil {
 			return s.health.Fail(err) // the shelf has forgotten it, so an erasure would miss it
 		}
 	}

@@ -18,7 +18,7 @@ func (s *Store) settleMerges() {
 	}
 	// An index that has gone back in time misses a merge's sources, and doesn't know the file that has their records.
 	// A copy of a running node's folder can have it the other way round.
-	missesFiles := slices.ContainsFunc(files, func(f blockFile) bool { return f.short > 0 })
+	missesFiles := slices.ContainsFunc(files, func(f blockFile) bool { return f.short > 0 && f.waste < f.size })
 	for _, f := range files {
 		var err error
 		switch {

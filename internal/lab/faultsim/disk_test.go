@@ -37,6 +37,8 @@ type drive struct {
 
 	fuse int    // so many changes from now,
 	blow func() // this is called in the midst of one
+
+	beginsMerge func() // if set, it is called as a merge creates its file
 }
 
 // ailments add up, as faults overlap.
@@ -200,6 +202,9 @@ func (m *mount) Create(name string, category vfs.DiskWriteCategory) (f vfs.File,
 	err = m.atomically(true, func() error {
 		m.drive.unwritten = slices.DeleteFunc(m.drive.unwritten, func(e extent) bool { return e.name == name })
 		m.drive.remap(name)
+		if name == mergingFile && m.drive.beginsMerge != nil {
+			m.drive.beginsMerge()
+		}
 		f, err = m.MemFS.Create(name, category)
 		return err
 	})

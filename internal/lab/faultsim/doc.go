@@ -44,6 +44,8 @@
 //   - From 700,000,001, for `TestLeadSchedules`: 3 to 6 nodes that take bundles, every fourth time in zones,
 //     and up to four random faults. With a split lodged, its lead dies, pauses or loses its disk, also during a
 //     change of map, an erasure or an expiry. Or it has missed the bundle, or a follower rots or restarts.
+//   - From 900,000,001, for `TestMergingSchedules`: one of the first four kinds, in which a period ends and
+//     is merged. Every node that may be faulty is killed at some step of that, often with its power.
 //
 // With `-bundles` the recorders of every schedule send bundles.
 //

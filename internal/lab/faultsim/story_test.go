@@ -75,6 +75,7 @@ type tally struct {
 	Dropped         int // by a full spool
 	Forks           int // positions at which two writers were acknowledged
 	Audits          int
+	MergesCut       int           // kills that came within a few changes of a merge's beginning
 	EndedAtClose    int           // verdicts that ended at a log's close, while its next writer had saved nothing
 	UnheardOf       int           // refusals for a restore, before the cluster had heard of the run that led to it
 	SlowestVerdict  time.Duration // of those that were demanded
@@ -93,6 +94,7 @@ func (t *tally) add(other tally) {
 	t.Dropped += other.Dropped
 	t.Forks += other.Forks
 	t.Audits += other.Audits
+	t.MergesCut += other.MergesCut
 	t.EndedAtClose += other.EndedAtClose
 	t.UnheardOf += other.UnheardOf
 	t.SlowestVerdict = max(t.SlowestVerdict, other.SlowestVerdict)

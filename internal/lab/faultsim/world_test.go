@@ -63,6 +63,7 @@ type world struct {
 func play(s *schedule, broken sabotage, spools string, told *story) tally {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &world{schedule: s, story: told, sabotage: broken, ctx: ctx, network: newNetwork(s.randomFor("network")), tally: newTally()}
+	time.Sleep(s.beginsAt)
 	w.startCluster()
 	w.startServers(spools)
 	if s.sweeping {
