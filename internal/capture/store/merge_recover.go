@@ -22,7 +22,12 @@ func (s *Store) settleMerges() {
 	for _, f := range files {
 		var err error
 		switch {
-		case f.durable > 0 || s.Err() != nil:
+		case s.Err() != nil:
+			return
+		case f.durable > 0:
+			if f.short == f.durable && f.waste >= f.size { // a source that was deleted just before a crash
+				err = s.health.Fail(s.shelf.remove(f))
+			}
 		case missesFiles:
 			err = s.mendFromUnknown(f)
 		case f.series != 0: // it was expected, and no entry points at it
