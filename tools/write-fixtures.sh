@@ -9,6 +9,7 @@ out=$(realpath "$1") work=$(mktemp -d)
 trap 'kill $(jobs -p) 2> /dev/null || true; wait; umount -q "$work/small" || true; rm -r "$work"' EXIT
 "$(dirname "$0")/write-kept-fixture.sh" "$out/kept"
 "$(dirname "$0")/write-feed-fixture.sh" "$out/feed"
+"$(dirname "$0")/write-merged-fixture.sh" "$out/merged"
 cd "$work"
 export XDG_STATE_HOME=$work SPLITPOINT_WEBHOOK=
 

@@ -36,8 +36,8 @@ import (
 //   - A block file is short or missing: the same, at the start or within 5 s. If it was being written, the
 //     node opens its store again and makes the newest blocks anew.
 //   - Its data is of a later release: refuses to start, and leaves the records as they are.
-//   - The index fails a checksum: opens its store again, which builds a new index. That reads every block,
-//     and goes on after a kill.
+//   - The index fails a checksum: opens its store again, which builds a new index. That reads merged files' labels
+//     and every other block, and goes on after a kill.
 
 // Err returns the failure after which the store takes no writes, or nil. Only
 // opening it again, which reads what really is on the disk, ends that.
