@@ -116,6 +116,7 @@ func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []v
 			}
 			s.shelf.announce(&h.hand, h.entries)
 			for n, e := range h.entries {
+				s.shelf.readAhead(&h.hand, h.entries[n:])
 				b, at, err := s.fetchAndLocate(&h.hand, w.run(room), e)
 				if b.Data != nil && !seen[at] {
 					blocks, seen[at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"io"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/format/frame"
@@ -14,13 +15,14 @@ var errBlank = fmt.Errorf("%w: it has been erased", frame.ErrDamaged)
 type hand struct {
 	id     fileID
 	file   disk.File
+	ahead  ahead
 	memory *[]byte // if set, blocks are read into this, and last only until it is emptied
 }
 
 func (h *hand) close() {
 	if h.file != nil {
 		_ = h.file.Close() // it was only read
-		h.file = nil
+		h.file, h.ahead = nil, ahead{}
 	}
 }
 
@@ -42,7 +44,11 @@ func (sh *shelf) get(h *hand, at location) (Block, error) {
 	if err := sh.reach(h, at.file); err != nil {
 		return Block{}, err
 	}
-	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), &disk.Salvage{File: h.file}, at.offset)
+	var content io.ReaderAt = &h.ahead
+	if !h.ahead.covers(at) {
+		content = &disk.Salvage{File: h.file}
+	}
+	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), content, at.offset)
 	if err == nil && isBlank(found.Payload) {
 		err = errBlank
 	}
