@@ -95,6 +95,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | --- | --- |
 | [A node's storage](node-storage.md) | Our own blocks, or Pebble for everything? |
 | [Splitting the store](splitting-the-store.md) | Which parts has the store, what did that cost, and where did each file go? |
+| [Merging cold history](merging-cold-history.md) | How do small scattered blocks become files sorted by room, safely, and what does that gain? |
 | [What a node spends on a record](ingest-cost.md) | How does one node take 1.25M records a second from 240,000 logs? |
 | [How much three small nodes can take](node-capacity.md) | Why did a node that had fallen behind stay behind, and can the homes share their work? |
 | [Failing disks and moving floors](failing-disks.md) | How does a node start on a full or unreadable disk, and a reader tell expiry from loss? |
