@@ -22,7 +22,7 @@ func (a *ahead) ReadAt(b []byte, offset int64) (int, error) {
 	return copy(b, a.bytes[offset-a.offset:]), nil
 }
 
-// readAhead reads the first entries' blocks at one go if they adjoin, as a room's do in a merged file.
+// readAhead reads the first entries' blocks at one go if they adjoin in a merged file.
 // It leaves any error to the reads of single blocks, which tell what is lost.
 func (sh *shelf) readAhead(h *hand, entries []entry) {
 	first := entries[0].at
@@ -36,7 +36,11 @@ func (sh *shelf) readAhead(h *hand, entries []entry) {
 		}
 		end = e.at.end()
 	}
-	if end == first.end() || sh.reach(h, first.file) != nil {
+	if end == first.end() {
+		return
+	}
+	f, _ := sh.lookUp(first.file)
+	if f.series == 0 || sh.reach(h, first.file) != nil {
 		return
 	}
 	bytes := make([]byte, end-first.offset)
