@@ -22,20 +22,28 @@ each block at the file's end. `store/merge.go` has the order of writes. Only ent
 
 ## What it gains
 
-`bench aged --parts depth --rest 12s`: six nodes, 14 rooms, 50,400 blocks each. One run of each version, at low priority, and
-the second on a far busier machine (load 120 to 180 on 32 cores). Only the counts compare. Cold seconds are computed from them.
+`bench aged --parts depth --rest 12s`: six nodes, 14 rooms, 50,400 blocks each. One run of each version, at low priority, with loads
+of up to 180 on 32 cores, so only the counts compare. Cold seconds are computed from them. The second run was stopped in its drain,
+before its last check of answers. The third had `--moves refill,drain --watch 3s`, and ran faster, so less background work fell into its steps.
 
-| | Before: seeks; cold s | Merged | Target |
-| --- | --- | --- | --- |
-| Stored, in all copies | 1,736 MB | 639 MB | |
-| A quiet room's verdict, unswept | 62,961; 21 | 581; 0.19 | 1 s |
-| The same, swept | 3,340; 1.11 | 406; 0.14 | 0.1 s: missed |
-| Sweeping the week | 973,262; 324 | 18,453; 6.4 | |
-| Expiring three periods | 12,925; 4.3 | 12,518; 4.2 | |
-| A refill | 301,030; 100, at 1.1% of the bandwidth | 9,734; 3.2, at 15% | 50%: missed |
-| The first start, until at rest | 7 CPU-s | 192 CPU-s | |
+| Seeks; cold seconds | Before | Merged | And adjoining blocks in one read | Target |
+| --- | --- | --- | --- | --- |
+| Stored, in all copies | 1,736 MB | 639 MB | 652 MB | |
+| A quiet room's verdict, unswept | 62,961; 21 | 581; 0.19 | 252; 0.08 | 1 s |
+| The same, swept | 3,340; 1.11 | 406; 0.14 | 51; 0.02 | 0.1 s |
+| Sweeping the week | 973,262; 324 | 18,453; 6.4 | 3,111; 1.3 | |
+| Expiring three periods | 12,925; 4.3 | 12,518; 4.2 | 1,901; 0.6 | |
+| A refill, and its share of the bandwidth | 301,030; 100; 1.1% | 9,734; 3.2; 15% | 2,363; 1.1; 43% | 50%: missed |
+| Adding a node | 238,841; 80; 1.3% | 5,737; 1.9; 25% | Not run | 50%: missed |
+| A drain, which reads everything four times | 793,473; 270; 0.4% | | 3,733; 2.4; 20% | 50%: missed |
+| The first start, until at rest | 7 CPU-s | 192 CPU-s | 175 CPU-s | |
 
-That run came before adjoining blocks were read at one go.
+Acknowledgements in the second run had a p99 of up to 1.3 s, against at most 191 ms in the others. That run had the busiest
+machine, but merging wasn't ruled out as the cause.
+
+`BenchmarkNewIndex` builds the index of one period of 200 rooms, in turns: 1,227, 1,425 and 1,390 CPU-ms unmerged, and 172, 121
+and 110 merged. It reads 2 MB instead of 226. So it is 7 to 13 times faster from the page cache, which misses the target of 30,
+and no cold disk was tried. Merging took 1.15 CPU-µs a record, with its verification.
 
 ## What went wrong
 
