@@ -13,7 +13,7 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// rot flips a byte in the middle of each of a node's blocks.
+// rot flips a byte in the middle of each of a node's blocks and labels, and the last of each frame that has no payload.
 func (r *rig) rot(name string) {
 	h := r.hosts[name]
 	Check(h.node.Store().Flush(r.soon()))
@@ -21,8 +21,9 @@ func (r *rig) rot(name string) {
 		f := Must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
 		for found, err := range frame.Scan(f, 0, Must(f.Stat()).Size()) { // how many there are depends on what came by repair
 			Check(err)
-			middle := len(found.Payload) / 2
-			Must(f.WriteAt([]byte{^found.Payload[middle]}, found.Offset+frame.HeadSize+int64(middle)))
+			at, was := min(found.Offset+frame.HeadSize+int64(len(found.Payload)/2), found.End()-1), make([]byte, 1)
+			Must(f.ReadAt(was, at))
+			Must(f.WriteAt([]byte{^was[0]}, at))
 		}
 		Check(errors.Join(f.Sync(), f.Close()))
 	}
