@@ -56,8 +56,8 @@ func (s *Store) mergeCold() error {
 		return err
 	}
 	for sources := s.nextMerge(); len(sources) > 0; sources = s.nextMerge() {
-		err := (&merge{store: s, kept: map[fileID]bool{}}).run(sources)
-		if err == nil {
+		err := (&merge{store: s, period: sources[0].id.period, kept: map[fileID]bool{}}).run(sources)
+		if err == nil || errors.Is(err, errOutlived) {
 			continue
 		}
 		unsound, blamed := errors.AsType[unsoundSource](err)
@@ -79,6 +79,7 @@ func (u unsoundSource) Error() string { return fmt.Sprintf("%s is damaged or has
 // merge turns some files of one period into one series.
 type merge struct {
 	store   *Store
+	period  int64
 	series  uint64
 	sources []mergeSource
 	unread  int64           // bytes of their blocks
@@ -139,7 +140,7 @@ func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
 // join reads some rooms' blocks, and returns each room's new ones. It takes a quarter of the cores at most.
 func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 	s := m.store
-	if err := s.awaitIdle(); err != nil {
+	if err := m.awaitIdle(); err != nil {
 		return nil, err
 	}
 	if !s.hasRoomToMerge(m.unread) {
@@ -154,17 +155,23 @@ func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 	joiners.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
 	for i := range rooms {
 		joiners.Go(func() (err error) {
-			joined[i], err = s.joinRoom(rooms[i].room, stored[i])
+			joined[i], err = m.joinRoom(rooms[i].room, stored[i])
 			return err
 		})
 	}
 	return joined, joiners.Wait()
 }
 
-// awaitIdle doesn't wait while an erasure is waiting for the merge.
-func (s *Store) awaitIdle() error {
+var errOutlived = errors.New("the period is past retention")
+
+// awaitIdle doesn't wait while an erasure is waiting for the merge, nor past retention: both must reach its unfinished file.
+func (m *merge) awaitIdle() error {
+	s := m.store
 	busy := func() bool { return s.admission.saturated.Load() || !s.options.Idle() }
 	for busy() && s.merger.waiting.Load() == 0 && s.Err() == nil {
+		if past, _ := s.deadlines(); m.period <= past {
+			return errOutlived
+		}
 		if err := wait.For(s.calls.closing, regroupEvery); err != nil {
 			return err
 		}
@@ -181,7 +188,7 @@ func (m *merge) publish(out *mergedFile, changes []roomChange) error {
 	if err := out.readBack(); err != nil {
 		return err
 	}
-	id, err := s.shelf.expect(m.sources[0].id.period, m.series)
+	id, err := s.shelf.expect(m.period, m.series)
 	defer s.shelf.filed(location{file: id})
 	if err = errors.Join(err, s.flushIndex()); err != nil {
 		return err

@@ -41,7 +41,7 @@ func (w *mergedFile) addRoom(room string, blocks []joinedBlock) (roomChange, err
 			change.replacements = append(change.replacements, r)
 		}
 		w.earliest = min(cmp.Or(w.earliest, b.Arrived.Unix()), b.Arrived.Unix())
-		w.labels = append(w.labels, frame.Frame{Tag: uint64(w.size), Payload: encodeLabel(b.Opened.Header(), len(b.Data))})
+		w.labels = append(w.labels, frame.Frame{Tag: uint64(w.size), Payload: encodeLabel(b.Block)})
 		if err := w.write(uint64(b.Arrived.UnixNano()), b.Data); err != nil {
 			return change, err
 		}

@@ -34,14 +34,15 @@ var joinMemory = sync.Pool{New: func() any { return new(block.Memory) }}
 
 // joinRoom returns what takes the place of a room's blocks. It cuts no entry, so a reader who
 // holds an old one finds all of it in one new block (Store.current).
-func (s *Store) joinRoom(room string, stored []storedBlock) (joined []joinedBlock, _ error) {
+func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBlock, _ error) {
+	s := m.store
 	used, err := s.findUses(room, stored)
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(used, func(a, b usedBlock) int { return a.Arrived.Compare(b.Arrived) })
 	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
-		if err := s.awaitIdle(); err != nil {
+		if err := m.awaitIdle(); err != nil {
 			return nil, err
 		}
 		group := used[:fitInOne(used)]

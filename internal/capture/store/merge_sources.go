@@ -58,7 +58,7 @@ func (m *merge) listSources(files []blockFile) (rooms []roomBlocks, _ error) {
 			continue
 		}
 		begun[f.series], m.sources = true, append(m.sources, mergeSource{blockFile: f})
-		if err := s.listBlocks(f, add); err != nil {
+		if err := m.listBlocks(f, add); err != nil {
 			return nil, err
 		}
 	}
@@ -67,11 +67,12 @@ func (m *merge) listSources(files []blockFile) (rooms []roomBlocks, _ error) {
 }
 
 // listBlocks visits every block of a file, or fails.
-func (s *Store) listBlocks(f blockFile, visit func(room string, at location)) error {
-	if err := s.awaitIdle(); err != nil {
+func (m *merge) listBlocks(f blockFile, visit func(room string, at location)) error {
+	s := m.store
+	if err := m.awaitIdle(); err != nil {
 		return err
 	}
-	if labelled, whole := s.shelf.labels(f.id); whole {
+	if labelled, whole := s.shelf.labels(f.id); whole && f.series != 0 {
 		for _, b := range labelled {
 			visit(b.room, b.at)
 		}
@@ -79,7 +80,7 @@ func (s *Store) listBlocks(f blockFile, visit func(room string, at location)) er
 	}
 	bad, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 		visit(block.RoomOf(b.Data[1:]), at)
-		return s.awaitIdle()
+		return m.awaitIdle()
 	})
 	if err == nil && bad > 0 {
 		return unsoundSource{f.id}

@@ -280,10 +280,11 @@ func TestAMergeLeavesARottenSourceToBePutRight(t *testing.T) {
 
 func FuzzDecodeLabel(f *testing.F) {
 	b := blockOf(coldLogs[0], 1, 1, 100)
-	f.Add(encodeLabel(Must(block.Open(b.Data)).Header(), len(b.Data)), uint64(0))
+	b.Opened = Must(block.Open(b.Data))
+	f.Add(encodeLabel(b), uint64(0))
 	f.Fuzz(func(t *testing.T, payload []byte, tag uint64) {
 		const offset = 1 << 20
-		got, ok := decodeLabel(fileID{}, frame.Frame{Offset: offset, Tag: tag, Payload: payload})
+		got, _, ok := decodeLabel(fileID{}, frame.Frame{Offset: offset, Tag: tag, Payload: payload})
 		if ok && (got.at.offset < 0 || got.at.offset+int64(got.at.size) > offset) {
 			t.Fatalf("a label points at %+v", got.at)
 		}

@@ -16,7 +16,7 @@ import (
 //	           tag                   payload
 //	blocks     the time of arrival   a block; they are in order of room
 //	opening    the series            none
-//	labels     the block's offset    labelVersion, the block's header, its size
+//	labels     the block's offset    labelVersion, the block's header, its size, the second of its arrival
 //	closing    the opening's offset  none
 //
 // A series is the files that one merge wrote. A label has its room's name where a block has,
@@ -27,21 +27,21 @@ func isLabel(payload []byte) bool { return len(payload) > 0 && payload[0] == lab
 
 func isBlock(payload []byte) bool { return !isBlank(payload) && !isLabel(payload) }
 
-func encodeLabel(header []byte, size int) []byte {
-	return field.Uints(append([]byte{labelVersion}, header...), uint64(size))
+func encodeLabel(b Block) []byte {
+	return field.Uints(append([]byte{labelVersion}, b.Opened.Header()...), uint64(len(b.Data)), uint64(b.Arrived.Unix()))
 }
 
-// decodeLabel returns what the index needs to know of a label's block.
-func decodeLabel(id fileID, label frame.Frame) (_ shelved, ok bool) {
+// decodeLabel returns what the index needs to know of a label's block, and the second in which that arrived.
+func decodeLabel(id fileID, label frame.Frame) (_ shelved, arrived int64, ok bool) {
 	var heading block.Heading
 	payload := slices.Clone(label.Payload)
 	if !isLabel(payload) || heading.Read(payload[1:]) != nil {
-		return shelved{}, false
+		return shelved{}, 0, false
 	}
 	in := field.NewReader(payload[1+len(heading.Header):])
-	size := in.Uint()
+	size, arrived := in.Uint(), int64(in.Uint())
 	liesBefore := size <= math.MaxUint32 && label.Tag < uint64(label.Offset) && label.Tag+size < uint64(label.Offset)
-	return describeHeading(location{id, int64(label.Tag), int(size)}, &heading), in.Done() && liesBefore
+	return describeHeading(location{id, int64(label.Tag), int(size)}, &heading), arrived, in.Done() && liesBefore
 }
 
 // ownIndex is where a file's labels lie. Its series is zero if the file has none that can be found.
@@ -67,7 +67,7 @@ func (sh *shelf) findOwnIndex(h *hand, id fileID) ownIndex {
 	return ownIndex{series: opening.Tag, from: opening.End(), end: closing.Offset}
 }
 
-// labels returns a merged file's blocks, less those that were blanked. It reports false unless every label is sound.
+// labels returns the blocks that a scan of a sound merged file would visit. It reports false unless every label is sound.
 func (sh *shelf) labels(id fileID) (blocks []shelved, whole bool) {
 	var h hand
 	defer h.close()
@@ -84,11 +84,13 @@ func (sh *shelf) labels(id fileID) (blocks []shelved, whole bool) {
 		if isBlank(found.Payload) {
 			continue
 		}
-		b, ok := decodeLabel(id, found)
+		b, arrived, ok := decodeLabel(id, found)
 		if !ok {
 			return nil, false
 		}
-		blocks = append(blocks, b)
+		if arrived < id.period {
+			blocks = append(blocks, b)
+		}
 	}
 	return blocks, next == own.end
 }
