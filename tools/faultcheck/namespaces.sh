@@ -6,6 +6,7 @@
 #   tools/faultcheck/namespaces.sh RESULTS --rate 1000000
 #
 # RESULTS is a new folder, and the flags are those of `splitpoint bench load`.
+# With RETENTION=2h a period ends each minute, so the nodes merge amid the faults.
 # The data goes under $TMPDIR. It exits 1 if a promise was broken.
 set -euo pipefail
 seconds=${SECONDS_OF_LOAD:-300} spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
@@ -123,7 +124,7 @@ fail_in_turn() {
 declare -a moved members
 build_network
 for node in $nodes; do members+=("n$node=$(address "$node"):7400"); done
-"$splitpoint" init --dir "$dir" "${members[@]}" >/dev/null
+"$splitpoint" init --dir "$dir" --retention "${RETENTION:-7d}" "${members[@]}" >/dev/null
 cp "$dir/cluster.json" "$dir/first.json" # admin refreshes the other, and real clients keep the old one
 # shellcheck disable=SC2086
 start $nodes; await_ready $nodes
