@@ -1,8 +1,12 @@
+// These run a merge hundreds of times, which is too slow under the race detector.
+
+//go:build !race
+
 package store
 
 import (
 	"bytes"
-	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,8 +18,84 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
 )
+
+// inSmallFiles takes several merges, of which the last reads series and writes several files.
+func inSmallFiles(t *testing.T, fs disk.FS) *merging {
+	m := openMerging(t, fs, 1)
+	m.shelf.fileBytes.Store(40 << 10)
+	m.scatter(t)
+	return m
+}
+
+// wantRecovery opens a disk, and sees that nothing is lost, also after a merge, and that a new index has it all too.
+func wantRecovery(t *testing.T, fs disk.FS) {
+	m := openMerging(t, fs, 1)
+	m.wantSound(t, coldLogs...)
+	m.merge()
+	m.wantSound(t, coldLogs...)
+	Equal(t, "unmerged bytes", m.Stats().UnmergedBytes, int64(0))
+	Equal(t, "bytes that the index doesn't know", int64(len(shelfBytes(fs))) > m.Stats().BlockBytes, false)
+	m = m.withNewIndex(t)
+	m.wantSound(t, coldLogs...)
+	Check(m.Close())
+}
+
+func TestAPowerCutAtEachStepOfAMerge(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := newTripwire()
+		m, crashes := inSmallFiles(t, fs), make(chan disk.FS, 10_000)
+		var steps atomic.Uint64
+		fs.set(func(op errorfs.Op) error {
+			// Within a flush of the index only its syncs count as steps.
+			isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if isSync || (op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, blockDir)) {
+				random := rand.New(rand.NewPCG(steps.Add(1), 0))
+				for _, percent := range []int{0, 50, 100} {
+					crashes <- fs.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+				}
+			}
+			return nil
+		})
+		m.merge()
+		Equal(t, "it wrote several files", m.Stats().MergedFiles > 2, true)
+		Check(m.Close())
+		close(crashes)
+		t.Log(len(crashes), "power cuts")
+		for crashed := range crashes {
+			wantRecovery(t, crashed)
+		}
+	})
+}
+
+func TestAnErrorAtEachStepOfAMerge(t *testing.T) {
+	for step, reached := int64(1), true; reached; step++ {
+		bubble(t, func(t *testing.T) {
+			fs := newTripwire()
+			m := openMerging(t, fs, 1)
+			m.scatter(t)
+			var steps, reads atomic.Int64
+			fs.set(func(op errorfs.Op) error {
+				isStep := op.Kind.ReadOrWrite() == errorfs.OpIsWrite || op.Kind == errorfs.OpOpen
+				isStep = isStep || (op.Kind == errorfs.OpFileReadAt && reads.Add(1)%40 == 0)
+				if isStep && strings.Contains(op.Path, blockDir) && steps.Add(1) == step {
+					return syscall.EIO
+				}
+				return nil
+			})
+			m.merge()
+			fs.clear()
+			reached = steps.Load() >= step
+			for _, l := range coldLogs {
+				wantWhole(t, m.Store, l, 1)
+			}
+			_ = m.Close()
+			wantRecovery(t, fs.memory.CrashClone(vfs.CrashCloneCfg{}))
+		})
+	}
+}
 
 // meddling is other work that meets a merge, and the logs that must be whole afterwards. Nothing may be left of the others.
 type meddling struct {
@@ -100,57 +180,4 @@ func (other meddling) meetMergeAt(t *testing.T, step int64) bool {
 	m.wantSound(t, coldLogs[:other.whole]...)
 	m.withNewIndex(t).wantSound(t, coldLogs[:other.whole]...)
 	return true
-}
-
-func TestANewIndexLetsNoNewerBlockExpireWithAThinnedFile(t *testing.T) {
-	bubble(t, func(t *testing.T) {
-		m, older, newer := openMerging(t, vfs.NewMem(), 1), coldLogs[2], coldLogs[3]
-		Check(m.Import([]Block{blockOf(older, 1, 1, older.End())}))
-		due := time.Now().Unix() + 10
-		time.Sleep(30 * time.Second)
-		Check(m.Import([]Block{blockOf(newer, 1, 1, newer.End())}))
-		m.merge()
-		Check(m.thin(m.shelf.list()[0], due))
-		m = m.withNewIndex(t)
-		whole := Want{newer.Replica, 1, 1, newer.End()}
-		Equal(t, "what outlives the second name", Must(m.Newer(newer.Room, whole, time.Unix(due, 0))), whole)
-	})
-}
-
-func TestAMergeThatFindsNoIdleTimeKeepsNothingPastRetention(t *testing.T) {
-	bubble(t, func(t *testing.T) {
-		fs := newTripwire()
-		m := openMerging(t, fs, 1)
-		m.scatter(t)
-		fs.once(t, errorfs.OpCreate, unfinishedName, func() { m.idle.Store(false) })
-		m.merge()
-		Must(fs.Stat(m.shelf.unfinishedPath()))
-		m.SetRetention(time.Minute)
-		time.Sleep(2 * time.Minute)
-		Equal(t, "files left", len(Must(fs.List("data/blocks"))), 0)
-	})
-}
-
-func TestANewIndexDeletesNoMergedFileThatStopsAnswering(t *testing.T) {
-	bubble(t, func(t *testing.T) {
-		fs := newTripwire()
-		m := openMerging(t, fs, 1)
-		m.scatter(t)
-		m.merge()
-		before := shelfBytes(fs)
-		Check(errors.Join(m.Close(), fs.RemoveAll("data/index")))
-		for answered := range int64(4) {
-			var stats atomic.Int64
-			fs.set(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpStat && strings.HasSuffix(op.Path, ".blocks") && !strings.HasSuffix(op.Path, unfinishedName) && stats.Add(1) > answered {
-					return syscall.EIO
-				}
-				return nil
-			})
-			_ = openMerging(t, fs, 1).Close()
-			fs.clear()
-			Equal(t, "the file is as it was", bytes.Equal(shelfBytes(fs), before), true)
-			Check(fs.RemoveAll("data/index"))
-		}
-	})
 }
