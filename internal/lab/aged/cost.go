@@ -24,6 +24,7 @@ const (
 	copiedBytes     = "splitpoint_node_repaired_bytes_total"
 	roomReads       = "splitpoint_node_room_reads_total"
 	storedBytes     = "splitpoint_node_stored_bytes"
+	unmergedBytes   = "splitpoint_node_unmerged_bytes"
 	visits          = "splitpoint_sweeper_visits_total"
 	sweeperStarting = "splitpoint_sweeper_starting"
 	sweeperFailing  = "splitpoint_sweeper_failing_rooms"
@@ -80,17 +81,19 @@ func (s *site) cost(ctx context.Context, work ...step) (cost, error) {
 	return spent, err
 }
 
-// coldSeconds is how long the reads would keep the nodes' disks busy, added up.
-func (c cost) coldSeconds() (total float64) {
+// coldSeconds is how long the reads would keep the nodes' disks busy, added up, and the busiest of them.
+func (c cost) coldSeconds() (total, busiest float64) {
 	for _, node := range c.reading {
-		total += max(node[seeks]/coldSeeksPerSecond, node[readBytes]/coldBytesPerSecond)
+		busy := max(node[seeks]/coldSeeksPerSecond, node[readBytes]/coldBytesPerSecond)
+		total, busiest = total+busy, max(busiest, busy)
 	}
-	return total
+	return total, busiest
 }
 
 func (c cost) String() string {
+	cold, _ := c.coldSeconds()
 	return fmt.Sprintf("%7.2f s %7.2f CPU-s %9.0f room reads %8.0f seeks %8.1f MB read %8.2f cold s %7.1f MB sent",
-		c.took.Seconds(), c.sum(cpuSeconds), c.sum(roomReads), c.sum(seeks), c.sum(readBytes)/1e6, c.coldSeconds(), c.sum(sentBytes)/1e6)
+		c.took.Seconds(), c.sum(cpuSeconds), c.sum(roomReads), c.sum(seeks), c.sum(readBytes)/1e6, cold, c.sum(sentBytes)/1e6)
 }
 
 // measure prints what some work costs the nodes and the sweeper.
@@ -114,7 +117,9 @@ func (s *site) measureMove(label string, work step) step {
 		}
 		copied := spent.sum(copiedBytes)
 		s.figure(label, "%s", spent)
-		s.figure("  copied", "%.1f MB, at %.1f%% of a cold disk's bandwidth", copied/1e6, 100*copied/coldBytesPerSecond/spent.coldSeconds())
+		total, busiest := spent.coldSeconds()
+		share := func(seconds float64) float64 { return 100 * copied / coldBytesPerSecond / seconds }
+		s.figure("  copied", "%.1f MB, at %.1f%% of a cold disk's bandwidth; %.0f%% if the disks read side by side", copied/1e6, share(total), share(busiest))
 		return nil
 	}
 }

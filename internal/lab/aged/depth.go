@@ -50,7 +50,8 @@ func measureDepth(ctx context.Context, r *run) error {
 func (d *depth) steps() []step {
 	steps := []step{
 		d.writePast(d.tell),
-		d.measure("the first start, until at rest", d.startNodes, d.awaitWhole, d.awaitRest), d.printStored,
+		d.measure("the first start", d.startNodes, d.awaitWhole), d.printStored,
+		d.underLoad("merge", d.measure("merging the week", d.awaitMerged)), d.awaitRest, d.printStored,
 		d.measure("a quiet room, unswept", d.ask(d.quiet[0])),
 		d.measure("seven days' splits, unswept", d.ask(d.daily...)), d.ask(d.doomed),
 		d.measure("sweeping the week", d.sweeper.Restart, d.awaitSweep, d.awaitListed(d.daily...)), d.awaitRest,

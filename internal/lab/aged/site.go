@@ -109,6 +109,14 @@ func (s *site) awaitRest(ctx context.Context) error {
 	})
 }
 
+// awaitMerged returns once the nodes' unmerged bytes have stopped falling.
+func (s *site) awaitMerged(ctx context.Context) error {
+	return until(ctx, func() (bool, error) {
+		spent, err := s.cost(ctx, pause(s.Rest))
+		return spent.sum(unmergedBytes) >= 0, err
+	})
+}
+
 // awaitSweep returns once the sweeper has looked at every room.
 func (s *site) awaitSweep(ctx context.Context) error {
 	return until(ctx, func() (bool, error) {
