@@ -54,6 +54,23 @@ and no cold disk was tried. Merging took 1.15 CPU-µs a record, with its verific
 - By reading: an index that goes back in time points at deleted sources. A start that misses files mends from those it doesn't know.
 - By reading: a label can't show that its block has rotted, so a new index takes a period's later copies first.
 
+## A second reading
+
+A model that hadn't written the code read it for ways to lose, hide or bring back a record. Each of these has a test that failed first.
+
+| Found | Rule |
+| --- | --- |
+| A shortened retention on a crowded disk gives a file a second, earlier name. A scan passes over its newer blocks, but labels didn't, so a new index had those expire early. | A label has its block's arrival. |
+| A new index that found a file's series, and then failed to read its length, took it for an unfinished merge's and deleted it. | A file that is out of reach gets no series. |
+| A merge that found no more idle time kept its unfinished file past retention. | It gives up then. |
+
+Nothing else came of holding a merge at each step for a hand-off, shedding, forgetting, an erasure, a scrub, a failed read or a
+changed retention. Of 1,000 merging schedules with 3,459 kills, one ran out of real time at a load of 300, while still making progress.
+
+`RETENTION=2h tools/faultcheck/namespaces.sh` on three shared cores lost nothing and got no wrong answer. At 20,000 records a second
+it failed with 178 late acknowledgements, since its own generator was starved, and the program without merging failed with 148.
+At 5,000 it passed.
+
 ## What it costs
 
 A merged block counts as having arrived with its last record. That is the same period, so expiry is unchanged, but after
