@@ -39,6 +39,7 @@ func (c roomChange) oldFiles(yield func(fileID, bool) bool) {
 
 // applyChange points a room's entries at a merged file. It changes nothing if any has expired, moved, or been dropped or lost meanwhile.
 // It loads no room, since a merge passes millions that are idle, and all entries of those are in rows.
+// It reads the rows without the room's lock, or the room's packs would wait for a cold disk.
 func (s *Store) applyChange(c roomChange, file fileID) (applied bool, _ error) {
 	if len(c.replacements) == 0 {
 		return true, nil
@@ -48,25 +49,40 @@ func (s *Store) applyChange(c roomChange, file fileID) (applied bool, _ error) {
 		r.merged.at.file = file
 		byRun[r.run] = append(byRun[r.run], r)
 	}
-	r := s.rooms.resident(c.room, true)
-	defer r.mu.Unlock()
-	if !r.loaded {
-		defer s.rooms.forget(r)
-	}
-	if err := s.journal.saveNotes(r); err != nil {
-		return false, err
-	}
-	var edits []func(index.Batch)
-	for id, replacements := range byRun {
-		edit, err := replaceEntries(s.index, id, replacements)
-		if edit == nil {
+	for !applied {
+		r := s.rooms.resident(c.room, true)
+		seen, err := r.edits, s.journal.saveNotes(r)
+		r.mu.Unlock()
+		if err != nil {
 			return false, err
 		}
-		edits = append(edits, edit)
+		var edits []func(index.Batch)
+		for id, replacements := range byRun {
+			edit, err := replaceEntries(s.index, id, replacements)
+			if edit == nil {
+				return false, err
+			}
+			edits = append(edits, edit)
+		}
+		applied, err = s.commitEdits(r, seen, edits)
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// commitEdits does nothing if the room's rows may have changed since it was seen with so many edits.
+func (s *Store) commitEdits(before *room, seen uint32, edits []func(index.Batch)) (committed bool, _ error) {
+	r := s.rooms.resident(before.name, true)
+	defer r.mu.Unlock()
+	if r != before || r.edits != seen {
+		return false, nil
 	}
 	if r.loaded {
 		return true, s.journal.save(r, edits...)
 	}
+	defer s.rooms.forget(r)
 	return true, s.index.Write(func(batch index.Batch) {
 		for _, edit := range edits {
 			edit(batch)

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store/index"
 )
 
 // tripwire is a disk that shows each operation to a function first, once one is set.
@@ -176,4 +177,24 @@ func TestANewIndexDeletesNoMergedFileThatStopsAnswering(t *testing.T) {
 			Check(fs.RemoveAll("data/index"))
 		}
 	})
+}
+
+func TestAMergeWritesNoRowsThatHaveChangedSinceItReadThem(t *testing.T) {
+	l := coldLogs[2]
+	for name, change := range map[string]func(*merging){
+		"dropped": func(m *merging) { Must(m.Drop(l.Room, false, func(Room) bool { return true })) },
+		"expired": func(m *merging) { Check(m.Expire(l.Room, Floors{idOf(l, 1): {l.After[l.End()]}})) },
+	} {
+		bubble(t, func(t *testing.T) {
+			m := openMerging(t, vfs.NewMem(), 1)
+			m.scatter(t)
+			r := Must(m.journal.lockSaved(l.Room))
+			seen := r.edits
+			r.mu.Unlock()
+			stale := Must(editEntries(m.index, idOf(l, 1), Stretch{From: 1, To: l.End()}, func(*entry) bool { return true }))
+			change(m)
+			Equal(t, "rows came back that were "+name, Must(m.commitEdits(r, seen, []func(index.Batch){stale})), false)
+			Equal(t, "blocks", len(everything(m.Store, l, 1)), 0)
+		})
+	}
 }
