@@ -36,7 +36,7 @@ func (x *Index) CheckFiles(ctx context.Context, pace func(int) error) error {
 }
 
 func (x *Index) checkTable(ctx context.Context, name string) error {
-	file, err := guardedFS{x.options.FS, x}.Open(x.options.FS.PathJoin(x.dir, name))
+	file, err := guardedFS{FS: x.options.FS, index: x}.Open(x.options.FS.PathJoin(x.dir, name))
 	if errors.Is(err, os.ErrNotExist) {
 		levels, unlisted := x.db.SSTables()
 		if unlisted != nil || !hasTable(levels, name) { // it has been compacted meanwhile
@@ -91,7 +91,7 @@ func (x *Index) checkManifest(ctx context.Context) error {
 
 // readManifest counts the sound records at its start.
 func (x *Index) readManifest(path string) (sound int, err error) {
-	file, err := guardedFS{x.options.FS, x}.Open(path)
+	file, err := guardedFS{FS: x.options.FS, index: x}.Open(path)
 	if err != nil {
 		return 0, err
 	}

@@ -47,7 +47,7 @@ func (x *Index) backgroundFailed(err error) {
 	_ = x.health.Fail(err)
 	// Only the loader of tables' statistics gets this far so often. It would retry at once and for ever, and holds no lock.
 	if !errors.Is(err, health.ErrFailed) && x.backgroundErrors.Add(1) > 8 {
-		_ = guardedFS{x.options.FS, x}.park()
+		_ = guardedFS{FS: x.options.FS, index: x}.park()
 	}
 }
 

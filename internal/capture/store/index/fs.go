@@ -21,7 +21,13 @@ import (
 type guardedFS struct {
 	disk.FS
 	index *Index
+	// truthful is for a compaction, which is told of a failure also during pebble.Open.
+	// Otherwise its table, which doesn't exist, would take the place of sound ones.
+	truthful bool
 }
+
+// compacting is Pebble's category for the tables that a compaction writes.
+const compacting vfs.DiskWriteCategory = "pebble-compaction"
 
 // change makes a change to the disk, unless the store has failed.
 func (x guardedFS) change(do func() error) error {
@@ -29,7 +35,7 @@ func (x guardedFS) change(do func() error) error {
 	if err == nil {
 		err = x.index.health.Fail(do())
 	}
-	if !x.index.opened.Load() {
+	if !x.index.opened.Load() && !x.truthful {
 		return nil
 	}
 	return err
@@ -57,6 +63,7 @@ func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.Fil
 	if err := x.park(); err != nil {
 		return nil, err
 	}
+	x.truthful = category == compacting
 	created := vfs.NewMemFile(nil)
 	err := x.change(func() error {
 		// A marker names a file that Pebble has just made, and must not outlast it in a power cut.

@@ -79,7 +79,7 @@ func (x *Index) openPebble() error {
 	cache := pebble.NewCache(x.options.Memory / 5) // memtables count against it
 	defer cache.Unref()
 	options := &pebble.Options{
-		FS: guardedFS{x.options.FS, x}, Cache: cache, Logger: pebbleLogger{x}, DisableWAL: true,
+		FS: guardedFS{FS: x.options.FS, index: x}, Cache: cache, Logger: pebbleLogger{x}, DisableWAL: true,
 		FormatMajorVersion: pebbleFormat,
 		MaxOpenFiles:       min(porch.FileLimit()/8, 1000),
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions. See brake.
