@@ -36,12 +36,15 @@ func loadFloors(x *index.Index, room string) (floors Floors, err error) {
 	return floors, errors.Join(err, walkErr)
 }
 
-// Expire adopts a peer's floors. They become durable within seconds.
+// Expire adopts a peer's floors. They become durable within seconds, so a disk that has failed takes none.
 func (s *Store) Expire(room string, floors Floors) error {
 	if err := s.calls.enter(); err != nil {
 		return err
 	}
 	defer s.calls.leave()
+	if err := s.health.Fatal(); err != nil && len(floors) > 0 {
+		return err
+	}
 	defer s.log.noteBypass()
 	return s.setFloors(room, floors)
 }
