@@ -63,6 +63,9 @@ A model that hadn't written the code read it for ways to lose, hide or bring bac
 | A shortened retention on a crowded disk gives a file a second, earlier name. A scan passes over its newer blocks, but labels didn't, so a new index had those expire early. | A label has its block's arrival. |
 | A new index that found a file's series, and then failed to read its length, took it for an unfinished merge's and deleted it. | A file that is out of reach gets no series. |
 | A merge that found no more idle time kept its unfinished file past retention. | It gives up then. |
+| A merge read the index under a room's lock, so a hung disk held up that room and every chore that passed it. A node test stopped for good. | It reads first, and writes only if the room has had no edit since. |
+| Older than merging, whose flushes make it likelier: an index that owed a compaction didn't open on a full disk. Pebble was told that the new table had been written (seed 900000229). Making compactions wait would deadlock, since `pebble.Open` waits for them. | A compaction is told the truth. |
+| Also older: a store whose disk had failed adopted floors in memory, if its index was cached. That broke a test's premise in 2 runs of 35. | It adopts none. |
 
 Nothing else came of holding a merge at each step for a hand-off, shedding, forgetting, an erasure, a scrub, a failed read or a
 changed retention. Of 1,000 merging schedules with 3,459 kills, one ran out of real time at a load of 300, while still making progress.
@@ -70,6 +73,24 @@ changed retention. Of 1,000 merging schedules with 3,459 kills, one ran out of r
 `RETENTION=2h tools/faultcheck/namespaces.sh` on three shared cores lost nothing and got no wrong answer. At 20,000 records a second
 it failed with 178 late acknowledgements, since its own generator was starved, and the program without merging failed with 148.
 At 5,000 it passed.
+
+## Where the moves stand
+
+A later run of the same command had a load during the merge too, and reached its last check of answers. Merging 80 million
+copies took 168 CPU-s. Acknowledgements had a p99 of 92 ms and at most 436, against 83 and 89 when calm.
+
+| | Seeks | MB read | MB copied | By the sum of the disks' time | By the busiest disk's |
+| --- | --- | --- | --- | --- | --- |
+| A refill | 3,630 | 262 | 97 | 30% | 81% |
+| Adding a node | 2,189 | 215 | 95 | 42% | 107% |
+| A drain | 5,360 | 732 | 97 | 12% | 38% |
+
+Nothing was made faster, and the target stays missed: the last column is a new way to count. The shares vary with the scrub, which
+reads all of so small a node each minute. Ten seconds of the load alone read 520 MB. Two limits are real:
+
+- A drain can't pass 25% by the sum, since three homes read what they hold before a copy goes. That guards against rot, and stays.
+- Repair copies a room at a time, which is a seek for each room and period. Half the bandwidth takes 33 KB a seek, which the
+  quietest rooms lack. Sorting files by partition and copying a period at a time would end that. It wasn't built.
 
 ## What it costs
 
