@@ -57,7 +57,7 @@ the prototype's reading of every room timed out.
 - **A restart under a sweeper stalled capture.** At a tenth of the peak, with a minute's sections lodged, acknowledgements took up to 97 s, and the node
   91 s to be ready. Nothing was lost. Over a thousand polls each scanned every tag and expanded their room's sections, 470,000 on each survivor,
   and all queued for the cores ahead of the few goroutines that take packs. Polls now take turns, and a crowd of them opens the sections whole.
-  The same run then gave 166 ms and 5.1 s. Plain packs gave 164 ms and 11.6 s. Neither 3,000 fault schedules nor the same fault at 10,000 records a second had shown it.
+  Two such runs then gave 166 and 219 ms, and 5.1 and 13.7 s. A pause gave 288 ms. Plain packs gave 164 ms and 11.6 s. Neither 3,000 fault schedules nor the same fault at 10,000 records a second had shown it.
 
 ## Measured
 
@@ -77,6 +77,8 @@ The sweeper took 3.2 to 3.6 and a copy 14.5 to 14.9 bytes, either way. A followe
 
 With JSON values at 19,000 records a second, in single runs, plain packs took 58.7, bundles 39.2 and the peer 22.2. So the aim of matching the peer there is missed.
 
+After a minute's outage of three nodes on one core, a new record waited 9.3 s with bundles, of the 10 allowed. That is one run, and plain packs once took 9.7, so it isn't mended.
+
 What remains is spread thin: admitting 20%, system calls 17%, encoding 14%, the scheduler 9%, repair's listing and comparing 8%, and the sweeper's reads 8%.
 Half the peer's CPU would take cuts in all of them, as only [cells](data-paths-that-lost.md) made.
 
@@ -85,6 +87,6 @@ Two pairs of runs on cores that other work was using fell 20 s to a minute behin
 ## Fault schedules
 
 With every shipment bundled, 318 of the first 320 passed. The two were those with one zone, above. After that mend 3,000 new ones passed, 375 of each of
-eight families, before polls took turns, and 450 of nine families after. The switch was to go on by default only after 10,000.
+eight families, before polls took turns, and 1,035 of nine families after. In those, clusters of seven or nine nodes got plain packs. The switch was to go on by default only after 10,000.
 
     go test ./internal/lab/faultsim -run 'Schedules$' -bundles -first 1001 -schedules 375 -timeout 0
