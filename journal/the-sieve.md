@@ -83,7 +83,7 @@ Whole unswept `bisect`s of `bench room --events 1500000 --seed 351` (400,000 for
 | `hot-key` | 23.7 | 23.8 |
 | Checks, repeats and moves | 39.6 | 45.9 |
 
-**With checks, repeats and moves it takes 16% more**, as it did in an earlier run. The sieves take a quarter of that room's CPU, mostly to number windows. A course that ends because the lanes fell out of step counts as no miss, which may be why.
+**With checks, repeats and moves it takes 16% more**, as it did in an earlier run. Yet 550 of its 732 windows land. The sieves take a quarter of the CPU, and reads through the cache still take a third. Those weren't traced. Dropping the lead whenever a course ends early gained nothing.
 
 At first a window counted as a miss only if it left three quarters of its events to the judge. `many-splits` then took 94 CPU-s against 71, and copying those events was a ninth of a profile. The limit is a third.
 
@@ -103,6 +103,8 @@ One run each of 12 million events, 286 MB, from an export with 2 ms added to eac
 Each extension stores the lists of values again, so a backlog is indexed 256 segments at a time. That last form wasn't measured. Both runs got under two cores and took about 100 s, so they show nothing about time.
 
 Sorting the origins for each snapshot was 2.9 of the 18 CPU-s on the pass's own goroutine, so their order is kept. On separate machines a sweeper used 2.8 of eight cores. So there are half as many sieves again as cores, they go as far ahead as a query's, and a visit lands what has been sifted before it ends. Those gains aren't measured either.
+
+**A short room pays for all that.** On 1.5 million events, too few to index early, one run of each side by side took 33.6 CPU-s against 28.4. On a cluster that shared five busy cores, a sweeper took 155 CPU-s and 102 s for 5 million events.
 
 ## What is left
 
