@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,10 +10,21 @@ import (
 
 // Members returns the replicas that the logs' recorders last declared. The list
 // of a replica that has left doesn't count, since it names its peers of then.
+// It has left if its log is over, and every log that has outlasted it and has a list leaves it out.
 func Members(logs []*Log) []string {
+	var newestList uint64
+	listedUntil := map[string]uint64{}
+	for _, log := range logs {
+		until := log.inUseUntil()
+		for _, member := range log.members() {
+			newestList, listedUntil[member] = max(newestList, until), max(listedUntil[member], until)
+		}
+	}
 	var members []string
 	for _, log := range logs {
-		if !log.hasLeft(logs) {
+		until := log.inUseUntil()
+		hasLeft := newestList > until && listedUntil[log.Replica] <= until
+		if !hasLeft {
 			members = append(members, log.members()...)
 		}
 	}
@@ -20,20 +32,12 @@ func Members(logs []*Log) []string {
 	return slices.Compact(members)
 }
 
-// hasLeft reports whether the log is over, and every log that has outlasted it and has a list leaves it out.
-func (l *Log) hasLeft(logs []*Log) (left bool) {
-	if len(l.Open) > 0 || l.members() == nil {
-		return false
+// inUseUntil is lastTime, but a log that is open outlasts all that aren't.
+func (l *Log) inUseUntil() uint64 {
+	if len(l.Open) > 0 {
+		return math.MaxUint64
 	}
-	for _, other := range logs {
-		if list := other.members(); list != nil && (len(other.Open) > 0 || other.lastTime() > l.lastTime()) {
-			if slices.Contains(list, l.Replica) {
-				return false
-			}
-			left = true
-		}
-	}
-	return left
+	return l.lastTime()
 }
 
 // lastTime is the latest moment, as an epoch, at which the log is known to have been in use.

@@ -128,7 +128,7 @@ func grow(room *timeline.Room, known []Link, version uint64, sized bool) (*Fores
 func livesOf(log *timeline.Log, known map[history.Place]Link) ([]*timeline.Life, error) {
 	lives, restores := log.Lives(log.End), len(log.Restores)
 	for _, life := range lives {
-		if !life.FollowsGap() {
+		if life.End == life.Base || !life.FollowsGap() { // asking would take a read for each log that has expired whole
 			continue
 		}
 		pos, err := firstCut(life, known)
