@@ -40,8 +40,15 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMemory, reply *protocol.FollowWriter) error {
 	standing := n.standing.in(cluster.PartitionOf(request.Room))
 	room, err := n.store.RoomIn(memory, request.Room)
-	if err != nil || !standing.Ready || len(room.Logs) != len(request.Logs) {
+	if err != nil || !standing.Ready {
 		return err
+	}
+	areRetiredSame := true
+	if retired := request.TakeRetired(); retired != nil {
+		room, areRetiredSame = holdings.WithoutRetired(room, retired)
+	}
+	if !areRetiredSame || len(room.Logs) != len(request.Logs) {
+		return nil
 	}
 	type end struct {
 		epoch uint64

@@ -16,7 +16,8 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	if err := calls.CheckBatch(len(request.Rooms), protocol.MaxBatch); err != nil {
 		return reply, err
 	}
-	if len(request.Rooms) == 1 && len(request.Replicas) == 0 { // first, so that the holding has all that those vouches cover
+	isOfOneRoom := len(request.Rooms) == 1 && len(request.Replicas) == 0
+	if isOfOneRoom { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
 		reply.WriteOffs, reply.Arrivals = n.roll.WriteOffs(), n.arrivals(request.Rooms[0])
 	}
@@ -45,9 +46,12 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 			return reply, err
 		}
 		var withheld time.Duration
-		if request.Follows {
+		switch {
+		case request.Follows:
 			reply.Rooms[i], withheld, err = n.rooms.HoldingLessLed(room)
-		} else {
+		case isOfOneRoom && request.Retired != nil:
+			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, request.Retired)
+		default:
 			reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since)
 		}
 		reply.Withheld = max(reply.Withheld, withheld)

@@ -25,7 +25,7 @@ import (
 // A twin is the number, from 1, of an earlier content of the room. Times are arbitrary.
 var Follow = wire.Method{ID: 29, Name: "follow", Roles: cluster.RoleReader, MaxRequest: maxBatchBytes, KeepsToPrefix: true}
 
-// FollowRequest names all of a room's logs, in order of replica.
+// FollowRequest names all of a room's logs, in order of replica, but see LeaveOutRetired.
 type FollowRequest struct {
 	_    struct{} `cbor:",toarray"`
 	Room string

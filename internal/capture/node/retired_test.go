@@ -1,0 +1,100 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
+)
+
+func pod(n int) string { return fmt.Sprintf("pod-%03d", n) }
+
+// visitAs gives each of some replicas of room r a run of one event, and closes it.
+func (r *rig) visitAs(replicas ...string) {
+	rec := r.recorder("recorder")
+	for _, replica := range replicas {
+		id := history.ID{Origin: fmt.Sprint(time.Now().UnixNano()), Seq: 1}
+		Check(Must(rec.Log("r", replica)).Append(&recorder.Event{ID: id, Payload: []byte("1")}))
+	}
+	Check(rec.Close(r.soon()))
+}
+
+func withRetiredPods(t *testing.T, pods int, test func(*rig)) {
+	withCluster(t, 5, func(r *rig) {
+		r.retain(shortRetention)
+		r.kill(r.names()...) // a node sizes its batches by the retention that it starts with
+		r.start(r.names()...)
+		r.awaitReady(r.names()...)
+		var replicas []string
+		for n := range pods {
+			replicas = append(replicas, pod(n))
+		}
+		r.visitAs(replicas...)
+		time.Sleep(2 * shortRetention)
+		test(r)
+	})
+}
+
+// sequelsOf returns where each of a head's logs goes on.
+func sequelsOf(head source.Head) (sequels []source.Sequel) {
+	for _, log := range head.Logs {
+		sequels = append(sequels, source.Sequel{Replica: log.Replica, Epoch: log.Epoch, From: log.End + 1})
+	}
+	return sequels
+}
+
+func TestAReaderIsToldOfRetiredLogsOnlyOnce(t *testing.T) {
+	const pods = 200
+	withRetiredPods(t, pods, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 5, "x")
+		sequels := sequelsOf(Must(r.reader.Head(r.soon(), "r")))
+		r.save(rec, "r", 6, 7, "x")
+		time.Sleep(time.Second)
+
+		before := r.reader.BytesRead()
+		Equal(t, "logs in the next head", len(Must(r.reader.Head(r.soon(), "r")).Logs), pods+1)
+		defer Must(source.Follow(r.soon(), r.reader, "r", sequels))()
+		Equal(t, "records followed", len(sequels[0].Records), 2)
+		if read := r.reader.BytesRead() - before; read > 15*pods {
+			t.Errorf("a head and a follow took %d bytes", read)
+		}
+		Check(rec.Close(r.soon()))
+	})
+}
+
+// logsBy leaves out what depends on when the nodes were asked.
+func (r *rig) logsBy(reader *client.Client) []source.Log {
+	logs := Must(reader.Head(r.soon(), "r")).Logs
+	for i := range logs {
+		logs[i].Unproved, logs[i].Unvouched = nil, nil
+	}
+	return logs
+}
+
+func TestAReaderThatKnowsTheRetiredLogsSeesWhatANewOneDoes(t *testing.T) {
+	withRetiredPods(t, 25, func(r *rig) {
+		r.retain(time.Hour) // so that nothing expires between two heads
+		for step := range 10 {
+			known := sequelsOf(Must(r.reader.Head(r.soon(), "r")))
+			// A node misses that a retired log goes on, or that a new one begins.
+			absent, replica := r.order("r")[step%5], pod(5*step)
+			r.cut(absent, append(r.names(), "recorder")...)
+			r.visitAs(replica)
+
+			_, err := source.Follow(r.soon(), r.reader, "r", slices.Clone(known))
+			Equal(t, "following tells of the change", errors.Is(err, source.ErrNotPlain), true)
+			Equal(t, "logs while the node lags", r.logsBy(r.reader), r.logsBy(r.client(r.admin)))
+			r.heal()
+			r.awaitWhole()
+			Equal(t, "logs once it is repaired", r.logsBy(r.reader), r.logsBy(r.client(r.admin)))
+		}
+	})
+}
