@@ -12,6 +12,7 @@ func guardChanges(from *wire.Session, since protocol.Cursor, answer func(protoco
 	return changes{
 		Rooms: protocol.NamesWithin(from.Prefix, c.Rooms),
 		Busy:  protocol.NamesWithin(from.Prefix, c.Busy),
+		Asked: protocol.NamesWithin(from.Prefix, c.Asked),
 		Next:  c.Next.Within(from.Prefix),
 	}, err
 }

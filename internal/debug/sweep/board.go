@@ -46,12 +46,14 @@ type Feed interface {
 	Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error)
 	// Busy lists the rooms that may be getting many records.
 	Busy() []string
+	// Asked lists the rooms that someone has just asked about.
+	Asked() []string
 }
 
 // Register has server answer sweepers and surveys.
 func (b *Board) Register(server *wire.Server, feed Feed) {
 	changesMethod.Handle(server, func(_ context.Context, _ *wire.Session, since protocol.Cursor) (c changes, err error) {
-		c.Busy = feed.Busy()
+		c.Busy, c.Asked = feed.Busy(), feed.Asked()
 		c.Rooms, c.Next, err = feed.Changed(since)
 		return c, err
 	})

@@ -91,6 +91,7 @@ func (r *feedReader) read(ctx context.Context) (err error) {
 		r.note(reply.Rooms, false)
 	}
 	r.hasten(reply.Busy)
+	r.favourAsked(reply.Asked, len(r.arrears) > 0)
 	r.cursor = protocol.Cursor{Life: reply.Next.Life, Serial: reply.Next.Serial}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -46,9 +46,12 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 	defer s.mu.Unlock()
 	for now := time.Now(); s.mayTake(l, now); {
 		r := l.queue[0]
-		if l == &s.busy {
+		switch l {
+		case &s.busy:
 			r = l.takeMostBehind(now)
-		} else {
+		case &s.backlog:
+			r = l.takeAskedFirst()
+		default:
 			l.queue = l.queue[1:]
 		}
 		for _, waiting := range []*lane{l, &s.quiet} {

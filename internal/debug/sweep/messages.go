@@ -81,6 +81,7 @@ type share [cluster.Partitions]bool
 type changes struct {
 	Rooms []string
 	Busy  []string
+	Asked []string `cbor:",omitempty"`
 	Next  protocol.Cursor
 }
 

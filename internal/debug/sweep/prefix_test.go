@@ -45,8 +45,8 @@ func TestAFeedNamesNoRoomOutsideThePrefix(t *testing.T) {
 	from.Prefix = "b/"
 	for next, want := range map[string]string{"": "", "a/2": "b/", "b/2": "b/2", "c/2": ""} {
 		got := Must(guardChanges(from, protocol.Cursor{}, func(protocol.Cursor) (changes, error) {
-			return changes{rooms, rooms, protocol.Cursor{Serial: 7, From: next}}, nil
+			return changes{rooms, rooms, rooms, protocol.Cursor{Serial: 7, From: next}}, nil
 		}))
-		Equal(t, "a page that goes on at "+next, got, changes{rooms[1:2], rooms[1:2], protocol.Cursor{Serial: 7, From: want}})
+		Equal(t, "a page that goes on at "+next, got, changes{rooms[1:2], rooms[1:2], rooms[1:2], protocol.Cursor{Serial: 7, From: want}})
 	}
 }

@@ -48,6 +48,7 @@ type room struct {
 	unswept  time.Time // since when it has needed a visit; zero if it doesn't
 	visited  time.Time // when the last good visit began; zero if none since it became ours
 	hastened time.Time // when its turn was last brought forward
+	isAsked  bool      // someone has asked about it since it was last swept to its end
 	rate     float64   // events a second
 	laggards []Laggard // as of the last good visit, however briefly they have lagged
 
@@ -159,16 +160,30 @@ func (s *Sweeper) hasten(names []string) {
 			s.noteRoom(name, true, now)
 		}
 		r := s.rooms[name]
-		if r != nil && r.visited.IsZero() && r.began.IsZero() && r.hastened.IsZero() && s.owned[r.partition] { // it may wait behind every other room
-			s.quiet.queue = slices.DeleteFunc(s.quiet.queue, func(other *room) bool { return other == r })
-			r.inLane = slices.Contains(s.busy.queue, r) || slices.Contains(s.broken.queue, r)
-			r.hastened = now
-			s.schedule(r, &s.busy, now)
+		if r != nil && s.awaitsFirstVisit(r) {
+			s.putForward(r, &s.busy, now)
 		} else if r != nil && r.timer != nil && r.failures == 0 && r.due.Sub(now) > minPace && now.Sub(r.hastened) > hastenGap {
 			r.hastened = now
 			s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 		}
 	}
+}
+
+// awaitsFirstVisit reports whether a room may wait behind every other.
+func (s *Sweeper) awaitsFirstVisit(r *room) bool {
+	return r.visited.IsZero() && r.began.IsZero() && r.hastened.IsZero() && s.owned[r.partition]
+}
+
+// putForward moves a room that isn't being visited to a lane, from wherever it waits.
+func (s *Sweeper) putForward(r *room, to *lane, now time.Time) {
+	for _, l := range []*lane{&s.quiet, &s.busy, &s.backlog} {
+		if l != to {
+			l.queue = slices.DeleteFunc(l.queue, func(other *room) bool { return other == r })
+		}
+	}
+	r.inLane = slices.Contains(to.queue, r) || slices.Contains(s.broken.queue, r)
+	r.hastened = now
+	s.schedule(r, to, now)
 }
 
 func later(a, b time.Time) time.Time {

@@ -38,6 +38,7 @@ type world struct {
 	marks       map[string]source.Mark
 	places      map[int][]byte        // by node
 	storesFeeds bool                  // cursors hold through a node's restart
+	asked       []string              // the rooms that someone asks about
 	posts       [][]Finding           // as the webhook took them
 	hook        func([]Finding) error // what it does first
 	groups      bool                  // it takes groups

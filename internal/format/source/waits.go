@@ -39,6 +39,9 @@ func ForQuestion(ctx context.Context, tell func(awaited string)) context.Context
 	return context.WithValue(ctx, waitsKey{}, &waits{tell: tell, told: map[string]bool{}, each: map[string]time.Duration{}})
 }
 
+// IsForQuestion reports whether a context comes from ForQuestion.
+func IsForQuestion(ctx context.Context) bool { return ctx.Value(waitsKey{}) != nil }
+
 // Waited returns how long the question has waited so far. Outside of one, that is zero.
 func Waited(ctx context.Context) time.Duration {
 	w, inQuestion := ctx.Value(waitsKey{}).(*waits)

@@ -1,0 +1,34 @@
+package sweep
+
+import (
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+func (f feed) Asked() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.asked
+}
+
+func TestARoomThatIsAskedAboutIsSweptBeforeOtherBacklogs(t *testing.T) {
+	withWorld(t, func(w *world) {
+		const events = 40 * slice // four seconds of work
+		rooms := roomNames(3000)
+		w.cores = make(chan struct{}, 64)
+		for _, name := range rooms {
+			w.change(name, func(r *counters) { r.events = events })
+		}
+		w.startSweeper()
+		time.Sleep(2 * time.Second)
+		w.mu.Lock()
+		w.asked = rooms[:2]
+		w.mu.Unlock()
+		time.Sleep(20 * time.Second)
+		for _, name := range rooms[:2] {
+			Equal(t, "events swept", w.room(name).swept, uint64(events))
+		}
+	})
+}
