@@ -135,4 +135,5 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A long past](a-long-past.md) | What do a week of records, many closed rooms and a year of deploys cost the present? |
 | [An index of long logs](an-index-of-long-logs.md) | How do pages, diffs and start proofs stop reading whole logs, with the same answers? |
 | [Working by what changed](working-by-what-changed.md) | How do restarts, new maps and new sweepers avoid going over all rooms? |
+| [Retired logs](retired-logs.md) | What do logs that have closed and expired cost a reader? |
 | [Live long rooms](live-long-rooms.md) | What still grew with a room that has an index, once it was live and full of faults? |

@@ -19,7 +19,7 @@ type LastArrival struct {
 	Ago time.Duration
 }
 
-// LastArrivals returns the last record that a recorder is known to have sent of each log's newest run.
+// LastArrivals returns the last record that a recorder is known to have sent of each log's newest run, unless it has expired.
 // That is known only while the room is in memory, and rests on no wall clock.
 func (s *Store) LastArrivals(room string) (arrivals []LastArrival) {
 	r := s.rooms.resident(room, false)
@@ -31,7 +31,7 @@ func (s *Store) LastArrivals(room string) (arrivals []LastArrival) {
 	for i := range r.runs {
 		run := &r.runs[i]
 		isNewest := i+1 == len(r.runs) || r.runs[i+1].replica != run.replica
-		if isNewest && run.grew.to > 0 {
+		if isNewest && run.grew.to > run.held.Expired {
 			arrivals = append(arrivals, LastArrival{RunID{room, run.replica, run.epoch}, run.grew.to, now - run.grew.by})
 		}
 	}

@@ -34,24 +34,28 @@ func findRetirees(logs []*succession.Log, answers []succession.Answer, version u
 		return nil
 	}
 	for _, answer := range answers {
-		r.Digests = append(r.Digests, r.digest(answer.Logs))
+		own, spares := r.digest(answer.Logs)
+		r.Digests = append(r.Digests, own, spares)
 	}
 	slices.Sort(r.Digests)
 	r.Digests = slices.Compact(r.Digests)
 	return r
 }
 
-func (r *retirees) digest(held []protocol.Log) (sum uint64) {
+// digest also returns that of a spare with the same claims, since none may have answered.
+func (r *retirees) digest(held []protocol.Log) (own, spares uint64) {
 	for _, log := range held {
 		if _, isInUse := slices.BinarySearch(r.Except, log.Replica); isInUse {
 			continue
 		}
 		for i := range log.Runs {
 			run := &log.Runs[i]
-			sum += protocol.DigestRun(log.Replica, run.Claim.Epoch, protocol.EncodeClaim(run.Claim), run.Expired)
+			claim := protocol.EncodeClaim(run.Claim)
+			own += protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, run.Expired)
+			spares += protocol.DigestRun(log.Replica, run.Claim.Epoch, claim, 0)
 		}
 	}
-	return sum
+	return own, spares
 }
 
 // knownRetirees returns those of the room's last view, or nil.

@@ -157,11 +157,13 @@ func (t *tally) hasAnswerOf(n cluster.Node) bool {
 // mayKeepMore reports whether records have expired, and a home has yet to answer. Each expires by its own clock.
 func (t *tally) mayKeepMore(m *cluster.Map) bool {
 	expired := func(r protocol.Run) bool { return r.Expired > 0 }
-	return slices.ContainsFunc(m.Order(t.partition)[:m.HomeCount()], func(home cluster.Node) bool {
-		return !t.hasAnswerOf(home)
-	}) && slices.ContainsFunc(t.answers, func(a succession.Answer) bool {
+	return t.lacksAHome(m) && slices.ContainsFunc(t.answers, func(a succession.Answer) bool {
 		return slices.ContainsFunc(a.Logs, func(l protocol.Log) bool { return slices.ContainsFunc(l.Runs, expired) })
 	})
+}
+
+func (t *tally) lacksAHome(m *cluster.Map) bool {
+	return slices.ContainsFunc(m.Order(t.partition)[:m.HomeCount()], func(home cluster.Node) bool { return !t.hasAnswerOf(home) })
 }
 
 // err says why the answers are too few.
