@@ -166,11 +166,29 @@ Two more misses were ended:
 | A page's drift names no replica | Its two state hashes count as checks. One is off from its log's running hash by just the difference in the key, and the other isn't off. All five such exports then named the planted replica. | A vote of the other replicas: two hashes compare only two lineages. |
 | A restarted server had sent a killed one's logs, and was then lost. Their rooms refused for good. That was every refusal of a guide room that was read in seed 41. | Such a log is whole. Once the room's lists have dropped its replica, its heir is a stranger like any other. | The same for any inherited log: a replica that is still listed has likely gone on there. To count those rooms as held by a sick server would only hide them. |
 
+These are single runs of `bench fleet --rate 500 --rooms 600 --servers 50 --pages 210 --healthy 140 --duration 85s`, with all these rules. They are a tenth of the 2,000 pages that the goals are set for, so a p99 of `agree` is a run's slowest. All ran on six cores of a busy machine, **with the nodes' folders and the spools in memory**. Those cores were 40 to 57% busy, but 84% for seed 55, when other work shared them. Each of the last three days began while the one before it ended.
+
+| | Seed 51 | Seed 52 | Seed 53 | Seed 54 | Seed 55 | All | Goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Wrong answers and leads | 0 | 0 | 0 | 0 | 0 | 0 of 3,844 | 0 |
+| Errors | 0 | 0 | 0 | 0 | 0 | 0 of 3,844 | 0 |
+| False posts and listed splits | 0 | 0 | 0 | 0 | 0 | 0 of 2,118 | 0 |
+| Pages right, guide | 99.2% | 100.0% | 99.6% | 99.6% | 99.6% | 1,238 of 1,243 | 99.5% |
+| Pages right, other | 94.6% | 96.3% | 95.2% | 88.0% | 88.6% | 245 of 264 | 95.0% |
+| Healthy rooms agree, guide | 100.0% | 100.0% | 100.0% | 99.0% | 100.0% | 454 of 455 | 99.0% |
+| Healthy rooms agree, other | 100.0% | 100.0% | 100.0% | 100.0% | 100.0% | 118 of 118 | 95.0% |
+| p99 to a page's answer | 301 ms | 256 ms | 287 ms | 243 ms | 595 ms |  | 150 ms |
+| p99 to agree at a live end | 2,044 ms | 654 ms | 203 ms | 316 ms | 362 ms |  | 500 ms |
+| Longest refusal, in any room | 8,052 ms | 10,471 ms | 10,091 ms | 10,837 ms | 9,941 ms |  | 11,000 ms |
+| p50 of a guide page with two hashes | 90 ms | 71 ms | 81 ms | 71 ms | 137 ms | | |
+
+One pair ran on seed 41, with 300 pages in two minutes. Without any of these rules, the p99 was 8.1 s to a page's answer and 3.2 s to `agree`. With all but the heir's it was 1.4 and 1.9 s. Seed 34, before the last two rules, had a refusal of 11.2 s whose cause remains.
+
 ### Still missed
 
 - **A bad load with no provenance** is one fault in 14, so the other rooms can't pass about 92% while a stranger is silent. It may be a faithful load of an unheard run's snapshot, and then the culprit is an event there, so not even a drift with no replica is true in every past. That one run opened just as the last closed proves nothing, since the clocks may be a second apart.
 - **A drift that is paged with the product's own hashes** names no replica, if no record had given its key. Those hashes can't be added up. The report gives the command for the room's own verdict, which has the votes.
-- **The p99 of a page.** Three waits each take about half a percent of the pages: a member that loads for seconds and may as well be on a silent server, the roll call of a refused bad load, and 0.55 s for a stranger that has just frozen. Below those comes the start of a process.
+- **The p99 of a page.** Three waits each take about half a percent of the pages: a member that loads for seconds and may as well be on a silent server, the roll call of a refused bad load, and 0.55 s for a stranger that has just frozen. Below those comes the start of a process. The first and the third also decide the p99 of `agree`.
 - A live room that unloads during the question, or whose member has yet to open on its next server. That is an `agree` past a close.
 - Two drifts in rooms with no provenance were `undecided` after their incidents, which wasn't traced.
 - A young hole whose replica moves, and a short run that ends while a member loads, with no older peer.
