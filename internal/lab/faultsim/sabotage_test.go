@@ -24,8 +24,8 @@ type sabotage struct {
 	suits  func(*schedule) bool // picks the schedules that are likely to show it
 	first  uint64               // of their seeds, if that isn't 1
 
-	countsNodes, oneCopy, lyingDisks, forgetfulReducer, onlyBisect bool
-	editHead                                                       func(*client.Client, string, *source.Log)
+	countsNodes, oneCopy, lyingDisks, forgetfulReducer, onlyBisect, hearsAll bool
+	editHead                                                                 func(*client.Client, string, *source.Log)
 }
 
 var sabotages = map[string]sabotage{
@@ -41,6 +41,9 @@ var sabotages = map[string]sabotage{
 	"trust a silent recorder": {
 		breaks: promise5, suits: func(s *schedule) bool { return s.has("cut of a recorder") },
 		editHead: func(_ *client.Client, _ string, log *source.Log) { log.Tail = cmp.Or(log.Tail, source.Live) },
+	},
+	"list no unheard run": {
+		breaks: promise5, hearsAll: true, first: passesThroughASilentServer,
 	},
 	"wait for every node": {
 		breaks: liveness,
@@ -126,6 +129,9 @@ func (f forgetful) Apply(event reducer.Event, keys []history.Change) error {
 }
 
 func (s sabotage) source(nodes *client.Client) source.Source {
+	if s.hearsAll {
+		return hearsAll{nodes}
+	}
 	if s.editHead == nil {
 		return nodes
 	}

@@ -1,0 +1,102 @@
+package faultsim
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// passesThroughASilentServer is a schedule in which a replica moves to a server that is cut off, and on to a third.
+const passesThroughASilentServer = 100771005
+
+// mayPassOver reports whether an agreement may leave out a run of a living recorder. No node can know of the run, its
+// recorder was cut off, the replica has since gone on from a restore, and the report says that a run may lie before that.
+func (r *replica) mayPassOver(run *liveRun, report *verdict.Report, asked time.Time) bool {
+	if report.Outcome != verdict.Agree || !r.automatic || r.knowable(run, asked) {
+		return false
+	}
+	first := run.records[0].pos
+	restoredSince := slices.ContainsFunc(r.due(verdict.Agree, asked), func(record *liveRecord) bool {
+		return record.event == 0 && record.pos > first
+	})
+	// A report lists only each replica's first such place, which has no end.
+	listed := slices.ContainsFunc(report.Unheard, func(m verdict.Missing) bool { return m.Replica == r.name && m.From <= first })
+	return restoredSince && listed && r.room.wasCutOff(run.server, asked)
+}
+
+// wasCutOff reports whether a server has been apart from more than one node since some moment. One costs it no vouch.
+func (w *world) wasCutOff(s *server, since time.Time) bool {
+	apart := 0
+	for _, h := range w.hosts {
+		if w.network.wasCut(s.name, h.name, since) || w.network.wasCut(h.name, s.name, since) {
+			apart++
+		}
+	}
+	return apart > 1
+}
+
+// hearsAll says that no recorder has been silent since a room's last opening.
+type hearsAll struct{ *client.Client }
+
+func (h hearsAll) Muster(ctx context.Context, room string, reach source.Reach) error {
+	if reach != source.Now {
+		return nil
+	}
+	return h.Client.Muster(ctx, room, reach)
+}
+
+// Replica a makes one record on each of three servers, and only the second's is unsaved.
+func TestAnAgreementPassesOverOnlyAListedRunOfASilentRecorder(t *testing.T) {
+	type past struct {
+		*replica
+		report *verdict.Report
+		mend   func()
+	}
+	stale := []promise{promise5}
+	for name, c := range map[string]struct {
+		change func(past)
+		want   []promise
+	}{
+		"is listed":                    {func(past) {}, nil},
+		"isn't listed":                 {func(p past) { p.report.Unheard = nil }, stale},
+		"is listed on another replica": {func(p past) { p.report.Unheard[0].Replica = "b" }, stale},
+		"lies before what is listed":   {func(p past) { p.report.Unheard[0].From = 3 }, stale},
+		"was acknowledged":             {func(p past) { acknowledge(p.runs[1].records) }, stale},
+		"gives its positions":          {func(p past) { p.automatic = false }, stale},
+		"has no restore after it":      {func(p past) { p.records[2].event = 3 }, stale},
+		"isn't all that is left out":   {func(p past) { p.report.Logs[0].To = 1 }, stale},
+		"could reach all nodes but one": {func(p past) {
+			p.mend()
+			p.room.network.cut(route{"s1", "n0"})
+		}, stale},
+		"holds a split that lasts": {func(p past) {
+			p.room.bug = &bug{event: 2, replica: p.replica, lasts: true}
+		}, []promise{promise3}},
+	} {
+		Equal(t, "a run that "+name, brokenPromises(t, func(w *world) {
+			w.network, w.hosts = newNetwork(nil), []*host{{name: "n0"}, {name: "n1"}, {name: "n2"}}
+			a := &replica{room: &liveRoom{world: w, name: "r"}, name: "a", automatic: true}
+			for i, on := range []string{"s0", "s1", "s2"} {
+				run := &liveRun{server: &server{name: on}, process: &process{firstSaved: time.Now()}}
+				run.records = []*liveRecord{{run: run, pos: history.Pos(i + 1), event: []uint64{1, 2, 0}[i], offered: time.Now()}}
+				a.runs, a.records = append(a.runs, run), append(a.records, run.records...)
+			}
+			acknowledge([]*liveRecord{a.records[0], a.records[2]})
+			b := *a
+			a.room.replicas, b.name = []*replica{a, &b}, "b"
+			report := &verdict.Report{
+				Outcome: verdict.Agree, Logs: []verdict.Log{{Replica: "a", From: 1, To: 2}}, Unheard: []verdict.Missing{{Replica: "a", From: 2}},
+			}
+			c.change(past{a, report, w.network.cut(isolating("s1")...)})
+			time.Sleep(time.Second)
+			a.checkCovered(report, time.Now(), "agree")
+		}), c.want)
+	}
+}
