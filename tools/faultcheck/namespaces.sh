@@ -1,17 +1,22 @@
 #!/usr/bin/env bash
-# Runs faultcheck and a load against four nodes, each in a network namespace of
-# its own, while they fail in turn. It needs root, iproute2 and nftables:
+# Runs faultcheck and a load against nodes, each in a network namespace of
+# its own, while they fail. It needs root, iproute2 and nftables:
 #
 #   go build -o bin/ ./cmd/splitpoint ./tools/faultcheck
 #   tools/faultcheck/namespaces.sh RESULTS --rate 1000000
 #
 # RESULTS is a new folder, and the flags are those of `splitpoint bench load`.
+# SCHEDULE names a file in schedules/, and BUNDLES=true turns bundles on.
 # With RETENTION=2h a period ends each minute, so the nodes merge amid the faults.
 # The data goes under $TMPDIR. It exits 1 if a promise was broken.
 set -euo pipefail
-seconds=${SECONDS_OF_LOAD:-300} spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
-spell=12                                                   # a fault outlasts the 10 s that capture may lag
-nodes="1 2 3 4" clients=9 spare=5                          # a host's number is the last byte of its address
+spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
+spell=12                   # a fault outlasts the 10 s that capture may lag
+clients=9 spare=8          # a host's number is the last byte of its address
+
+# A schedule sets nodes, seconds and fail_in_turn, and may change these.
+retention=${RETENTION:-7d} own_disks=false probe_flags=() probe_after=0
+declare -a zones programs moved members
 
 bin=${BIN:-$(dirname "$0")/../../bin} out=${1:?usage: $0 RESULTS [flags of bench load]}
 splitpoint=$bin/splitpoint net=faultcheck$$
@@ -25,12 +30,13 @@ clean_up() {
 		ip netns delete "$net-$host" || true
 	done 2>/dev/null
 	wait
+	if $own_disks; then for node in $nodes; do umount "$dir/n$node" || true; done; fi
 	rm -rf "$dir" "$spools"
 }
 trap clean_up EXIT
 
 address() { echo "192.0.2.$1"; }
-on() { ip netns exec "$net-$1" "${@:2}"; }
+on() { nsenter --net="/run/netns/$net-$1" "${@:2}"; } # ip netns exec would keep the disks mounted
 stamp() { while IFS= read -r line; do echo "$EPOCHREALTIME $line"; done; }
 note() { echo "$EPOCHREALTIME $*" >>"$out/notes"; }
 phase() { echo "$EPOCHREALTIME $*" >>"$out/phases"; }
@@ -58,15 +64,41 @@ heal() { for host in $nodes $spare $clients; do on "$host" nft flush chain ip fa
 start() {
 	for node; do
 		: >"$dir/said-$node"
-		on "${moved[node]:-$node}" "$splitpoint" node --dir "$dir/n$node" 2>>"$out/node-$node.log" >"$dir/said-$node" &
+		note "node $node starts"
+		on "${moved[node]:-$node}" "${programs[node]}" node --dir "$dir/n$node" 2>>"$out/node-$node.log" >"$dir/said-$node" &
 	done
 }
-signal() { for node in "${@:2}"; do kill "-$1" "$(cat "$dir/n$node/pid")"; done; }
-crash() {
-	signal KILL "$@"
-	for node; do while [ -n "$(ip netns pids "$net-${moved[node]:-$node}")" ]; do sleep 0.05; done; done
-}
+pid_of() { ip netns pids "$net-${moved[$1]:-$1}"; }
+signal() { for node in "${@:2}"; do pid_of "$node"; done | xargs kill "-$1"; }
+await_gone() { for node; do while [ -n "$(pid_of "$node")" ]; do sleep 0.05; done; done; }
+crash() { signal KILL "$@"; await_gone "$@"; }
 wipe() { rm -rf "$dir/n$1/data"; }
+
+# give_disk NODE moves its folder to a file system of its own, which can lose power.
+give_disk() {
+	mkfs.ext4 -q -m 0 -d "$dir/n$1" "$dir/disk-$1" 12G >/dev/null
+	mount -o loop "$dir/disk-$1" "$dir/n$1"
+}
+
+# cut_power NODE... kills nodes without a word to their peers, and loses what they haven't synced.
+cut_power() {
+	signal STOP "$@"
+	for node; do
+		# This is EXT4_IOC_SHUTDOWN with NOLOGFLUSH. Only a loop device has the major number 7.
+		perl -e 'open F, "<", $ARGV[0] and ((stat F)[0] >> 8) == 7 and ioctl F, 0x8004587d, $how = pack "L", 2 or die "no power cut: $!"' "$dir/n$node"
+	done
+	drop "$*" "$nodes $clients"
+	crash "$@"
+	for node; do
+		until umount "$dir/n$node" 2>/dev/null; do sleep 0.05; done # its last threads may hold files
+		mount -o loop "$dir/disk-$node" "$dir/n$node"
+	done
+}
+
+start_sweeper() {
+	nsenter --net="/run/netns/$net-$clients" "$1" sweeper --cluster "$dir/sweeper.json" >>"$out/sweeper.log" 2>&1 &
+	sweeper=$!
+}
 
 # A node counts as faulty until it is ready, and the next fault waits until the cluster is whole.
 await_ready() {
@@ -84,56 +116,36 @@ await_whole() { admin status --wait --timeout 3m >"$out/status"; note whole; }
 # cut_off NAME COMMAND... holds a fault of the network for a spell.
 cut_off() { phase "$1"; "${@:2}"; sleep $spell; heal; await_whole; }
 
-# shellcheck disable=SC2086 # $nodes is a list
-fail_in_turn() {
-	phase paused while its disk is copied
-	signal STOP 3; cp -a "$dir/n3/data" "$dir/old"; signal CONT 3; await_whole
-	phase empty disk
-	crash 1; wipe 1; start 1; await_ready 1; await_whole
-	phase outage: all killed, and one disk emptied
-	crash $nodes; wipe 2; start $nodes; await_ready 1 3 4
-	phase one still refilling
-	await_ready 2; await_whole
-	phase old disk
-	crash 3; wipe 3; mv "$dir/old" "$dir/n3/data"; start 3; await_ready 3; await_whole
-	phase lost for good
-	crash 4; rm -r "$dir/n4"; sleep $spell
-	phase replaced
-	moved[4]=$spare
-	admin admin replace "n4=$(address $spare):7400" >/dev/null; start 4; await_ready 4; await_whole
-	phase killed
-	crash 1; sleep $spell; start 1; await_ready 1; await_whole
-	phase paused
-	signal STOP 2; sleep $spell; signal CONT 2; await_whole
-	cut_off "cut off from the other nodes" part 1 "2 3 $spare"
-	cut_off "cut off from the recorders" part 2 $clients
-	cut_off "heard by nobody" drop 3 "1 2 $spare $clients"
-	cut_off "hears nobody" drop "2 3 $spare $clients" 1
-	phase outage: recorders cut off from all
-	part $clients "1 2 3 $spare"; sleep $spell; heal; sleep 3
-	phase catching up
-	await_whole
-	phase outage: one paused while another restarts
-	crash 1; sleep 3; start 1; signal STOP 2; sleep $spell; signal CONT 2; await_ready 1; sleep 3
-	phase catching up
-	await_whole
-	phase killed until the end
-	crash 3
+start_load() {
+	on $clients "$first_program" bench load --cluster "$dir/first.json" --spools "$spools" --duration "${seconds}s" "$@" 2>&1 | stamp >"$out/load" &
+	load=$! judge_flags=(--load "$out/load")
+	until grep -qs ' 5 s .* saved' "$out/load"; do kill -0 $load && sleep 0.2 || exit 2; done
 }
 
-declare -a moved members
-build_network
-for node in $nodes; do members+=("n$node=$(address "$node"):7400"); done
-"$splitpoint" init --dir "$dir" --retention "${RETENTION:-7d}" "${members[@]}" >/dev/null
-cp "$dir/cluster.json" "$dir/first.json" # admin refreshes the other, and real clients keep the old one
-# shellcheck disable=SC2086
-start $nodes; await_ready $nodes
-on $clients "$splitpoint" sweeper --cluster "$dir/sweeper.json" >"$out/sweeper.log" 2>&1 &
+first_program=$splitpoint
+# shellcheck source=tools/faultcheck/schedules/each-fault.sh
+source "$(dirname "$0")/schedules/${SCHEDULE:-each-fault}.sh"
+seconds=${SECONDS_OF_LOAD:-$seconds}
 
-on $clients "$splitpoint" bench load --cluster "$dir/first.json" --spools "$spools" --duration "${seconds}s" "${@:2}" 2>&1 | stamp >"$out/load" &
-load=$!
-until grep -qs ' 5 s .* saved' "$out/load"; do kill -0 $load && sleep 0.2 || exit 2; done
-TMPDIR=$spools on $clients "$bin/faultcheck" run --program "$splitpoint" --cluster "$dir/first.json" --every 1s --duration "${seconds}s" "$out/log.gz" &
+build_network
+for node in $nodes; do
+	members+=("n$node=$(address "$node"):7400${zones[node]:+@${zones[node]}}")
+	programs[node]=$first_program
+done
+"$first_program" init --dir "$dir" --retention "$retention" "${members[@]}" >/dev/null
+if $own_disks; then for node in $nodes; do give_disk "$node"; done; fi
+cp "$dir/cluster.json" "$dir/first.json" # admin refreshes the other, and real clients keep the old one
+# shellcheck disable=SC2086 # $nodes is a list
+{ start $nodes; await_ready $nodes; }
+if ${BUNDLES:-false}; then admin admin set --bundles >/dev/null; fi
+start_sweeper "$first_program"
+
+start_load "${@:2}"
+{
+	sleep $probe_after
+	TMPDIR=$spools on $clients "$bin/faultcheck" run --program "$splitpoint" --cluster "$dir/first.json" \
+		--every 1s --duration "$((seconds - probe_after))s" "${probe_flags[@]}" "$out/log.gz"
+} &
 probe=$!
 sleep 10
 fail_in_turn
@@ -141,6 +153,6 @@ fail_in_turn
 broken=0
 kill -0 $probe && ! grep -q 'read back' "$out/load" || { echo "the load ended before the last fault: raise SECONDS_OF_LOAD" >&2; broken=1; }
 wait $load || broken=1
-wait $probe && "$bin/faultcheck" judge --phases "$out/phases" --load "$out/load" "$out/log.gz" | tee "$out/judgement" || broken=1
+wait $probe && "$bin/faultcheck" judge --phases "$out/phases" "${judge_flags[@]}" "$out/log.gz" | tee "$out/judgement" || broken=1
 tail -n 12 "$out/load" | cut -d ' ' -f 2-
 exit $broken
