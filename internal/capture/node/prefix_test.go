@@ -39,6 +39,7 @@ func requestsAbout(room string) map[wire.Method][]byte {
 		protocol.Seek.Method:          protocol.SeekRequest{Parts: parts},
 		protocol.Follow:               []protocol.FollowRequest{{Room: room}},
 		protocol.Mark.Method:          protocol.MarkRequest{Room: room, Key: "head"},
+		protocol.MarkBatch.Method:     protocol.MarkBatchRequest{Room: room, Keys: []string{"head"}},
 		protocol.PutMarks.Method:      protocol.RoomMarks{Room: room},
 		protocol.Exporting.Method:     protocol.ExportNotice{Room: room},
 		protocol.Keep.Method:          protocol.KeepsakeLabel{KeepsakeID: id}.With([]byte("facts")),

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,8 +18,8 @@ type Prelude struct {
 	Ended   bool        // that is a check, or a record of a whole state
 	// Finds has the values that no earlier record had written, in order.
 	Finds []Find
-	// Older returns sorted lists of the keys that were given before the prelude was stored. It is nil if there are none.
-	Older func() ([][]uint64, error)
+	// Unheard returns those of some sorted keys that no record gave before the prelude was stored. It is nil if none gave any.
+	Unheard func(keys []uint64) ([]uint64, error)
 
 	given  hashSet // the keys that were given since
 	doubts []Find  // the values that no record since had written
@@ -123,25 +124,31 @@ func (p *preludePart) Deliver() (more bool, _ error) {
 	return !p.Ended, nil
 }
 
-// Settle brings Finds up to date, unless none that it may lack is wanted. Only this needs the older keys, which may be millions.
+// Settle adds to Finds those that it may lack, if they are wanted. Only this asks about the older keys, which may be millions.
 func (p *Prelude) Settle(wanted func(Find) bool) (err error) {
-	if !slices.ContainsFunc(p.doubts, wanted) {
+	var keys []uint64
+	for _, doubt := range p.doubts {
+		if wanted(doubt) {
+			keys = append(keys, doubt.Key)
+		}
+	}
+	if len(keys) == 0 {
 		return nil
 	}
-	var older [][]uint64
-	if p.Older != nil {
-		older, err = p.Older()
+	slices.Sort(keys)
+	if p.Unheard != nil {
+		keys, err = p.Unheard(keys)
 	}
 	if err != nil {
 		return err
 	}
-	for _, keys := range older {
-		p.doubts = slices.DeleteFunc(p.doubts, func(f Find) bool {
-			_, written := slices.BinarySearch(keys, f.Key)
-			return written
-		})
+	for _, doubt := range p.doubts {
+		if _, unwritten := slices.BinarySearch(keys, doubt.Key); unwritten {
+			p.Finds = append(p.Finds, doubt)
+		}
 	}
-	p.Finds, p.doubts = append(p.Finds, p.doubts...), nil
+	slices.SortStableFunc(p.Finds, func(x, y Find) int { return cmp.Compare(x.Pos, y.Pos) })
+	p.doubts = slices.DeleteFunc(p.doubts, wanted)
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (c *tally) Checkpoint(ctx context.Context, room, replica string, pos histor
 }
 
 func (c *tally) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
-	if strings.HasPrefix(key, "k/") && strings.Count(key, "/") == 2 {
+	if strings.HasPrefix(key, "k/") && strings.Count(key, "/") >= 2 {
 		c.keyLists.Add(1)
 	}
 	return c.Source.Mark(ctx, room, key, atLeast)
