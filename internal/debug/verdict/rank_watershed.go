@@ -85,9 +85,12 @@ func (a *analysis) watershedAt(events uint64) *watershed {
 		if err != nil {
 			return nil
 		}
-		cut = cut.Filled()
+		filled := cut.Filled()
 		w.places = append(w.places, life.Place(checkpoint.Pos))
-		w.common, w.heard = cut.Intersect(cmp.Or(w.common, cut)), cut.Union(cmp.Or(w.heard, cut))
+		w.common, w.heard = filled.Intersect(cmp.Or(w.common, filled)), cut.Union(cmp.Or(w.heard, cut))
+	}
+	if w.heard.HasHoles() { // an event that none has applied may have ancestors that none has heard of
+		return nil
 	}
 	return w
 }
