@@ -159,12 +159,17 @@ Not chosen:
 - **To stop a roll call once some silence is sure.** An overdue recorder may yet bring the run that ends the refusal.
 - **To call a recorder overdue by its usual echo,** and not after 0.5 s. That answers on less evidence.
 
-Two more misses were ended:
+Two more misses were ended by rules that a second reading then took out:
 
 | Miss | Rule | Not chosen, and why |
 | --- | --- | --- |
 | A page's drift names no replica | Its two state hashes count as checks. One is off from its log's running hash by just the difference in the key, and the other isn't off. All five such exports then named the planted replica. | A vote of the other replicas: two hashes compare only two lineages. |
 | A restarted server had sent a killed one's logs, and was then lost. Their rooms refused for good. That was every refusal of a guide room that was read in seed 41. | Such a log is whole. Once the room's lists have dropped its replica, its heir is a stranger like any other. | The same for any inherited log: a replica that is still listed has likely gone on there. To count those rooms as held by a sick server would only hide them. |
+
+- **The heir's rule gave a false culprit.** A replica that the lists had dropped got a late parent on its heir, which was cut off, and was named for a skip: `TestASilentHeirRefusesAlsoWhereTheListsHaveDroppedItsReplica`. An inherited log is open on its heir, so that one's silence refuses the room.
+- **The page's rule broke the rule on conviction.** No past was found in which it names the wrong replica. But a reported hash is no record, and where no log's own records show a drift, only two other replicas may name one. Commit c619e3a1 has the code, should that rule be widened.
+
+**The figures below were measured with both rules, and not again without them.** Expect lower shares.
 
 These are single runs of `bench fleet --rate 500 --rooms 600 --servers 50 --pages 210 --healthy 140 --duration 85s`, with all these rules. They are a tenth of the 2,000 pages that the goals are set for, so a p99 of `agree` is a run's slowest. All ran on six cores of a busy machine, **with the nodes' folders and the spools in memory**. Those cores were 40 to 57% busy, but 84% for seed 55, when other work shared them. Each of the last three days began while the one before it ended.
 

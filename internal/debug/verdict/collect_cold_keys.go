@@ -159,36 +159,6 @@ func (c *collector) convictedByNextHash(finds [2]firstFind) (int, error) {
 			return side, nil
 		}
 	}
-	return c.convictedByItsPage(finds)
-}
-
-// convictedByItsPage takes a page's two hashes as checks at the ends of its lineages. It returns the
-// side whose hash is off from its own records by just its difference from the other, if the other's isn't off at all.
-func (c *collector) convictedByItsPage(finds [2]firstFind) (int, error) {
-	var skews [2]uint64
-	for side, find := range finds {
-		reported, has := c.Reported[find.end.place()]
-		if !has {
-			return judge.Neither, nil
-		}
-		s, err := c.readFirstFinds(find.end, func(*firstFinds) bool { return false })
-		switch {
-		case err != nil:
-			return 0, err
-		case s.stated != find.stated: // a check has cleared it
-		case s.skew != 0: // a check has shown a change
-			skews[side] = s.skew
-		case s.done:
-			return judge.Neither, nil
-		default:
-			skews[side] = reported.Lo - s.sum
-		}
-	}
-	for side, find := range finds {
-		if skews[side] == find.hash-finds[1-side].hash && skews[1-side] == 0 {
-			return side, nil
-		}
-	}
 	return judge.Neither, nil
 }
 

@@ -12,12 +12,12 @@ import (
 )
 
 // Both load one snapshot by its hash. Then a first finds 5, and b finds 9. No record says which the snapshot held.
-func TestAPagesStateHashesSayWhoDriftedBeforeAnyRecord(t *testing.T) {
+func TestAPagesHashesNameNoReplicaForADriftThatNoLogShows(t *testing.T) {
 	value := func(n int) []byte { return fmt.Append(nil, n) }
 	term := func(x int) history.StateHash { return history.KeyHash("x", value(x)) }
 	cut := history.NewCut(new(history.Origins))
 	cut.AddEvent(&history.Record{ID: history.ID{Origin: "p", Seq: 1}})
-	for stored, drifter := range map[int]string{5: "b", 9: "a"} {
+	for _, stored := range []int{5, 9} {
 		src := new(memory.Source)
 		for replica, x := range map[string]int{"a": 5, "b": 9} {
 			Check(src.Append("r", replica,
@@ -34,7 +34,7 @@ func TestAPagesStateHashesSayWhoDriftedBeforeAnyRecord(t *testing.T) {
 			return culprit.Replica
 		}
 		running := func(found int) history.StateHash { return term(stored).Sub(term(found)).Add(term(found + 1)) }
-		Equal(t, "by the replicas' hashes", named(term(6), term(10)), drifter)
+		Equal(t, "by the replicas' hashes", named(term(6), term(10)), "")
 		Equal(t, "by the logs' running hashes", named(running(5), running(9)), "")
 		Equal(t, "by the product's own hashes", named("own6", "own10"), "")
 	}
