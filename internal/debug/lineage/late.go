@@ -103,7 +103,11 @@ func (life *Life) visitRecordsOf(events *history.Cut, visit func(*timeline.Entry
 	held, taken := last.Cut.Without(first.Cut).Intersect(events), history.NewCut(events.Origins())
 	for read, left := life.Base, held.Size(); left > 0 && read < life.End; {
 		awaited := held.Without(taken)
-		before, err := life.Seek(read, func(c *history.Cut) bool { return c.Intersect(awaited).Size() > 0 })
+		hint := life.End
+		for next := range awaited.Firsts() {
+			hint = min(hint, life.Guess(next, last.Cut))
+		}
+		before, err := life.Seek(max(read, hint), func(c *history.Cut) bool { return c.Intersect(awaited).Size() > 0 })
 		if err != nil {
 			return err
 		}

@@ -2,15 +2,22 @@ package lookup
 
 import (
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 )
 
+// fewKeys is how many are sought in all the lists at once. Each takes a part of each list, which more would mostly not need.
+const fewKeys = 2
+
 // lastValues returns what the lists have of some keys. It reads only their parts.
 func (r *Reader) lastValues(keys []Term) (map[Term]value, error) {
 	last, keys := map[Term]value{}, slices.Clone(keys)
+	if len(keys) <= fewKeys {
+		r.fetchParts(keys)
+	}
 	for _, list := range slices.Backward(r.index.Ledger.Lists) {
 		if list.Len == 0 {
 			continue
@@ -19,9 +26,8 @@ func (r *Reader) lastValues(keys []Term) (map[Term]value, error) {
 		var reading errgroup.Group
 		reading.SetLimit(readsAtOnce)
 		for i, key := range keys {
-			ref := list.ref(list.partOf(key))
 			reading.Go(func() (err error) {
-				parts[i], err = r.parts.Get(ref, func() (values, error) { return get(r.shelf, ref, decodeValues) })
+				parts[i], err = r.partWith(list, key)
 				return err
 			})
 		}
@@ -36,6 +42,21 @@ func (r *Reader) lastValues(keys []Term) (map[Term]value, error) {
 		keys = slices.DeleteFunc(keys, func(key Term) bool { return last[key].pos != 0 })
 	}
 	return last, nil
+}
+
+func (r *Reader) partWith(list *List, key Term) (values, error) {
+	ref := list.ref(list.partOf(key))
+	return r.parts.Get(ref, func() (values, error) { return get(r.shelf, ref, decodeValues) })
+}
+
+func (r *Reader) fetchParts(keys []Term) {
+	var reading sync.WaitGroup
+	for _, list := range r.index.Ledger.Lists {
+		for i := 0; i < len(keys) && list.Len > 0; i++ {
+			reading.Go(func() { _, _ = r.partWith(list, keys[i]) }) // whoever needs it is told
+		}
+	}
+	reading.Wait()
 }
 
 // LastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.

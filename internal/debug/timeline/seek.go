@@ -70,6 +70,15 @@ func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*histo
 	return life.Log.Advance(first, first.Pos)
 }
 
+// Guess returns a hint for Seek: where an event would lie if its origin had written steadily from the life's start to its last cut.
+func (life *Life) Guess(dot history.Dot, last *history.Cut) history.Pos {
+	if life.Start != Born || dot.Seq == 0 || !last.Reaches(dot) {
+		return life.Base
+	}
+	share := float64(dot.Seq-1) / float64(last.Top(dot.Origin))
+	return life.Base + history.Pos(share*float64(life.End-life.Base))
+}
+
 // lookAhead starts both probes that may follow the next, which halves the round trips of a long search.
 func (l *Log) lookAhead(s search) {
 	first, last := l.Room.between(s.pos)

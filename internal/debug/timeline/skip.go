@@ -26,12 +26,14 @@ const (
 func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, floor history.Pos)) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
 		blocks, stored := l.Room.src.(block.Source)
-		for step, workers, begun := history.Pos(firstRead*4), 1, false; to >= from; begun = true {
+		step, workers := history.Pos(firstRead*4), 1
+		mayBeNear := true // so the next records are simply read
+		for to >= from {
 			var parts []source.Range
 			var err error
-			if keys, floor := sought(); begun && stored && len(keys) <= skipKeys && to > max(floor, from) {
+			if keys, floor := sought(); !mayBeNear && stored && len(keys) <= skipKeys && to > max(floor, from) {
 				if last := l.lastBearingOn(keys, max(floor, from), to); last < to {
-					to, workers = last, 1
+					to, step, workers, mayBeNear = last, blockRead, 1, true
 					continue
 				}
 				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers-1)+(to-1)%skipSegment+1))
@@ -39,7 +41,7 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
 			} else {
 				parts = []source.Range{{From: to + 1 - min(step, to+1-from), To: to}}
-				to, step = parts[0].From-1, min(4*step, skipSegment*skipWorkers/2)
+				to, step, mayBeNear = parts[0].From-1, min(4*step, skipSegment*skipWorkers/2), false
 			}
 			if err != nil {
 				yield(nil, err)
