@@ -50,8 +50,11 @@ func (f *facts) lacks(s *judge.Split) (lacks []lack, err error) {
 
 // youth returns how much of holeGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
 func (f *facts) youth(l lack) (time.Duration, error) {
+	if f.hasLasted(l) {
+		return 0, nil
+	}
 	shown, err := f.retained(l.shown)
-	if shown == nil || f.hasLasted(l) {
+	if shown == nil {
 		return 0, err
 	}
 	return holeGrace - max(shown.Log.Time.Sub(timeOf(shown)), 0), nil

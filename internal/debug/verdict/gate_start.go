@@ -252,6 +252,13 @@ func driftsFromTheStart(s *judge.Split, side int, root *lineage.Life) bool {
 // doubtEquality returns the refusal to call the lineages in use equal, if one began in a running room
 // and no hash of its whole state could be compared. It may differ in any key that its records don't give.
 func (g *gate) doubtEquality() (*refusal, error) {
+	var unchecked []history.Place
+	for _, e := range g.inUse {
+		if g.lastChecks[e.place()] == 0 {
+			unchecked = append(unchecked, e.place())
+		}
+	}
+	g.foreseeFinds(unchecked)
 	for _, e := range g.inUse {
 		root := e.life.Root()
 		if root.Start != timeline.Born || unwritten(e.place()) {

@@ -85,8 +85,8 @@ func (s *startSearch) usesAFirstValue(e *timeline.Entry) (bool, error) {
 	return len(values) > 0, err
 }
 
-// anyCaptured reports whether one of some events, or an earlier one of their origins, is captured and no repeat.
-func (s *startSearch) anyCaptured(events ...history.Dot) (bool, error) {
+// anyCaptured reports whether one of some events, or an earlier one of their origins, is captured and no repeat. They are sought near a position, unless that is zero.
+func (s *startSearch) anyCaptured(near history.Pos, events ...history.Dot) (bool, error) {
 	if slices.ContainsFunc(events, s.fresh.Has) { // that spares a cut, which may have thousands of origins
 		return true, nil
 	}
@@ -101,7 +101,10 @@ func (s *startSearch) anyCaptured(events ...history.Dot) (bool, error) {
 		if i < 0 {
 			return false, nil
 		}
-		if err := s.testCaptured(untested[i]); err != nil {
+		if i >= len(events) {
+			near = 0
+		}
+		if err := s.testCaptured(untested[i], near); err != nil {
 			return false, err
 		}
 	}
@@ -109,8 +112,8 @@ func (s *startSearch) anyCaptured(events ...history.Dot) (bool, error) {
 }
 
 // testCaptured finds a captured event fresh, or takes it out of the captured ones.
-func (s *startSearch) testCaptured(dot history.Dot) error {
-	record, err := s.recordIn(s.life, dot, 0)
+func (s *startSearch) testCaptured(dot history.Dot, near history.Pos) error {
+	record, err := s.recordIn(s.life, dot, near)
 	repeat := false
 	if record != nil && record.Kind == history.Event {
 		repeat, err = s.repeats(record)
@@ -133,7 +136,7 @@ func (s *startSearch) followsStart(dot history.Dot) (bool, error) {
 		return false, nil
 	}
 	if dot.Seq > 1 { // its origin's previous event is a parent, which needs no lookup of its own record
-		if follows, err := s.anyCaptured(history.Dot{Origin: dot.Origin, Seq: dot.Seq - 1}); follows || err != nil {
+		if follows, err := s.anyCaptured(0, history.Dot{Origin: dot.Origin, Seq: dot.Seq - 1}); follows || err != nil {
 			return follows, err
 		}
 	}
@@ -161,7 +164,7 @@ func (s *startSearch) descends(event *timeline.Entry) (bool, error) {
 		return false, nil
 	}
 	parents := parentsOf(event)
-	if follows, err := s.anyCaptured(parents...); follows || err != nil {
+	if follows, err := s.anyCaptured(event.Pos, parents...); follows || err != nil {
 		return follows, err
 	}
 	for _, parent := range parents {

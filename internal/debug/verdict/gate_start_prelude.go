@@ -126,6 +126,28 @@ func (g *gate) findsAValue(root *lineage.Life, through history.Pos) (bool, error
 	return false, nil
 }
 
+// foreseeFinds asks findsAValue of several logs side by side, through a place of each, if they have little to read past
+// their stored preludes. Each takes several round trips. It only fills caches.
+func (g *gate) foreseeFinds(places []history.Place) {
+	through := map[*lineage.Life]history.Pos{}
+	for _, at := range places {
+		_, isStored := g.book.Preludes[at.Replica]
+		if life := g.extent.At(at); isStored && life != nil && life.Start == timeline.Born {
+			through[life] = max(through[life], at.Pos)
+		}
+	}
+	if g.sweeps || len(through) > sideBySide {
+		return
+	}
+	roots := slices.Collect(maps.Keys(through))
+	_ = each(roots, func(root *lineage.Life) error { g.prelude(root.Log); return nil })
+	hasFarToRead := func(root *lineage.Life) bool { return len(root.Log.Prelude.Bulk(root.Log, through[root])) > 0 }
+	_ = each(slices.DeleteFunc(roots, hasFarToRead), func(root *lineage.Life) error { // whoever needs one meets its error again
+		_, err := g.findsAValue(root, through[root])
+		return err
+	})
+}
+
 func anyFind(timeline.Find) bool { return true }
 
 // firstRecords is how many of a life's records are searched for a key before anything costlier is. That finds a busy one.

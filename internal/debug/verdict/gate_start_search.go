@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -308,6 +309,11 @@ func (g *gate) roomHadAState() (bool, error) {
 }
 
 func (g *gate) anyLogShowsAState() (bool, error) {
+	var ends []history.Place
+	for _, life := range g.extent.Lives {
+		ends = append(ends, life.Place(life.End))
+	}
+	g.foreseeFinds(ends)
 	for _, life := range g.extent.Lives {
 		if life.Source != nil && life.From.Pos > 0 { // its state has a record
 			continue
@@ -376,7 +382,7 @@ func (g *gate) recordIn(life *lineage.Life, dot history.Dot, near history.Pos) (
 	if err != nil || !last.Cut.Has(dot) {
 		return nil, err
 	}
-	at, err := locate(life, g.origins.ID(dot), near)
+	at, err := locate(life, g.origins.ID(dot), cmp.Or(near, life.Guess(dot, last.Cut)))
 	if err != nil || at.Pos == 0 {
 		return nil, err
 	}

@@ -49,6 +49,8 @@ type healer struct {
 	edges     map[[2]*lineage.Life][]*timeline.Entry // the answers of tiesAtTheEdge
 	equalEnds map[[2]*end]bool                       // of endEqual
 	movers    map[*end]bool                          // and of mayHaveMoved
+
+	hasAFirstValue func() bool // some log with no opening restore has such a drift
 }
 
 // healing says what the records prove of a split's damage. Reports and listings both take it from here.

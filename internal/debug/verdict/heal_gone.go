@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -28,7 +29,7 @@ func (h *healer) mayLiveOn(found *finding) bool {
 	}
 	var cleared, doubted []*end
 	for _, e := range h.statesInUse() {
-		if h.clearByDescent(e, found) || h.clearByState(e, found) {
+		if h.isClear(e, found) {
 			cleared = append(cleared, e)
 		} else {
 			doubted = append(doubted, e)
@@ -38,7 +39,7 @@ func (h *healer) mayLiveOn(found *finding) bool {
 		if h.placed(e, found) {
 			return true
 		}
-		if source := h.standsFor(e); source != nil && (h.clearByDescent(source, found) || h.clearByState(source, found)) {
+		if source := h.standsFor(e); source != nil && h.isClear(source, found) {
 			return false
 		}
 		return !slices.ContainsFunc(cleared, func(other *end) bool { return h.endEqual(e, other) })
@@ -111,6 +112,24 @@ func (h *healer) badlyReplaced(life *lineage.Life, incident *judge.Incident) boo
 		}
 	}
 	return false
+}
+
+// isClear tries the cheaper proof first. Descent is dear only past a drift from the empty state, where it must prove how each log began.
+func (h *healer) isClear(e *end, found *finding) bool {
+	if h.hasAFirstValue == nil {
+		h.hasAFirstValue = sync.OnceValue(func() bool {
+			return slices.ContainsFunc(h.all, func(drift *finding) bool { return showsAFirstValue(drift) && h.unstarted(drift.Shown()) != nil })
+		})
+	}
+	if h.hasAFirstValue() {
+		return h.clearByState(e, found) || h.clearByDescent(e, found)
+	}
+	return h.clearByDescent(e, found) || h.clearByState(e, found)
+}
+
+// showsAFirstValue reports whether a split is a drift that no earlier record of its key is held against.
+func showsAFirstValue(found *finding) bool {
+	return found.Kind == judge.Drift && found.Left.Replica == ""
 }
 
 func (h *healer) clearByDescent(e *end, found *finding) bool {
@@ -189,7 +208,7 @@ func (h *healer) mayHaveBegunLate(s sighting) bool {
 // mayHaveBegunWithAValue reports whether a log first finds a key written, and that isn't proved to be a drift.
 func (h *healer) mayHaveBegunWithAValue(root *lineage.Life) bool {
 	return slices.ContainsFunc(h.all, func(drift *finding) bool {
-		if drift.Kind != judge.Drift || drift.Left.Replica != "" || h.extent.At(drift.Shown()) != root {
+		if !showsAFirstValue(drift) || h.extent.At(drift.Shown()) != root {
 			return false
 		}
 		doubt, err := h.gate.doubt(drift)
