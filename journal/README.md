@@ -4,7 +4,7 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
-[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. [Open leads](open-leads.md) has what is only suspected, and [What the fixes cost](cost-of-the-fixes.md) their price.
+[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and [What the fixes cost](cost-of-the-fixes.md) their price.
 
 Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
 
@@ -29,6 +29,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Short rooms](short-rooms.md) | What did the campaign's rarest wrong answers assume? |
 | [The last false splits](last-false-splits.md) | Which were the verdict's mistakes, and which the judge's? |
 | [Proofs of healing](proofs-of-healing.md) | Which few proofs may make `healed` true or false? |
+| [Merges and links](merges-and-links.md) | What may rest on a restore's source that is only inferred? |
 | [Naming an incident](naming-an-incident.md) | How does an alert point at a split that isn't its room's earliest, and when does it resolve? |
 | [Incidents that outlive their records](kept-incidents.md) | Where do past incidents lie, what is kept of them, and what goes first? |
 | [A drift's cause](drift-causes.md) | What makes one in-place sort in many rooms one group? |

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A cold key is traced back through the whole history, and a partition is compared only once it has healed. Each listing replays all that waits behind a hole. See [big-room.md](../big-room.md).
 
-**Fix.** None was tried: it takes work on speed. Nothing is lost, and no answer is wrong.
+**Fix.** In part. A new sweeper [goes on where the last one stopped](../working-by-what-changed.md), and a cold key is looked up in [an index](../an-index-of-long-logs.md). The listing of such a drift wasn't timed again, and nothing was done for the others. Nothing is lost, and no answer is wrong.
 
 **Test.** `splitpoint bench room big --shape long-partition --events 4000000 --live 5m`, while watching `splitpoint splits`. The split should be listed within 30 s.
