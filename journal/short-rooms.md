@@ -6,7 +6,7 @@ The campaign still gave about one wrong answer in 1,500 rooms, each of another k
 
 ## The hunt
 
-I ran the campaign with shorter rooms, and shrank each failure at once. The change isn't committed, since pinned seeds must keep their rooms.
+I ran the campaign with shorter rooms, and shrank each failure at once. [The change](../experiments/short-rooms/generator.patch) is only a patch, since pinned seeds must keep their rooms.
 
 | Rooms | Scenarios | Result |
 | --- | --- | --- |
