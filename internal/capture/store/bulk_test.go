@@ -33,7 +33,7 @@ func TestAFloorIsFoundInBoundedMemoryWhereverTheBulkIs(t *testing.T) {
 				fill(&span.Records[0], fmt.Appendf(nil, `"%d%s"`, pos, bytes.Repeat([]byte{'x'}, size)))
 				span.Chain = new(history.Chainer).NextRecord(chain, &span.Records[0])
 				chain = span.Chain
-				put(t, s, pack.FromSpan("r", &span))
+				put(t, s, packtest.FromSpan("r", &span))
 			}
 			Check(s.Flush(t.Context()))
 			finder := floorFinder{store: s, held: Must(s.Room("r")), memory: new(block.Memory)}

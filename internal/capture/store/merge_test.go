@@ -166,7 +166,7 @@ func TestAMergeKeepsADeclaredGap(t *testing.T) {
 		for i := range span.Records {
 			span.Chain = new(history.Chainer).NextRecord(span.Chain, &span.Records[i])
 		}
-		for _, run := range []pack.Run{l.Run(1, 1, 30), l.Run(1, 31, 70), pack.FromSpan("r", &span)} {
+		for _, run := range []pack.Run{l.Run(1, 1, 30), l.Run(1, 31, 70), packtest.FromSpan("r", &span)} {
 			put(t, m.Store, run)
 			Check(m.Flush(t.Context()))
 		}

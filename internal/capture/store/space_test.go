@@ -18,7 +18,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -65,7 +64,7 @@ func noisy(room int, bytes int) []byte {
 	name := fmt.Sprint("room ", room)
 	span := history.Span{Replica: "a", Epoch: 1, Prev: history.ChainStart(name, "a"), Records: []history.Record{{Pos: 1, ID: history.ID{Origin: "a", Seq: 1}, Payload: payload}}}
 	span.Chain = new(history.Chainer).NextRecord(span.Prev, &span.Records[0])
-	return packtest.Pack(pack.FromSpan(name, &span))
+	return packtest.Pack(packtest.FromSpan(name, &span))
 }
 
 func TestItsOwnWritesNeverFillTheDisk(t *testing.T) {

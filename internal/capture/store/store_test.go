@@ -191,7 +191,7 @@ func TestDeclaredGapsCannotBeFilled(t *testing.T) {
 	for i := range span.Records {
 		span.Chain = new(history.Chainer).NextRecord(span.Chain, &span.Records[i])
 	}
-	put(t, s, pack.FromSpan("r", &span), l.Run(1, 1, 70))
+	put(t, s, packtest.FromSpan("r", &span), l.Run(1, 1, 70))
 	Equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
 	Equal(t, "checkpoint across the gap", Must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
 	Equal(t, "filling", Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{Index: 0, Err: ErrConflict}})

@@ -71,7 +71,7 @@ func (l *Log) Span(epoch uint64, from, to history.Pos) history.Span {
 // Run is Span, for a pack.
 func (l *Log) Run(epoch uint64, from, to history.Pos) pack.Run {
 	span := l.Span(epoch, from, to)
-	return pack.FromSpan(l.Room, &span)
+	return FromSpan(l.Room, &span)
 }
 
 // Check returns an error unless the span is a part of the log.
@@ -104,4 +104,17 @@ func Section(lead string, serial uint64, runs ...pack.Run) pack.Section {
 		tags = pack.AppendTag(tags, &runs[i])
 	}
 	return pack.NewSection(lead, 1, serial, tags, Pack(runs...))
+}
+
+// FromSpan is the inverse of pack.Run.Span.
+func FromSpan(room string, s *history.Span) pack.Run {
+	run := pack.Run{
+		Room: room, Replica: s.Replica, Epoch: s.Epoch, First: s.First(), Gap: s.Gap,
+		Prev: s.Prev, Chain: s.Chain, Checkpoints: s.Checkpoints,
+	}
+	for i := range s.Records {
+		run.Contents = append(run.Contents, s.Records[i].AppendContent(nil))
+		run.Times = append(run.Times, s.Records[i].Time)
+	}
+	return run
 }
