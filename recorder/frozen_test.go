@@ -9,7 +9,9 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -21,15 +23,20 @@ type namedModel struct {
 
 func (m namedModel) ID() string { return m.id }
 
+// sendFrozenSpool has a new recorder find a gzipped spool in its folder.
+func (w *world) sendFrozenSpool(path, destination string) {
+	time.Sleep(time.Until(time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC))) // the day after they were written
+	packed := Must(os.ReadFile(path))
+	w.must(os.WriteFile(w.spool+"/old.spool", Must(io.ReadAll(Must(gzip.NewReader(bytes.NewReader(packed))))), 0o600))
+	rec := Must(hook.Open(namedModel{w.model, destination}, recorder.Options{Spool: w.spool}))
+	w.must(rec.Close(w.soon()))
+	time.Sleep(time.Minute)
+}
+
 // cfadaba's `record` left the file when it was killed with no node up. It must never be written again.
 func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		time.Sleep(time.Until(time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC))) // the day after
-		packed := Must(os.ReadFile("testdata/cfadaba.spool.gz"))
-		w.must(os.WriteFile(w.spool+"/old.spool", Must(io.ReadAll(Must(gzip.NewReader(bytes.NewReader(packed))))), 0o600))
-		rec := Must(hook.Open(namedModel{w.model, "cd74e43edc8adba9eddd3624bf4bf8a169e05a22"}, recorder.Options{Spool: w.spool}))
-		w.must(rec.Close(w.soon()))
-		time.Sleep(time.Minute)
+		w.sendFrozenSpool("testdata/cfadaba.spool.gz", "cd74e43edc8adba9eddd3624bf4bf8a169e05a22")
 
 		w.expect("closed", "1-3 6-7 closed")
 		w.expect("open", "1-2 silent")
@@ -37,5 +44,19 @@ func TestASpoolOfTheReleaseOfLevelZero(t *testing.T) {
 		Equal(t, "the restore", w.line("open", "a", 1), `1,"restore":{"cut":{"a":1,"u":3},"except":[["u:2","u:2"]],"state":{"k":1},"from":{"replica":"b","pos":8}}}`)
 		Equal(t, "the event", w.line("open", "a", 2),
 			`2,"id":"a:2","parents":[],"payload":{"key":"k","long":12345678901234567890123,"n":1,"op":"add"},"before":{"k":1},"after":{"k":2}}`)
+	})
+}
+
+func TestASpoolOfTheReleaseOfLevelOne(t *testing.T) {
+	const folder = "../internal/lab/acceptance/testdata/v8/spool/"
+	destination := uplink.Cluster(Must(cluster.Load(folder+"reader.json")), nil)
+	defer destination.Close()
+	inWorld(t, 3, func(w *world) {
+		w.sendFrozenSpool(folder+"spool.gz", destination.ID())
+
+		w.expect("closed", "1-2 closed")
+		w.expect("open", "1-1 silent")
+		Equal(t, "the members", w.log("closed").members, []string{"a", "b"})
+		Equal(t, "the event with no position", w.line("closed", "a", 2), `2,"id":"a:1","parents":[],"payload":1,"before":{"k":null},"after":{"k":1}}`)
 	})
 }

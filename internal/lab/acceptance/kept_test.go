@@ -15,10 +15,12 @@ import (
 )
 
 // It opens the store alone, since a node would drop the fixture's incidents once they are 90 days old.
-func TestTheKeptIncidentsOfTheFirstVersion(t *testing.T) {
-	m, dir := Must(cluster.Load("testdata/v7-kept/reader.json")).Map, t.TempDir()
+func TestTheKeptIncidentsOfTheFirstVersion(t *testing.T) { inEachSetOfLevelOne(t, checkKeptIncidents) }
+
+func checkKeptIncidents(t *testing.T, set string) {
+	m, dir := Must(cluster.Load(set+"/kept/reader.json")).Map, t.TempDir()
 	Equal(t, "cases are kept for", m.KeepCases, 30*24*time.Hour)
-	Check(os.CopyFS(dir, os.DirFS("testdata/v7-kept/data")))
+	Check(os.CopyFS(dir, os.DirFS(set+"/kept/data")))
 	s := Must(store.Open(store.Options{Dir: dir}))
 	defer s.Close()
 	for _, kind := range []string{"misapplied", "order", "content", "duplicate", "skipped", "drift"} {

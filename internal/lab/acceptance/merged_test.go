@@ -14,10 +14,12 @@ import (
 	"example.com/splitpoint/internal/format/block"
 )
 
-func TestTheMergedFilesOfTheFirstVersion(t *testing.T) {
+func TestTheMergedFilesOfTheFirstVersion(t *testing.T) { inEachSetOfLevelOne(t, checkMergedFiles) }
+
+func checkMergedFiles(t *testing.T, set string) {
 	for _, losesIndex := range []bool{false, true} {
 		dir := t.TempDir()
-		Check(os.CopyFS(dir, os.DirFS("testdata/v7-merged/data")))
+		Check(os.CopyFS(dir, os.DirFS(set+"/merged/data")))
 		if losesIndex {
 			Check(os.RemoveAll(filepath.Join(dir, index.Folder)))
 		}

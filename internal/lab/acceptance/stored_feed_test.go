@@ -10,8 +10,12 @@ import (
 )
 
 func TestTheStoredFeedAndSweepersPlaceOfTheFirstVersion(t *testing.T) {
+	inEachSetOfLevelOne(t, checkFeedAndPlace)
+}
+
+func checkFeedAndPlace(t *testing.T, set string) {
 	dir := t.TempDir()
-	Check(os.CopyFS(dir, os.DirFS("testdata/v7-feed/data")))
+	Check(os.CopyFS(dir, os.DirFS(set+"/feed/data")))
 	s := Must(store.Open(store.Options{Dir: dir}))
 	defer s.Close()
 	var kept []struct{ Place protocol.SweptPlace }

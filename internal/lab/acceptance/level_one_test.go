@@ -1,0 +1,44 @@
+package acceptance
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+)
+
+func inEachSetOfLevelOne(t *testing.T, check func(t *testing.T, set string)) {
+	for _, name := range []string{"v8-early", "v8"} {
+		t.Run(name, func(t *testing.T) { check(t, "testdata/"+name) })
+	}
+}
+
+func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
+	followers := 0
+	for _, name := range []string{"node-1", "node-2", "node-3"} {
+		dir := t.TempDir()
+		Check(os.CopyFS(dir, os.DirFS("testdata/v8/lodged/"+name)))
+		s := Must(store.Open(store.Options{Dir: dir, Name: name}))
+		if s.Stats().LodgedBytes > 0 {
+			followers++
+		}
+		Check(s.OpenLodged())
+		Equal(t, name+": records", countVerified(s, "doc"), 40)
+		Check(s.Close())
+	}
+	Equal(t, "nodes with lodged sections", followers, 2)
+}
+
+func TestAMapWithTheSettingsOfLevelOne(t *testing.T) {
+	m := Must(cluster.Load("testdata/v8/lodged/reader.json")).Map
+	Equal(t, "level", m.Level, cluster.Level(1))
+	Equal(t, "bundles", m.Bundles, true)
+	Equal(t, "seal, heal and keep", []time.Duration{m.SealAfter, m.HealAfter, m.KeepCases}, []time.Duration{15 * time.Minute, time.Hour, 30 * 24 * time.Hour})
+	alice := m.Credentials[slices.IndexFunc(m.Credentials, func(c cluster.Credential) bool { return c.Name == "alice" })]
+	Equal(t, "a credential's prefix", string(alice.Prefix), "acme/")
+	Equal(t, "its life", alice.Expires.Sub(alice.Issued).Round(time.Minute), 8*time.Hour)
+}
