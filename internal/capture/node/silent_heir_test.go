@@ -5,10 +5,10 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
 )
 
-// Replica c's server is killed while a parent is late, and restarts on its spool. The others' lists drop c.
-// The server is then cut off, and c gets that parent there.
+// Replica c's server is killed while a parent is late, and restarts on its spool.
 func TestASilentHeirRefusesAlsoWhereTheListsHaveDroppedItsReplica(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		spool := r.TempDir()
@@ -20,21 +20,38 @@ func TestASilentHeirRefusesAlsoWhereTheListsHaveDroppedItsReplica(t *testing.T) 
 		time.Sleep(time.Second)
 		heir := r.recorderOn("pod", spool)
 		r.flush(heir)
-		Check(Must(home.Log("r", "d")).Restore(counterAt(1, 1)))
-		for _, replica := range []string{"a", "b", "d"} {
-			log := Must(home.Log("r", replica, "a", "b", "d"))
-			addOne(log, 2, 2)
-			addOne(log, 3, 3)
-		}
-		time.Sleep(3 * time.Second)
-		r.cut("pod", "*")
-		applyFound(Must(heir.Log("r", "c")), 2, 2)
-		for range 2 { // while its last vouch lasts, and afterwards
-			Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
-			time.Sleep(15 * time.Second)
-		}
-		r.heal()
-		r.flush(heir)
-		Equal(r.T, "once it is heard", r.answer(r.reader), "agree ")
+		r.wantNoSkipOfADroppedReplica(home, heir)
 	})
+}
+
+func TestLeavingInAYoungHoleMakesNoSkipWhileARecorderIsCutOff(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, pod := r.recorder("home"), r.recorder("pod")
+		loadAt(home, 1, "a", "b")
+		c := loadAt(pod, 1, "c")[0]
+		applyFound(c, 3, 1)
+		Check(c.Close())
+		r.flush(home, pod)
+		r.wantNoSkipOfADroppedReplica(home, pod)
+	})
+}
+
+// wantNoSkipOfADroppedReplica has the lists drop c. The pod is then cut off, and c gets its late parent there.
+func (r *rig) wantNoSkipOfADroppedReplica(home, pod *recorder.Recorder) {
+	Check(Must(home.Log("r", "d")).Restore(counterAt(1, 1)))
+	for _, replica := range []string{"a", "b", "d"} {
+		log := Must(home.Log("r", replica, "a", "b", "d"))
+		addOne(log, 2, 2)
+		addOne(log, 3, 3)
+	}
+	time.Sleep(3 * time.Second)
+	r.cut("pod", "*")
+	applyFound(Must(pod.Log("r", "c")), 2, 2)
+	for range 2 { // while its last vouch lasts, and afterwards
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+		time.Sleep(15 * time.Second)
+	}
+	r.heal()
+	r.flush(pod)
+	Equal(r.T, "once it is heard", r.answer(r.reader), "agree ")
 }

@@ -30,6 +30,8 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		return []unheardRun{runAfter(log, refusing)}
 	case log.Unwritten() && youngHole && in.loadedInSilence(): // it may have come back under another name
 		return []unheardRun{runAfter(log, refusing)}
+	case youngHole && in.leftWithout(log, *c.ID): // the skip counts as healed only because it has left
+		return []unheardRun{runAfter(log, refusing)}
 	default:
 		soundAt := in.restoreBeforeHole(c)
 		for _, pos := range log.Unproved {
@@ -42,6 +44,15 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		}
 	}
 	return nil
+}
+
+// leftWithout reports whether a log has no writer, and may have ended without an event. Later records can't refuse a page.
+func (in *inquiry) leftWithout(log *timeline.Log, id history.ID) bool {
+	if !log.Unwritten() || len(in.States) > 0 {
+		return false
+	}
+	last, err := log.ProgressAt(log.End)
+	return err != nil || !last.Cut.Has(in.origins.Dot(id))
 }
 
 // restoreBeforeHole returns the position of the restore with which a skip's life began, if that had yet to hear of the event, or else zero.
