@@ -57,13 +57,13 @@ func (g *Guide) Index(l *timeline.Log) *lookup.Reader {
 	return reader
 }
 
-// BearingOn is for a room's field of that name. It rules out only what follows the last such position.
-func (g *Guide) BearingOn(l *timeline.Log, keys []string, from, to history.Pos) history.Positions {
+// BearingOn is for a room's field of that name.
+func (g *Guide) BearingOn(l *timeline.Log, keys []string, from, to history.Pos) history.Interval {
 	last, err := g.Index(l).LastBearingOn(keys, from, to)
 	if err != nil { // the search meets it again
-		return history.Between(from, to)
+		return history.Interval{From: from, To: to}
 	}
-	return history.Between(from, last.To)
+	return last
 }
 
 // Incidents returns those that the sweeper has found, but only from so many of the newest pages.

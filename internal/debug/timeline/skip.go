@@ -32,11 +32,13 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 			var parts []source.Range
 			var err error
 			if keys, floor := sought(); !mayBeNear && stored && len(keys) <= skipKeys && to > max(floor, from) {
-				if last := l.lastBearingOn(keys, max(floor, from), to); last < to {
-					to, step, workers, mayBeNear = last, blockRead, 1, true
+				floor = max(floor, from)
+				last := l.lastBearingOn(keys, floor+1, to)
+				if last.To < to {
+					to, step, workers, mayBeNear = max(last.To, floor), blockRead, 1, true
 					continue
 				}
-				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers-1)+(to-1)%skipSegment+1))
+				floor = max(floor, last.From-1, to-min(to, skipSegment*history.Pos(workers-1)+(to-1)%skipSegment+1))
 				parts, err = l.naming(blocks, slices.Sorted(slices.Values(keys)), floor+1, to)
 				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
 			} else {
@@ -58,16 +60,12 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 	}
 }
 
-// lastBearingOn returns the last position past a floor that may say what one of some keys holds, or else the floor.
-func (l *Log) lastBearingOn(keys []string, floor, to history.Pos) history.Pos {
+// lastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
+func (l *Log) lastBearingOn(keys []string, from, to history.Pos) history.Interval {
 	if l.Room.BearingOn == nil {
-		return to
+		return history.Interval{From: from, To: to}
 	}
-	positions := l.Room.BearingOn(l, keys, floor+1, to)
-	if len(positions) == 0 {
-		return floor
-	}
-	return positions[len(positions)-1].To
+	return l.Room.BearingOn(l, keys, from, to)
 }
 
 // Naming lists, in order, the parts of a range outside which no record names one of some keys. It decodes no record.
@@ -90,12 +88,13 @@ func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (
 		group.Go(func() (err error) {
 			// A key that is sought on one log soon is on the others, and a block holds them all.
 			search := func() ([]named, error) { return l.namingIn(blocks, keys, segment) }
-			extents, err := l.Room.skips.Get(fmt.Sprintf("%d %d %q", segment.From, segment.To, keys), search)
-			var next history.Pos
-			if found[i], next = partsOf(extents, segment); err != nil || next <= segment.To {
-				extents, err = search()
-				found[i], _ = partsOf(extents, segment)
+			extents, err := l.Room.skips.Get(fmt.Sprintf("%d %q", segment.From, keys), search)
+			if err == nil {
+				found[i], segment.From = partsOf(extents, segment)
 			}
+			extents, err = search() // only what the first search left out
+			rest, _ := partsOf(extents, segment)
+			found[i] = append(found[i], rest...)
 			return err
 		})
 	}
