@@ -37,7 +37,7 @@ The first entry ruled witnesses out, since a drift past the index may be in any 
 
 ## What is left
 
-- **A live log with no check and no opening restore costs a query 8 bytes a key,** if it has had a drift in a key that it never wrote. That is 25 of the 30 MB above, and about 53 MB at 2.2 million keys on three logs. The query must know whether the last seconds' records find a value that nothing wrote. A filter errs the wrong way, and a thousand single reads cost as much as the lists. To leave those seconds out would end it, but an answer would then depend on the sweeper.
+- **A live log with no check and no opening restore costs a query 8 bytes a key,** if it has had a drift in a key that it never wrote. That is 25 of the 30 MB above, and about 53 MB at 2.2 million keys on three logs. The query must know whether the last seconds' records find a value that nothing wrote. A filter errs the wrong way, and a thousand single reads cost as much as the lists. To leave those seconds out would end it, but an answer would then depend on the sweeper. [A prelude's keys](a-preludes-keys.md) has what did end it.
 - **A bound inside a partition** passes over all of that partition: up to 284,000 replays, and some ran past 10 s on this machine. It grows with the partition, and not with the room. A third of a profile is matching what waits, and a quarter is judging the ends. To drop the steps of undamaged keys would still read every record, and wouldn't help pages or `agree`. Snapshots of each side alone aren't built.
 - `--quick` and `--html` take about 1.9 and 1.1 CPU-s at 17M, mostly in probes, and up to 137,000 replays where one falls in a partition.
 - "Nowhere", and `behind` with no replicas named, read every key's last value, at 20 bytes each.

@@ -60,3 +60,24 @@ func TestUnsweptRecordsCostTheSameHoweverManyKeysTheRoomHas(t *testing.T) {
 		t.Errorf("it read %d bytes of 40,000 keys, and %d of 10,000", many, few)
 	}
 }
+
+func TestAHealingThatTheStatesProveNeedsNoProofOfAStart(t *testing.T) {
+	t.Parallel()
+	p, a, b := newPlay()
+	run(60, "n+1", a, b)
+	b.botch(a.make("x=1"), "x=2")
+	run(1, "x=3", a, b)
+	b.botch(a.make("y=1"), "y=2")
+	run(3000, "n+1", a, b)
+	b.secretly("cold=1")
+	run(1, "cold+1", a, b)
+	src, swept := p.capture(), len(a.records)
+	p.sweep(t, src)
+	run(10, "n+1", a, b)
+	p.captureMore(src, swept)
+	meter := &preludeMeter{Source: src}
+	report := ask(t, meter, verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the culprit's healing", report.Culprit.Healed, verdict.Healed)
+	Equal(t, "the lasting split's keys", report.Lasting.Keys, []string{"y"})
+	Equal(t, "bytes read of the preludes", meter.bytes.Load(), int64(0))
+}
