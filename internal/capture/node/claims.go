@@ -44,8 +44,8 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 			from.NoteChange(trail.Seal, "room", c.Log.Room, "replica", c.Log.Replica)
 		}
 	}
+	n.roll.NoteOpenings(claims) // before the turn, which isn't for waiting on the roll
 	defer n.claiming.Enter(len(claims))()
-	n.roll.NoteOpenings(claims)
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {
 		return nil, err

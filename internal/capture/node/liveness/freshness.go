@@ -13,12 +13,13 @@ import (
 // HeardThrough returns the times, in Unix microseconds, through which the roll's recorders have vouched for a partition, or
 // zero if one never has. The first leaves out the recorders that were killed, and those that only wait for their input.
 func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
-	r.mu.Lock()
+	r.lockForReader()
 	defer r.mu.Unlock()
 	now := r.now()
 	oldestRunning, oldest := now, now
 	for _, s := range r.sessions {
-		if !s.awaited() {
+		// In an overload each is behind in hundreds of partitions, so only those are searched that could lower a time.
+		if !s.awaited() || s.oldest >= oldestRunning {
 			continue
 		}
 		vouched := s.proofFor(&partition).vouched
@@ -32,7 +33,7 @@ func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
 
 // Live lists the live sessions among those that hold the logs open.
 func (r *Roll) Live(partition cluster.Partition, logs []protocol.Log) (live []protocol.Live) {
-	r.mu.Lock()
+	r.lockForReader()
 	defer r.mu.Unlock()
 	now := r.now()
 	for _, log := range logs {

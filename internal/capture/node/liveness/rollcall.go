@@ -47,7 +47,7 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 
 // Call answers protocol.Roll. A saturated node gives the recorders longer.
 func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated bool) (reply protocol.RollReply, err error) {
-	r.mu.Lock()
+	r.lockForReader()
 	defer r.mu.Unlock()
 	r.excuseSucceeded(r.heirs()...)
 	call, roll := r.newRollCall(partition, saturated), map[protocol.Session]*session{}

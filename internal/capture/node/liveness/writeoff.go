@@ -43,7 +43,7 @@ func (s *session) mayBearOnRecords(now time.Time, retention time.Duration) bool 
 
 // WriteOffs returns lapses that cover those of all the recorders that are written off. The caller must not change them.
 func (r *Roll) WriteOffs() []protocol.WriteOff {
-	r.mu.Lock()
+	r.lockForReader()
 	defer r.mu.Unlock()
 	if r.writeOffsAt == r.changes {
 		return r.writeOffs
