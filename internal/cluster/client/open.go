@@ -29,13 +29,18 @@ type claimed struct {
 // admit waits for the turn of a call about so many logs. When a whole fleet
 // starts at once, calls that all ran together would all time out, be made again,
 // and never end. One that waits here costs nothing, also if it is cancelled.
-func admit(ctx context.Context, line *semaphore.Weighted, logs int) (done func(), err error) {
+func (c *Client) admit(ctx context.Context, line *semaphore.Weighted, logs int) (done func(), err error) {
 	weight := int64(min(logs, protocol.MaxBatch))
+	c.unadmitted.Add(weight)
+	defer c.unadmitted.Add(-weight)
 	if err := line.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
 	return sync.OnceFunc(func() { line.Release(weight) }), nil
 }
+
+// IsBacklogged reports whether more logs wait to be opened or declared than are admitted at once.
+func (c *Client) IsBacklogged() bool { return c.unadmitted.Load() > protocol.MaxBatch }
 
 // claimGrace lets a claim leave for the last nodes though the first have answered already. They would otherwise lack it until a repair.
 const claimGrace = 20 * time.Millisecond
@@ -95,7 +100,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	if len(request.Logs) == 0 { // a recorder asks for a sign of life
 		return protocol.DeclareReply{}, c.checkInTouch()
 	}
-	done, err := admit(ctx, c.declaring, len(request.Logs))
+	done, err := c.admit(ctx, c.declaring, len(request.Logs))
 	if err != nil {
 		return protocol.DeclareReply{}, err
 	}
@@ -128,7 +133,7 @@ func (c *Client) checkInTouch() error {
 // Open claims a run on each log, and finds where it goes on from.
 func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protocol.OpenReply, error) {
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
-	done, err := admit(ctx, c.opening, len(request.Logs))
+	done, err := c.admit(ctx, c.opening, len(request.Logs))
 	if err != nil {
 		return reply, err
 	}
