@@ -26,8 +26,9 @@ func (s *Sweeper) favourAsked(names []string, mayBeOwed bool) {
 	}
 }
 
+// mayHaveBacklog counts a backlog that is short so far: every long one begins so, and the busy lane may be full of those.
 func (r *room) mayHaveBacklog() bool {
-	return !r.unswept.IsZero() && (r.visited.IsZero() || r.slices > shortBacklog)
+	return !r.unswept.IsZero() && (r.visited.IsZero() || r.slices > 0)
 }
 
 // takeAskedFirst takes the oldest room, but one that has been asked about gets every other turn.

@@ -1,6 +1,8 @@
 package sweep
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +32,24 @@ func TestARoomThatIsAskedAboutIsSweptBeforeOtherBacklogs(t *testing.T) {
 		for _, name := range rooms[:2] {
 			Equal(t, "events swept", w.room(name).swept, uint64(events))
 		}
+	})
+}
+
+func TestARoomThatIsAskedAboutGoesFirstAlsoAfterItsFirstVisit(t *testing.T) {
+	withWorld(t, func(w *world) {
+		const events = 40 * slice
+		rooms := roomNames(1000)
+		for _, name := range rooms {
+			w.change(name, func(r *counters) { r.events = events })
+		}
+		w.startSweeper()
+		time.Sleep(2 * time.Second)
+		begun := slices.DeleteFunc(rooms, func(name string) bool { return w.room(name).swept == 0 })
+		asked := slices.MinFunc(begun, func(a, b string) int { return cmp.Compare(w.room(a).swept, w.room(b).swept) })
+		w.mu.Lock()
+		w.asked = []string{asked}
+		w.mu.Unlock()
+		time.Sleep(12 * time.Second)
+		Equal(t, "events swept", w.room(asked).swept, uint64(events))
 	})
 }
