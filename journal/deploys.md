@@ -51,6 +51,35 @@ An empty `Declare` is the sign of life, so no method was needed. It fails on a n
 
 **A race got likelier.** A poll cancels its last calls once enough nodes have answered, sometimes before one has left. With quicker declarations a third node lacked a run's base often enough to fail `TestFollowNoticesALateTail` in 2 runs of 66. A claim now outlasts its poll for its first 20 ms, and 475 runs passed.
 
+## A fleet's start, starved by sweepers
+
+On separate machines, with three nodes of four cores of which one was killed, and four sweepers, `bench load --rate 300000 --rooms 54000 --senders 280 --small --replicas 3,4,5` failed. After two minutes a node knew 157,000 of the 216,000 logs. With the sweepers stopped all were open in 35 s.
+
+The first guess, a turn held while waiting for the dead node, was wrong: calls to it fail at once. Goroutine dumps of a smaller run on one machine showed two queues, and its profile a third cause.
+
+| Cause | Rule | Test |
+| --- | --- | --- |
+| Each head searched every lagging recorder's partitions under the roll's one lock, which was 19% of the profile. 547 heads waited for it, and behind them the claims, each holding its turn. So recorders went on lagging. | 1. One reader at a time waits for that lock. A head skips recorders that can't lower its times, and a claim takes its turn afterwards. | `TestAnOpeningPassesACrowdOfReaders` |
+| A turn lasts through a write to the disk, and a call of a few dozen logs took a whole one. 318 calls waited for four turns. The turns above had brought this in. | 2. Calls share a turn, up to 256 logs. | `TestSmallCallsShareAPlaceInLine` |
+| All rooms are new, so sweepers make their first visits just then. | 3. While over 4,096 logs wait to be admitted, sweepers get 500 small calls a second for each core. | `TestOnlySweepersGiveWayAndOnlyWhileOpeningsQueue` |
+
+Each test failed without its rule. **On the same machines, with all three, the longest acknowledgement of the start was 16 s**, and then under 2 s. That is one run each way, and still over the 10 s that capture may lag.
+
+On one machine the load was 160,000 logs and 60,000 records a second, with two sweepers, three cores for each live node and no delay on the network. Each cell has three rounds, run in turn.
+
+| | Seconds until no opening waits | Until under 200 declarations do | A node's CPU-s | Its failed openings, in calls |
+| --- | --- | --- | --- | --- |
+| e290307b, before the turns | 4, 29, 26 | 14, 57, 53 | 42, 51, 54 | 739, 586, 717 |
+| c8ebb8f8, before these rules | 4, 46, 27 | 17, over 66, 60 | 39, over 43, 51 | 5, 277, 219 |
+| Rule 1 | 4, 32, 24 | 32, 45, 32 | 42, 44, 32 | 0, 251, 212 |
+| Rules 1 and 2 | 16, 24, 29 | 31, 38, 37 | 32, 38, 38 | 135, 226, 388 |
+| All three | 15, 21, 18 | 33, 24, 26 | 35, 26, 28 | 150, 295, 248 |
+
+This is weak evidence. Other work shared the cores, at a load average of 80 to 115 in the first three runs and 155 to 230 in the rest. With the lighter load nothing was starved, and no run went on for two minutes. e290307b wasn't run on separate machines.
+The deploy of 24,000 logs above, run once more with all three rules, kept within its 26 s.
+
+Rule 3 delays a sweeper's findings while a fleet starts, by an amount that wasn't measured. A roll call that has waited for a recorder takes the roll's lock again without queuing as a reader, so a crowd of those could still delay claims.
+
 ## What is left
 
 - A move is still five or six polls of five candidates each: the screen, the claim, the base, the first restore and the old run's close. Each claim saves its room to the index, which is 10% of the profile.
