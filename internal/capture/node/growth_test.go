@@ -63,6 +63,20 @@ func TestASecondNodeAnswersForNothingUntilItHasFilled(t *testing.T) {
 	})
 }
 
+func TestAQueryWaitsForANewHomeThatIsAboutToStart(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		room := r.roomOfNewNode()
+		r.record(room, 1, 10, "x")
+		r.kill(r.order(room)[0]) // which stays a home
+		answer := make(chan string, 1)
+		r.join(membership.Add, false, func(*host) {
+			go func() { answer <- r.describe(r.reader, room) }()
+			time.Sleep(time.Second)
+		})
+		Equal(t, "the room", <-answer, "x1-10 closed")
+	})
+}
+
 // addAsEarlierReleases doesn't mark the map that adds the second node.
 func addAsEarlierReleases(node cluster.Node) membership.Edit {
 	return func(m *cluster.Map) error {

@@ -166,6 +166,11 @@ func (t *tally) lacksAHome(m *cluster.Map) bool {
 	return slices.ContainsFunc(m.Order(t.partition)[:m.HomeCount()], func(home cluster.Node) bool { return !t.hasAnswerOf(home) })
 }
 
+// mayImprove reports whether a node is catching up, or the room is moving. A map names a new node before that can start.
+func (t *tally) mayImprove() bool {
+	return slices.ContainsFunc(t.answers, func(a succession.Answer) bool { return !a.Standing.Ready || !a.Standing.Settled })
+}
+
 // err says why the answers are too few.
 func (t *tally) err() error {
 	if t.failure == nil {
