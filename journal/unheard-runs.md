@@ -95,6 +95,18 @@ A replica may begin on a server that is cut off, and go on elsewhere with no res
 | List position 1 of every log that began in the silence | It hid the later, likelier place of each replica, and failed the tests of those. |
 | List it only if the log is blank or behind | Chosen. It waits for no recorder. |
 
+## A move with no close
+
+In schedule 383000216 a replica left a server with no close, and went on at another. The old recorder truly vouched for the log, and a live end called no roll. So a query 12 ms later agreed, one record short. The hole was old: 7b500f78 passes the schedule, where its slower answer lets the opening arrive, and fails `TestAnAgreementWaitsForAReplicaThatHasJustMovedWithNoClose`.
+
+| Option | Result |
+| --- | --- |
+| Muster before every `agree` | Not built. Every live room would wait as a closed one does: 0.5 s at 400 recorders, and 4.9 s at 4,000. |
+| Refuse while any recorder is silent | Not built. A replica that only lags leaves the same records. |
+| **Muster if a running replica lacks events, and list any silence under `unheard`** | The schedule failed 9 runs of 9 before, and none of 10 after. Such an `agree` should wait as a closed room's does, which wasn't measured. Splits and pages don't wait. |
+
+Open: if the replica that moves so lacks no event, nothing hints at the move. Until its opening arrives, `agree` ends where the old run does, and misses a bad restore there. The first option would close that.
+
 ## A run whose recorder is sealed
 
 A healthy replica closed while a parent was late, and got it on a server that was cut off. That was refused, until `seal --silent-for` took the server off the roll. Then the parent was named and posted as skipped (1 of 150 rooms on real processes).

@@ -21,12 +21,15 @@ func counterAt(events, count int) *recorder.State {
 }
 
 // addOne records the nth of those events, and the count that it left.
-func addOne(log *recorder.Log, n, after int) {
+func addOne(log *recorder.Log, n, after int) { addOneAt(log, 0, n, after) }
+
+// addOneAt is addOne at a position, or at an automatic one for zero.
+func addOneAt(log *recorder.Log, pos history.Pos, n, after int) {
 	change := history.Change{Key: "k", After: counterAt(n, after).Values["k"]}
 	if n > 1 {
 		change.Before = counterAt(n-1, n-1).Values["k"]
 	}
-	Check(log.Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: uint64(n)}, Payload: []byte(`{"op":"add","key":"k","n":1}`), Changes: []history.Change{change}}))
+	Check(log.Append(&recorder.Event{Pos: pos, ID: history.ID{Origin: "u", Seq: uint64(n)}, Payload: []byte(`{"op":"add","key":"k","n":1}`), Changes: []history.Change{change}}))
 }
 
 func (r *rig) answer(src source.Source) string {

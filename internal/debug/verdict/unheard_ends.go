@@ -61,6 +61,28 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 	return append(runs, in.runsOfTheUnlisted()...)
 }
 
+// awaitMovesWithNoClose is for an agreement over a running replica that lacks events. It may have gone on elsewhere
+// while its old recorder still vouches for the log. But one that only lags looks the same, so silence is only listed.
+func (in *inquiry) awaitMovesWithNoClose() error {
+	if in.report.Outcome != Agree || len(in.States) > 0 {
+		return nil
+	}
+	var runs []unheardRun
+	for _, l := range in.extent.logs {
+		if l.Running && l.part.Open && in.report.behindOf(l.Replica) != nil {
+			runs = append(runs, runAfter(l.Log, onlyListed))
+		}
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	silent, err := in.view.HearTheSound(in.ctx, in.extent.Room)
+	if err == nil {
+		in.report.listUnheard(runs, silent)
+	}
+	return err
+}
+
 // runsOfTheUnlisted is for a room with no lists of members that was loaded while a recorder was silent.
 // A replica that hasn't come back with the others may have done so there, and a split of its would last.
 func (in *inquiry) runsOfTheUnlisted() (runs []unheardRun) {
