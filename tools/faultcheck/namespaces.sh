@@ -8,14 +8,16 @@
 # RESULTS is a new folder, and the flags are those of `splitpoint bench load`.
 # SCHEDULE names a file in schedules/, and BUNDLES=true turns bundles on.
 # With RETENTION=2h a period ends each minute, so the nodes merge amid the faults.
+# NODE_CORES gives them cores of their own, so that their recovery doesn't starve the load.
 # The data goes under $TMPDIR. It exits 1 if a promise was broken.
+# shellcheck disable=SC2034,SC2329 # the schedules use them
 set -euo pipefail
 spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
 spell=12                   # a fault outlasts the 10 s that capture may lag
 clients=9 spare=8          # a host's number is the last byte of its address
 
 # A schedule sets nodes, seconds and fail_in_turn, and may change these.
-retention=${RETENTION:-7d} own_disks=false probe_flags=() probe_after=0
+retention=${RETENTION:-7d} own_disks=false sweeper_flags=() probe_flags=() probe_after=0
 declare -a zones programs moved members
 
 bin=${BIN:-$(dirname "$0")/../../bin} out=${1:?usage: $0 RESULTS [flags of bench load]}
@@ -65,7 +67,7 @@ start() {
 	for node; do
 		: >"$dir/said-$node"
 		note "node $node starts"
-		on "${moved[node]:-$node}" "${programs[node]}" node --dir "$dir/n$node" 2>>"$out/node-$node.log" >"$dir/said-$node" &
+		on "${moved[node]:-$node}" ${NODE_CORES:+taskset -c "$NODE_CORES"} "${programs[node]}" node --dir "$dir/n$node" 2>>"$out/node-$node.log" >"$dir/said-$node" &
 	done
 }
 pid_of() { ip netns pids "$net-${moved[$1]:-$1}"; }
@@ -96,7 +98,7 @@ cut_power() {
 }
 
 start_sweeper() {
-	nsenter --net="/run/netns/$net-$clients" "$1" sweeper --cluster "$dir/sweeper.json" >>"$out/sweeper.log" 2>&1 &
+	nsenter --net="/run/netns/$net-$clients" "$1" sweeper --cluster "$dir/sweeper.json" "${sweeper_flags[@]}" >>"$out/sweeper.log" 2>&1 &
 	sweeper=$!
 }
 

@@ -13,7 +13,7 @@ fail_in_turn() {
 	cut_off "a zone cut off from the others" part "1 2" "3 4 5 6"
 	phase a zone emptied
 	crash 3 4; wipe 3; wipe 4; start 3 4; await_ready 3 4; await_whole
-	phase outage: a zone alone with the recorders, and then emptied
+	phase "outage: a zone alone with the recorders, and then emptied"
 	part "1 2 $clients" "3 4 5 6"; sleep 6; crash 1 2; wipe 1; wipe 2; heal; start 1 2; sleep 3
 	phase that zone refills
 	await_ready 1 2; await_whole
