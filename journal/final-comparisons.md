@@ -23,3 +23,36 @@ Splitpoint is 7fb82e40, with a sweeper; the peer is that of 7b500f78. Single run
 | | Peer | 885 | 2.95 | 32 | 652 | 8.0; 10.2 | | 137.7 | |
 
 **Nothing held the peak, the peer included, and the set-up is suspect.** `--ahead 40s` was chosen to save time, so packing resumed about 30 s into each run, on the cores of the senders and the sweeper. The three servers also shared one disk. Plain packs fell behind from 25 s, the peer from 25 s or later, and bundles from 15 s, in all three runs and with no fault yet.
+
+## The peak in memory, with everything packed ahead
+
+```sh
+bench/compare.sh --runs 1 --node-cores 0-3/4-7/8-11 --load-cores 12-31 --rate 1250000 --dir /dev/shm --only SIDE --bundles=B CASE
+```
+
+Splitpoint is 5edf2397, and the peer that of 7b500f78. Single runs, all read back whole. An fsync costs nothing here. Both suspects were removed at once, so these runs don't say which one it was. This machine's disk took three synced writes of 1 GB at 2.3 to 2.5 GB/s.
+
+| Case | | Saved, thousands a second | Nodes' CPU-s per million | Busiest node, % | Largest, MB | Acknowledgement p99; longest, ms | Sweeper's CPU-s per million; lag, s | Bytes | Kill to ready, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--ahead 57s --warm-up 20s --duration 25s` | Bundles | 1,250 | 5.53 | 58 | 1,805 | 219; 378 | 12.0; 19 | 18.9 | |
+| | Plain | 1,249 | 8.62 | 90 | 1,817 | 420; 544 | 11.4; 19 | 24.0 | |
+| | Peer | 1,250 | 5.28 | 55 | 243 | 102; 145 | | 95.3 | |
+| `--ahead 101s --warm-up 60s --duration 30s --fault restart --fault-at 2s` | Bundles | 1,207 | 8.05 | 91 | 2,086 | 2,780; 3,143 | 6.4; 48 | 20.0 | 16.1 |
+| | Plain | 1,219 | 9.21 | 92 | 2,060 | 1,327; 1,601 | 11.4; 63 | 24.0 | 3.5 |
+
+- **Bundles take 1.05 times the peer's CPU, and plain packs 1.63.** The target is 0.7. The peer's own figure ranged from 2.35 to 5.28 over its three runs without a fault, so these are the kindest ratios.
+- **Bundles are worse through a restart,** as they were on the disk. 91% of their shipments passed a node over, against 12%. They also stalled for up to 1.7 s in that run's warm-up, with no fault. Neither side's acknowledgements were back to normal when the run ended.
+- **The sweeper takes 14 to 15 cores at the peak.** Its target is two.
+
+### Real payloads
+
+All three ran at the same time, at 5edf2397, each with two cores a node and four or five for its load. The flags were `--rate 1250000 --dir /dev/shm --ahead 41s --warm-up 15s --duration 15s`. Single runs; all held their rate and were read back whole.
+
+| Case | | Nodes' CPU-s per million | Largest, MB | Acknowledgement p99; longest, ms | Sweeper's CPU-s per million | Bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--payloads json --scale 0.03` | Bundles | 18.79 | 605 | 87; 95 | 9.3 | 30.0 |
+| | Plain | 31.09 | 850 | 86; 92 | 9.4 | 31.9 |
+| | Peer | 11.36 | 193 | 102; 119 | | 524.3 |
+| `--payloads keystrokes --scale 0.1 --trace friendsforever.json.gz` | Bundles | 6.40 | 646 | 88; 107 | 1.7 | 15.2 |
+| | Plain | 10.70 | 831 | 87; 96 | 1.8 | 17.1 |
+| | Peer | 7.43 | 186 | 102; 148 | | 261.3 |
