@@ -38,12 +38,7 @@ func TestLeavingInAYoungHoleMakesNoSkipWhileARecorderIsCutOff(t *testing.T) {
 
 // wantNoSkipOfADroppedReplica has the lists drop c. The pod is then cut off, and c gets its late parent there.
 func (r *rig) wantNoSkipOfADroppedReplica(home, pod *recorder.Recorder) {
-	Check(Must(home.Log("r", "d")).Restore(counterAt(1, 1)))
-	for _, replica := range []string{"a", "b", "d"} {
-		log := Must(home.Log("r", replica, "a", "b", "d"))
-		addOne(log, 2, 2)
-		addOne(log, 3, 3)
-	}
+	goOnWithoutC(home)
 	time.Sleep(3 * time.Second)
 	r.cut("pod", "*")
 	applyFound(Must(pod.Log("r", "c")), 2, 2)
@@ -54,4 +49,14 @@ func (r *rig) wantNoSkipOfADroppedReplica(home, pod *recorder.Recorder) {
 	r.heal()
 	r.flush(pod)
 	Equal(r.T, "once it is heard", r.answer(r.reader), "agree ")
+}
+
+// goOnWithoutC has d take the place of c in the lists, and all apply two more events.
+func goOnWithoutC(home *recorder.Recorder) {
+	Check(Must(home.Log("r", "d")).Restore(counterAt(1, 1)))
+	for _, replica := range []string{"a", "b", "d"} {
+		log := Must(home.Log("r", replica, "a", "b", "d"))
+		addOne(log, 2, 2)
+		addOne(log, 3, 3)
+	}
 }

@@ -30,7 +30,7 @@ func (in *inquiry) runsOfTheLeftBehind() (runs []unheardRun) {
 	return runs
 }
 
-// runsAfterEnds lists the ends of the replicas in use that have no writer, apart from those with a stronger hint.
+// runsAfterEnds lists the ends of the compared replicas that have no writer, apart from those with a stronger hint.
 func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 	unwritten := map[string]*timeline.Log{}
 	for _, l := range in.extent.logs {
@@ -44,7 +44,9 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 	unloaded := sync.OnceValue(in.unloadedTogether)
 	for _, e := range in.extent.ends {
 		switch l := unwritten[e.life.Begins.Replica]; {
-		case l == nil || !e.inUse:
+		case l == nil:
+		case !e.inUse:
+			runs = append(runs, in.runAfterLeaving(l))
 		case in.report.Outcome == Agree: // a split that lasts may lie there, so no lease ends the wait
 			runs = append(runs, runAfter(l, source.Lapsed))
 		case !in.mayPrecedeCulprit(e): // it may only have healed there
@@ -81,6 +83,16 @@ func (in *inquiry) awaitMovesWithNoClose() error {
 		in.report.listUnheard(runs, silent)
 	}
 	return err
+}
+
+// runAfterLeaving is where a replica that is out of use may have come back. Nothing hints at that, so no silence refuses.
+// An agreement that was asked about it by name also covers the last seconds, in which capture may lag.
+func (in *inquiry) runAfterLeaving(l *timeline.Log) unheardRun {
+	run := runAfter(l, onlyListed)
+	if in.report.Outcome == Agree && slices.Contains(in.Replicas, l.Replica) {
+		run.reach = source.Now
+	}
+	return run
 }
 
 // runsOfTheUnlisted is for a room with no lists of members that was loaded while a recorder was silent.
