@@ -42,6 +42,7 @@ var premises = []premise{
 	(*gate).beganFromNoStoredState,
 	(*gate).noRedelivery,
 	(*gate).matchedInTruth,
+	(*gate).endedWhereItMatched,
 	(*gate).sameSnapshot,
 	(*gate).guessedSourceHadNoStoredState,
 	(*gate).namedSourceHasCome,

@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"slices"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -104,6 +106,52 @@ func (g *gate) inferredSourceKeptItsKey(found *finding) (*refusal, error) {
 			return nil, nil
 		}
 		next = e
+	}
+	return nil, nil
+}
+
+// endedWhereItMatched is the premise of an order that only a lineage's end shows: the state went no further.
+// A restore that is linked to nothing may have gone on from there, and then that end was no match.
+func (g *gate) endedWhereItMatched(found *finding) (*refusal, error) {
+	if found.Kind != judge.Order {
+		return nil, nil
+	}
+	var told *refusal
+	for _, s := range found.sightings {
+		heir, err := g.unlinkedHeir(s)
+		if heir == nil {
+			return nil, err
+		} else if told == nil {
+			told = undecided("the order of %s and %s shows only in a state that the restore at position %d of replica %q may have gone on from: `from` on that restore settles it",
+				found.ID, found.With, heir.Base, heir.Begins.Replica)
+		}
+	}
+	return told, nil
+}
+
+// unlinkedHeir returns a restore of unknown source with just the events at which a sighting's lagging side ends, or nil.
+func (g *gate) unlinkedHeir(s sighting) (*lineage.Life, error) {
+	lagging := slices.DeleteFunc(slices.Clone(g.extent.ends), func(e *end) bool {
+		lags := func(side int) bool { return s.Lacking[side] && g.holds(e, s.incident, side) }
+		return !lags(0) && !lags(1)
+	})
+	for _, e := range lagging {
+		for _, other := range g.extent.ends {
+			root := other.life.Root()
+			if !root.Restored() || root.Size == 0 || root == e.life.Root() {
+				continue
+			}
+			loaded, err := root.First()
+			if err != nil {
+				return nil, err
+			}
+			ended, err := g.cutOf(e)
+			if err != nil {
+				return nil, err
+			} else if ended.Contains(loaded.Cut) && loaded.Cut.Contains(ended) {
+				return root, nil
+			}
+		}
 	}
 	return nil, nil
 }
