@@ -62,7 +62,8 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 			if !h.endsDamaged(e, found, s) {
 				return false
 			}
-			if !e.continued && !e.life.Replaced && h.hasUnrecordedReplica() {
+			hasLeft := !e.continued && !e.life.Replaced
+			if hasLeft && h.hasUnrecordedReplica() && !h.onlyWitnessesAnEcho(e, found) {
 				return true
 			}
 			guessedMove := func(next *lineage.Life) bool {
@@ -74,6 +75,17 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || h.badlyReplaced(e.life, s.incident)
 		})
 	})
+}
+
+// onlyWitnessesAnEcho reports whether own hashes echo a bad load, and a lineage is on the side that doesn't descend from it.
+// Which of several like loads they echo depends on where two logs' cuts meet, so that side mustn't count as holding its damage.
+func (h *healer) onlyWitnessesAnEcho(e *end, echo *finding) bool {
+	cause := echo.cause
+	if echo.Kind != judge.OwnDrift || cause == nil || cause.load == nil {
+		return false
+	}
+	opposes := func(s sighting) bool { return s.side != judge.Neither && h.holds(e, s.incident, 1-s.side) }
+	return !e.life.Through(e.pos, cause.load.life.Begins) && slices.ContainsFunc(cause.sightings, opposes)
 }
 
 // sideMayStay reports whether a split's healing needs some lineage to be out of use, and one is so only by a restore that may be a merge.
