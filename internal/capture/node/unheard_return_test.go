@@ -39,6 +39,7 @@ func TestAnAgreementListsWhereAReplicaThatLeftMayHaveComeBack(t *testing.T) {
 
 		r.heal()
 		r.flush(pod)
+		time.Sleep(15 * time.Second) // a flush may return before the recorder has vouched again
 		want("split")
 	})
 }
