@@ -66,6 +66,8 @@ type listed struct {
 	savedPending   int
 	named          map[identity]*Culprit
 	called         map[identity]bool // the findings for which the roll has been called
+	// partial says that the last listing was made amid a backlog.
+	partial bool
 }
 
 func readListed(stored []byte) (l listed) {
@@ -118,10 +120,13 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	} else {
 		l.Gauges = len(r.Gauges)
 	}
+	// The first full listing is worth saving even if it shows nothing new: what it has recalled spares each query a search of the backlog.
+	endsBacklog := l.partial && !behind
+	l.partial = behind
 	was := readListed(before)
 	r.book.Listing, err = json.Marshal(l)
 	now := readListed(r.book.Listing)
-	return !reflect.DeepEqual(was.Listing, now.Listing) || !reflect.DeepEqual(was.Holes, now.Holes), err
+	return endsBacklog || !reflect.DeepEqual(was.Listing, now.Listing) || !reflect.DeepEqual(was.Holes, now.Holes), err
 }
 
 // restAfterListing holds a room's listings to a tenth of the time. But on an overloaded
