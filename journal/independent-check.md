@@ -4,7 +4,7 @@ Written by one model and repeated by another, neither of which had written any o
 
 Runs 1 to 4 at the full load were made by a third, and runs 5 to 7 by a fourth.
 
-**The last runs at the full load pass, on three nodes and on four.** No run has lost an acknowledged record or given a wrong verdict. The run before them failed on two needless refusals, whose cause is fixed. Three nodes pass with no margin: after a cut from all, a record waited 10.6 s beyond the cut's end, which only the judge's 3 s of grace excuse. See [At the full load](#at-the-full-load) and [Not checked](#not-checked).
+**The last runs at the full load pass, on three nodes and on four.** No run has lost an acknowledged record or given a wrong verdict. The run before them failed on two needless refusals, whose cause is fixed. Three nodes pass with no margin: after a cut from all, a record waited 10.6 s beyond the cut's end, which only the judge's 3 s of grace excuse. See [At the full load](#at-the-full-load) and [Not checked](#not-checked). [The newest runs](#with-the-queue-bundles-merging-and-the-stored-feed) had a tenth of that load.
 
 ## What is promised
 
@@ -331,6 +331,92 @@ The earlier failures of `namespaces.sh` were at 20,000 records a second or more,
 | A surge lengthens the wait for an acknowledgement | Yes. It is only when to give up, and other runs keep their two minutes. |
 
 One read-back had failed just after a node's return, on an `expired` that the next head didn't confirm. A node that was down keeps what the others expire, and `TestTheEdgeOfRetentionGoesBackWhenANodeReturns` gives that very sequence. The checker had assumed that the edge only advances. It now also starts again if the next head's edge lies before the last one's, and then compares more records.
+
+## With the queue, bundles, merging and the stored feed
+
+A model that wrote none of the product ran these on ten cores of one machine, at up to a tenth of the full load. **No acknowledged record was lost and no verdict was wrong, but seven runs of thirteen failed on lateness or needless refusals, among them all three of `deploys`.** One of those also listed splits under the wrong kind, since its sweeper was given the wrong reducer.
+
+Besides [the thirteen above](#what-is-promised), the manual promises these:
+
+| Promise | Where | Schedule |
+| --- | --- | --- |
+| Saved means fsynced twice, also with bundles, whose followers don't open them | capture, operations | `power` |
+| Saved means in two zones. With one zone down logs open and queries work, and an emptied one refills. | operations | `zones`, where one faulty zone excuses nothing |
+| Merging changes no answer, nothing expires early, and what has expired isn't missing | storage, capture | `expiry`. Only the load's records expire, and only its own reading back judges them. |
+| Repair and a new sweeper go on from their stored places, and miss nothing | capture, operations | `power` kills the only sweeper, and then puts back an old disk |
+| Capture never stops in an upgrade, a node can go back after a crash, and cfadaba's recorders go on working | changelog, operations | `upgrade`, which ends with bundles on |
+| A replica that moves loses nothing, and is never blamed for the move | capture | `deploys`, with `bench fleet` as the load and as a second judge |
+
+The schedules are in `tools/faultcheck/schedules`. Each node has an ext4 on a loop device in memory, which a power cut shuts down without flushing its log. A trial showed that this loses an unsynced append and an unsynced file. Fsyncs are quicker than a real disk's. Under this release's loads the nodes had 28 to 60 connections, enough for the socket loop.
+
+```sh
+SCHEDULE=power NODE_CORES=0-4 TMPDIR=/dev/shm taskset -c 5-9 unshare -m tools/faultcheck/namespaces.sh results \
+  --small --replicas 3,4,5 --rate 125000 --rooms 6000 --senders 40 --workers 5
+```
+
+Runs at 50,000 had 2,400 rooms and 24 senders. `deploys` had `--rooms 3000 --servers 24 --rate 3000 --pages 100 --healthy 100 --seed 3801`, and opened 360 to 540 logs a second. The judge and the seeds were never changed. Schedules that failed were run again on later code and on more or quieter cores, **with no fix aimed at their failures**, so a later pass doesn't cancel one. Each schedule's last run is in bold.
+
+| | Commit | Schedule | Records a second; cores | Lines | Verdicts | Reads | The load's records read back | Broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 7fb82e40 | `power`, bundles | 50,000; 5, shared | 858,233 | 1,194 | 2,562 | 11.6 million | 2 late listings |
+| B | 7fb82e40 | `zones` | 50,000; 5, shared | 816,671 | 1,102 | 2,485 | 11.3 million | 23 late seconds of the load |
+| **C** | fde1bcdc | `upgrade` | 50,000; 5 | 912,801 | 1,744 | 3,237 | 11.8 million | 0 |
+| D | fde1bcdc | `deploys` | 3,800; 5 | 628,678 | 762 | 1,778 | 1.3 million | 19 late listings, 7 refusals, and 12 of the fleet's listings |
+| **E** | cb571bba | `expiry`, bundles | 50,000; 5 | 395,908 | 770 | 1,456 | 10.9 million; 2.9 expired | 0 |
+| F | cb571bba | `zones` | 50,000; 5 | 837,035 | 1,150 | 2,648 | 11.3 million | 14 late seconds, 128 refusals, 14 skips never named |
+| G | 30d69312 | `deploys` | 4,200; 10 | 653,041 | 1,247 | 2,295 | 1.0 million | 1 late listing |
+| **H** | 30d69312 | `power` | 125,000; 10 | 868,687 | 1,718 | 3,181 | 28.2 million | 0 |
+| I | 30d69312 | `zones` | 125,000; 10 | 867,081 | 1,420 | 2,831 | 28.2 million | 26 late seconds |
+| **J** | e1a4753b | `power`, bundles | 125,000; 10 | 867,724 | 1,448 | 2,848 | 28.2 million | 0 |
+| **K** | e1a4753b | `each-fault`, for 360 s | 3,000; 16, shared | 1,480,605 | 1,354 | 3,936 | 1.1 million | 0 |
+| **L** | da127b9c | `zones` | 125,000; 10 | 866,755 | 1,511 | 2,957 | 28.2 million | 0 |
+| **M** | da127b9c | `deploys` | 4,200; 10 | 658,253 | 1,166 | 2,237 | 1.0 million | 15 late listings |
+
+Three more starts were void: two ended at the first power cut, when the script read a pid from the dead disk, and one had a wrong flag.
+
+- **A.** Two splits took 31 and 35 s, across the kill of the only sweeper. The load ended during the power cut on all, so the last two phases had none.
+- **B, F and I.** The load waited up to 16, 14 and 23 s, and its generator ran up to 13, 13 and 12 s behind. None of the probe's own lines was late. In B and F that came after the power cut on all, while six nodes recovered on the generator's five cores. In I it began with one zone faulty, when the generator's share fell from 2.5 cores to 1.4 and other work seems to have taken about four of the ten. That was inferred from idle time, and not seen.
+- **D.** The script gave the sweeper no reducer for the fleet's rooms, so it listed 12 splits as `disputed` or otherwise not as planted. With the reducer, G has none such. The five cores were saturated, the refusals named recorders that didn't answer in time, and the load ended before the last two faults.
+- **F.** The probe killed a recorder 0.1 s into the power cut on all. All 128 refusals name one recorder, and all 14 listings are skips: [the known limit](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md).
+- **G.** One split took 38 s. One of the fleet's, in a busy room with 53 restores, was still **unlisted after 71 s, though the sweeper's lag said that it had caught up**. `bisect` named it. Its export is listed at once, also when fed to a sweeper in 60 random batchings. A guess is `restAfterListing`, which puts a slow listing off for ten times as long, and which the lag doesn't count. It isn't traced.
+- **M.** Under deploys the one sweeper again missed the 30 s, by 18 s or more. The probe stopped asking before all were listed. All 101 of the fleet's were.
+
+| | H, three nodes | J, with bundles | L, six in zones |
+| --- | --- | --- | --- |
+| The load's longest wait in a second with one node or zone faulty | 2.1 s | 4.7 s | 5.1 s |
+| ... the probe's on an open log, during short power cuts in turn | 1.0 s | 5.0 s | |
+| The load's across a power cut on all, with the outage itself | 10.6 s | 8.8 s | 11.5 s |
+| ... the probe's | 10.4 s | 18.7 s | 10.3 s |
+| Until `ready` after a kill, early in the run | 1.6 s | 1.2 s | 1.5 s |
+| ... after a power cut on one node or zone | 3.6 to 6.5 s | 2.7 to 8.7 s | 8.9 s |
+| ... after one on all | 3.4 and 9.8 s | 2.7 and 9.7 s | 5.7 to 15.7 s |
+| ... on an empty disk, with its folder's size by then | 10.9 s, 328 MB | 7.0 s, 360 MB | 11.8 s, 82 MB |
+
+So a start after a power cut often misses its 5 s. With bundles a probe's line waited 8.4 s while one node refilled, which leaves little slack. Others' builds ran on J's cores twice, once at its 4.7 s.
+
+The nodes' metrics showed merged blocks in C, D, E, F and L. In H and J nothing had been merged after three minutes of faults, so the power cuts amid merging are E's 19.
+
+Not run: the full load, separate machines, real disks, bundles in zones or under deploys, erasure, seals, healing, and commits after da127b9c.
+
+### Schedule 100771005
+
+A replica moved through a server that was cut off, and 24 ms later went on at a third, from a state that its peer's records had made. The answer was `agree`, with that place under `unheard`, and the checker demanded all of a living recorder's runs. The checker was wrong: no record hints at that run, so to refuse is to refuse every reloaded room while anyone is cut off, which [was tried and dropped](unheard-runs.md). `TestAStayOnASilentRecorderThatAResyncEndsIsOnlyNoted` already demands this answer.
+
+`mayPassOver` allows it only for a run with automatic positions and no acknowledgement, whose server was cut off from two nodes or more, before a restore that is covered, and at or after a place that the report lists. A split that lasts must still be found. One that healed inside such a run is missed, as the report says it may be. Nine forged answers fail, and so does a system that lists nothing, in 20 runs of 20.
+
+### Changed tests
+
+| Test | Is it as strict? |
+| --- | --- |
+| Three tests of `wire` use the queue | Yes, with the same limits. The order is the queue's own doing, with several workers. |
+| `flow`'s rig, and the two tests moved to `merge_steps_test.go` | Yes, but those two have left the race step. |
+| `TestAFeedNamesNoRoomOutsideThePrefix` has one more field | Stricter. |
+| `FuzzParse` gives a line a position before printing it | Yes: only stored records are printed, and other positions are left alone. |
+| `rig.rot` reaches frames with no payload | Yes: the same byte of every other frame. |
+| `TestACoverFreesNoSectionWithOtherBytes` opens the room itself | On records, yes. It no longer demands that the section is opened unasked. |
+| A trial on real processes asks `dump` again if it took over a second | **No**: on a slow machine a missing copy gets up to 20 tries to appear. That trial isn't in the repository. |
+
+The rewritten fixture of merged files, `FuzzDecodeLabel` and the steps of `bench aged` were not read.
 
 ## Not checked
 

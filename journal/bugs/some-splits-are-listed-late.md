@@ -4,7 +4,7 @@ Status: open
 
 **Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
 
-**How it showed.** The drift of a long unused key took about a minute, a split in a partition of an hour 35 to 70 s after that healed, and 60,000 rooms that split at once 52 s. A restarted sweeper needs 100 s to open 60,000 rooms. A model tester later gave 160 live rooms a skip on a busy key, with a reducer of 10 ms an event, and none was posted in 170 s.
+**How it showed.** The drift of a long unused key took about a minute, a split in a partition of an hour 35 to 70 s after that healed, and 60,000 rooms that split at once 52 s. A restarted sweeper needs 100 s to open 60,000 rooms. A model tester later gave 160 live rooms a skip on a busy key, with a reducer of 10 ms an event, and none was posted in 170 s. With 530 logs opening a second and a node faulty, [one sweeper](../independent-check.md#with-the-queue-bundles-merging-and-the-stored-feed) took up to 47 s or more, and once over 71 s without its lag showing it. That cause isn't traced.
 
 **Cause.** A cold key is traced back through the whole history, and a partition is compared only once it has healed. Each listing replays all that waits behind a hole. See [big-room.md](../big-room.md).
 
