@@ -101,6 +101,8 @@ func (l *link) Read(b []byte) (int, error) {
 func (l *link) Write(b []byte) (int, error) {
 	if l.from == "reader" {
 		time.Sleep(time.Duration(l.rig.delay.Load()))
+	} else if l.from[0] == 'n' {
+		time.Sleep(time.Duration(l.rig.latency.Load()))
 	}
 	if !l.rig.pass(l.from, l.to, l.closed) {
 		return 0, net.ErrClosed

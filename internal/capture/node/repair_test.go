@@ -271,6 +271,8 @@ func TestARestartPassesOverIdleRooms(t *testing.T) {
 		r.kill("n0")
 		r.save(rec, "r", 11, 20, "x")
 		before := r.bytesServed(protocol.Inventory.Method, "n1", "n2")
+		// The patrol lists idle rooms from the instant that the node is ready, and must not get in before the count.
+		r.latency.Store(int64(time.Nanosecond))
 		r.start("n0")
 		r.awaitReady("n0")
 		Equal(r.T, "records", r.holds("n0", "r"), 20)

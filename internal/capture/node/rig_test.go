@@ -37,6 +37,7 @@ type rig struct {
 	wrongClocks map[string]time.Duration // by recorder
 	delay       atomic.Int64             // of all that readers send
 	pace        atomic.Int64             // the time that a byte of one node's answer to another takes
+	latency     atomic.Int64             // how long each of a node's requests takes to leave
 
 	mu      sync.Mutex
 	hosts   map[string]*host
