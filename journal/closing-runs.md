@@ -36,3 +36,47 @@ Single runs at low priority, on 32 cores at a load average of 170 to 390. The la
 
 1. Do two nodes of four cores answer pages within 150 ms, and the big room within 250, while they take 1.25 million records a second? The senders alone need 60 cores.
 2. With 24 nodes and 4,000 recorders there are 96,000 connections and 24,000 vouches a second. Does a record still cost at most 1.2 times what it does on three nodes, when each call crosses a network? And when a node is lost at that load, do timeouts and new handshakes feed each other, as they may have here?
+
+## The answers
+
+The machines were AMD EPYC virtual machines with round trips of 2 to 3 ms. Their network is tunnelled, which took up to a core of each node, and their speeds can differ by a factor of two. Each row is one run. Fixes went in between the runs, so they are of different commits.
+
+### Three nodes of four cores, one of them dead
+
+**The answer to the first question is no.** Two such nodes didn't hold a quarter of the peak in 60,000 rooms while they were asked questions, so the whole peak wasn't offered.
+
+| Offered | Sweepers | Result |
+| --- | --- | --- |
+| 300,000 small records a second in 54,000 rooms, and a fleet of 12,500 in 6,000 | 4 | After two minutes a quarter of the logs weren't open, and the load gave up. Splits in the big room took 3.8 s at the median. |
+| The 300,000 alone | 0 | All open in about 35 s, then acknowledged in 0.3 s at the 99th percentile, beside a merge. All read back. So the sweepers had starved the openings: see [deploys](deploys.md). |
+| As the first, with that mended | 4 | The longest wait at the start was 16 s, and then 1 to 2.5 s. **Once the fleet's day began, with its questions and sick servers, it rose steadily to 56 s.** Three of 12 questions about the big room took over 10 s. The fleet couldn't close its recorders in time, and gave no figures. The load's 76.5 million records all read back. |
+| 125,000 in 6,000 rooms, and no fleet | 4 | Acknowledged in 101 ms at the 99th percentile, and all read back. The big room's figures in [the manual](../docs/performance.md#verdicts) are from this run. |
+
+- In the third run a node got 2.6 of its four cores. Near the end it took in 168,000 records a second for 19 MB of packs, and packs were an eighth of its profile. Reads, encoding and compaction had most of the rest. Sweepers give way while logs wait to be opened, but their heads and marks don't while packs are slow. That is the next thing to try; the cause isn't proved.
+- The first run left 157,000 silent logs, of which 67,000 were still there in the third. Looking for silent logs took 9 to 20% of a node in two profiles before it. `seal --silent-for` sealed about 250 a second, and `seal --server` didn't end in two minutes with 24 at once.
+
+### The room of 400 million events
+
+Recording it took 1,296 s. The node that lagged stored 13 GB of blocks, and the others 8.7. Its marks and lookup index added 4.2 GB to each. Two nodes merged their 8.7 GB in under three minutes, partly under load.
+
+| | |
+| --- | --- |
+| The sweep before the sieve, while the room was recorded | 176 million events in 25 minutes |
+| With the sieve, on about three of eight cores | 224 million in 16 minutes, with a restart |
+| The lookup index, afterwards | About 10 minutes |
+| A plain `bisect`: at first; with [a prelude's keys in parts](live-long-rooms.md); with fewer round trips | 778 ms and 63 MB; 391 ms and 9 MB; 129 ms and 1.5 MB |
+
+Only this size showed two faults. Each query read eight bytes for every key of the room. And a sweeper that had caught up listed its splits before it had an index, at two minutes for each cold key, so that the index got four seconds in each such visit. A room now counts as behind until it is indexed.
+
+The room was never swept whole by the final code, nor asked unswept from an export, nor read back with `verify`.
+
+### Six nodes of six cores, in three zones
+
+One node is killed half way. Each run had a new cluster.
+
+| Offered | Result |
+| --- | --- |
+| Today's peak: 1.25 million a second, 1% of it from a fleet, at e1a4753b | Held, and all 240 million read back. No wrong answer in 1,678. The nodes' machines were up to 82% busy, at 14.2 µs a record, or 20.3 with the tunnels. Three sweepers of eight cores took 13 and fell 138 s behind. |
+| A quarter of ten times: 3.125 million in 150,000 rooms, from 1,000 recorders, at da127b9c | **Missed.** The nodes took in 3.7 million copies a second, as at the peak, and six of eight senders gave up after waiting two minutes. Nothing was read back. |
+
+So 12 and 24 nodes weren't tried, and the second question is open. At 20 µs a record, ten times the peak needs 250 cores, where the target allows 144.

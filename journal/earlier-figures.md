@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These were the manual's figures, with every run and condition, until it was shortened. `docs/performance.md` keeps the headlines.
+These were the manual's figures, with every run and condition, until it was shortened. `docs/performance.md` has today's.
 
 Each figure is the latest that was measured, on release 34e9928 or the commit that it names. [benchmarks.md](../docs/benchmarks.md) says how they are taken. [Since that release](cost-of-the-fixes.md#all-the-fixes-together) a split in a big room takes about a quarter longer, and `agree` there over twice as long.
 

@@ -90,3 +90,9 @@ With every shipment bundled, 318 of the first 320 passed. The two were those wit
 eight families, before polls took turns, and 1,035 of nine families after. In those, clusters of seven or nine nodes got plain packs. The switch was to go on by default only after 10,000.
 
     go test ./internal/lab/faultsim -run 'Schedules$' -bundles -first 1001 -schedules 375 -timeout 0
+
+## Why it stays off
+
+At [the full peak](final-comparisons.md) bundles saved three healthy nodes 36% of their CPU, but were worse in all three pairs with a fault. A killed node was ready after 16 and 21 s, against 3.5 and 4.3. In [the independent check](independent-check.md) a line waited 5 to 8 s with one node faulty, against about one. The main number is taken with a node down, so the default follows that case.
+
+Of the 10,000 schedules that the default would need, 7,435 have run, on several commits. Two of the last 3,400 failed, by causes that are older than bundles.

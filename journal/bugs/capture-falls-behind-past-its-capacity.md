@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
+**Found by.** The project's own benchmarks, before the fixes in this folder. [The closing runs](../closing-runs.md#the-answers) show it again.
 
 **How it showed.** Offered 1.25 million records a second, three nodes of four cores saved at most 950,000. Acknowledgements took 46 s and growing, and with a node killed all 40 live rooms that were asked about were refused. Nodes took 2.3 to 5 GB against a target of 2, and up to 35 s to restart against 5.
 
