@@ -64,7 +64,7 @@ Recording it took 1,296 s. The node that lagged stored 13 GB of blocks, and the 
 | The sweep before the sieve, while the room was recorded | 176 million events in 25 minutes |
 | With the sieve, on about three of eight cores | 224 million in 16 minutes, with a restart |
 | The lookup index, afterwards | About 10 minutes |
-| A plain `bisect`: at first; with [a prelude's keys in parts](live-long-rooms.md); with fewer round trips | 778 ms and 63 MB; 391 ms and 9 MB; 129 ms and 1.5 MB |
+| A plain `bisect`: at first; with [a prelude's keys in parts](a-preludes-keys.md); with fewer round trips | 778 ms and 63 MB; 391 ms and 9 MB; 129 ms and 1.5 MB |
 
 Only this size showed two faults. Each query read eight bytes for every key of the room. And a sweeper that had caught up listed its splits before it had an index, at two minutes for each cold key, so that the index got four seconds in each such visit. A room now counts as behind until it is indexed.
 
@@ -78,5 +78,6 @@ One node is killed half way. Each run had a new cluster.
 | --- | --- |
 | Today's peak: 1.25 million a second, 1% of it from a fleet, at e1a4753b | Held, and all 240 million read back. No wrong answer in 1,678. The nodes' machines were up to 82% busy, at 14.2 µs a record, or 20.3 with the tunnels. Three sweepers of eight cores took 13 and fell 138 s behind. |
 | A quarter of ten times: 3.125 million in 150,000 rooms, from 1,000 recorders, at da127b9c | **Missed.** The nodes took in 3.7 million copies a second, as at the peak, and six of eight senders gave up after waiting two minutes. Nothing was read back. |
+| The fleet alone, in all 60,000 rooms on 400 servers, at 50,000 records a second, with 2,000 faults in 200 s, at c8bd75e6 | **Missed.** The nodes took in that rate, but were as busy as at the peak, so loads, moves and questions must be most of their work. They were 85 s behind three minutes after the day's end. One shard couldn't close its recorders, and the others were stopped while they waited. No answer was graded. |
 
 So 12 and 24 nodes weren't tried, and the second question is open. At 20 µs a record, ten times the peak needs 250 cores, where the target allows 144.

@@ -68,3 +68,9 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - It doesn't judge `healed` under `--until`, past a gap, or after a drifted snapshot with no `from`. Nor does it judge `behind` in a late capture with no restores.
 - It excuses an unknown `healed` beside a blank member, and no test bounds that. It doesn't time a hole that an early listing posts.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
+
+## From the closing runs
+
+- In [the independent check](independent-check.md#with-the-queue-bundles-merging-and-the-stored-feed), a split in a busy room with 53 restores was unlisted after 71 s, while the sweeper reported little lag. The guess is `restAfterListing`.
+- What keeps nodes busy for minutes after [a whole fleet's day](closing-runs.md#six-nodes-of-six-cores-in-three-zones) has ended wasn't profiled.
+- A node that lagged while the big room was recorded stored half as much again as its peers.
