@@ -56,3 +56,34 @@ All three ran at the same time, at 5edf2397, each with two cores a node and four
 | `--payloads keystrokes --scale 0.1 --trace friendsforever.json.gz` | Bundles | 6.40 | 646 | 88; 107 | 1.7 | 15.2 |
 | | Plain | 10.70 | 831 | 87; 96 | 1.8 | 17.1 |
 | | Peer | 7.43 | 186 | 102; 148 | | 261.3 |
+
+## Twenty million events, against the release
+
+```sh
+splitpoint bench --events 20000000 --rooms 6000 --senders 40 --duration 5s --spools /dev/shm --dir /dev/shm
+```
+
+The commits ran alternately. No verdict was wrong or needlessly refused, of 221 a run, and the load was read back whole. The machine's host was busy during the first pair: the cores waited 262 and 103 s for it in all, against 8 s at most in the other runs.
+
+| | cfadaba | da127b9c |
+| --- | --- | --- |
+| Time to a split, p50, ms | 100, 71, 72 | 90, 73, 87 |
+| ... p99 | 3,560, 1,880, 2,187 | 2,344, 2,099, 2,928 |
+| ... the worst | 7,184, 4,350, 4,361 | 5,076, 4,494, 6,183 |
+| ... events replayed, p50; p99, in every run | 467; 294,677 | 368; 294,578 |
+| `agree` to the end, p50, ms | 108, 78, 72 | 130, 112, 143 |
+| `agree` with `--until`, p50, ms | 89, 65, 60 | 68, 60, 80 |
+| The big room: saved, thousands a second | 843, 1,190, 1,241 | 803, 1,067, 1,037 |
+| ... nodes' CPU-s per million | 8.24, 5.69, 5.40 | 8.83, 7.03, 6.91 |
+| ... bytes a record a copy | 8.4, 8.4, 8.4 | 15.4, 14.0, 15.2 |
+| ... the sweeper's CPU-s in all | 252, 168, 161 | 674, 490, 498 |
+| ... its memory, MB | 2,082, 1,877, 1,955 | 3,555, 3,394, 3,439 |
+| ... swept so many seconds after the last record | 58, 38, 36 | 26, 14, 24 |
+| 6,000 rooms: saved, thousands a second (the generator set the rate) | 747, 1,341, 1,308 | 1,174, 1,442, 1,107 |
+| ... acknowledgement p99, ms | 1,258, 285, 288 | 853, 490, 383 |
+| ... nodes' CPU-s per million | 15.25, 8.65, 9.02 | 10.81, 8.28, 10.02 |
+| ... the sweeper's | 5.79, 4.90, 5.02 | 5.29, 4.37, 5.90 |
+| ... bytes a record a copy | 16.7, 16.0, 15.7 | 16.5, 15.6, 16.2 |
+| ... the slowest of 21 queries, ms | 1,274, 1,396, 1,379 | 1,582, 1,702, 1,786 |
+
+**This benchmark shows no gain in the time to a split, and some losses.** The slowest query is the same on both, `bisect big --until a:1820091`, with 632,000 replays. The sweep ends sooner, for three times the CPU: 8 to 11 CPU-s per million records, against a target of 0.5. The big room takes four fifths more bytes just after it is recorded, and `agree` at its end is slower. None of these was traced.
