@@ -87,3 +87,32 @@ The commits ran alternately. No verdict was wrong or needlessly refused, of 221 
 | ... the slowest of 21 queries, ms | 1,274, 1,396, 1,379 | 1,582, 1,702, 1,786 |
 
 **This benchmark shows no gain in the time to a split, and some losses.** The slowest query is the same on both, `bisect big --until a:1820091`, with 632,000 replays. The sweep ends sooner, for three times the CPU: 8 to 11 CPU-s per million records, against a target of 0.5. The big room takes four fifths more bytes just after it is recorded, and `agree` at its end is slower. None of these was traced.
+
+## Five million events, against the baseline
+
+The same command with `--events 5000000`, since no time was left for twenty million. The commits ran alternately, with a limit of 90 s a run, on a busy host: the cores waited 44 to 145 s a run for it.
+
+**All three runs of fcc4ef57 met that limit during their queries, so they give no time to a split.** The baseline's took 58, 64 and 63 s.
+
+| | 34aa0df | fcc4ef57 |
+| --- | --- | --- |
+| Queries reported, none of them missed | 221, 221, 221 | 100, 100, 150 |
+| Time to a split, p50, ms | 64, 73, 75 | |
+| ... p99 | 175, 208, 180 | |
+| ... the worst | 1,116, 1,460, 1,408 | |
+| The big room: saved, thousands a second | 877, 734, 805 | 878, 770, 696 |
+| ... nodes' CPU-s per million | 11.65, 11.91, 11.35 | 6.62, 7.38, 7.68 |
+| ... bytes a record a copy | 8.6, 8.7, 8.6 | 12.3, 11.1, 10.6 |
+| ... the sweeper's CPU-s in all | 228, 261, 254 | 219, 239, 245 |
+| ... swept so many seconds after the last record | 6, 8, 8 | 32, 28, 22 |
+| 6,000 rooms: saved, thousands a second | 852, 1,017, 904 | |
+| ... acknowledgement p99, ms | 1,000, 459, 1,067 | |
+| ... nodes' CPU-s per million | 17.93, 13.49, 15.78 | |
+
+By the time that was left for them, the queries of fcc4ef57 took 0.2 to 0.4 s on average. That is slower than the baseline's, and than those of da127b9c at twenty million. Nothing here says whether the room, the host or a commit between those two is the cause. The baseline's generator also makes a different room, with a state of 20.4 MB against 22.7.
+
+An unswept `bisect --local` on an export of `bench room --events 10000000 --shape healthy` was to follow each of those runs. The first run's time ran out before the export was made, so there is no figure.
+
+## Not run
+
+Three runs of each case at the peak; ten minutes with expiry; a paused node; flat out; twice the capacity; the recorder's CPU; the baseline at twenty million events.
