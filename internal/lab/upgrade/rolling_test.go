@@ -3,6 +3,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,8 +18,10 @@ var plantedVerdict = fmt.Sprint("split b misapplied u:", plantedAt)
 func TestRollingUpgrade(t *testing.T) {
 	const closedRoom = planted + "-and-closed"
 	f := startFleet(t, func(f *fleet) {
-		f.leaveSpool(f.old, "old-spool")
-		f.leaveSpool(f.now, "new-spool")
+		f.fillSpool(f.old, "old-spool").kill()
+		server := f.fillSpool(f.now, "new-spool")
+		f.awaitSpoolFile("new-spool") // cfadaba can miss a spool that has none, while other recorders start on the machine
+		server.kill()
 	})
 	f.recordWhole(f.old, closedRoom)
 	stranger := f.start(f.old, "stranger")
@@ -122,11 +125,22 @@ func (f *fleet) recordWhole(r release, room string) {
 	f.spawn(cmd).awaitExit(0, "")
 }
 
-// leaveSpool is for when no node is up. The spool's folder is named for its room.
-func (f *fleet) leaveSpool(r release, room string) {
-	killed := f.start(r, room)
-	killed.do("count " + room + " a 1 20")
-	killed.kill()
+// fillSpool is for when no node is up. The spool's folder is named for its room.
+func (f *fleet) fillSpool(r release, room string) *server {
+	started := f.start(r, room)
+	started.do("count " + room + " a 1 20")
+	return started
+}
+
+// awaitSpoolFile waits only where a recorder has taken over a second to make its file, and has begun without.
+func (f *fleet) awaitSpoolFile(folder string) {
+	f.Helper()
+	f.await(func() string {
+		if len(Must(filepath.Glob(filepath.Join(f.dir, folder, "*.spool")))) == 0 {
+			return folder + " has no spool file"
+		}
+		return ""
+	})
 }
 
 func (f *fleet) continueSpool(r release, room string) {

@@ -252,6 +252,7 @@ func TestASpoolTakesEntriesBeforeItsDiskAnswers(t *testing.T) {
 			removeAbandoned(0)
 			unlock()
 			successor := Must(Create(dir, "here", 1<<20))
+			<-successor.Named()
 			orphan := Must(Adopt(dir, "here"))[0]
 			Equal(t, "entries", len(numbers(t, orphan.Queues[0].Queue)), 5000)
 			Equal(t, "whole, and the older", orphan.Queues[0].Whole && orphan.path < successor.path, true)

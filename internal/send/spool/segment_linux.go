@@ -3,6 +3,7 @@ package spool
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -111,7 +112,6 @@ func missingFile(id int) (path string, header []byte, missing bool) {
 // never got one, or an adopter in another IPC namespace has sent what the file had, and deleted it.
 // An owner that was killed while it waited for the disk lets go only after the disk has answered.
 func nameOrphans(dir string, own *segment) {
-	deadline := time.Now().Add(dyingTime)
 	for id, about := range listShared() {
 		sameFolder := int(about.Perm.Key)>>15 == own.token.key()>>15
 		if int(about.Perm.Key) == own.token.key() || !isNameless(about) && (!sameFolder || about.Nattch > 0) {
@@ -119,15 +119,25 @@ func nameOrphans(dir string, own *segment) {
 		} else if path, header, _ := missingFile(id); filepath.Dir(path) != dir || !isNameless(about) && !bytes.Equal(header, own.page(0)) {
 			continue
 		}
-		for ; isNameless(about) && about.Nattch > 0 && time.Now().Before(deadline); about, _ = describe(id) {
+		deadline := time.Now().Add(dyingTime)
+		for ; isNameless(about) && mayBeOwned(about) && time.Now().Before(deadline); about, _ = describe(id) {
 			time.Sleep(time.Millisecond)
 		}
-		if about.Nattch > 0 {
+		if mayBeOwned(about) {
 			continue
 		} else if path, _, missing := missingFile(id); !missing || touch(path) == nil {
 			setNameless(id, false)
 		}
 	}
+}
+
+// mayBeOwned doesn't go by attachments alone, since every recorder that starts attaches a nameless segment to read
+// its label. The creator's pid is zero if it ran in a PID namespace that we can't see.
+func mayBeOwned(about unix.SysvShmDesc) bool {
+	if isNameless(about) && about.Cpid > 0 && errors.Is(unix.Kill(int(about.Cpid), 0), unix.ESRCH) {
+		return false
+	}
+	return about.Nattch > 0
 }
 
 // removeAbandoned frees the segments of killed processes whose spool files were deleted.

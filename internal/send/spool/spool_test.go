@@ -148,7 +148,9 @@ func TestOrphansComeOldestFirst(t *testing.T) {
 func TestAKilledProcessLetsGoAtOnce(t *testing.T) {
 	const folderVariable = "SPLITPOINT_TEST_SPOOL_IN"
 	if dir := os.Getenv(folderVariable); dir != "" {
-		q := Must(Must(Create(dir, "here", 1<<30)).NewQueue([]byte("label")))
+		s := Must(Create(dir, "here", 1<<30))
+		<-s.Named()
+		q := Must(s.NewQueue([]byte("label")))
 		Must(0, q.Append([]byte("last words")))
 		Must(0, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 		select {}
