@@ -229,3 +229,7 @@ A run with automatic positions that has not reached the cluster can't be known o
 `go test -race` on the nodes' package died twice in two runs, with a SIGSEGV inside the race runtime. `runtime/time.go` gives all the timers of a synctest bubble one race context, which two threads can use at once; golang/go#78156 reports a crash of the same pair. On one thread it didn't crash, but the package was not done after six minutes. With a process for each test, all of capture takes three minutes on six cores. It found no race, and one test that failed when its blocks straddled the turn of a minute.
 
 One later run did fail, once: a node wouldn't start on an unreadable table of its index. The store opens again when it meets such damage, but the node's own first reads could be the first to meet it, and those weren't tried again. That needs the node's facts in an older table than the store's, which 31 repeats never gave. `TestANodeStartsWheneverItsIndexFails` makes such tables and fails each read in turn. The node now opens its store again too.
+
+## The closing runs
+
+With bundles, 3,400 new schedules ran on 2bdc82c9, and two failed: [a move with no close](unheard-runs.md#a-move-with-no-close), and a refusal while a new node had yet to start. Both are mended and pinned. Without bundles, 10,000 ran on 3ed9b0af, in all ten families. One failed: in 887001400 a home never got its copy, after all nodes restarted with one on an old disk. A schedule there counted as hung after ten minutes, not two, since they ran at the lowest priority on a full machine.

@@ -97,3 +97,14 @@ reads all of so small a node each minute. Ten seconds of the load alone read 520
 A merged block counts as having arrived with its last record. That is the same period, so expiry is unchanged, but after
 the retention is shortened a record can stay for up to one old period more. One bad sector spoils a larger block. A refilled
 node merges what it has copied once more, to get labels.
+
+## The last run
+
+These are from one run of `splitpoint bench aged --parts depth --rest 12s --watch 10s`: a week of 14 rooms, on six nodes that shared three cores. Times and shares are [worked out from counts](../docs/benchmarks.md#an-aged-cluster).
+
+| | Measured | Target |
+| --- | --- | --- |
+| Bytes a copy of a small record: unmerged; merged | 21; 8 | |
+| A quiet room's verdict from a cold disk: swept; unswept | 20 ms; 130 ms | 100 ms; 1 s |
+| A refill, a new node and a drain: bytes copied, as a share of what the disks could read in their busy time | 30%, 42%, 12% | 50%: missed |
+| Acknowledgements' p99: calm; merging; during those moves | 83 ms; 92 ms; 88 to 142 ms | Unharmed |

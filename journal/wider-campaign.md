@@ -158,6 +158,18 @@ How much that says:
 
 On 25dffde8, from seed 140000000, 20,100 rooms gave one wrong answer and 715 misses. In `whole`, `bad_restore` 140000217, a page names the right drift, with `healed: false` when swept as the logs grew, which is true, and `null` from the oracle. That room passed on b3d7f25b, so a later rule is the cause. One of the page's states descended from the other, so it was taken for both sides of the incident, and compared with itself. A lineage that is on one side alone now comes first, and the room is a specimen. The later rules have also nearly doubled the misses.
 
+### The closing run
+
+On 5edf2397, with the sieve's audit, 20,100 rooms from seed 150000000 gave three wrong answers and 651 misses. All three are in `whole`.
+
+| Room | Fault | |
+| --- | --- | --- |
+| `each_migrates_in_its_own_time_one_of_them_wrongly` 150000041 | A false `order` | Ended: it is refused as `undecided`. |
+| `each_migrates_in_its_own_time` 150000096 | Padding changed `healed`. | Ended. |
+| `shared_faults_of_any_kind` 150000192 | Padding changes `lasting`. | [Open](bugs/echo-of-like-drifts-hangs-on-where-cuts-meet.md). |
+
+After those fixes, on a loaded machine, `bench week --seed 9501` got 675 of 676 pages right with pod names, and as many with stable names. None was wrong. Its one miss was a page that was refused as `gap` with all its records saved, which wasn't traced.
+
 ## What the rules cost in time
 
 `bench --events 2000000 --rooms 6000 --senders 40 --rate 200000 --duration 5s --queries 80`, alternately, three runs each on an idle machine of 32 cores:
