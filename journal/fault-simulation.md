@@ -232,4 +232,4 @@ One later run did fail, once: a node wouldn't start on an unreadable table of it
 
 ## The closing runs
 
-With bundles, 3,400 new schedules ran on 2bdc82c9, and two failed: [a move with no close](unheard-runs.md#a-move-with-no-close), and a refusal while a new node had yet to start. Both are mended and pinned. Without bundles, 10,000 ran on 3ed9b0af, in all ten families. One failed: in 887001400 a home never got its copy, after all nodes restarted with one on an old disk. A schedule there counted as hung after ten minutes, not two, since they ran at the lowest priority on a full machine.
+With bundles, 3,400 new schedules ran on 2bdc82c9, and two failed: [a move with no close](unheard-runs.md#a-move-with-no-close), and a refusal while a new node had yet to start. Both are mended and pinned. Without bundles, 10,000 ran on 3ed9b0af, in all ten families. A schedule there counted as hung after ten minutes, not two, since they ran at the lowest priority on a full machine. One failed, 887001400, and the stored feed was wrongly suspected. The schedule removes the only node of one of three zones. The checker still demanded copies in three zones, and then answers without one of the two that were left. All three homes had the record, and it fails alike with no fault but the removal. The checker now demands every zone that is left, and takes a node, not a zone, from a cluster of two zones. The seed is pinned. `admin remove` doesn't refuse a zone's last node, though the cluster then can't do without a zone.

@@ -1,7 +1,6 @@
 package faultsim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -107,7 +106,10 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		}
 		w.awaitNewsOfLoss()
 		last := oneOf(s.randomFor("last loss"), w.members()...)
-		lost := cmp.Or(s.zoneOf(last.name), last.name)
+		lost := last.name
+		if s.zoned() && w.domainsLeft() == zoneCount { // it takes three zones to do without one
+			lost = s.zoneOf(last.name)
+		}
 		w.note("%s is lost", lost)
 		for _, h := range w.members() {
 			if h == last || s.zoneOf(h.name) == lost {
