@@ -113,6 +113,25 @@ By the time that was left for them, the queries of fcc4ef57 took 0.2 to 0.4 s on
 
 An unswept `bisect --local` on an export of `bench room --events 10000000 --shape healthy` was to follow each of those runs. The first run's time ran out before the export was made, so there is no figure.
 
+## Twenty million events, against the baseline
+
+The first command again, alternately, with time enough. No verdict was wrong or needlessly refused, of 221 a run. The cores waited 18 to 267 s a run for the host. Each commit's own generator makes its room and its questions.
+
+| | 34aa0df | 682b41fa |
+| --- | --- | --- |
+| Time to a split, p50, ms | 62, 65, 60 | 88, 81, 81 |
+| ... p99 | 164, 143, 139 | 2,750, 2,383, 2,235 |
+| ... events replayed, p99 | 628, 625, 626 | 294,578 |
+| `agree` to the end, p50, ms | 47, 48, 44 | 144, 126, 119 |
+| The big room: nodes' CPU-s per million | 12.00, 10.51, 11.20 | 8.56, 7.49, 8.07 |
+| ... the sweeper's CPU-s in all | 1,769, 1,890, 1,742 | 634, 629, 572 |
+| ... bytes a record a copy | 7.9, 7.9, 7.9 | 14.9, 12.1, 16.3 |
+| 6,000 rooms: acknowledgement p99, ms | 833, 599, 568 | 400, 398, 400 |
+| ... nodes' CPU-s per million | 15.62, 13.31, 12.80 | 9.90, 9.30, 7.38 |
+| ... the slowest of 21 queries, ms | 53, 86, 425 | 1,370, 1,824, 1,515 |
+
+The nodes take 30% less CPU than the baseline's, and the big room's sweep 64% less. **But a split's p99 is 17 times as long.** The queries are as quick as those of da127b9c, so the commits since then didn't slow them at this size.
+
 ## Not run
 
-Three runs of each case at the peak; ten minutes with expiry; a paused node; flat out; twice the capacity; the recorder's CPU; the baseline at twenty million events.
+Three runs of each case at the peak; ten minutes with expiry; a paused node; flat out; twice the capacity; the recorder's CPU.
