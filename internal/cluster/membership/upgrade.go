@@ -32,7 +32,10 @@ func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err er
 		if reasons := unsettled(ctx, client, client.View().Map(), sparesNone, unable); len(reasons) > 0 {
 			return fmt.Errorf("%w: %s", ErrNotUpgradable, strings.Join(reasons, "; "))
 		}
-		next.Level, next.HealAfter = cluster.TopLevel, cluster.DefaultHealAfter
+		if next.Level == 0 { // from level 1 on, zero is the admin's choice
+			next.HealAfter = cluster.DefaultHealAfter
+		}
+		next.Level = cluster.TopLevel
 		return nil
 	})
 	if err != nil {
