@@ -24,6 +24,9 @@ type deployment struct {
 	loaders     []*actor
 	odd         *actor // the one whose migration went wrong, if any did
 	oddSaysFrom bool
+	oddSource   *actor
+	oddSourceAt int             // the records that its source had logged by then
+	oddChecked  bool            // the last of those states the whole state
 	oddIsNew    bool            // its log opens with its load
 	spoiled     map[*actor]bool // it holds what the odd one made
 	pastOdd     map[*actor]bool // its snapshot goes back to the odd one's load
@@ -86,7 +89,8 @@ func newDeployment(seed uint64, withOdd, opened bool) *deployment {
 			d.spoiled[a] = d.spoiled[from]
 			d.seconded = d.seconded || d.spoiled[a] && !named
 		case withOdd && a == unlucky:
-			d.oddIsNew = !rolling
+			d.oddIsNew, d.oddSource, d.oddSourceAt = !rolling, from, len(from.records)
+			d.oddChecked = from.records[len(from.records)-1]["id"] == nil
 			d.odd, d.oddSaysFrom, d.spoiled[a], change = a, named, true, migration[1]
 		default:
 			change = migration[0]
@@ -182,10 +186,12 @@ func TestARollingMigrationHasTheRecordsOfAStoredState(t *testing.T) {
 func TestOfLoadersThatMigrateOnlyTheOddOneIsNamed(t *testing.T) {
 	eachDeployment(t, true, func(t *testing.T, d *deployment) {
 		sourceIsAGuess := d.oddIsNew && !d.oddSaysFrom
-		outvoted := d.voters >= 2 && !d.seconded && !sourceIsAGuess
+		sourceIsSound := d.oddSource == d.odd || d.oddSaysFrom && d.oddChecked
+		sourceIsMute := d.oddSaysFrom && !sourceIsSound && !d.odd.whole && d.oddSourceAt == len(d.oddSource.records)
+		outvoted := d.voters >= 2 && !d.seconded && !sourceIsAGuess && (sourceIsSound || !d.oddSaysFrom || d.odd.whole)
 		judge := func(way string, splits []*verdict.Culprit, mustName bool) {
 			for _, c := range splits {
-				if c.Kind != verdict.Drift || c.Replica != "" && c.Replica != d.odd.name {
+				if c.Kind != verdict.Drift || c.Replica != "" && (c.Replica != d.odd.name || sourceIsMute) {
 					t.Errorf("%s gives %s, and the odd one is %s", way, spell(c), d.odd.name)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -122,6 +123,14 @@ func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
 				b.apply(parent)
 			}
 			run(20, "n+1", a, p.actors[1:]...)
+			if sourceGetsIt && !except { // the joiner's snapshot claims the event, and no record of its own lacks it
+				p.wantDoubts(t, "undecided; suspect skipped a:1 on joiner [k]")
+				p.want(t, "undecided", verdict.Query{Replicas: []string{"a", "joiner"}})
+				swept := p.sweep(t, p.capture())
+				Equal(t, "listed splits", len(swept.Splits), 0)
+				Equal(t, "listed as differing", strings.Contains(swept.Unexplained, `"a" and "joiner" differ`), true)
+				return
+			}
 			want := map[bool]string{true: "skipped a:1 on joiner [k]", false: "skipped a:1 on b [k]"}[sourceGetsIt]
 			p.wantEverywhere(t, want, a, joiner)
 			p.want(t, want, verdict.Query{Replicas: []string{"a", "joiner"}})
@@ -156,7 +165,7 @@ func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 			run(1, "n+1", a, b, c)
 			c.restores(a, "", form, true)
 		})
-		p.want(t, "drift on b "+keys+" between [0 1]")
+		p.want(t, "drift "+keys+" between [0 1]") // no record of a's own says that it was sound
 	}
 }
 

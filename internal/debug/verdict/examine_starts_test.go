@@ -38,7 +38,8 @@ func TestALogThatOpensLaterIsNotBlamedForAnothersFault(t *testing.T) {
 	p.want(t, "misapplied kim:4 on a [n]")
 }
 
-func TestASpoiledSnapshotWithNoSourceIsNamedIfTwoOutvoteIt(t *testing.T) {
+// Its source may have drifted just before it gave the snapshot, however many others agree.
+func TestASpoiledSnapshotWithNoSourceNamesNoReplica(t *testing.T) {
 	p, a, b := newPlay()
 	c := p.cast("c")
 	run(3, "n+1", a, b, c)
@@ -46,6 +47,8 @@ func TestASpoiledSnapshotWithNoSourceIsNamedIfTwoOutvoteIt(t *testing.T) {
 	c.secretly("n=9")
 	c.log("restore", "state")
 	run(2, "n+1", a, b, c)
+	p.want(t, "drift [n] between [0 1]")
+	c.records[0]["restore"].(object)["from"] = object{"replica": "a", "pos": 3}
 	p.want(t, "drift on c [n] between [0 1]")
 }
 

@@ -55,8 +55,8 @@ func TestASkipJustBeforeAMoveIsNoDriftOfTheHeir(t *testing.T) {
 		return p
 	}
 	sameRecords(t, past(true, false), past(false, false))
-	past(true, false).wantDoubts(t, "undecided; suspect drift on b2 [k] between [0 1]")
-	past(true, true).wantDoubts(t, "skipped a:1 on b2 [k]") // the first to go on without it
+	past(true, false).wantDoubts(t, "undecided; suspect drift [k] between [0 1]")
+	past(true, true).wantDoubts(t, "undecided; suspect skipped a:1 on b2 [k]") // it only loaded that
 	past(false, true).wantDoubts(t, "drift on b2 [k] between [0 1]")
 }
 

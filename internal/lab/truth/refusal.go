@@ -35,7 +35,7 @@ func (h *hearing) mayRefuse() bool {
 	case source.Earlier:
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
-		return h.sourceIsAGuess() || h.suspectMayBeShared()
+		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook()
 	case source.Disjoint:
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
@@ -45,6 +45,13 @@ func (h *hearing) mayRefuse() bool {
 	default:
 		return false
 	}
+}
+
+// snapshotShowsADriftThatAllTook reports whether a restore is the first record to show a real drift, and no split is in view.
+// Two hashes of one cut then differ, which rules out `agree`.
+func (h *hearing) snapshotShowsADriftThatAllTook() bool {
+	shownByARestore := func(f *fault) bool { return f.kind == verdict.Drift && f.shown != nil && isRestore(f.shown) }
+	return h.report.Suspect == nil && len(h.visible()) == 0 && len(h.faults(shownByARestore)) > 0
 }
 
 // mayHaveDifferedBefore reports whether a difference may go back to records that the view lacks.
