@@ -188,7 +188,6 @@ func (p *pump) admit(w *writer, now time.Time) {
 	if !w.admitted {
 		w.admitted = true
 		p.keepDate(w)
-		p.admitLent(w.log.id, w.late)
 		if earlier := p.first[w.line()]; earlier == nil {
 			p.first[w.line()] = w
 		} else {

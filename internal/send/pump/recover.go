@@ -12,7 +12,7 @@ import (
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
-// folder to send what the dead have left. After that it borrows what it needs.
+// folder to send what the dead have left. After that its own runs go ahead, as another server's would.
 const turnPatience = time.Second / 2
 
 // diskPatience is how much longer than Open the pump waits for a disk that doesn't answer.
@@ -23,7 +23,7 @@ const diskPatience = 2 * time.Second
 const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
 
 // recovery is the sending of what dead recorders left in the spool folder.
-// Each run goes on under its own epoch, so two recorders that send it send the same.
+// A run has one sender, which holds its spool's lock: two could be given different bases.
 type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
@@ -32,11 +32,6 @@ type recovery struct {
 	heritage uplink.Heritage
 	// inherited has each log's last run that was sent whole, until our host can no longer go on with the log.
 	inherited map[protocol.LogID]*writer
-
-	// Another recorder has adopted these, and is slow or frozen. Before we write to
-	// one of their logs we send its records ourselves, so that they come first.
-	borrowed []spool.Orphan
-	lent     map[protocol.LogID][]spool.Leftover
 }
 
 // recover runs before anything else, so that recovered runs are first in line, unless the disk seems frozen.
@@ -50,7 +45,7 @@ func (p *pump) recover() {
 			case <-own.Named():
 				others, spent := own.Others(), own.Spent()
 				p.post(func() { r.heritage.Unsent, r.heritage.Sent = others, spent })
-				if p.adoptLate(spool.Adopt(options.Spool, options.Destination.ID())) {
+				if p.mayAdopt() && p.adoptLate(spool.Adopt(options.Spool, options.Destination.ID())) {
 					close(p.adopted)
 					p.watch(own.Neighbours())
 				}
@@ -60,6 +55,9 @@ func (p *pump) recover() {
 		return
 	}
 	own.NoteClock(p.link.Clock.Host)
+	if !p.mayAdopt() {
+		return
+	}
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
 		r.turn, ours = spool.TryTurn(options.Spool)
@@ -76,15 +74,38 @@ func (p *pump) recover() {
 	}
 }
 
-// watch adopts the neighbours whose owners turn out to be dying.
+// mayAdopt waits, if the folder has orphans, until a node has accepted us. A recorder that is turned away
+// or can reach no node would keep them from one that could send them. It reports false once the pump is to stop.
+func (p *pump) mayAdopt() bool {
+	options := &p.recorder.options
+	if spool.HasOrphans(options.Spool, options.Destination.ID()) {
+		p.awaitAcceptance()
+	}
+	return p.ctx.Err() == nil
+}
+
+func (p *pump) awaitAcceptance() {
+	select {
+	case <-p.link.Clock.Set():
+	case <-p.ctx.Done():
+	}
+}
+
+// watch adopts the neighbours whose owners turn out to be dying, and those whose adopters let go of them, however late.
 func (p *pump) watch(neighbours []string) {
-	for waited, pause := time.Duration(0), firstLook; waited < dyingPatience && len(neighbours) > 0; waited, pause = waited+pause, pause+pause/4 {
-		if wait.For(p.ctx, pause) != nil {
-			return
-		}
+	destination, began := p.recorder.options.Destination.ID(), time.Now()
+	isOrphan := func(path string) bool { return spool.IsOrphan(path, destination) }
+	p.awaitAcceptance()
+	for pause := firstLook; len(neighbours) > 0 && wait.For(p.ctx, pause) == nil; {
 		var orphans []spool.Orphan
-		orphans, neighbours, _ = spool.AdoptAmong(neighbours, p.recorder.options.Destination.ID()) // the first look has told of any failure
+		orphans, neighbours, _ = spool.AdoptAmong(neighbours, destination) // the first look has told of any failure
 		p.adoptLate(orphans, nil)
+		if pause += pause / 4; slices.ContainsFunc(neighbours, isOrphan) {
+			pause = min(pause, turnPatience)
+		}
+		if time.Since(began) > dyingPatience {
+			neighbours = slices.DeleteFunc(neighbours, func(path string) bool { return !isOrphan(path) })
+		}
 	}
 }
 
@@ -113,10 +134,6 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 		p.report(&Error{Recovered: true, Err: err})
 	}
 	for _, orphan := range orphans {
-		if orphan.Borrowed() {
-			p.borrow(orphan)
-			continue
-		}
 		r.orphans = append(r.orphans, orphan)
 		if orphan.Damage() != nil {
 			p.report(&Error{Recovered: true, Err: orphan.Damage()})
@@ -128,49 +145,8 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 	p.endRecovery()
 }
 
-// borrow also adopts the orphan once its lender lets go, who may have died, or have been unable to see its memory.
-func (p *pump) borrow(orphan spool.Orphan) {
-	r := &p.recovery
-	r.borrowed = append(r.borrowed, orphan)
-	if r.lent == nil {
-		r.lent = map[protocol.LogID][]spool.Leftover{}
-	}
-	for _, queue := range orphan.Queues {
-		id, _, _ := readLabel(queue.Label)
-		r.lent[id] = append(r.lent[id], queue)
-	}
-	p.running.Go(func() {
-		for wait.For(p.ctx, turnPatience) == nil {
-			if orphan.Take() {
-				p.post(func() { p.takeOver(orphan) })
-				return
-			}
-		}
-	})
-}
-
-func (p *pump) takeOver(orphan spool.Orphan) {
-	r, all := &p.recovery, orphan.Queues
-	r.borrowed, orphan.Queues = slices.DeleteFunc(r.borrowed, func(o spool.Orphan) bool { return o.Spool == orphan.Spool }), nil
-	for _, queue := range all {
-		id, _, _ := readLabel(queue.Label)
-		if i := slices.IndexFunc(r.lent[id], func(q spool.Leftover) bool { return q.Queue == queue.Queue }); i >= 0 {
-			r.lent[id], orphan.Queues = slices.Delete(r.lent[id], i, i+1), append(orphan.Queues, queue)
-		}
-	}
-	p.adopt([]spool.Orphan{orphan}, nil, true)
-}
-
-// admitLent puts a log's borrowed runs in line, ahead of the run that is about to join it.
-func (p *pump) admitLent(id protocol.LogID, late bool) {
-	queues := p.recovery.lent[id]
-	delete(p.recovery.lent, id)
-	for _, queue := range queues {
-		p.revive(queue, late)
-	}
-}
-
 // sentByAnother reports whether another recorder has finished this recovered run.
+// Those of earlier releases send from spools that they haven't locked.
 func (w *writer) sentByAnother() bool { return w.recovered && !w.inherited && w.log.queue.Removed() }
 
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.
@@ -203,7 +179,7 @@ func (p *pump) endRecovery() {
 
 func (r *recovery) close() error {
 	defer r.turn.End()
-	return closeAll(slices.Concat(r.orphans, r.borrowed))
+	return closeAll(r.orphans)
 }
 
 func closeAll(orphans []spool.Orphan) (err error) {

@@ -3,7 +3,6 @@ package spool
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,12 +22,7 @@ import (
 type Orphan struct {
 	*Spool
 	Queues []Leftover
-	lock   *os.File
 }
-
-// Borrowed reports whether another process has adopted the orphan, and may be at work on it.
-// Sharing is safe, since an orphan's entries never change.
-func (o Orphan) Borrowed() bool { return o.borrowed }
 
 // Damage is an error if the orphan has entries that no Leftover shows. Its file is then never deleted.
 func (o Orphan) Damage() error {
@@ -38,28 +32,42 @@ func (o Orphan) Damage() error {
 	return fmt.Errorf("%w, and has records that can't be placed in their logs: it is kept as %s", ErrDamaged, withSuffix(o.path, damagedSuffix))
 }
 
-// Take makes a borrowed orphan ours, if the other process has let go of it.
-func (o Orphan) Take() bool {
-	o.borrowed = tryLock(o.lock) != nil
-	return !o.borrowed
-}
-
-// Adopt opens the spools in dir that are for the destination and have no owner, oldest first.
+// Adopt opens the spools in dir that are for the destination and have neither an owner nor an adopter, oldest first.
 // Files that it can't read are left alone. They are named in the error.
 func Adopt(dir, destination string) ([]Orphan, error) {
-	return adopt(dir, destination, func(string) bool { return true })
+	return adopt(dir, destination, dyingTime, func(string) bool { return true })
 }
 
-// Neighbours lists the other spools in the folder that have no adopter.
-func (s *Spool) Neighbours() (paths []string) {
-	dir := filepath.Dir(s.path)
+// HasOrphans reports whether dir has a spool for the destination whose owner has gone. It keeps no lock.
+func HasOrphans(dir, destination string) bool {
+	return slices.ContainsFunc(spoolsIn(dir), func(path string) bool { return IsOrphan(path, destination) })
+}
+
+// IsOrphan reports whether one of the Neighbours is for the destination and has lost its owner, whoever has adopted it.
+func IsOrphan(path, destination string) bool {
+	_ = renameIfOrphaned(path, destination) // Adopt tells of any failure
+	o, _, err := open(withSuffix(path, orphanSuffix), destination, unix.LOCK_UN)
+	if err == nil {
+		_ = o.release() // nothing was written
+	}
+	return err == nil
+}
+
+// Neighbours lists the other spools in the folder.
+func (s *Spool) Neighbours() []string {
+	return slices.DeleteFunc(spoolsIn(filepath.Dir(s.path)), func(path string) bool { return tokenOf(path).id() == s.ID() })
+}
+
+// spoolsIn lists a folder's spools in order, by the names that their owners gave them.
+func spoolsIn(dir string) (paths []string) {
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
-		if path := filepath.Join(dir, file.Name()); filepath.Ext(path) == suffix && !strings.Contains(file.Name(), hex.EncodeToString(s.segment.token[:])) {
-			paths = append(paths, path)
+		if ext := filepath.Ext(file.Name()); ext == suffix || ext == orphanSuffix {
+			paths = append(paths, withSuffix(filepath.Join(dir, file.Name()), suffix))
 		}
 	}
-	return paths
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 // ID tells the spool from any other, wherever its folder is mounted. It is zero for one of version 1.
@@ -72,18 +80,15 @@ func (s *Spool) ID() uint64 {
 
 // Others lists the IDs of the other spools in the folder, with an owner or without.
 func (s *Spool) Others() (ids []uint64) {
-	files, _ := os.ReadDir(filepath.Dir(s.path))
-	for _, file := range files {
-		if ext, id := filepath.Ext(file.Name()), tokenOf(file.Name()).id(); (ext == suffix || ext == orphanSuffix) && id != s.ID() {
-			ids = append(ids, id)
-		}
+	for _, path := range s.Neighbours() {
+		ids = append(ids, tokenOf(path).id())
 	}
 	return ids
 }
 
-// AdoptAmong is Adopt for some Neighbours. It also returns those that still have no adopter.
+// AdoptAmong is Adopt for some Neighbours. It also returns those that are left.
 func AdoptAmong(neighbours []string, destination string) (orphans []Orphan, left []string, err error) {
-	orphans, err = adopt(filepath.Dir(neighbours[0]), destination, func(path string) bool {
+	orphans, err = adopt(filepath.Dir(neighbours[0]), destination, 0, func(path string) bool {
 		_, found := slices.BinarySearch(neighbours, withSuffix(path, suffix))
 		return found
 	})
@@ -92,7 +97,7 @@ func AdoptAmong(neighbours []string, destination string) (orphans []Orphan, left
 	}), err
 }
 
-func adopt(dir, destination string, wanted func(path string) bool) (orphans []Orphan, err error) {
+func adopt(dir, destination string, patience time.Duration, wanted func(path string) bool) (orphans []Orphan, err error) {
 	note := func(path string, failure error) {
 		if failure != nil && !errors.Is(failure, errInUse) && !errors.Is(failure, errElsewhere) && !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, failure))
@@ -107,7 +112,7 @@ func adopt(dir, destination string, wanted func(path string) bool) (orphans []Or
 		}
 	}
 	files, listErr := os.ReadDir(dir)
-	deadline := time.Now().Add(dyingTime)
+	deadline := time.Now().Add(patience)
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
 		if filepath.Ext(path) != orphanSuffix || !wanted(path) {
@@ -116,9 +121,6 @@ func adopt(dir, destination string, wanted func(path string) bool) (orphans []Or
 		o, size, openErr := open(path, destination, unix.LOCK_EX)
 		for ; errors.Is(openErr, errInUse) && time.Now().Before(deadline); o, size, openErr = open(path, destination, unix.LOCK_EX) {
 			time.Sleep(time.Millisecond)
-		}
-		if errors.Is(openErr, errInUse) {
-			o, size, openErr = open(path, destination, unix.LOCK_UN)
 		}
 		if note(path, openErr); openErr != nil {
 			continue
@@ -213,13 +215,13 @@ func open(path, destination string, lock int) (_ Orphan, size int64, err error) 
 	if !isOurs(info) {
 		return Orphan{}, 0, errors.New("it belongs to another user")
 	}
-	s := &Spool{path: path, file: file, scribe: &scribe{file: file}, segment: findSegment(path), borrowed: lock == unix.LOCK_UN}
+	s := &Spool{path: path, file: file, scribe: &scribe{file: file}, segment: findSegment(path)}
 	if s.segment == nil && info.Size() == 0 { // nothing ever reached the disk
-		return Orphan{Spool: s, lock: file}, 0, nil
+		return Orphan{Spool: s}, 0, nil
 	} else if err := s.readVersion(destination); err != nil {
 		return Orphan{}, 0, errors.Join(unreadableError{err, s.ID()}, s.segment.detach())
 	}
-	return Orphan{Spool: s, lock: file}, info.Size(), nil
+	return Orphan{Spool: s}, info.Size(), nil
 }
 
 // readVersion believes the header or, if that is not what it should be, its twin. If neither was ever written, it believes the file's name.

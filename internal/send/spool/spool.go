@@ -115,8 +115,6 @@ type Spool struct {
 	version uint32
 	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
 	limit, usual, most int
-	// borrowed says that another process has the lock, and deletes the file.
-	borrowed bool
 	// damaged says that an orphan has entries that no Leftover shows.
 	damaged bool
 	trouble atomic.Pointer[error]
@@ -291,7 +289,7 @@ func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_
 // disk. No queue may be used afterwards.
 func (s *Spool) Close() error {
 	var err error
-	needless := len(s.queues) == 0 && !s.borrowed
+	needless := len(s.queues) == 0
 	mirrored := s.spiller != nil && s.spiller.stop() == nil // if the disk fails, the segment stays, and nothing is lost
 	switch s.scribe.finish(); {
 	case needless && s.damaged:

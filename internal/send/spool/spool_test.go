@@ -214,7 +214,7 @@ func FuzzAdopt(f *testing.F) {
 	})
 }
 
-func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
+func TestEachOrphanGoesToOneOfSeveralAdopters(t *testing.T) {
 	const spools, adopters = 30, 4
 	dir := t.TempDir()
 	for range spools {
@@ -232,15 +232,13 @@ func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
 	for range adopters {
 		all = append(all, <-found...)
 	}
-	owned := 0
+	distinct := map[uint64]bool{}
 	for _, orphan := range all {
-		if !orphan.Borrowed() {
-			owned++
-		}
+		distinct[orphan.ID()] = true
 		_ = orphan.Close()
 	}
-	if len(all) != spools*adopters || owned != spools {
-		t.Errorf("they found %d orphans, and own %d", len(all), owned)
+	if len(all) != spools || len(distinct) != spools {
+		t.Errorf("they adopted %d orphans, of which %d differ", len(all), len(distinct))
 	}
 }
 
