@@ -74,3 +74,11 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - In [the independent check](independent-check.md#with-the-queue-bundles-merging-and-the-stored-feed), a split in a busy room with 53 restores was unlisted after 71 s, while the sweeper reported little lag. The guess is `restAfterListing`.
 - What keeps nodes busy for minutes after [a whole fleet's day](closing-runs.md#six-nodes-of-six-cores-in-three-zones) has ended wasn't profiled.
 - A node that lagged while the big room was recorded stored half as much again as its peers.
+
+## A base that is declared twice
+
+Read, not reproduced. A run's base reaches the spool only after the nodes have taken its declaration. If its recorder dies in between, and the
+next one's opening hears none of the nodes that took it, the run is given a second base. Claims merge to the greater, which is nearly always the
+second. The first is greater if the run before was still open then, and has since closed with no more records. A recorder of an earlier
+release that shares the folder can also still send from a spool that it hasn't locked. Readers should refuse a run that holds records before its base.
+And `pump.fail` still drops the spool's entries of a run that the nodes refuse.

@@ -22,8 +22,7 @@ const tailReaders = 32
 // claimed is the result of putting one claim.
 type claimed struct {
 	protocol.Outcome
-	view    *view // of that log alone
-	answers []succession.Answer
+	view *view // of that log alone
 }
 
 // admit waits for the turn of a call about so many logs. When a whole fleet
@@ -85,7 +84,7 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	results := make([]claimed, len(claims))
 	for i, t := range tallies {
 		r := &results[i]
-		r.view, r.answers = &view{room: p.rooms[i], logs: succession.ResolveSince(t.answers, claims[i].Since), level: t.level}, t.answers
+		r.view = &view{room: p.rooms[i], logs: succession.ResolveSince(t.answers, claims[i].Since), level: t.level, answers: t.answers}
 		if t.level < accept && errors.Is(t.failure, wire.ErrTooLarge) { // its recorder finds out which log that is about
 			return nil, t.failure
 		} else if t.level < accept || (len(r.view.logs) == 0 && claims[i].Since != protocol.NoRuns) {

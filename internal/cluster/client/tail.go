@@ -42,32 +42,44 @@ func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (pro
 	if opened.Partial = heard < whole; err != nil || tail.Run == nil {
 		return opened, err
 	}
-	return opened, c.secureTail(ctx, r, tail)
+	return opened, c.secureTail(ctx, r.view, tail)
 }
 
 // secureTail copies the records that only one domain has to a second one, since the run builds on them.
-func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piece) error {
+func (c *Client) secureTail(ctx context.Context, v *view, last succession.Piece) error {
 	// Whatever lies before a record that two domains hold is saved already.
-	positions := last.Stored(last.Positions())
-	scarce := positions.Intersect(last.Run.Held).Without(savedOf(c.Map(), last.Run))
-	if !scarce.Has(positions[0].To) {
+	scarce := c.scarce(last, last.Positions())
+	if !scarce.Has(last.Stored(last.Positions())[0].To) {
 		return nil
 	}
-	for _, held := range last.Run.Copies {
-		id := protocol.LogID{Room: r.view.room, Replica: r.view.logs[0].Replica}
-		request := protocol.FetchRequest{From: held.Node, Parts: protocol.PartsOf(id, last.Run.Epoch, scarce[len(scarce)-1:].Intersect(held.Held))}
+	return c.secure(ctx, v, protocol.LogID{Room: v.room, Replica: v.logs[0].Replica}, last.Run, scarce[len(scarce)-1:])
+}
+
+// scarce returns those of a piece's records among some positions that only one domain holds, as its run numbered them.
+func (c *Client) scarce(p succession.Piece, positions succession.Set) succession.Set {
+	stored := p.Stored(positions)
+	if len(stored) == 0 {
+		return nil
+	}
+	return stored.Intersect(p.Run.Held).Without(savedOf(c.Map(), p.Run))
+}
+
+// secure copies a run's scarce records to a second domain.
+func (c *Client) secure(ctx context.Context, v *view, id protocol.LogID, run *succession.Run, scarce succession.Set) error {
+	for _, held := range run.Copies {
+		request := protocol.FetchRequest{From: held.Node, Parts: protocol.PartsOf(id, run.Epoch, scarce.Intersect(held.Held))}
 		if len(request.Parts) == 0 {
 			continue
 		}
-		known, err := askAny(ctx, c, c.helpers(r, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.Incarnations, error) {
+		known, err := askAny(ctx, c, c.helpers(v, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.Incarnations, error) {
 			return protocol.Fetch.Call(ctx, node, request)
 		})
 		lost := func(a succession.Answer) bool { return a.Node == held.Node && known.Outdate(a.Node, a.Incarnations) }
-		if err == nil && slices.ContainsFunc(r.answers, lost) {
+		if err == nil && slices.ContainsFunc(v.answers, lost) {
 			err = fmt.Errorf("%s has lost its own meanwhile", held.Node)
 		}
 		if err != nil {
-			return fmt.Errorf("copy the log's tail to a second node or zone: %w", err)
+			return fmt.Errorf("copy the log's records to a second node or zone: %w", err)
 		}
 	}
 	return nil
@@ -90,10 +102,10 @@ func savedOf(m *cluster.Map, run *succession.Run) (saved succession.Set) {
 
 // helpers lists the room's candidates outside the holder's domain: first the active ones that answered. A home
 // that was only late may have the records already, and a copy on a draining node prolongs its drain.
-func (c *Client) helpers(r claimed, holder string) []string {
+func (c *Client) helpers(v *view, holder string) []string {
 	var answered, others []string
-	for _, node := range candidatesApartFrom(c.Map(), r.view.room, holder) {
-		if node.State == cluster.Active && slices.ContainsFunc(r.answers, func(a succession.Answer) bool { return a.Node == node.Name }) {
+	for _, node := range candidatesApartFrom(c.Map(), v.room, holder) {
+		if node.State == cluster.Active && slices.ContainsFunc(v.answers, func(a succession.Answer) bool { return a.Node == node.Name }) {
 			answered = append(answered, node.Name)
 		} else {
 			others = append(others, node.Name)

@@ -1,0 +1,111 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+// slowToDeclare holds a recorder's declarations on their way, until they are let through.
+type slowToDeclare struct {
+	uplink.Destination
+	through chan struct{}
+}
+
+func (s slowToDeclare) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	if method.ID == protocol.Declare.ID {
+		select {
+		case <-s.through:
+		case <-ctx.Done():
+		}
+	}
+	return s.Destination.Call(ctx, node, method, body)
+}
+
+func (r *rig) recorderSlowToDeclare(name, spool string) (rec *recorder.Recorder, letThrough func()) {
+	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
+	slow := slowToDeclare{uplink.Cluster(config, r.dialer(name)), make(chan struct{})}
+	rec = Must(hook.Open(slow, recorder.Options{Spool: spool}))
+	r.Cleanup(func() { crash(rec) })
+	return rec, func() { close(slow.through) }
+}
+
+// stayFor has a recorder hold replica a for some events, with automatic positions.
+func stayFor(rec *recorder.Recorder, from, to int, letter string) {
+	log := Must(rec.Log("r", "a"))
+	for n := from; n <= to; n++ {
+		Check(log.Append(&recorder.Event{ID: history.ID{Origin: "a", Seq: uint64(n)}, Payload: fmt.Appendf(nil, "%q", letter)}))
+	}
+	Check(log.Close())
+}
+
+func TestADeadSpoolsRunGetsOneBaseThoughTwoRecordersFindIt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		earlier, dead := r.recorder("earlier"), r.recorderOn("dead", spool)
+		stayFor(earlier, 1, 1, "x")
+		r.flush(earlier)
+		r.cut("earlier", r.names()...)
+		r.cut("dead", r.names()...)
+		stayFor(earlier, 2, 3, "x")
+		time.Sleep(time.Second)
+		stayFor(dead, 4, 10, "y")
+		crash(dead)
+
+		neighbour, letNeighbourThrough := r.recorderSlowToDeclare("neighbour", spool)
+		time.Sleep(time.Second)
+		r.heal()
+		r.flush(earlier) // the log grows between the two openings of the dead run
+		restarted, letRestartedThrough := r.recorderSlowToDeclare("restarted", spool)
+		stayFor(restarted, 11, 12, "x")
+		time.Sleep(2 * time.Second)
+
+		letNeighbourThrough()
+		r.flush(neighbour)
+		letRestartedThrough()
+		r.flush(restarted)
+		r.expect("r", "x1-3 y4-10 x11-12 closed")
+	})
+}
+
+func TestARecorderThatNoNodeAcceptsLeavesADeadSpoolToOthers(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		dead := r.recorderOn("dead", spool)
+		r.cut("dead", r.names()...)
+		stayFor(dead, 1, 5, "x")
+		crash(dead)
+		r.cut("stranded", r.names()...)
+		r.recorderOn("stranded", spool)
+		time.Sleep(2 * time.Second)
+		r.flush(r.recorderOn("sound", spool))
+		r.expect("r", "x1-5 closed")
+	})
+}
+
+func TestADeadSpoolIsSentHoweverLateItsAdopterDies(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		dead := r.recorderOn("dead", spool)
+		r.cut("dead", r.names()...)
+		stayFor(dead, 1, 5, "x")
+		crash(dead)
+		stuck, _ := r.recorderSlowToDeclare("stuck", spool)
+		time.Sleep(time.Second)
+		r.recorderOn("sound", spool)
+		time.Sleep(2 * time.Minute)
+		crash(stuck)
+		time.Sleep(2 * time.Second)
+		r.expect("r", "x1-5 closed")
+	})
+}
