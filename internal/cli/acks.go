@@ -26,7 +26,8 @@ type ackPrinter struct {
 	closed  bool
 	order   []*recorder.Log
 	pending map[*recorder.Log]ack
-	places  [][]byte // lines that tell where snapshots were taken
+	notices [][]byte          // lines that tell of snapshots' places, and of losses
+	newest  map[string]uint64 // lines of one number, which says all that the earlier ones did
 }
 
 type ack struct {
@@ -34,11 +35,11 @@ type ack struct {
 	line uint64 // of the input, if the log has automatic positions
 }
 
-// mostPlaces bounds the places that wait to be read. A snapshot can be restored without one.
-const mostPlaces = 1 << 16
+// mostNotices bounds the notices that wait to be read. No verdict rests on one.
+const mostNotices = 1 << 16
 
 func startAcks(out io.Writer) *ackPrinter {
-	a := &ackPrinter{wake: make(chan struct{}, 1), done: make(chan error), pending: map[*recorder.Log]ack{}}
+	a := &ackPrinter{wake: make(chan struct{}, 1), done: make(chan error), pending: map[*recorder.Log]ack{}, newest: map[string]uint64{}}
 	go func() {
 		buffered := bufio.NewWriter(out)
 		for range a.wake {
@@ -63,19 +64,31 @@ func (a *ackPrinter) add(log *recorder.Log, pos history.Pos) {
 // addPlace tells how a restore can name the check that a log was just given.
 func (a *ackPrinter) addPlace(log *recorder.Log, number uint64) {
 	place := log.LastCounted()
-	line := fmt.Appendf(appendLogName(nil, log), `,"line":%d,"from":{"replica":%s,"run":"%x","number":%d}}`+"\n",
-		number, canon.AppendText(nil, place.Replica), place.Run, place.Number)
+	a.addNotice(fmt.Appendf(appendLogName(nil, logName{log.Room(), log.Replica()}), `,"line":%d,"from":{"replica":%s,"run":"%x","number":%d}}`+"\n",
+		number, canon.AppendText(nil, place.Replica), place.Run, place.Number))
+}
+
+func (a *ackPrinter) addNotice(line []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.closed && len(a.places) < mostPlaces {
-		a.places = append(a.places, line)
+	if !a.closed && len(a.notices) < mostNotices {
+		a.notices = append(a.notices, line)
 		a.wakeUp()
 	}
 }
 
-func appendLogName(line []byte, log *recorder.Log) []byte {
-	line = canon.AppendText(append(line, `{"room":`...), log.Room())
-	return canon.AppendText(append(line, `,"replica":`...), log.Replica())
+func (a *ackPrinter) setNewest(field string, n uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.closed {
+		a.newest[field] = n
+		a.wakeUp()
+	}
+}
+
+func appendLogName(line []byte, name logName) []byte {
+	line = canon.AppendText(append(line, `{"room":`...), name.room)
+	return canon.AppendText(append(line, `,"replica":`...), name.replica)
 }
 
 func (a *ackPrinter) wakeUp() {
@@ -88,8 +101,12 @@ func (a *ackPrinter) wakeUp() {
 // print leaves any error in out, which keeps it.
 func (a *ackPrinter) print(out *bufio.Writer) {
 	a.mu.Lock()
-	order, pending, places := a.order, a.pending, a.places
-	a.order, a.pending, a.places = nil, map[*recorder.Log]ack{}, nil
+	order, pending, notices := a.order, a.pending, a.notices
+	a.order, a.pending, a.notices = nil, map[*recorder.Log]ack{}, nil
+	for field, n := range a.newest {
+		notices = append(notices, fmt.Appendf(nil, "{%q:%d}\n", field, n))
+	}
+	clear(a.newest)
 	a.mu.Unlock()
 	var line []byte
 	var escaped bytes.Buffer
@@ -100,12 +117,12 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 		}
 		_, _ = out.Write(escaped.Bytes())
 	}
-	for _, place := range places {
-		write(place)
+	for _, notice := range notices {
+		write(notice)
 	}
 	for _, log := range order {
 		saved := pending[log]
-		line = strconv.AppendUint(append(appendLogName(line[:0], log), `,"saved":`...), uint64(saved.pos), 10)
+		line = strconv.AppendUint(append(appendLogName(line[:0], logName{log.Room(), log.Replica()}), `,"saved":`...), uint64(saved.pos), 10)
 		if saved.line > 0 {
 			line = strconv.AppendUint(append(line, `,"line":`...), saved.line, 10)
 		}
@@ -115,7 +132,7 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 	_ = out.Flush()
 }
 
-// close prints what is left. Only places may be added afterwards, and are dropped.
+// close prints what is left. No acknowledgement may be added afterwards, and all else is dropped.
 func (a *ackPrinter) close() error {
 	a.mu.Lock()
 	a.closed = true

@@ -1,3 +1,5 @@
+import { isName } from "./limits.js";
+
 /** A set of events, as a restore or a check gives it. */
 export interface CutFields {
   /** Each origin's last event. */
@@ -13,7 +15,10 @@ interface Hole {
 }
 
 /** The most that a history line takes. */
-const maxHoles = 1000;
+const maxHolesInLine = 1000;
+
+/** Bounds the memory of a replica whose origins skip numbers all the time. */
+const maxHoles = 100_000;
 
 /** The events that a replica has applied. */
 export class Cut {
@@ -25,14 +30,18 @@ export class Cut {
     this.#holes = except.map(([first, last]) => ({ origin: parseId(first).origin, first: parseId(first).seq, last: parseId(last).seq }));
   }
 
-  /** Returns false if that leaves more holes than a line can list. */
-  add(id: string): boolean {
+  get fitsLine(): boolean {
+    return this.#holes.length <= maxHolesInLine;
+  }
+
+  /** If it throws, the cut is no longer known. */
+  add(id: string): void {
     const { origin, seq } = parseId(id);
     const top = this.#tops.get(origin) ?? 0;
     if (seq > top + 1) this.#holes.push({ origin, first: top + 1, last: seq - 1 });
     if (seq > top) this.#tops.set(origin, seq);
     else this.#fill(origin, seq);
-    return this.#holes.length <= maxHoles;
+    if (this.#holes.length > maxHoles) throw new Error(`its events' numbers have over ${maxHoles} holes`);
   }
 
   fields(): CutFields {
@@ -54,6 +63,6 @@ export class Cut {
 function parseId(id: string): { origin: string; seq: number } {
   const colon = id.lastIndexOf(":");
   const seq = Number(id.slice(colon + 1));
-  if (colon < 1 || !Number.isSafeInteger(seq) || seq < 1) throw new Error(`the id ${JSON.stringify(id)} isn't "origin:seq", with seq from 1`);
+  if (colon < 1 || !isName(id.slice(0, colon)) || !Number.isSafeInteger(seq) || seq < 1) throw new Error(`the id ${JSON.stringify(id)} isn't "origin:seq", with seq from 1`);
   return { origin: id.slice(0, colon), seq };
 }

@@ -1,7 +1,22 @@
-import { spawn, type ChildProcessByStdio } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { createInterface } from "node:readline";
-import type { Readable, Writable } from "node:stream";
+import { toError } from "./errors.js";
+import { LineSplitter } from "./lines.js";
+import { Outlet } from "./outlet.js";
+
+/** What a sink may ask of a log that is open. */
+export interface OpenLog {
+  readonly room: string;
+  readonly replica: string;
+  /** Gives a line which shows that the earlier ones are missing, if they are. */
+  gapLine(): string;
+  /** Records the whole state now, or else a gap. */
+  check(): void;
+  /** Is told that a record of its name was lost. */
+  lose(cause: Error): void;
+  /** Is told that another log of its name is being opened. */
+  replace?(): void;
+}
 
 /** Takes history lines. */
 export interface Sink {
@@ -13,6 +28,10 @@ export interface Sink {
   readonly closed?: boolean;
   /** Each is called when it may have lost lines that it had taken, before it takes any more. */
   readonly lossListeners?: Set<() => void>;
+  /** A log calls it before its first line. */
+  enlist?(log: OpenLog): void;
+  /** A log calls it just after its `end` line. It gets a gap if its lines are lost even so. */
+  retire?(log: OpenLog): void;
 }
 
 /** Says that a log is saved up to a position. */
@@ -34,6 +53,21 @@ export interface RecorderOptions {
   onError?: (error: Error) => void;
 }
 
+/** What the program prints. */
+type Notice =
+  | Saved
+  | { line: number; from: object }
+  | { question: number }
+  | { taken: number }
+  | { room: string; replica: string; lost: string }
+  | { room: string; replica: string; check: true };
+
+/** What an ended log is owed, should the program die before it has taken a line. */
+interface Debt {
+  line: number;
+  lines: string[];
+}
+
 /** A service's stop signals the program too, which must go on reading while the server winds down. */
 const outlastStop = ["--stop-grace", "10m"];
 
@@ -47,6 +81,15 @@ const firstPauseMs = 250;
 const longestPauseMs = 30_000;
 const placeTimeoutMs = 1000;
 
+const encoder = new TextEncoder();
+const steadyNanos = process.hrtime.bigint.bind(process.hrtime);
+const clock = (): string => String(steadyNanos() / 1000n);
+
+/** The program may read a line long after it was written, and orders runs by this. */
+const stamp = (line: string): string => (line.startsWith('{"room":') && line.endsWith("}") ? `${line.slice(0, -1)},"host_clock":${clock()}}` : line);
+
+const nameOf = ({ room, replica }: { room: string; replica: string }): string => JSON.stringify([room, replica]);
+
 /** Runs `splitpoint record`, and again if it dies. One serves any number of replicas, and never blocks them. */
 export class Recorder implements Sink {
   readonly lossListeners = new Set<() => void>();
@@ -55,19 +98,25 @@ export class Recorder implements Sink {
   readonly #options: RecorderOptions;
   readonly #maxWaitingBytes: number;
   readonly #awaitedPlaces = new Map<number, (from?: object) => void>();
-  #child: ChildProcessByStdio<Writable, Readable, null> | undefined;
+  readonly #open = new Map<string, OpenLog>();
+  /** In the order of their lines. */
+  readonly #debts = new Set<Debt>();
+  #program: { input: Outlet; kill: () => void; talks: boolean } | undefined;
   #running: Promise<void>;
+  #finished: Promise<void> | undefined;
   #restart: NodeJS.Timeout | undefined;
   #pauseMs = firstPauseMs;
   #batch = "";
   /** The batches that wait while no program runs. */
-  #held: Buffer[] = [];
+  #held: Uint8Array<ArrayBuffer>[] = [];
   #heldBytes = 0;
   #lines = 0;
+  #lastHistoryLine = 0;
   #dropped = 0;
   #firstFailure: Error | undefined;
   #closing = false;
   #closed = false;
+  #exiting = false;
 
   /** `source` is `["--cluster", FILE]` or `["--local", FOLDER]`, with any other flags of `record`. */
   constructor(source: string[] = [], options: RecorderOptions = {}) {
@@ -75,20 +124,20 @@ export class Recorder implements Sink {
     this.#options = options;
     this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
     this.#running = this.#run();
-    process.on("exit", this.#flush);
+    process.on("exit", this.#handOver);
   }
 
   get closed(): boolean {
     return this.#closed;
   }
 
-  /** Counts the lines taken since the program last died. */
+  /** The number of the last line that was taken, counted since the program last died. */
   get lines(): number {
-    return this.#lines;
+    return this.#lastHistoryLine;
   }
 
   get waitingBytes(): number {
-    return this.#child?.stdin.writableLength ?? this.#heldBytes;
+    return this.#program?.input.waitingBytes ?? this.#heldBytes;
   }
 
   /** Whether a line that isn't vital would be dropped. */
@@ -102,8 +151,26 @@ export class Recorder implements Sink {
       return false;
     }
     if (this.#closing) return false;
-    this.#add(line);
+    this.#add(stamp(line));
+    this.#lastHistoryLine = this.#lines;
+    if (this.#exiting) this.#handOver();
     return true;
+  }
+
+  enlist(log: OpenLog): void {
+    this.find(log)?.replace?.();
+    this.#open.set(nameOf(log), log);
+  }
+
+  retire(log: OpenLog): void {
+    if (this.find(log) !== log) return;
+    this.#open.delete(nameOf(log));
+    this.#owe(log.gapLine(), JSON.stringify({ room: log.room, replica: log.replica, end: true }));
+  }
+
+  /** Gives the open log of a name. */
+  find(name: { room: string; replica: string }): OpenLog | undefined {
+    return this.#open.get(nameOf(name));
   }
 
   canSpare(bytes: number): boolean {
@@ -112,7 +179,7 @@ export class Recorder implements Sink {
 
   /** Gives the `from` of the snapshot that was just written, or nothing if the program doesn't tell it in a second. */
   placeOfLastLine(): Promise<object | undefined> {
-    const line = this.#lines;
+    const line = this.lines;
     return new Promise((resolve) => {
       const settle = (from?: object) => {
         clearTimeout(timer);
@@ -135,19 +202,51 @@ export class Recorder implements Sink {
 
   /** Closes the logs. It resolves only if every line was saved. */
   async close(): Promise<void> {
-    if (!this.#closing) {
-      this.#closing = true;
-      if (this.#restart) this.#running = this.#run();
-      // Any open log may have lost its last lines, and must not pass for complete.
-      this.#closed = this.#dropped === 0;
-      if (this.#closed) this.#add(JSON.stringify({ end: true }));
-      this.#flush();
-      this.#child?.stdin.end();
-      process.off("exit", this.#flush);
-    }
-    await this.#running;
+    await (this.#finished ??= this.#finish());
     if (this.#dropped > 0) throw new Error(`${this.#dropped} history lines were dropped`, { cause: this.#firstFailure });
     if (this.#firstFailure) throw this.#firstFailure;
+  }
+
+  async #finish(): Promise<void> {
+    this.#closing = true;
+    if (this.#restart) this.#running = this.#run();
+    // Any open log may have lost its last lines, and must not pass for complete.
+    this.#closed = this.#dropped === 0;
+    if (this.#closed) this.#add(JSON.stringify({ end: true }));
+    for (const log of this.#open.values()) {
+      if (this.#closed) this.retire(log);
+      else this.#owe(log.gapLine());
+    }
+    this.#open.clear();
+    await this.#endInput();
+    if (this.#firstFailure && this.#debts.size > 0) {
+      this.#running = this.#run();
+      await this.#endInput();
+    }
+    process.off("exit", this.#handOver);
+  }
+
+  #endInput(): Promise<void> {
+    this.#sayThatIsAll();
+    this.#program?.input.end();
+    return this.#running;
+  }
+
+  /** If its input ends with any but an empty line, the program takes it that we died with more. */
+  #sayThatIsAll(): void {
+    this.#add("");
+    this.#flush();
+  }
+
+  readonly #handOver = (): void => {
+    this.#exiting = true;
+    if (this.#restart) this.#running = this.#run();
+    this.#sayThatIsAll();
+    this.#program?.input.drain();
+  };
+
+  #owe(...lines: string[]): void {
+    this.#debts.add({ line: this.#lines, lines: lines.map(stamp) });
   }
 
   #add(line: string): void {
@@ -159,16 +258,16 @@ export class Recorder implements Sink {
 
   readonly #flush = (): void => {
     if (this.#batch === "") return;
-    const bytes = Buffer.from(this.#batch);
+    const bytes = encoder.encode(this.#batch);
     this.#batch = "";
-    if (!this.#child) {
+    if (!this.#program) {
       this.#held.push(bytes);
       this.#heldBytes += bytes.length;
     } else if (this.waitingBytes > this.#maxWaitingBytes + reserveBytes) {
-      this.#child.kill("SIGKILL");
-      this.#child.stdin.destroy();
+      this.#program.kill();
+      this.#program.input.abandon();
     } else {
-      this.#child.stdin.write(bytes);
+      this.#program.input.write(bytes);
     }
   };
 
@@ -183,13 +282,21 @@ export class Recorder implements Sink {
   }
 
   async #runProgram(): Promise<void> {
-    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { stdio: ["pipe", "pipe", "inherit"] });
+    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock() };
+    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {
-      this.#child = child;
-      child.stdin.on("error", () => undefined); // the exit status says more than a broken pipe does
-      createInterface({ input: child.stdout }).on("line", this.#hear).on("error", this.report.bind(this));
-      for (const bytes of this.#held.splice(0)) child.stdin.write(bytes);
+      const kill = () => child.kill("SIGKILL");
+      const input = new Outlet(child, (error) => {
+        kill();
+        this.report(error);
+      });
+      this.#program = { input, kill, talks: false };
+      const output = new LineSplitter();
+      child.stdout.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
+        output.add(chunk).forEach(this.#hear);
+      });
+      for (const bytes of this.#held.splice(0)) input.write(bytes);
     }
     const [status, signal] = await ended;
     if (status !== 0 || !this.#closing) throw new Error(`splitpoint record ended with ${String(status ?? signal)}`);
@@ -197,26 +304,51 @@ export class Recorder implements Sink {
 
   readonly #hear = (text: string): void => {
     try {
-      const answer = JSON.parse(text) as Saved | { line: number; from: object };
-      if ("from" in answer) {
-        this.#awaitedPlaces.get(answer.line)?.(answer.from);
+      const notice = JSON.parse(text) as Notice;
+      if ("from" in notice) this.#awaitedPlaces.get(notice.line)?.(notice.from);
+      else if ("lost" in notice) this.#hearLoss(notice, new Error(notice.lost));
+      else if ("check" in notice) this.find(notice)?.check();
+      else if ("question" in notice) {
+        if (!this.#closing) this.#add(JSON.stringify({ answer: notice.question }));
+      } else if ("taken" in notice) {
+        if (this.#program) this.#program.talks = true;
+        this.#forgetDebts(notice.taken);
       } else {
+        if (!this.#program?.talks) this.#forgetDebts(this.#lines); // an older program never says what it has taken
         this.#pauseMs = firstPauseMs;
-        this.#options.onSaved?.(answer);
+        this.#options.onSaved?.(notice);
       }
     } catch (thrown) {
       this.report(toError(thrown));
     }
   };
 
+  #hearLoss(name: { room: string; replica: string }, cause: Error): void {
+    const log = this.find(name);
+    if (log) log.lose(cause);
+    else this.report(new Error(`replica ${JSON.stringify(name.replica)} of room ${JSON.stringify(name.room)} has a gap: ${cause.message}`, { cause }));
+  }
+
+  #forgetDebts(throughLine: number): void {
+    for (const debt of this.#debts) {
+      if (debt.line > throughLine) break;
+      this.#debts.delete(debt);
+    }
+  }
+
   #fail(error: Error): void {
     this.#firstFailure ??= error;
     // What still waits would follow the lost lines with no gap before it.
-    this.#child = undefined;
+    this.#program?.input.abandon();
+    this.#program = undefined;
     this.#batch = "";
     this.#held = [];
-    this.#heldBytes = this.#lines = 0;
+    this.#heldBytes = this.#lines = this.#lastHistoryLine = 0;
     for (const settle of this.#awaitedPlaces.values()) settle();
+    for (const debt of this.#debts) {
+      for (const line of debt.lines) this.#add(line);
+      debt.line = this.#lines;
+    }
     if (!this.#closing) {
       this.#restart = setTimeout(() => {
         this.#running = this.#run();
@@ -227,5 +359,3 @@ export class Recorder implements Sink {
     this.report(error);
   }
 }
-
-export const toError = (thrown: unknown): Error => (thrown instanceof Error ? thrown : new Error("something that is no Error was thrown", { cause: thrown }));

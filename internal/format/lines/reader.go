@@ -50,6 +50,7 @@ type Reader struct {
 	searched int      // of the unfinished line, so that a long one is searched only once
 	overlong *salvage // what is kept of the unfinished line, if that is past the limit
 	cut      bool     // the input ended inside the line
+	blank    bool     // the last line was
 	parser   Parser
 	number   uint64
 }
@@ -95,6 +96,12 @@ func (r *Reader) split(data []byte, atEOF bool) (advance int, token []byte, err 
 	return 0, nil, nil
 }
 
+// InDialogue has it read what only a host that answers questions writes.
+func (r *Reader) InDialogue() { r.parser.dialogue = true }
+
+// EndsBlank reports whether the last line so far was empty.
+func (r *Reader) EndsBlank() bool { return r.blank }
+
 // Number is the number of the line that Next last returned, or is now reading.
 func (r *Reader) Number() uint64 { return r.number }
 
@@ -110,6 +117,7 @@ func (r *Reader) Next() (*Line, error) {
 	for r.number++; r.scanner.Scan(); r.number++ {
 		// Files that were joined with cat have a mark on later lines too.
 		text := bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))
+		r.blank = len(text) == 0
 		if r.overlong != nil || tooLong(text) {
 			return nil, r.reject(text, errTooLong)
 		}

@@ -2,6 +2,8 @@
 package hook
 
 import (
+	"time"
+
 	"example.com/splitpoint/internal/send/hook/slot"
 	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/internal/send/uplink"
@@ -25,3 +27,9 @@ func OpenFor(input pump.Input, to uplink.Destination, options recorder.Options) 
 
 // Kill stops a recorder at once, and leaves its spool as a killed process does.
 func Kill(r *recorder.Recorder) { inner(r).Kill() }
+
+// Backdate is pump.Recorder's.
+func Backdate(r *recorder.Recorder, age time.Duration) { inner(r).Backdate(age) }
+
+// Bereave is pump.Recorder's.
+func Bereave(r *recorder.Recorder) { inner(r).Bereave() }

@@ -35,14 +35,15 @@ type Log struct {
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	steps     uint64       // the events, restores and skips that the host has given
-	lastGiven uint64       // the number of the host's latest record, which a Report's is not
-	queue     *spool.Queue // removed once the pump has finished with the log
-	passed    uint64       // the highest number whose entry is saved, or was not kept
-	succeeded bool         // a later run is known to have records
-	watch     *watch       // nil without Watch
-	prior     uint64       // the tag of the run before it, until that has finished
-	offset    uint64       // what Offset returns
+	steps          uint64        // the events, restores and skips that the host has given
+	lastGiven      uint64        // the number of the host's latest record, which a Report's is not
+	queue          *spool.Queue  // removed once the pump has finished with the log
+	passed         uint64        // the highest number whose entry is saved, or was not kept
+	succeeded      bool          // a later run is known to have records
+	succeededAfter time.Duration // by when it had them, after writer.began
+	watch          *watch        // nil without Watch
+	prior          uint64        // the tag of the run before it, until that has finished
+	offset         uint64        // what Offset returns
 
 	id       protocol.LogID
 	link     link
@@ -73,10 +74,15 @@ func newTag() uint64 { return rand.Uint64() | 1 }
 
 // nameRun gives the run in a queue its tag, its flags, and the epoch that it will ask for.
 func nameRun(queue *spool.Queue, clock *uplink.Clock, flags uint64) {
+	nameRunOfAge(queue, clock, flags, 0)
+}
+
+// nameRunOfAge is nameRun for a run that began some time ago.
+func nameRunOfAge(queue *spool.Queue, clock *uplink.Clock, flags uint64, age time.Duration) {
 	host, correction, set := clock.Read()
 	queue.SetWord(wordTag, newTag())
 	queue.SetWord(wordFlags, flags|bit(!set)*flagHostTime)
-	queue.SetWord(wordEpoch, protocol.EpochAt(host.Add(correction)))
+	queue.SetWord(wordEpoch, protocol.EpochAt(host.Add(correction-age)))
 }
 
 // attach makes a zero Log the one that a queue is for.
@@ -187,9 +193,12 @@ func (l *Log) accept(entry []byte, kind history.Kind, pos history.Pos, flaw erro
 	} else if l.counted != (pos == 0) {
 		number, flaw = min(l.last+1, history.MaxPos), errMixed
 	}
-	if l.counted {
+	switch {
+	case l.counted && kind == history.Check: // it changes no state, and so makes no second writer
+		number = l.last + 1
+	case l.counted:
 		number = l.count()
-	} else if l.last == 0 {
+	case l.last == 0:
 		l.first = history.Pos(number)
 	}
 	err := flaw
@@ -213,12 +222,17 @@ func (l *Log) accept(entry []byte, kind history.Kind, pos history.Pos, flaw erro
 
 // count returns the next automatic number, and notes when it was given. It needs l.mu.
 func (l *Log) count() uint64 {
-	given := time.Since(l.writer.began)
+	given := max(l.sinceOpening(), l.given)
 	if grains := given / givenGrain; grains > l.given/givenGrain {
 		l.queue.SetWord(wordFlags, l.queue.Word(wordFlags)%(1<<givenShift)|uint64(grains)<<givenShift)
 	}
-	l.rivalled, l.given = l.succeeded, given
+	l.rivalled, l.given = l.rivalled || l.succeeded && l.succeededAfter <= given, given
 	return l.last + 1
+}
+
+// sinceOpening is how long the host had had the log open when it made the present call. It is positive.
+func (l *Log) sinceOpening() time.Duration {
+	return max(time.Since(l.writer.began)-l.recorder.hostAge(), 1)
 }
 
 // pass needs l.mu.
@@ -294,7 +308,7 @@ func (l *Log) end(how ending) error {
 	l.err = ErrClosed
 	l.watch.stop()
 	if how == closed && !l.writer.began.IsZero() { // a dead recorder's log has no such time
-		l.openFor = time.Since(l.writer.began)
+		l.openFor = l.sinceOpening()
 	}
 	kept := how
 	if how != going && !l.writer.inherited && l.recorder.doubts.touches(l) { // the next recorder wouldn't know of the doubt

@@ -129,6 +129,9 @@ func (w *writer) acknowledge(r receipt) {
 	l, p := w.log, w.log.recorder.pump
 	if !r.succeeded.IsZero() {
 		l.mu.Lock()
+		if after := r.succeeded.Sub(w.began); !l.succeeded || after < l.succeededAfter {
+			l.succeededAfter = after
+		}
 		l.succeeded, l.rivalled = true, l.rivalled || (l.given > 0 && r.succeeded.Sub(w.began) < l.given)
 		l.mu.Unlock()
 	}

@@ -53,6 +53,9 @@ type Recorder struct {
 	missed  atomic.Bool // the host has said that it has missed events
 	doubts  doubts
 
+	age      atomic.Int64 // see Backdate
+	bereaved atomic.Bool  // see Bereave
+
 	askers       chan struct{} // has a place for each function of Log.Watch that is running
 	warnedOfSeam atomic.Bool
 
@@ -117,10 +120,10 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	nameRun(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete)
+	nameRunOfAge(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete, r.hostAge())
 	l := allot()
 	l.attach(r, id, queue)
-	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now(), prior, l.writer.tag
+	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now().Add(-r.hostAge()), prior, l.writer.tag
 	r.logs[id] = l
 	if earlier != nil {
 		earlier.link.successors = append(earlier.link.successors, l)
@@ -232,7 +235,9 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 				_ = r.pump.settle(ctx, r.pump.closeAllInherited) // or else the next recorder does
 			}
 			r.pump.link.Linger(ctx)
-			r.pump.link.Leave(ctx)
+			if !r.bereaved.Load() {
+				r.pump.link.Leave(ctx)
+			}
 		}
 		all := []error{err, r.release(ctx)}
 		for failure := r.pump.takeError(); failure != nil; failure = r.pump.takeError() {
