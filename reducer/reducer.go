@@ -18,6 +18,9 @@ type Event struct {
 	// Confined, if it isn't nil, is for Apply to set if more keys would have made no difference: the event asked for no other.
 	// That spares a replay on all the keys of a long partition.
 	Confined *bool `cbor:"-" json:"-"`
+	// Ordered, if it isn't nil, is for Apply to set if the order of an object's fields may matter to it. Records don't keep
+	// that order. So an outcome that isn't the recorded one is tried with other orders, and is unknown if it changes.
+	Ordered *bool `cbor:"-" json:"-"`
 }
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.

@@ -25,23 +25,17 @@ const (
 )
 
 // input is record's standard input, which can tell when all that was written to it has been taken.
-//
-// That is all that its writer has only if the writer flushes. It shows so by a short write that ends a line, which a
-// full buffer doesn't give. Any other writer's buffer is known to be out only once more has followed.
 type input struct {
 	*lines.Reader
 	source io.Reader
 	file   *os.File // nil if the source is none
 	size   int      // of the last read
-	alone  bool     // that wasn't the rest of a large write
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
 	done    uint64    // the lines that were dealt with when it last waited
 	begun   uint64    // those, and the one that had begun then
 	filled  time.Time // when it last came back from a large read
-	prompt  bool      // the writer has shown that it flushes
-	reads   uint64
 }
 
 func newInput(source io.Reader) *input {
@@ -66,14 +60,11 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	}
 	if in.Begun() {
 		in.begun++
-	} else if in.alone && in.size < largeRead {
-		in.prompt = true
 	}
 	in.mu.Unlock()
 	in.readable(-1)
 	in.mu.Lock()
-	in.waiting, in.alone = false, time.Since(in.filled) >= refillTime
-	in.reads++
+	in.waiting = false
 	in.mu.Unlock()
 	in.size, err = in.source.Read(b)
 	return in.size, err
@@ -93,23 +84,12 @@ func (in *input) readable(timeoutMillis int) bool {
 // drained waits until every line that had begun before the call is dealt with.
 // That is never known of an input which has ended, since its writer may have died.
 func (in *input) drained(ctx context.Context) error {
-	var (
-		empty time.Duration
-		begun uint64
-		reads uint64 // when the pipe was first seen empty
-		out   bool   // of its writer are all those lines, at least in part
-	)
-	for {
+	for empty, begun := time.Duration(0), uint64(0); ; {
 		in.mu.Lock()
-		if !out && in.waiting && !in.readable(0) {
-			if empty == 0 {
-				reads = in.reads
-			}
+		if empty < refillTime && in.waiting && !in.readable(0) {
 			empty, begun = max(empty+lookingPeriod, time.Since(in.filled)), in.begun
-			out = empty >= refillTime && (in.prompt || in.reads > reads || in.reads == 0)
-			empty = min(empty, refillTime)
 		}
-		drained := out && in.done >= begun
+		drained := empty >= refillTime && in.done >= begun
 		in.mu.Unlock()
 		if drained {
 			return nil

@@ -87,7 +87,7 @@ func (c *child) readAnswers(calls []*reducer.Call) (err error) {
 		if err != nil {
 			return err
 		}
-		call.Err = c.readAnswer(answer, call.Keys, reach{call.Event.Beyond, call.Event.Confined})
+		call.Err = c.readAnswer(answer, call.Keys, reachOf(call.Event))
 		if call.Err != nil && !errors.Is(call.Err, reducer.ErrRejected) {
 			return call.Err
 		}

@@ -40,8 +40,10 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond and Confined: what a caller asks about the keys that it didn't give.
-type reach struct{ beyond, confined *bool }
+// reach is an event's Beyond, Confined and Ordered: what a caller asks about what it didn't give.
+type reach struct{ beyond, confined, ordered *bool }
+
+func reachOf(event reducer.Event) reach { return reach{event.Beyond, event.Confined, event.Ordered} }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
 func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) error {
@@ -60,6 +62,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		}
 		if asked.confined != nil {
 			*asked.confined = !beyond && string(canon.Member(answer, "confined")) == "true"
+		}
+		if asked.ordered != nil {
+			*asked.ordered = true
 		}
 		return nil
 	}

@@ -128,7 +128,7 @@ func within(where string, err error) error {
 
 func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	return r.withCopy(func(c *child, wait patience) error {
-		return c.apply(appendRequest(nil, event, keys), keys, reach{event.Beyond, event.Confined}, wait)
+		return c.apply(appendRequest(nil, event, keys), keys, reachOf(event), wait)
 	})
 }
 

@@ -31,7 +31,7 @@ func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) error {
 			return err
 		}
 		var beyond, confined bool
-		after, err := s.answer(line[:len(line)-1], reach{&beyond, &confined})
+		after, err := s.answer(line[:len(line)-1], reach{beyond: &beyond, confined: &confined})
 		if errors.Is(err, reducer.ErrRejected) {
 			_, err = fmt.Fprintf(answers, `{"rejected":%s,"holds":%t}`+"\n", canon.AppendText(nil, strings.ToValidUTF8(err.Error(), "?")), holds)
 		} else if err == nil && beyond {

@@ -1,56 +1,11 @@
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
-import { after, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { test } from "node:test";
 import { Cut } from "../src/cut.js";
-import { Log, Recorder, serveReducer, type LogOptions, type RecorderOptions } from "../src/index.js";
-import { add, type Counter } from "./counter.js";
-
-const folder = mkdtempSync(join(tmpdir(), "splitpoint-node-"));
-const program = join(folder, "splitpoint");
-execFileSync("go", ["build", "-o", program, "./cmd/splitpoint"], { cwd: new URL("../../../..", import.meta.url) });
-const withPid = join(folder, "with-pid");
-writeFileSync(withPid, '#!/bin/sh\necho $$ > "$0.pid"\nexec "$(dirname "$0")/splitpoint" "$@"\n', { mode: 0o700 });
-const signalRecord = (signal: string) => process.kill(Number(readFileSync(`${withPid}.pid`, "utf8")), signal);
-after(() => {
-  rmSync(folder, { recursive: true });
-});
-
-async function until(holds: () => boolean): Promise<void> {
-  while (!holds()) await setTimeout(10);
-}
-
-function newRoom(room: string, options: RecorderOptions = {}) {
-  const source = ["--local", join(folder, room)];
-  const errors: string[] = [];
-  let savedLine = 0;
-  const recorder = new Recorder(source, { program: withPid, onError: (error) => errors.push(error.message), onSaved: ({ line = 0 }) => (savedLine = line), ...options });
-  const run = (command: string, ...args: string[]) => spawnSync(program, [command, room, ...args, ...source], { cwd: new URL(".", import.meta.url), encoding: "utf8", maxBuffer: Infinity });
-  return {
-    recorder,
-    errors,
-    run,
-    allSaved: () => until(() => savedLine === recorder.lines),
-    open(replica: string, state: Record<string, Counter> = {}, more: Partial<LogOptions<Counter>> = {}) {
-      const log = new Log(recorder, { room, replica, state: () => state, ...more });
-      const play = (seq: number, reducer = add, key = "k") => {
-        log.apply({ id: `x:${seq}`, payload: { key, n: 1 } }, reducer);
-      };
-      return { log, state, play };
-    },
-    verdict(): string {
-      const { stdout, stderr, status } = run("bisect", "--json", "--reducer-cmd", "node counter.js");
-      assert.notEqual(status, 2, stderr);
-      const { outcome, reason, culprit } = JSON.parse(stdout) as { outcome: string; reason?: string; culprit?: Record<string, string> };
-      return [outcome, reason, culprit?.kind, culprit?.replica, culprit?.id].filter(Boolean).join(" ");
-    },
-  };
-}
+import { serveReducer } from "../src/index.js";
+import { add } from "./counter.js";
+import { newRoom, signalRecord, until } from "./rig.js";
 
 test("replicas agree in any order of events, on a key of any name", async () => {
   const room = newRoom("healthy");

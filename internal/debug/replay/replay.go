@@ -232,17 +232,22 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 			after[i].Seen = e.Changes[i].After
 		}
 	}
+	if reach.ordered && !slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
+		if depends, err := r.dependsOnOrder(e, keys); depends {
+			return failed(len(before), Unsure), err
+		}
+	}
 	return after, nil
 }
 
-// reach is what a reducer says of the keys that it wasn't given.
-type reach struct{ beyond, confined bool }
+// reach is what a reducer says of what it wasn't given.
+type reach struct{ beyond, confined, ordered bool }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
 	event := eventOf(e)
 	if reach != nil {
-		event.Beyond, event.Confined = &reach.beyond, &reach.confined
+		event.Beyond, event.Confined, event.Ordered = &reach.beyond, &reach.confined, &reach.ordered
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })

@@ -1,0 +1,97 @@
+// A log records exactly what happened, or has a gap and says so.
+import assert from "node:assert/strict";
+import { PassThrough, Readable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Log, serveLines } from "../src/index.js";
+import { add, type Counter } from "./counter.js";
+import { lobby } from "./lobby.js";
+import { newRoom } from "./rig.js";
+
+const cutOf = (provenance: string) => (JSON.parse(provenance) as { cut?: object }).cut;
+
+test("a value that JSON would change leaves a gap, and its key is named", async () => {
+  const room = newRoom("changed");
+  const values = [new Set([1]), new Map(), Infinity, NaN, new Date(0), [undefined], () => 1, Buffer.from("a")];
+  for (const [i, value] of values.entries()) {
+    room.open(`r${i}`).play(1, (_, state) => {
+      state.set("k", { count: 1, text: value as unknown as string });
+    });
+  }
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors.filter((error) => error.includes(`gap: the value of "k"`)).length], ["refused gap", values.length]);
+});
+
+test("a number as a key is a text to an object, and a gap to a Map", async () => {
+  for (const [want, newState] of Object.entries({ agree: () => ({}), "refused gap": () => new Map<string, Counter>() })) {
+    const room = newRoom(want);
+    for (const [replica, order] of Object.entries({ a: ["x", "yy"], b: ["yy", "x"] })) {
+      const state = newState();
+      const { log, play } = room.open(replica, {}, { state: () => state });
+      for (let seq = 1; seq <= 20; seq++) play(seq);
+      for (const origin of order) log.apply({ id: `o${origin}:1`, payload: { key: 58 as unknown as string, n: origin.length } }, add);
+    }
+    await room.recorder.close();
+    assert.deepEqual([room.verdict(), room.errors.length > 0], [want, want !== "agree"]);
+  }
+});
+
+test("a replay that depends on the order of fields names no replica", async () => {
+  const room = newRoom("lobby");
+  for (const replica of ["sound", "faulty"]) {
+    const state = {};
+    const log = new Log(room.recorder, { room: "lobby", replica, state: () => state });
+    for (const [i, payload] of ["mia", "zoe", "al"].entries()) log.apply({ id: `o:${i + 1}`, payload }, lobby);
+    log.apply({ id: "o:4", payload: null }, (event, state) => {
+      lobby(event, state);
+      if (replica === "faulty") state.set("host", "al");
+    });
+  }
+  await room.recorder.close();
+  assert.equal(room.verdict("lobby.js"), "split disputed o:4");
+});
+
+test("a second log of a name ends the first, whose further events are gaps", async () => {
+  for (const want of ["agree", "refused gap"]) {
+    const room = newRoom(`second ${want}`);
+    const [a, old] = [room.open("a"), room.open("b")];
+    const b = room.open("b");
+    a.play(1);
+    b.play(1);
+    if (want !== "agree") old.play(1);
+    old.log.close();
+    a.play(2);
+    b.play(2);
+    await room.recorder.close();
+    assert.deepEqual([room.verdict(), room.errors.length > 0], [want, want !== "agree"]);
+  }
+});
+
+test("a log knows its cut again once its holes are filled, or a nested event has ended", async () => {
+  const room = newRoom("cuts");
+  const [holed, nested] = [room.open("holed"), room.open("nested")];
+  for (const first of [2, 1]) for (let seq = first; seq <= 2002; seq += 2) holed.play(seq);
+  nested.play(1, () => {
+    nested.play(2);
+  });
+  const cuts = (await Promise.all([holed.log.snapshot(), nested.log.snapshot()])).map(cutOf);
+  await room.recorder.close();
+  assert.deepEqual(cuts, [{ x: 2002 }, { x: 2 }]);
+});
+
+test("a very long time between checks isn't taken for none", async () => {
+  const room = newRoom("seldom");
+  room.open("a", {}, { checkEveryMs: Infinity });
+  await setTimeout(50);
+  const { lines } = room.recorder;
+  await room.recorder.close();
+  assert.equal(lines, 1);
+});
+
+test("only a newline ends a request", async () => {
+  const [output, bytes] = [new PassThrough(), Buffer.from("a\u2028b\rc\nd")];
+  const chunks = [...bytes].map((byte) => Buffer.of(byte));
+  const [answers] = await Promise.all([text(output), serveLines(Readable.from(chunks), output, (line) => `<${line}>`)]);
+  assert.equal(answers, "<a\u2028b\rc>\n<d>\n");
+});
