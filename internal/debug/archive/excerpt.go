@@ -337,7 +337,7 @@ func (x *excerpt) keepSevered() error {
 // noteMoves keeps the word that a replica went on under another name, since the restore that says so may be left out.
 func (x *excerpt) noteMoves() {
 	for _, life := range x.forest.Lives {
-		if life.Source == nil || life.From.Pos < life.Source.Log.End || life.Base >= x.kept[life.Begins.Replica].From {
+		if life.Source == nil || life.Source.End < life.Source.Log.End || life.Base >= x.kept[life.Begins.Replica].From || !life.TakesOver() {
 			continue
 		}
 		if x.window.Continued == nil {

@@ -88,7 +88,10 @@ func (r *Recheck) worth() int {
 
 // recheck is Recheck for one of the case's splits. It has only a report if records are missing.
 func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.Culprit, expected *history.StateHash) (*verdict.Report, *Recheck, error) {
-	original := &c.Report
+	original, watch := &c.Report, &watched{Reducer: r, culprit: culprit}
+	if !slices.Contains(culprit.Keys, history.WholeKey) { // a whole state has no key beyond it
+		r = watch
+	}
 	report, err := verdict.Prove(ctx, c.src, verdict.Query{Room: original.Room, Replicas: original.Replicas, Reducer: r}, culprit)
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
@@ -96,6 +99,9 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.
 	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(), Original: culprit}
 	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
 		return nil, nil, err
+	}
+	if recheck.Fixed != nil && watch.beyond.Load() {
+		recheck.Fixed, recheck.Fix = nil, "this reducer uses a key that the case's records don't list, so its outcome is unknown: record the same events with it, and bisect those"
 	}
 	switch {
 	case report.Outcome == verdict.Split:
@@ -189,9 +195,20 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.
 			}
 			return !t.ignores(first)
 		}
-		if got := t.replay(repeat...); len(got) == 1 && got[0].understood && !got[0].changes() && takesEffect() {
+		idles := func(repeat []record) bool {
+			got := t.replay(repeat...)
+			return len(got) == 1 && got[0].understood && !got[0].changes() && takesEffect()
+		}
+		atOnce, nothingBetween := t.repeatAtOnce(first, repeat)
+		if nothingBetween {
+			repeat = atOnce
+		}
+		switch {
+		case idles(repeat):
 			say(true, "under this reducer the event has its effect, and the repeat has none")
-		} else {
+		case idles(atOnce):
+			recheck.Fix = "this reducer leaves other values than the records, and other events came before the repeat, so what that would find is unknown"
+		default:
 			say(false, "this reducer doesn't tell the repeat from the event")
 		}
 	default:

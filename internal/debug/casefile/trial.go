@@ -1,6 +1,7 @@
 package casefile
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -112,6 +113,25 @@ func (t *trial) ignores(records []record) bool {
 	}
 	// Each is tried only if those before it changed nothing, since a reducer may fail on inputs that no replica had.
 	return !slices.ContainsFunc(tries, func(r record) bool { return t.replay(r)[0].changes() })
+}
+
+// repeatAtOnce returns a repeat that finds what the reducer makes of the event's first record, unless that is what was recorded.
+// It also says whether the real repeat found just what the first had left.
+func (t *trial) repeatAtOnce(first, repeat []record) (_ []record, nothingBetween bool) {
+	if len(first) == 0 || len(repeat) == 0 || first[0].Whole() || t.err != nil {
+		return nil, false
+	}
+	replayed, after, err := t.replayer.Check(first[0].Entry)
+	if t.err = err; replayed != replay.Wrong || after[0].Status != replay.Sure {
+		return nil, false
+	}
+	again := *repeat[0].Record
+	again.Changes = slices.Clone(first[0].Changes)
+	for i, value := range after {
+		again.Changes[i].Before = value.Seen
+	}
+	follows := func(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.After, y.Before) }
+	return []record{{Entry: &timeline.Entry{Record: &again, Log: repeat[0].Log, Dot: repeat[0].Dot}}}, slices.EqualFunc(first[0].Changes, repeat[0].Changes, follows)
 }
 
 func (t *trial) replay(records ...record) (outcomes []outcome) {

@@ -80,7 +80,7 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 func narrow(report *verdict.Report) *verdict.Report {
 	narrowed := *report
 	narrowed.Incident = nil
-	if report.Incident != nil && report.Incident != report.Culprit {
+	if report.Incident != nil && (report.Incident != report.Culprit || report.Lasting != nil) {
 		narrowed.Culprit, narrowed.Lasting, narrowed.Quick = report.Incident, nil, true
 	}
 	return &narrowed

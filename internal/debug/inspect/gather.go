@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -29,7 +30,7 @@ const firstStride, longestStride = 1 << 8, 1 << 16
 
 // gatherer reads a log backwards, keeping the first value that it meets for
 // each key. No snapshot is stored, but the state hash is a sum over the keys,
-// so it can stop as soon as those that it has add up to it.
+// so it can stop once those that it has add up to it, and no unread record may give another.
 type gatherer struct {
 	point    *Point
 	life     *lineage.Life   // the point's, and then those that it goes on from
@@ -38,7 +39,9 @@ type gatherer struct {
 	sum      history.StateHash
 	next     history.Pos // the newest position still to read
 	stride   history.Pos
-	unproven bool            // the running hash may lack keys from before the log, since no check has been met
+	unproven bool // the running hash may lack keys from before the log, since no check has been met
+	stated   bool // a check or a restore has been met, whose hash has every key
+	account  func() *account
 	unsplit  bool            // the reducer can't be split by key
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
 	complete bool            // a wanted key that is not in values is absent
@@ -56,6 +59,7 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 		return nil, err
 	}
 	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: firstStride}
+	g.account = sync.OnceValue(func() *account { return accountFor(p) })
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -104,7 +108,16 @@ func (g *gatherer) judge() {
 	}
 	g.complete = g.complete || g.atAnEmptyStart() ||
 		g.wanted != nil && len(g.values) == len(g.wanted) ||
-		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash
+		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash && g.metAllThatAppeared()
+}
+
+// metAllThatAppeared reports whether no unread event found a key that no record had left. If it left that as it was, the running hash lacks it.
+func (g *gatherer) metAllThatAppeared() bool {
+	if g.stated || g.next < g.life.FirstRecord() {
+		return true
+	}
+	a := g.account()
+	return a != nil && !slices.ContainsFunc(a.drifted, func(key string) bool { _, met := g.values[key]; return !met })
 }
 
 // atAnEmptyStart reports whether all of a log that began with no key has been read. A restore may hold keys, though it holds no event.
@@ -159,7 +172,7 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		for _, c := range e.Changes {
 			g.meet(c.Key, c.After)
 		}
-		g.unproven = g.unproven && e.Kind != history.Check
+		g.unproven, g.stated = g.unproven && e.Kind != history.Check, g.stated || e.Kind != history.Event
 		if e.Whole() && len(e.Changes) > 0 {
 			g.whole = e
 		}

@@ -31,6 +31,7 @@ func (c *causes) link() error {
 		}
 		if found.cause != nil {
 			found.cause.effects = append(found.cause.effects, found)
+			found.outdated = found.Kind == judge.OwnDrift && !c.damage.lasts(found.cause) && c.comparedOnlyBefore(found, found.cause)
 		}
 	}
 	return nil

@@ -97,12 +97,36 @@ func (c *causes) firstSpanning(own *finding, s ownSide, drifts []*finding) *find
 		case s.incident.Healed():
 			return !c.leadsTo(s.incident.By[s.index], drift.blamed)
 		}
-		return c.damage.lasts(drift) || !c.damage.lasts(own)
+		return !c.outlasts(own, drift)
 	})
 	if i < 0 {
 		return nil
 	}
 	return cmp.Or(drifts[i].cause, c.trace(drifts[i]), drifts[i])
+}
+
+// outlasts reports whether own hashes are seen to differ once a drift no longer does.
+func (c *causes) outlasts(own, drift *finding) bool {
+	return c.damage.lasts(own) && !c.damage.lasts(drift) && !c.comparedOnlyBefore(own, drift)
+}
+
+// comparedOnlyBefore reports whether a drift healed after the last comparison of some own hashes, which speak only of their cut.
+func (c *causes) comparedOnlyBefore(own, drift *finding) bool {
+	return !slices.ContainsFunc(own.sightings, func(s sighting) bool {
+		return !s.incident.Healed() && !slices.ContainsFunc(drift.sightings, func(d sighting) bool { return c.healedAfter(d.incident, s.incident) })
+	})
+}
+
+// healedAfter reports whether one incident healed, on a side of another, past the last record at which that was seen.
+func (c *causes) healedAfter(healed, seen *judge.Incident) bool {
+	for i, side := range seen.Sides {
+		for j, by := range healed.By {
+			if healed.Healed() && seen.Seen[i] < healed.Seen[j] && c.leadsTo(by, side) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // explainOwnHashesAtRestores puts own hashes that first differ at a restore down to what its recorded state differs by.
@@ -130,7 +154,7 @@ func (c *causes) explainOwnHashesAtRestores() {
 		if cause == nil {
 			continue
 		}
-		if outlasts := c.damage.lasts(own) && !c.damage.lasts(cause); !outlasts {
+		if !c.outlasts(own, cause) {
 			own.cause = cmp.Or(c.trace(own), cause.cause, c.trace(cause), cause)
 		}
 	}

@@ -68,3 +68,42 @@ func TestOwnHashesThatDifferByALateParentAreNoDrift(t *testing.T) {
 	p.want(t, "agree")
 	Equal(t, "before it came", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("a:30")})), "agree")
 }
+
+// The own hashes meet once while the key is wrong, and never after it has been overwritten.
+func TestOwnHashesSpeakOnlyOfTheCutAtWhichTheyWereCompared(t *testing.T) {
+	for name, spoil := range map[string]func(a, b *actor){
+		"a drift": func(a, b *actor) {
+			b.secretly("k=9")
+			run(1, "n+1", a, b)
+			a.checkWithOwnHash("")
+			b.checkWithOwnHash("")
+		},
+		"a bad load": func(_, b *actor) {
+			b.checkWithOwnHash("")
+			b.restores(b, "k=9", "state", true)
+			b.own("%s", b.hash())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, a, b := newPlay()
+			run(1, "k=1", a, b)
+			a.checkWithOwnHash("")
+			b.checkWithOwnHash("")
+			spoil(a, b)
+			run(1, "k=2", a, b)
+			for _, checker := range []*actor{a, b, a, b} {
+				run(1, "n+1", a, b)
+				checker.checkWithOwnHash("")
+			}
+			healed := map[string]string{"a drift": "drift on b [k] between [2 4] healed", "a bad load": "drift on b [k] between [3 4] healed"}[name]
+			p.want(t, healed)
+
+			run(1, "n+1", a, b)
+			a.checkWithOwnHash("")
+			b.checkWithOwnHash("drifted")
+			if got := gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})); got == healed {
+				t.Errorf("once they differ at a later cut: got %s", got)
+			}
+		})
+	}
+}

@@ -38,7 +38,7 @@ func (d *damage) lasts(found *finding) bool {
 
 // unmended reports whether the two lineages of a sighting were never seen to be rid of it.
 func (d *damage) unmended(found *finding, s sighting) bool {
-	return !s.incident.Healed() && !s.Aside && !d.overwritten(found, s.Split, s.incident)
+	return !s.incident.Healed() && !s.Aside && !found.outdated && !d.overwritten(found, s.Split, s.incident)
 }
 
 // mayGoOn reports whether a sighting's damage may be part of another difference that lasts. That is a guess.
@@ -216,7 +216,7 @@ func (d *damage) keepUnequalEnds() {
 			stays := func(e *end) bool { return d.holds(e, incident, side) && !movedOn(e) }
 			return d.owners(incident, side).inUse && slices.ContainsFunc(d.inUse, stays)
 		}
-		if incident.Healed() || found == nil || incident.Splits[0].Aside {
+		if incident.Healed() || found == nil || found.outdated || incident.Splits[0].Aside {
 			continue
 		}
 		if !d.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {

@@ -342,7 +342,7 @@ func (x *extent) endAtStops(until Bound) error {
 		for i, life := range lives {
 			e := &end{life: life}
 			e.pos, _ = l.stopIn(life)
-			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.From.Pos == life.End })
+			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.TakesOver() })
 			if w := x.Room.Window; w != nil && e.pos == l.End && w.Continued[l.Replica] != "" {
 				continued = continued || slices.Contains(x.replicas, w.Continued[l.Replica])
 			}

@@ -84,7 +84,7 @@ func isOutlived(life *lineage.Life, lasts []*lineage.Life) bool {
 // hasLeft reports whether a log has ended in a move, by the word of another that has gone as far and hasn't.
 func hasLeft(life *lineage.Life, lasts []*lineage.Life) bool {
 	moved := func(life *lineage.Life) bool {
-		return ended(life.Log) && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos == life.End })
+		return ended(life.Log) && slices.ContainsFunc(life.Copies, (*lineage.Life).TakesOver)
 	}
 	return moved(life) && slices.ContainsFunc(lasts, func(other *lineage.Life) bool {
 		return other.Reach >= life.Reach && len(other.Log.Members) > 0 && !slices.Contains(other.Log.Members, life.Log.Replica) && !moved(other)

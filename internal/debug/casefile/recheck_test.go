@@ -1,0 +1,86 @@
+package casefile
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
+)
+
+// rule is a reducer whose events are single digits.
+type rule func(digit []byte, state reducer.State)
+
+func (r rule) apply(event reducer.Event, state reducer.State) error {
+	r(event.Payload, state)
+	return nil
+}
+
+// caseOf writes the case of replicas that each apply some digits by a rule.
+func caseOf(t *testing.T, r rule, orders ...string) *Case {
+	logs := make([][]history.Record, len(orders))
+	for i, order := range orders {
+		state := reducer.Map{}
+		for digit := range strings.SplitSeq(order, "") {
+			event := reducer.Event{ID: history.ID{Origin: "u" + digit, Seq: 1}, Payload: []byte(digit)}
+			logs[i] = append(logs[i], history.Record{ID: event.ID, Payload: event.Payload, Changes: Must(reducer.Track(state, event, r.apply))})
+		}
+	}
+	c, _ := roundTrip(t, load(t, logs), reducer.Func("old", r.apply))
+	return c
+}
+
+func (c *Case) fixedBy(t *testing.T, r rule) string {
+	_, recheck, err := c.Recheck(t.Context(), reducer.Func("new", r.apply))
+	if Check(err); recheck.Fixed == nil {
+		return "unknown"
+	}
+	return fmt.Sprint(*recheck.Fixed)
+}
+
+func TestAFixThatUsesAnotherKeyIsUnknown(t *testing.T) {
+	lastWins := func(digit []byte, state reducer.State) { state.Set("k", digit) }
+	greatestWins := func(digit []byte, state reducer.State) {
+		state.Set("k", []byte(max(string(digit), string(state.Get("k")))))
+	}
+	c := caseOf(t, lastWins, "12", "21")
+	Equal(t, "no change", c.fixedBy(t, lastWins), "false")
+	Equal(t, "a fix within the key", c.fixedBy(t, greatestWins), "true")
+	Equal(t, "one that splits another key", c.fixedBy(t, func(digit []byte, state reducer.State) {
+		greatestWins(digit, state)
+		state.Set("last", digit)
+	}), "unknown")
+	Equal(t, "one that keeps a tombstone", c.fixedBy(t, func(digit []byte, state reducer.State) {
+		if state.Get("final") == nil {
+			lastWins(digit, state)
+		}
+		if digit[0] == '2' {
+			state.Set("final", digit)
+		}
+	}), "unknown")
+}
+
+func TestARepeatIsTriedOnWhatTheFixLeaves(t *testing.T) {
+	appends := func(digit []byte, state reducer.State) { state.Set("k", slices.Concat(state.Get("k"), digit)) }
+	marks := func(digit []byte, state reducer.State) {
+		if marked := slices.Concat(digit, []byte("0")); !bytes.Contains(state.Get("k"), marked) {
+			appends(marked, state)
+		}
+	}
+	Equal(t, "no change", caseOf(t, appends, "12", "112").fixedBy(t, appends), "false")
+	Equal(t, "a repeat at once", caseOf(t, appends, "12", "112").fixedBy(t, marks), "true")
+	Equal(t, "one after another event", caseOf(t, appends, "123", "1213").fixedBy(t, marks), "unknown")
+}
+
+func TestTheCaseOfAnIncidentHoldsNoOtherSplit(t *testing.T) {
+	first, later := new(verdict.Culprit), new(verdict.Culprit)
+	for _, incident := range []*verdict.Culprit{first, later} {
+		narrowed := narrow(&verdict.Report{Culprit: first, Lasting: later, Incident: incident})
+		Equal(t, "it is the culprit, and alone", narrowed.Culprit == incident && narrowed.Lasting == nil, true)
+	}
+}

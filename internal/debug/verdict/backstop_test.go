@@ -1,0 +1,47 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// checkWithOwnHash logs a check, with an own hash of the recorded state and of some more.
+func (a *actor) checkWithOwnHash(unrecorded string) {
+	a.log("check", "state")
+	a.own("%s%s", a.hash(), unrecorded)
+}
+
+func TestALateLogDoesNotAgreeOverUnequalOwnHashes(t *testing.T) {
+	for unrecorded, want := range map[string]string{"": "agree", "drifted": "undecided"} {
+		p, a, b := newPlay()
+		run(3, "n+1", a, b)
+		beginCapture(b)
+		for _, onB := range []string{"", unrecorded} {
+			run(2, "n+1", a, b)
+			a.checkWithOwnHash("")
+			b.checkWithOwnHash(onB)
+		}
+		run(1, "n+1", a, b)
+		a.make("x+1")
+		b.make("y+1")
+		p.want(t, want)
+	}
+}
+
+func TestTwoMovesWithNoEventBetweenKeepNoSplitUnhealed(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	b.botch(a.make("k=1"), "k=2")
+	for _, name := range []string{"c", "d"} {
+		heir := p.cast(name)
+		heir.restores(b, "", "state", false)
+		b = heir
+	}
+	run(1, "k=3", a, b)
+	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the culprit", *report.Culprit.ID, history.ID{Origin: "a", Seq: 1})
+	Equal(t, "it lasts", report.Culprit.Healed == verdict.Unhealed, false)
+}
