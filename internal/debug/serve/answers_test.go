@@ -140,3 +140,28 @@ func TestARequestEndsThoughItsReducerHangs(t *testing.T) {
 	s := startServe(t, "--local", examples(t), "--reducer-cmd", "exec sleep 600", "--reducer-timeout", "10m", "--timeout", "200ms")
 	s.get("api/v1/bisect?room=doc-42", http.StatusGatewayTimeout, "--timeout of 200ms")
 }
+
+func TestMaskingCoversTheOtherPlacesOfAHash(t *testing.T) {
+	var lines strings.Builder
+	for replica, counts := range map[string][]int{"a": {1, 2, 3}, "b": {1, 3, 4}, "c": {1, 2, 4}} {
+		before := "null"
+		for i, count := range counts {
+			after := fmt.Sprintf(`{"count":%d}`, count*90210000)
+			fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":%d,"id":"p:%[2]d","payload":{"op":"add","key":"k","n":90210000,"note":"SECRET"},"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, i+1, before, after)
+			before = after
+		}
+	}
+	folder, page := t.TempDir(), "bisect?room=r"
+	command(t, 0, lines.String(), "record", "--complete", "--local", folder)
+	for _, replica := range []string{"a", "b"} {
+		hashes := regexp.MustCompile(`"hash":"(\w+)"`).FindAllStringSubmatch(command(t, 0, "", "cat", "r", replica, "--local", folder), -1)
+		page += "&hash=" + hashes[2][1]
+	}
+	secret := regexp.MustCompile(`SECRET|90210000|"proof"`)
+	for _, masked := range []bool{false, true} {
+		s := startServe(t, "--local", folder, fmt.Sprint("--mask-values=", masked))
+		for address, want := range map[string]string{page: "misapplied", "api/v1/" + page: `"others":.*"split"`} {
+			Equal(t, fmt.Sprintf("content in %s, masked %t", address, masked), secret.MatchString(s.get(address, http.StatusOK, want)), !masked)
+		}
+	}
+}

@@ -17,22 +17,23 @@ import (
 
 // maskVerdict leaves a verdict with no content, and says where each split's values differ.
 func maskVerdict(v *render.Verdict) {
-	mask(v.Report)
-	v.Masked = true
-	for _, split := range []*verdict.Culprit{v.Culprit, v.Lasting, v.Incident, v.Lead, v.Suspect} {
-		if split == nil {
-			continue
-		}
-		split.Proof, split.Evidence.OwnHashes = nil, nil // a product's own hash may be any text
-		split.Paths = split.PathShapes
-		for i, value := range split.Evidence.Values {
-			split.Evidence.Values[i].Paths = jsondiff.ChangedPaths(value.Key, value.Expected, value.Actual)
-		}
+	scene := v.Scene // the page leaves its content out
+	v.Scene = nil
+	mask(v)
+	v.Scene, v.Masked = scene, true
+}
+
+// maskCulprit takes out the content that isn't JSON, once the JSON has been masked.
+func maskCulprit(split *verdict.Culprit) {
+	split.Proof, split.Evidence.OwnHashes = nil, nil // a product's own hash may be any text
+	split.Paths = split.PathShapes
+	for i, value := range split.Evidence.Values {
+		split.Evidence.Values[i].Paths = jsondiff.ChangedPaths(value.Key, value.Expected, value.Actual)
 	}
 }
 
 // mask puts shapes in the place of all the captured JSON that a pointer leads to.
-// It finds that by its type, so a field which an answer gains later is masked too.
+// It finds that and the culprits by their types, so a field which an answer gains later is masked too.
 func mask(pointer any) {
 	m := masker{labels: map[any]string{}, counts: map[string]int{}, visited: map[any]bool{}}
 	m.walk(reflect.ValueOf(pointer))
@@ -62,6 +63,9 @@ func (m masker) walk(v reflect.Value) {
 			if field.IsExported() {
 				m.walk(value)
 			}
+		}
+		if split, isSplit := reflect.TypeAssert[*verdict.Culprit](v.Addr()); isSplit {
+			maskCulprit(split)
 		}
 	case reflect.Slice, reflect.Array:
 		for _, item := range v.Seq2() {
