@@ -149,8 +149,8 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 			for incident, e := range l.entries {
 				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
 					e.Announced, e.Owed, e.Alert, l.unsaved = true, nil, alerts[p], true
-					if e.Over && e.Alert != nil {
-						e.Alert = e.Alert.endingIn(healedAlertFor)
+					if e.Fired = time.Now(); e.Over {
+						l.resolveAlert(e)
 					}
 				}
 			}

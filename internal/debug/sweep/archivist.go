@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,7 @@ func (a *Archivist) Run(ctx context.Context) {
 
 func (a *Archivist) beginDue(ctx context.Context, errands map[string]*errand) {
 	listed, unkept := a.sweeper.listed(), 0
-	maps.DeleteFunc(errands, func(room string, e *errand) bool { return listed[room] == nil && !e.underWay.Load() })
+	maps.DeleteFunc(errands, func(room string, e *errand) bool { return len(listed[room]) == 0 && !e.underWay.Load() })
 	for room, splits := range listed {
 		if errands[room] == nil {
 			errands[room] = new(errand)
@@ -96,17 +97,28 @@ func (a *Archivist) beginDue(ctx context.Context, errands map[string]*errand) {
 	a.sweeper.unkept.Store(int64(unkept))
 }
 
-// listed returns the splits of each room that has any. Nobody changes them.
+// listed returns the splits of each room that has any, and then those that it has withdrawn. Nobody changes them.
 func (s *Sweeper) listed() map[string][]Finding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	listed := map[string][]Finding{}
 	for room, f := range s.files {
-		if len(f.Splits) > 0 {
-			listed[room] = f.Splits
+		if splits := append(slices.Clip(f.Splits), f.withdrawn...); len(splits) > 0 {
+			listed[room] = splits
 		}
 	}
 	return listed
+}
+
+// forgetWithdrawn is for findings whose withdrawal the nodes have taken.
+func (s *Sweeper) forgetWithdrawn(kept []Finding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.files[kept[0].Room]; f != nil {
+		f.withdrawn = slices.DeleteFunc(f.withdrawn, func(w Finding) bool {
+			return slices.ContainsFunc(kept, func(k Finding) bool { return k.withdrawn && k.Incident == w.Incident })
+		})
+	}
 }
 
 // digest changes with anything that changes what is to be kept of a room.
@@ -121,7 +133,9 @@ func (a *Archivist) digest(splits []Finding) uint64 {
 func (a *Archivist) run(ctx context.Context, e *errand, splits []Finding) {
 	defer e.underWay.Store(false)
 	err := inPlace(ctx, a.places, func() error { return a.keepRoom(ctx, splits) })
-	e.done = err == nil
+	if e.done = err == nil; e.done {
+		a.sweeper.forgetWithdrawn(splits)
+	}
 	if e.done || ctx.Err() != nil {
 		return
 	}
@@ -148,8 +162,19 @@ func (a *Archivist) keepRoom(ctx context.Context, splits []Finding) (failures er
 	if err != nil {
 		return err
 	}
-	for i, old := range pairWithKept(splits, kept) {
-		failures = errors.Join(failures, a.keep(ctx, &splits[i], old))
+	listed := slices.DeleteFunc(slices.Clone(splits), Finding.isWithdrawn)
+	pairs := pairWithKept(listed, kept)
+	for i, old := range pairs {
+		failures = errors.Join(failures, a.keep(ctx, &listed[i], old))
+	}
+	for i, old := range kept {
+		withdraws := func(f Finding) bool { return f.withdrawn && f.restates(old.Incident) }
+		if slices.ContainsFunc(splits, withdraws) && !old.withdrawn && !slices.Contains(pairs, &kept[i]) {
+			label := old.Kept.label
+			label.Version++
+			old.withdrawn = true
+			failures = errors.Join(failures, a.nodes.Keep(ctx, label.With(encodeFacts(&old, old.Kept.Replicas))))
+		}
 	}
 	return failures
 }

@@ -28,11 +28,12 @@ type file struct {
 
 	// Sweeper.mu guards the rest.
 	Report
-	suspects []Finding // at most one
-	unposted []*posting
-	alerts   []*Finding // as they were posted; never changed
-	notice   notice
-	serial   uint64 // of notice
+	suspects  []Finding // at most one
+	withdrawn []Finding // as in verdict.Listing
+	unposted  []*posting
+	alerts    []*Finding // as they were posted; never changed
+	notice    notice
+	serial    uint64 // of notice
 }
 
 func (f *file) lock()   { f.turn <- struct{}{} }
@@ -66,7 +67,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	culprits := listing.Splits
 	s.mu.Lock()
 	f := s.files[room]
-	if len(culprits) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
+	if len(culprits)+len(listing.Withdrawn) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
 		f = s.open(room)
 	}
 	var listed, found, crowded []Finding
@@ -97,7 +98,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	}
 	f.lock()
 	defer f.unlock()
-	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 && listing.Unexplained == "" {
+	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn) == 0 && listing.Unexplained == "" {
 		return nil
 	}
 	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
@@ -115,6 +116,9 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 		return err
 	}
 	f.Splits, f.suspects = found[:proved:proved], found[proved:]
+	if complete {
+		f.withdrawn = withdrawalsOf(room, listing)
+	}
 	s.queue(f)
 	s.publish(f)
 	return nil
@@ -231,7 +235,7 @@ func (s *Sweeper) countFiles(now time.Time) {
 		for _, p := range f.unposted {
 			status.Unposted, status.UnpostedFor = status.Unposted+1, max(status.UnpostedFor, now.Sub(p.Found))
 		}
-		idle := f.empty() && f.age() > reportTTL && s.rooms[room] == nil
+		idle := f.empty() && len(f.withdrawn) == 0 && f.age() > reportTTL && s.rooms[room] == nil
 		if idle && !slices.ContainsFunc(f.alerts, (*Finding).needsRepeats) {
 			delete(s.files, room)
 		}

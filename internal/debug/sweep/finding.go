@@ -58,6 +58,19 @@ type Finding struct {
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
 	// Kept is set, by Annals, once the nodes keep it.
 	Kept *Kept `cbor:"-" json:"kept,omitempty"`
+
+	withdrawn bool // later records have shown that it was no split
+}
+
+func (f Finding) isWithdrawn() bool { return f.withdrawn }
+
+func withdrawalsOf(room string, listing verdict.Listing) (withdrawn []Finding) {
+	for _, c := range listing.Withdrawn {
+		f := findingOf(room, c)
+		f.withdrawn = true
+		withdrawn = append(withdrawn, f)
+	}
+	return withdrawn
 }
 
 // Incident tells a room's findings apart.

@@ -51,13 +51,14 @@ type facts struct {
 	Readings         []verdict.Reading
 	ShownBy          string
 	LastSoundCheck   *verdict.SoundCheck `cbor:",omitempty"`
+	Withdrawn        bool                `cbor:",omitempty"`
 }
 
 func encodeFacts(f *Finding, replicas []string) []byte {
 	return protocol.Encode(facts{
 		Format: factsFormat, Incident: f.Incident, With: f.With, Healed: f.Healed,
 		Group: f.Group, Build: f.Build, Builds: f.Builds, Replicas: replicas, Readings: f.Readings, ShownBy: f.ShownBy,
-		LastSoundCheck: f.LastSoundCheck,
+		LastSoundCheck: f.LastSoundCheck, Withdrawn: f.withdrawn,
 	})
 }
 
@@ -82,7 +83,7 @@ func DecodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, 
 		f := Finding{
 			Room: k.Room, Incident: stored.Incident, With: stored.With, Keys: []string{}, Healed: stored.Healed, Found: time.Unix(k.Found, 0),
 			Cause: Cause{Group: stored.Group, Build: stored.Build, Builds: stored.Builds, Readings: stored.Readings}, ShownBy: stored.ShownBy,
-			LastSoundCheck: stored.LastSoundCheck,
+			LastSoundCheck: stored.LastSoundCheck, withdrawn: stored.Withdrawn,
 		}
 		if f.Shown != 0 {
 			f.Time = time.Unix(0, f.Shown).Truncate(time.Second) // as in a sweeper's report
@@ -167,7 +168,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	return summary, nil
 }
 
-// markKept sets Kept in the listed findings that are kept, and returns the kept ones that aren't listed.
+// markKept sets Kept in the listed findings that are kept, and returns the kept ones that are neither listed nor withdrawn.
 func markKept(listed, kept []Finding) (past []Finding) {
 	roomOf := func(f Finding) string { return f.Room }
 	keptByRoom, isListed := partition(kept, roomOf), map[*Kept]bool{}
@@ -183,7 +184,7 @@ func markKept(listed, kept []Finding) (past []Finding) {
 		}
 	}
 	for _, f := range kept {
-		if !isListed[f.Kept] {
+		if !isListed[f.Kept] && !f.withdrawn {
 			past = append(past, f.asPast())
 		}
 	}
@@ -205,6 +206,7 @@ func (a *Annals) Find(ctx context.Context, room string, name verdict.IncidentNam
 	var untagged *Finding
 	for _, f := range kept {
 		switch {
+		case f.withdrawn:
 		case f.Name() == name:
 			return new(f.asPast()), nil
 		case untagged == nil && f.fits(name):

@@ -37,7 +37,8 @@ type entry struct {
 	Owed *Finding `cbor:",omitempty"`
 	// Alert is the finding as it was posted, while that needs repeats. Later records may
 	// restate the finding, and a repeat with other labels would page again.
-	Alert *Finding `cbor:",omitempty"`
+	Alert *Finding  `cbor:",omitempty"`
+	Fired time.Time `cbor:",omitzero"` // when that last began to fire
 
 	inherited bool // another sweeper found it
 	watched   bool // this one has seen it listed, and so would have seen it go
@@ -71,8 +72,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 			fresh = append(fresh, f)
 		}
 		l.set(&e.Suspected, neverListed && f.Suspect != nil)
-		l.followAlert(e, f)
-		l.set(&e.Over, f.Healed == verdict.Healed)
+		l.followHealing(e, f)
 		l.set(&e.Gone, false)
 		e.Owed, e.watched = nil, true
 	}
@@ -135,7 +135,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 		sameSplit := f.restates(old) && !again || !e.Over && f.explains(old)
 		nextSuspect := f.Suspect != nil && e.Suspected && e.watched && !e.Gone // the room has differed all along
 		if sameSplit || nextSuspect {
-			added.Suspected = e.Suspected
+			added.Suspected, added.Fired, added.Over, added.Gone = e.Suspected, e.Fired, e.Over, e.Gone
 			added.Found, added.Announced, added.Alert, added.inherited = e.Found, e.Announced, e.Alert, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)
@@ -164,6 +164,7 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 		if known := l.entries[e.Incident]; known != nil {
 			l.unsaved = l.unsaved || known.Announced && !e.Announced
 			known.Announced, known.Alert = known.Announced || e.Announced, cmp.Or(known.Alert, e.Alert)
+			known.Fired = later(known.Fired, e.Fired)
 		} else {
 			e.inherited = true
 			l.entries[e.Incident] = &e

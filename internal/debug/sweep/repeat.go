@@ -18,9 +18,9 @@ const (
 	repeatEvery = 30 * time.Second
 	// alertLease is how long an alert outlives its last repeat, so that an outage of the sweepers doesn't pass for a healing.
 	alertLease = time.Hour
-	// healedAlertFor is how long the alert fires of a split that had healed before it was posted. Its bug is
-	// still there, and Alertmanager tells nobody of an alert that resolves within its group's waits.
-	healedAlertFor = 10 * time.Minute
+	// leastAlertFor is how long an alert fires, however soon its split heals. Its bug is still
+	// there, and Alertmanager tells nobody of an alert that resolves within its group's waits.
+	leastAlertFor = 10 * time.Minute
 )
 
 // lasts reports whether a finding was posted as an alert that has no end yet.
@@ -46,22 +46,31 @@ func (f Finding) endingIn(d time.Duration) *Finding {
 	return &f
 }
 
-// resolveAlert ends an entry's alert, unless it has an end.
+// resolveAlert ends an entry's alert once it has had its least time, unless it has an end.
 func (l *ledger) resolveAlert(e *entry) {
 	if e.Alert.lasts() {
-		e.Alert, l.unsaved = e.Alert.endingIn(0), true
+		left := min(max(leastAlertFor-time.Since(e.Fired), 0), leastAlertFor) // another sweeper's clock may have dated it
+		e.Alert, l.unsaved = e.Alert.endingIn(left), true
 	}
 }
 
-// followAlert resolves a listed split's alert once it has healed, and fires it again if its damage has come back.
-func (l *ledger) followAlert(e *entry, listed Finding) {
-	switch {
-	case listed.Healed == verdict.Healed:
+// followHealing moves a listed split's entry and its alert, which only a proof does: of its healing, or that its damage is back.
+func (l *ledger) followHealing(e *entry, listed Finding) {
+	switch listed.Healed {
+	case verdict.Healed:
 		l.resolveAlert(e)
-	case e.Over && e.Announced:
-		again := *cmp.Or(e.Alert, new(listed.asPosted()))
-		again.Found, again.FiresUntil = e.Found, time.Time{}
-		e.Alert, l.unsaved = &again, true
+		l.set(&e.Over, true)
+	case verdict.Unhealed:
+		if e.Over && e.Announced && !e.Alert.lasts() {
+			again := *cmp.Or(e.Alert, new(listed.asPosted()))
+			again.Found, again.FiresUntil = e.Found, time.Time{}
+			e.Alert, e.Fired = &again, time.Now()
+		}
+		l.set(&e.Over, false)
+	case verdict.HealingUnknown:
+		if !e.Announced || e.Alert.lasts() { // it had only left the list
+			l.set(&e.Over, e.Over && !e.Gone)
+		}
 	}
 }
 

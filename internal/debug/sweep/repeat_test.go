@@ -119,7 +119,7 @@ func TestASplitThatHealedBeforeItsPostPagesBriefly(t *testing.T) {
 		a := w.addAlertmanager()
 		w.startSweeper()
 		w.list(verdict.Healed)
-		a.wantRepeated(t, healedAlertFor-2*time.Minute, "at first", 1, 0)
+		a.wantRepeated(t, leastAlertFor-2*time.Minute, "at first", 1, 0)
 		a.wantRepeated(t, 3*time.Minute, "after its time", 0, 1)
 	})
 }
@@ -220,5 +220,34 @@ func TestRepeatsNeedNoNode(t *testing.T) {
 		a.restart(nil)
 		time.Sleep(repeatEvery + time.Second)
 		a.want(t, "in the outage", 1, 0)
+	})
+}
+
+func TestASplitThatHealsJustAfterItsPostStillPages(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		crash()
+		w.list(verdict.Healed)
+		w.startSweeper()
+		a.wantRepeated(t, 8*time.Minute, "past any usual wait of its group", 1, 0)
+		a.wantRepeated(t, 2*time.Minute, "after its time", 0, 1)
+	})
+}
+
+func TestOnlyNewDamageFiresAResolvedAlertAgain(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(time.Hour)
+		w.list(verdict.Healed)
+		time.Sleep(promise)
+		w.list(verdict.HealingUnknown)
+		a.wantRepeated(t, promise, "while nothing is proved", 0, 1)
+		w.list(verdict.Unhealed)
+		a.wantRepeated(t, promise, "when its damage is back", 1, 0)
 	})
 }

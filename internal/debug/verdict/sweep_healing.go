@@ -22,6 +22,9 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *Culprit, allAreHeard func() bool) Healing {
 	healing := f.healer.healing(found)
+	if healing == HealingUnknown && r.wasListedAsHealed(c) { // only new damage undoes a proof
+		return Healed
+	}
 	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != Healed {
 		return healing
 	}

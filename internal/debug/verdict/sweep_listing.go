@@ -41,6 +41,8 @@ type Listing struct {
 	WrongReducer bool       `json:",omitempty"` // the reducer doesn't reproduce what the replicas agree on, so Splits rests on the records alone
 	Unexplained  string     `json:",omitempty"` // says which replicas still differ, where no split can be named for it
 	Suspect      *Suspect   `json:",omitempty"` // what may explain that
+	Unsettled    []*Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
+	Withdrawn    []*Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
 }
 
 func (l Listing) empty() bool {
@@ -193,7 +195,7 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 		return err
 	}
 	current, unheard, err := r.sortOutHoles(f, current)
-	stranger := false
+	stranger, last := false, r.listed.Listing
 	if err == nil && reducerDoubted {
 		stranger, err = f.reducerIsAtFault()
 	}
@@ -205,6 +207,9 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 	}
 	if err == nil && !behind {
 		r.listed.Lagging, err = f.lagging()
+	}
+	if err == nil {
+		r.followUp(f, last, behind)
 	}
 	return err
 }

@@ -1,0 +1,101 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Only a proof ends a split that was listed and hadn't healed: the replicas are seen equal, its records expire, or whole
+// records no longer hold it. One that merely can't be named any more, as after a gap, stays in the listing as unsettled.
+
+// followUp says what has become of the splits that the last listing had and this one lacks.
+func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
+	l := &r.listed
+	isOver := func(was *Culprit) bool {
+		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *Culprit) bool { return mayRestate(now, was) })
+	}
+	l.Withdrawn = slices.DeleteFunc(slices.Clone(last.Withdrawn), isOver)
+	for _, was := range slices.Concat(last.Unsettled, last.Splits) {
+		mayBeHidden := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) || f.stillSuspects(was) }
+		switch {
+		case was.Healed == Healed, isOver(was):
+		case mayBeHidden():
+			if !f.checkedEqualAfter(was) {
+				l.Unsettled = append(l.Unsettled, was.outline())
+			}
+		case was.Kind == Skipped && !slices.ContainsFunc(f.all, was.mayBe):
+			l.Withdrawn = append(l.Withdrawn, was.outline())
+		}
+	}
+	newest := func(splits []*Culprit) []*Culprit { return splits[max(len(splits)-ListedSplits, 0):] }
+	l.Unsettled, l.Withdrawn = newest(l.Unsettled), newest(l.Withdrawn)
+	if len(l.Unsettled) > 0 && !slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
+		l.Unexplained = cmp.Or(l.Unexplained, fmt.Sprintf(
+			"a split (%s) can no longer be proved, and nothing shows that it has healed: a check on each replica at the same events settles it", l.Unsettled[0].Kind))
+	}
+}
+
+// outline has no key or value, so it may outlast its records.
+func (c *Culprit) outline() *Culprit {
+	return &Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Time: c.Time, Healed: HealingUnknown}
+}
+
+// mayRestate reports whether a listed split may be an earlier one. A skip is one replica's own.
+func mayRestate(now, was *Culprit) bool {
+	return sameEventOrPlace(now, was) && (was.Kind != Skipped || now.Kind == Skipped && now.Replica == was.Replica)
+}
+
+// mayBe reports whether a finding is about a listed split's event or, for a drift, its record.
+func (c *Culprit) mayBe(found *finding) bool {
+	if c.ID != nil {
+		return found.ID == *c.ID || found.With == *c.ID
+	}
+	return slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Pos > 0 && c.Positions[at.Replica] == at.Pos })
+}
+
+// stillSuspects reports whether the judge still finds a split, and doesn't see it heal.
+func (a *analysis) stillSuspects(was *Culprit) bool {
+	return slices.ContainsFunc(a.all, func(found *finding) bool { return was.mayBe(found) && !a.damage.seemsHealed(found) })
+}
+
+// hasLost reports whether some record of a split has expired.
+func (x *extent) hasLost(c *Culprit) bool {
+	for replica, pos := range c.Positions {
+		if log, err := x.Log(replica); err != nil || log.Expired > 0 && pos <= log.Expired {
+			return true
+		}
+	}
+	return false
+}
+
+// hasGapAfter reports whether some log lacks records that aren't known to precede a split.
+func (x *extent) hasGapAfter(c *Culprit) bool {
+	return slices.ContainsFunc(x.Room.Head().Logs, func(l source.Log) bool {
+		return slices.ContainsFunc(l.Missing, func(m source.Missing) bool { return m.To >= c.Positions[l.Replica] })
+	})
+}
+
+// checkedEqualAfter reports whether all the replicas in use have last given one hash at the same events, past a split.
+func (a *analysis) checkedEqualAfter(c *Culprit) bool {
+	if len(a.inUse) < 2 {
+		return true
+	}
+	return !slices.ContainsFunc(a.inUse, func(e *end) bool {
+		check, _ := a.recentCheck(e)
+		replica := e.life.Log.Replica
+		if check == nil || check.Pos <= c.Positions[replica] {
+			return true
+		}
+		if c.ID != nil {
+			if events, err := a.extent.cutAt(replica, check.Pos); err != nil || !events.Filled().Has(a.origins.Dot(*c.ID)) {
+				return true
+			}
+		}
+		equal, sameEvents := a.compareLastChecks(a.inUse[0], e)
+		return !equal || !sameEvents
+	})
+}

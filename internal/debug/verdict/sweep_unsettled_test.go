@@ -1,0 +1,75 @@
+package verdict_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
+)
+
+// listedAfter plays more of a room, and returns what a new sweeper then lists from the marks.
+func (w *world) listedAfter(t *testing.T, a, b string) verdict.Listing {
+	for replica, steps := range map[string]string{"a": a, "b": b} {
+		if steps != "" {
+			for step := range strings.SplitSeq(steps, ", ") {
+				w.play(replica, step)
+			}
+		}
+	}
+	s := w.sweeper(w)
+	Must(s.Sweep(t.Context(), room))
+	time.Sleep(time.Minute)
+	return sweep(t, s).Listing
+}
+
+func TestASkipThatAGapPutsInDoubtKeepsItsRoomListedUntilChecksAreEqual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("")
+		Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x+1, check, p:2 x+1, p:3 y+1", "p:1 x+1, check, p:3 y+1").Splits), 1)
+		listing := w.listedAfter(t, "p:4 y+1, check, p:5 y+1", "p:4 y+1 lost in capture, check, p:5 y+1")
+		Equal(t, "it is listed after the gap", len(listing.Splits) > 0 || listing.Unexplained != "", true)
+		Equal(t, "withdrawn", len(listing.Withdrawn), 0)
+		listing = w.listedAfter(t, "p:6 y+1, check", "p:2 x+1, p:6 y+1, check")
+		Equal(t, "after equal checks", listing.Unexplained, "")
+	})
+}
+
+func TestASkipIsWithdrawnOnceItsEventComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("")
+		Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x+1, p:2 x+1, p:3 y+1", "p:1 x+1, p:3 y+1").Splits), 1)
+		for _, b := range []string{"p:2 x+1", ""} {
+			listing := w.listedAfter(t, "", b)
+			Equal(t, "splits, and withdrawn ones", [2]int{len(listing.Splits), len(listing.Withdrawn)}, [2]int{0, 1})
+			Equal(t, "unexplained", listing.Unexplained, "")
+		}
+	})
+}
+
+func TestAnEventInFlightDoesNotUndoAListedHealing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("")
+		w.listedAfter(t, "p:1 x+1, p:2 x+1, p:3 x+1, p:4 y+1, check", "p:1 x+1, p:3 x+1, p:4 y+1")
+		listing := w.listedAfter(t, "p:5 x+1, check", "copy a:5, p:5 x+1, check")
+		Equal(t, "after the resync", listing.Splits[0].Healed, verdict.Healed)
+		listing = w.listedAfter(t, "p:6 x+1, p:7 x+1", "p:6 x+1")
+		Equal(t, "while b is an event behind", listing.Splits[0].Healed, verdict.Healed)
+	})
+}
+
+func TestAWrongReducerEndsNoListedSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const alike = "p:1 y+1, p:2 y+1, p:3 y+1, p:4 y+1, p:5 y+1, p:6 y+1, p:7 y+1, p:8 y+1, "
+		w := newWorld("")
+		Equal(t, "the split", w.listedAfter(t, alike+"q:1 x=1, r:1 x=2", alike+"r:1 x=2, q:1 x=1").Splits[0].Kind, verdict.Order)
+		w.count(9, 100, only(0))
+		doesNothing := reducer.Func("wrong", func(reducer.Event, reducer.State) error { return nil })
+		listing := sweep(t, verdict.NewSweeper(w, w, doesNothing))
+		Equal(t, "the reducer is wrong", listing.WrongReducer, true)
+		Equal(t, "the room is still listed", len(listing.Splits) > 0 || listing.Unexplained != "", true)
+	})
+}
