@@ -2,7 +2,8 @@
 //
 //   - Capture goes first. Bulk reads have half the cores, and rest when packs get slow.
 //   - A question never queues behind bulk reads, since it has places of its own. An export
-//     says that it is bulk, and any other reader counts as that while it is past its allowance.
+//     says that it is bulk, and any other reader counts as that while it is past its allowance,
+//     which both the bytes of its replies and the time that they take use up.
 //   - Replies get shorter as those that wait to leave fill their memory. Once that is full, a
 //     connection gets one reply at a time. So a reader on a thin link waits only for itself.
 package readers
@@ -23,6 +24,8 @@ import (
 const (
 	// A connection's allowance is far more than a swept verdict reads, and is back within seconds.
 	allowanceBytes, allowancePerSecond = 16 << 20, 4 << 20
+	// allowanceTime is the work that uses it up, however small the replies.
+	allowanceTime = time.Second
 
 	// memoryBytes is for all the replies that are being made or wait to leave. Each gets a share of what is free.
 	memoryBytes, shares = 128 << 20, 8
@@ -42,7 +45,8 @@ type Kind int
 // The kinds of read.
 const (
 	Question Kind = iota // it counts as Bulk past its connection's allowance
-	Service              // a node's or a sweeper's, which has no allowance to pass
+	Sweep                // past its connection's allowance it passes the gate for Following
+	Service              // a node's, which capture may be waiting for, and which has no allowance to pass
 	Bulk
 )
 
@@ -79,10 +83,7 @@ func New(pressure *leisure.Pressure) *Admission {
 // That memory is held until ctx ends, as a call's does once its reply has left. A connection is known by its context.
 func (a *Admission) Admit(ctx, connection context.Context, kind Kind, read func(budget int) (int, error)) error {
 	from := a.accountOf(connection)
-	takeTurn, longest := a.promptly, calls.ReplyBytes
-	if kind == Bulk || kind == Question && from.allowance.Tokens() <= 0 {
-		takeTurn = a.bulk.Do
-	}
+	takeTurn, longest := a.turnOf(from, kind), calls.ReplyBytes
 	if kind == Bulk {
 		longest = bulkReplyBytes
 	}
@@ -105,6 +106,36 @@ func (a *Admission) Admit(ctx, connection context.Context, kind Kind, read func(
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// Search calls search when its turn has come. It is for work whose reply is small.
+func (a *Admission) Search(ctx, connection context.Context, kind Kind, search func() error) error {
+	return a.turnOf(a.accountOf(connection), kind)(ctx, search)
+}
+
+// turnOf returns how a connection's next step gets its turn, which charges the time that it takes.
+func (a *Admission) turnOf(from *account, kind Kind) func(context.Context, func() error) error {
+	takeTurn, isPast := a.promptly, from.allowance.Tokens() <= 0
+	switch {
+	case kind == Bulk, kind == Question && isPast:
+		takeTurn = a.bulk.Do
+	case kind == Sweep && isPast:
+		takeTurn = a.Following.Do
+	}
+	return func(ctx context.Context, step func() error) error {
+		return takeTurn(ctx, func() error {
+			began := time.Now()
+			defer func() { from.spend(int(min(time.Since(began), allowanceTime) * allowanceBytes / allowanceTime)) }()
+			return step()
+		})
+	}
+}
+
+// spend bounds the debt, so that a server's questions go first again soon after its scan.
+func (from *account) spend(bytes int) {
+	if from.allowance.Tokens() > -allowancePerSecond {
+		from.allowance.ReserveN(time.Now(), min(bytes, allowanceBytes))
 	}
 }
 
@@ -149,10 +180,7 @@ func (a *Admission) reserve(from *account, longest int) (budget int, blocked <-c
 func (a *Admission) charge(ctx context.Context, from *account, budget, size int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	// The debt is bounded, so that a server's questions go first again soon after its scan.
-	if from.allowance.Tokens() > -allowancePerSecond {
-		from.allowance.ReserveN(time.Now(), min(size, allowanceBytes))
-	}
+	from.spend(size)
 	a.held += size - budget
 	context.AfterFunc(ctx, func() {
 		a.mu.Lock()

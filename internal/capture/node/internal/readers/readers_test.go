@@ -88,3 +88,29 @@ func TestBulkReadsRestWhilePacksAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallRepliesThatTakeLongGiveWayToPacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pressure leisure.Pressure
+		a := New(&pressure)
+		work := func() error {
+			time.Sleep(10 * time.Millisecond)
+			pressure.Note(time.Now().Add(-3 * time.Second))
+			return nil
+		}
+		for name, call := range map[string]func(context.Context, Kind) error{
+			"search": func(from context.Context, kind Kind) error { return a.Search(from, from, kind, work) },
+			"read": func(from context.Context, kind Kind) error {
+				return a.Admit(from, from, kind, func(int) (int, error) { return 1, work() })
+			},
+		} {
+			for kind, rests := range map[Kind]bool{Question: true, Sweep: true, Service: false} {
+				began, from := time.Now(), connect(t)
+				for range 300 {
+					Check(call(from, kind))
+				}
+				Equal(t, fmt.Sprint("a ", name, " of kind ", kind, " rests"), time.Since(began) > 4*time.Second, rests)
+			}
+		}
+	})
+}
