@@ -100,6 +100,11 @@ func (s *Store) flushDamage() error {
 	return s.flushIndex()
 }
 
+// leaveToScrub keeps a file from being merged or reclaimed until a scrub has taken from it whatever mends damage.
+func (s *Store) leaveToScrub(id fileID) error {
+	return s.shelf.update(id, func(f *blockFile) { f.bad = max(f.bad, 1) })
+}
+
 // mendFrom adopts a sound block of a file that had damage, if its room still lacks something.
 func (s *Store) mendFrom(at location, b Block) error {
 	opened, err := block.Open(b.Data)

@@ -230,7 +230,7 @@ func (m *merge) freeSources() error {
 	}
 	for _, f := range spent {
 		if err := s.shelf.remove(f); err != nil {
-			return s.health.Fail(err) // the shelf has forgotten it, so an erasure would miss it
+			return s.health.Fail(err)
 		}
 	}
 	return s.health.Fail(disk.SyncDir(s.options.FS, s.path(blockDir)))

@@ -48,7 +48,10 @@ func (s *Store) mendFromUnknown(f blockFile) error {
 	if err := s.shelf.update(f.id, func(f *blockFile) { f.durable = size }); err != nil {
 		return err
 	}
-	_, err = s.shelf.scan(f.id, 0, size, s.mendFrom)
+	unread, err := s.shelf.scan(f.id, 0, size, s.mendFrom)
+	if unread > 0 {
+		err = errors.Join(err, s.leaveToScrub(f.id))
+	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/frame"
 )
 
 // Checkpoint returns the run's last checkpoint at or before pos, with nothing
@@ -110,7 +111,7 @@ func holdsEntry(span *block.Extent, id RunID, e entry) bool {
 }
 
 // SeekTime returns the run's first soundly held position in from..to whose
-// time is t or later, or zero.
+// time is t or later, or zero. It fails if it meets damage, which Room shows from then on.
 func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found history.Pos, err error) {
 	if err := s.calls.enter(); err != nil {
 		return 0, err
@@ -142,6 +143,8 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 		var spans []history.Span
 		if b, err = s.fetch(nil, id, e); b.Data != nil {
 			spans, err = spansReaching(b.Data, id, sought)
+		} else {
+			err = cmp.Or(err, frame.ErrDamaged)
 		}
 		search(spans)
 		return err == nil

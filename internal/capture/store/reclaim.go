@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"errors"
 
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
 )
 
-// reclaim rewrites the files of which a quarter or more belongs to dropped
-// rooms, so that adding a node frees space on the others at once.
+// reclaim rewrites the files of which enough belongs to dropped rooms, so that adding a node frees space on the others at once.
 func (s *Store) reclaim() error {
 	for _, f := range s.shelf.list() {
 		// Damage is left for the scrub to account for: it may be put right.
-		if f.waste == 0 || f.waste < f.size/4 || f.bad > 0 || !s.shelf.finish(&f) {
+		if f.waste == 0 || f.waste < s.leastWaste(f) || f.bad > 0 || !s.shelf.finish(&f) {
 			continue
 		}
 		if err := s.rewrite(f, 0); err != nil && !errors.Is(err, ErrFull) {
@@ -21,6 +21,17 @@ func (s *Store) reclaim() error {
 		}
 	}
 	return nil
+}
+
+// leastWaste is what makes a file worth rewriting. It follows the need, since an n-th node takes only an n-th of each file.
+func (s *Store) leastWaste(f blockFile) int64 {
+	switch {
+	case s.space.Full():
+		return f.size / 256
+	case s.space.Crowded():
+		return f.size / 16
+	}
+	return f.size / 4
 }
 
 // copied is a block that has been copied, and the entries that point at the original.
@@ -53,10 +64,16 @@ func (s *Store) rewrite(f blockFile, least int64) error {
 	})
 }
 
-// moveBlocks gives each block that is needed of a file another place, points the index there, and deletes the file.
+// moveBlocks gives each block that is needed of a file another place, and points the index there.
+// It deletes the file only if it has read all of it.
 func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, error)) error {
 	var moves []copied
 	unread, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
+		if f.bad > 0 {
+			if err := s.mendFrom(at, b); err != nil {
+				return err
+			}
+		}
 		m, err := s.users(at, b.Data)
 		if err != nil || len(m.entries) == 0 {
 			return err
@@ -76,15 +93,27 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 			return err
 		}
 	}
-	if unread > 0 { // what it couldn't read becomes a hole now, not when a reader comes
-		if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.calls.closing.Err() }); err != nil {
-			return err
-		}
+	if now, _ := s.shelf.lookUp(f.id); unread > 0 || now.losses > f.losses {
+		return s.keepUnread(f, unread)
 	}
 	if err := s.flushIndex(); err != nil {
 		return err
 	}
 	return s.shelf.remove(f)
+}
+
+// keepUnread deals with a file that moveBlocks couldn't read in full. After a passing fault it is tried again.
+// What stays unreadable becomes damage, and the file is then left to the scrub until its own period is due.
+func (s *Store) keepUnread(f blockFile, unread int64) error {
+	s.options.Logger.Warn("a block file stays, since some of it can't be read", "file", f.id, "bytes", unread)
+	if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.calls.closing.Err() }); err != nil {
+		return err
+	}
+	unread, err := s.shelf.scan(f.id, 0, f.durable, func(location, Block) error { return s.calls.closing.Err() })
+	if err != nil || unread == 0 {
+		return err
+	}
+	return s.shelf.update(f.id, func(f *blockFile) { f.bad, f.earliest = max(f.bad, 1), f.id.period })
 }
 
 // users finds the entries that point at a block.
@@ -114,6 +143,7 @@ func (s *Store) repoint(m copied) error {
 		return err
 	}
 	defer r.mu.Unlock()
+	var changes []func(index.Batch)
 	for id, stretch := range m.entries {
 		change, err := editEntries(s.index, id, stretch, func(e *entry) bool {
 			if e.at == m.from { // else it was dropped meanwhile
@@ -121,12 +151,10 @@ func (s *Store) repoint(m copied) error {
 			}
 			return true
 		})
-		if err == nil {
-			err = s.journal.save(r, change)
-		}
 		if err != nil {
 			return err
 		}
+		changes = append(changes, change)
 	}
-	return nil
+	return s.journal.save(r, changes...)
 }

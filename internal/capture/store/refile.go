@@ -76,7 +76,7 @@ func (s *Store) rename(f blockFile, period int64) error {
 		return s.moveBlocks(f, func(at location, _ Block) (location, error) { return location{id, at.offset, at.size}, nil })
 	}
 	// On a full disk the index learns of it only in memory, so the old name stays for as long as the new.
-	_, err = s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
+	unread, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 		m, err := s.users(at, b.Data)
 		if m.to = (location{id, at.offset, at.size}); err == nil && len(m.entries) > 0 {
 			err = s.repoint(m)
@@ -86,7 +86,10 @@ func (s *Store) rename(f blockFile, period int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.shelf.update(id, func(known *blockFile) { known.former = &f }), s.shelf.update(f.id, func(known *blockFile) { known.renamed = true }))
+	if unread == 0 { // else entries may still point at the old name, which then stays until it is due itself
+		err = s.shelf.update(id, func(known *blockFile) { known.former = &f })
+	}
+	return errors.Join(err, s.shelf.update(f.id, func(known *blockFile) { known.renamed = true }))
 }
 
 // thin is for a file that there is no room to copy. Its blocks that are due go under a second name, with which
