@@ -73,7 +73,11 @@ func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.flushDamage(); err != nil {
 		return err
 	}
-	return s.log.write(importEntry, entry, func(uint64) error { return s.journal.fileByRoom(imported) })
+	err = s.log.write(importEntry, entry, func(uint64) error { return s.journal.fileByRoom(imported) })
+	for i := range imported {
+		s.AwaitCut(imported[i].room)
+	}
+	return err
 }
 
 // fileByRoom files durable blocks, with neighbours of one room together.

@@ -42,6 +42,10 @@ type copied struct {
 	linked   bool              // an entry may point at it by another name of its file
 }
 
+func (m *copied) add(id RunID, e entry) {
+	m.entries[id] = Stretch{From: min(e.From, cmp.Or(m.entries[id].From, e.From)), To: max(e.To, m.entries[id].To)}
+}
+
 // rewrite copies what is needed of a file to others, of no period before the one given. It fails with ErrFull if there is no room.
 func (s *Store) rewrite(f blockFile, least int64) error {
 	done, err := s.space.BookToFree(max(f.size-f.waste, 0))
@@ -127,7 +131,7 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 		id := RunID{opened.Room, span.Replica, span.Epoch}
 		err = errors.Join(err, s.entries(id, span.First, nil, func(e entry) bool {
 			if e.at == at {
-				m.entries[id] = Stretch{From: min(e.From, cmp.Or(m.entries[id].From, e.From)), To: max(e.To, m.entries[id].To)}
+				m.add(id, e)
 			} else if e.at.offset == at.offset && e.at.size == at.size {
 				m.linked = true
 			}

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -40,17 +41,75 @@ func (l *Log) Rejoin(ctx context.Context, store Store, r *Run, floor history.Che
 	return at, nil
 }
 
-// Alone returns the last of a piece's positions, as its run numbered them, that is retained, and
-// that no other run has too. It is zero if there is none, or if the run has forked the log.
-func (l *Log) Alone(p Piece) history.Pos {
-	own := p.Positions().Intersect(p.Run.supplies).Intersect(p.Run.held()).Without(Between(0, l.Expired))
+// Spot is a position of a run, as that numbered it.
+type Spot struct {
+	Run *Run
+	Pos history.Pos
+}
+
+// Compare orders spots as they lie in their log.
+func (s Spot) Compare(other Spot) int {
+	return cmp.Compare(s.Pos+s.Run.shift, other.Pos+other.Run.shift)
+}
+
+// RetainedEnds returns, in order, where each run's stretches of retained records end, and those that no other run has too.
+// It leaves out a run that has forked the log.
+func (l *Log) RetainedEnds() (ends []Spot) {
+	var shared Set
 	for _, o := range l.overlaps {
-		own = own.Without(o.positions)
+		shared = shared.Union(o.positions)
 	}
-	if len(own) == 0 || p.Run.rivalled {
-		return 0
+	for _, r := range l.Runs {
+		if r.dormant || r.rivalled {
+			continue
+		}
+		retained := r.retained().Without(Between(0, l.Expired))
+		for _, stretch := range slices.Concat(retained, retained.Without(shared)) {
+			ends = append(ends, Spot{r, stretch.To - r.shift})
+		}
 	}
-	return own[len(own)-1].To - p.Move.By
+	slices.SortFunc(ends, Spot.Compare)
+	return slices.Compact(ends)
+}
+
+// retained returns the log's positions at which a run's records can be read, and are within their own retention.
+func (r *Run) retained() Set {
+	return r.Held.Intersect(Between(max(r.start(), r.Expired())+1, r.limit)).Plus(r.shift)
+}
+
+// survivor returns another run that retains the position of a run's floor, or nil.
+func (l *Log) survivor(r *Run) *Run {
+	floor := r.Expired()
+	for _, other := range l.Runs {
+		// The runs before the oldest are forgotten, and with them the checkpoint at which it began.
+		if other != r && other.Held.Has(floor) && !other.dormant && other.shift == r.shift && other.retained().Has(floor+r.shift) && (!r.pinned || other.start() > r.start()) {
+			return other
+		}
+	}
+	return nil
+}
+
+// preferSurvivors lets positions expire with their last copy, where the chain at a floor proves that another run
+// has the very records which went there. Without that proof they may have forked the log, and stay expired.
+func (l *Log) preferSurvivors(ctx context.Context, store Store) (unsure Set, failure error) {
+	for l.Expired > 0 {
+		r := l.pieceAt(l.Expired).Run
+		floor, other := r.Expired(), l.survivor(r)
+		want, known := r.linkAt(floor)
+		if other == nil || !known || r.yielded != nil {
+			break
+		}
+		chain, err := l.chainAt(ctx, store, other, floor)
+		if err == nil && chain != want {
+			break
+		}
+		if r.yielded = Between(other.start()+1, floor); err != nil {
+			unsure, failure = unsure.Union(r.yielded.Plus(r.shift)), err
+		}
+		*l = Log{Replica: l.Replica, Runs: l.Runs, oldest: l.oldest}
+		l.layOut()
+	}
+	return unsure, failure
 }
 
 // HidesRecords reports whether some that are within their own retention lie before where readers begin.

@@ -24,6 +24,7 @@ type Run struct {
 	askedTwice bool // it has left a claim under a lower epoch
 	pinned     bool // it is the log's oldest, as in protocol.Spent
 	dormant    bool // it lies before that one, and has nothing past it, but may yet bring more
+	yielded    Set  // its expired positions that another run is proved to have too
 	layout
 }
 

@@ -17,6 +17,7 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 			l.unsure, failure = l.unsure.Union(positions), err
 		}
 	}
+	unsure(l.preferSurvivors(ctx, store))
 	l.Tip, l.start = protocol.Base{}, history.ChainStart(room, l.Replica)
 	for i := range l.Pieces {
 		p := &l.Pieces[i]

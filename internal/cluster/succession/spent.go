@@ -17,7 +17,7 @@ func (l *Log) Spent() (spent protocol.Spent) {
 		if r.dormant {
 			continue
 		}
-		if n := len(r.supplies); slices.Contains(l.Open, r) || r.retains() || (n > 0 && r.supplies[n-1].To > l.Expired) {
+		if n := len(r.supplies); slices.Contains(l.Open, r) || r.retains() || (n > 0 && r.supplies[n-1].To > l.Expired) || l.survivor(r) != nil {
 			break
 		}
 		if (r.Closed || r.Drained) && r.Expired() > 0 && slices.ContainsFunc(l.Pieces, func(p Piece) bool { return p.Run == r && !p.moved() }) {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"time"
@@ -21,6 +22,12 @@ type Job struct {
 	// Slow says that Finish may wait for other nodes, which no other session's calls should.
 	Slow bool
 }
+
+// Detour is the error of a Finish that isn't Slow, and finds that it has to wait for other nodes.
+// It answers the call on a goroutine of its own, and holds up no other.
+type Detour func(context.Context) (reply []byte, err error)
+
+func (Detour) Error() string { return "the call has yet to be finished" }
 
 // HandleQueued is for frequent calls with bulk data. Each begins on the goroutine that reads its
 // connection. One goroutine finishes those of all connections in turn, as long as it keeps up,
@@ -97,12 +104,27 @@ func (q *queue) beginJob(r *Request) (_ Job, begun bool) {
 
 func (c *queuedCall) finish() {
 	defer close(c.over)
-	defer c.handled()
-	defer c.request.recover()
 	if c.after != nil {
 		<-c.after
 	}
-	c.request.Reply(c.Finish(c.request.Session.Context()))
+	c.answer(c.Finish)
+}
+
+func (c *queuedCall) answer(finish func(context.Context) ([]byte, error)) {
+	var rest Detour
+	defer func() {
+		if rest != nil {
+			go c.answer(rest)
+		} else {
+			c.handled()
+		}
+	}()
+	defer c.request.recover()
+	if reply, err := finish(c.request.Session.Context()); err == nil {
+		c.request.Reply(reply, nil)
+	} else if rest, _ = errors.AsType[Detour](err); rest == nil {
+		c.request.Reply(reply, err)
+	}
 }
 
 func (q *queue) add(c *queuedCall) {

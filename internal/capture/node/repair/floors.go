@@ -18,7 +18,7 @@ import (
 const homePatience, homeRest = 5 * calls.Patience, 30 * calls.Patience
 
 // copyFloors takes over the peer's expiry of records that aren't here. It leaves those that another node still has to the
-// round with that one: it may keep them for a late tail that the peer never had, and a floor after a tail hides it.
+// round with that one: a floor bars copying what lies before it, and the peer may have missed a late tail or a longer retention.
 func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 	for rooms := range slices.Chunk(rooms, calls.MostRooms) {
 		elsewhere := r.keptElsewhere(ctx, rooms)
@@ -32,7 +32,7 @@ func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 	return nil
 }
 
-// kept is what other nodes hold of a room's logs with several runs.
+// kept is what other nodes hold of a room.
 type kept struct {
 	answers []succession.Answer
 	partial bool // one of them hasn't answered
@@ -67,7 +67,6 @@ func (r *round) askKept(ctx context.Context, name string, rooms []string, all ma
 		defer cancel()
 		err := eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, func(rooms []string, theirs []protocol.Holding) error {
 			for i, holding := range theirs {
-				holding.Logs = slices.DeleteFunc(holding.Logs, func(log protocol.Log) bool { return len(log.Runs) < 2 })
 				all[rooms[i]].answers = append(all[rooms[i]].answers, succession.Answer{Node: name, Holding: holding})
 			}
 			return nil

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+)
+
+// Readers begin after a log's last expired position. So a late tail is saved only where the records
+// after it wait for it (expiry.go), and its recorder is told of any part that came too late for that.
+
+var errNoHomeKeeps = errors.New("no home has taken a late tail, whose place may have expired")
+
+// lateTail is a pack's run, of a log that has later ones.
+type lateTail struct {
+	store.Refusal
+	lapsed history.Pos // as in protocol.Succession
+}
+
+// mayHide is store.Options.ClaimHides. Files outlast retention by a period, which covers a run that was opened within one.
+func (n *Node) mayHide(encoded []byte, first history.Pos) bool {
+	later, err := protocol.DecodeClaim(encoded)
+	if err != nil || protocol.EpochPlus(later.Epoch, history.Period(n.view.Map().Retention)) > protocol.EpochAt(time.Now()) {
+		return false
+	}
+	return !later.Closed || later.End >= first || (!later.Numbered && later.End > later.After)
+}
+
+// needsHomes reports whether the runs that may hide a tail can lie on other nodes, and expire there.
+func (n *Node) needsHomes(tail lateTail) bool {
+	if !tail.Exposed {
+		return false
+	}
+	held, err := n.rooms.HoldingSince(tail.Behind.Room, nil, protocol.NoRuns)
+	return err != nil || !held.Standing.Ready || !held.Standing.Settled || !n.view.Map().IsHome(cluster.PartitionOf(tail.Behind.Room), n.name)
+}
+
+// judgeTails finds how much of each tail no reader is shown.
+func (n *Node) judgeTails(ctx context.Context, tails []lateTail) (told []protocol.Succession, _ error) {
+	const atOnce = 64
+	judges, ctx := errgroup.WithContext(ctx)
+	judges.SetLimit(atOnce)
+	for i := range tails {
+		if tails[i].Behind.Epoch != 0 {
+			judges.Go(func() error { return n.judgeTail(ctx, &tails[i]) })
+		}
+	}
+	if err := judges.Wait(); err != nil {
+		return nil, err
+	}
+	for _, t := range tails {
+		if !t.OnlyClaimed || t.lapsed >= t.Positions.From {
+			told = append(told, protocol.Succession{Span: t.Index, For: t.For, Lapsed: t.lapsed})
+		}
+	}
+	return told, nil
+}
+
+func (n *Node) judgeTail(ctx context.Context, tail *lateTail) error {
+	run := tail.Behind
+	var homes []succession.Answer
+	if n.needsHomes(*tail) {
+		log := protocol.LogID{Room: run.Room, Replica: run.Replica}
+		homes = n.cluster.BringHome(ctx, n.name, protocol.Part{Log: log, Epoch: run.Epoch, From: tail.Positions.From, To: tail.Positions.To})
+		if len(homes) == 0 {
+			return errNoHomeKeeps
+		}
+	}
+	n.store.AwaitCut(run.Room)
+	held, err := n.rooms.Holding(run.Room, &run.Replica)
+	answers := slices.Concat(homes, []succession.Answer{{Node: n.name, Holding: held}})
+	if log := succession.Find(succession.Resolve(answers), run.Replica); log != nil {
+		tail.lapsed = log.Lapsed(run.Epoch)
+	}
+	return err
+}
