@@ -152,11 +152,11 @@ func TestAForkIsRefusedUntilEitherSideHasExpired(t *testing.T) {
 	}
 }
 
-// floors is a Store that has only the checkpoints at which runs have expired.
+// floors is a Store that has only the checkpoints at which runs have expired, or later ones begin.
 type floors struct{ Store }
 
 func (floors) Checkpoint(_ context.Context, needs []Need, _ bool) (history.Checkpoint, error) {
-	return history.Checkpoint{Pos: needs[0].Run.Expired()}, nil
+	return history.Checkpoint{Pos: min(needs[0].Run.Expired(), needs[0].Left[0].From)}, nil
 }
 
 func TestOneSideOfAForkDoesNotStartFromTheOthersCheckpoint(t *testing.T) {
@@ -172,7 +172,8 @@ func TestOneSideOfAForkDoesNotStartFromTheOthersCheckpoint(t *testing.T) {
 			if err := log.Settle(t.Context(), floors{}, "r"); err != nil {
 				t.Fatal(err)
 			}
-			if c, err := log.Checkpoint(t.Context(), floors{}, 6); err != nil || c.Pos != 6 || c.Blind != forked {
+			begins := map[bool]history.Pos{true: 6, false: 3}[forked] // the same records last as long as their last copy
+			if c, err := log.Checkpoint(t.Context(), floors{}, 6); err != nil || c.Pos != begins || log.Expired != begins || c.Blind != forked {
 				t.Errorf("run %d has expired, forked %v: the checkpoint is %+v, %v", short+1, forked, c, err)
 			}
 		}

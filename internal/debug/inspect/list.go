@@ -89,13 +89,21 @@ func (l *Listing) Walk(pastMissing bool, walk walker, visit Visit) error {
 		if len(missing) > 0 && !pastMissing {
 			r.To = min(r.To, missing[0].From-1)
 		}
-		for r.From <= r.To {
+		for next := r.From; next <= r.To; {
 			err := l.walkSaved(walk, log, r.From, r.To, func(e *timeline.Entry, state history.StateHash) error {
-				r.From, begun = e.Pos+1, true
+				if e.Pos < next {
+					return nil
+				}
+				next, begun = e.Pos+1, true
 				return visit(e, state)
 			})
 			if err == nil {
 				break
+			} else if found := newlyLost(log, err, next, r.To); len(found) > 0 { // it begins again, as walkSaved does
+				if log, missing = log.Without(found), scope.Sort(append(missing, found...)); !pastMissing {
+					r.To = min(r.To, missing[0].From-1)
+				}
+				continue
 			} else if !pastMissing || !begun || !lacksOnly(err, source.Expired) {
 				return err
 			}
@@ -103,13 +111,29 @@ func (l *Listing) Walk(pastMissing bool, walk walker, visit Visit) error {
 			if failed != nil || later.Expired <= log.Expired {
 				return errors.Join(err, failed)
 			}
-			if log = later; r.From <= log.Expired {
+			if log, r.From = later, next; r.From <= log.Expired {
 				missing = append(missing, source.Missing{Range: source.Range{Replica: log.Replica, From: r.From, To: min(log.Expired, r.To)}, Reason: source.Expired})
-				r.From = log.Expired + 1
+				r.From, next = log.Expired+1, log.Expired+1
 			}
 		}
 	}
 	return Lacking(scope.Sort(missing))
+}
+
+// newlyLost returns what a read has found damaged or gone in a range, and the log had as saved.
+func newlyLost(log *timeline.Log, failure error, from, to history.Pos) (lost []source.Missing) {
+	lacking, ok := errors.AsType[*source.MissingError](failure)
+	if !ok {
+		return nil
+	}
+	for _, m := range lacking.Missing {
+		if m.Replica == log.Replica && (m.Reason == source.Chain || m.Reason == source.Gap) && m.From <= to && m.To >= from {
+			for _, r := range log.Saved(max(m.From, from), min(m.To, to)) {
+				lost = append(lost, source.Missing{Range: r, Reason: m.Reason})
+			}
+		}
+	}
+	return lost
 }
 
 // walkSaved is walk for a log whose last records may be unsaved, and go with the node that has them.

@@ -104,3 +104,25 @@ func TestAListGivesAllThatIsSavedWhenAnUnsavedTailGoesWithItsNode(t *testing.T) 
 		Equal(t, name+", the error", fmt.Sprint(err), c.want)
 	}
 }
+
+func TestAListReadsOnBothSidesOfDamageThatItFinds(t *testing.T) {
+	for pastMissing, want := range map[bool]history.Positions{true: {{From: 1, To: 100}, {From: 201, To: 300}, {From: 401, To: 500}}, false: {{From: 1, To: 100}}} {
+		src := ownedLog(500)
+		list := Must(List(Must(Open(t.Context(), src, "room")), "a", source.Bound{}, source.Bound{}))
+		lost := []source.Missing{
+			{Range: source.Range{Replica: "a", From: 101, To: 200}, Reason: source.Chain},
+			{Range: source.Range{Replica: "a", From: 301, To: 400}, Reason: source.Chain},
+		}
+		for _, m := range lost {
+			src.Lose("room", m.Range, m.Reason)
+		}
+		var visited history.Positions
+		err := list.Walk(pastMissing, Walk, func(e *timeline.Entry, _ history.StateHash) error {
+			Equal(t, "it came before", visited.Has(e.Pos), false)
+			visited = visited.Add(e.Pos, e.Pos)
+			return nil
+		})
+		Equal(t, "the positions", visited, want)
+		Equal(t, "the error", fmt.Sprint(err), fmt.Sprint(Lacking(lost)))
+	}
+}
