@@ -1,0 +1,19 @@
+# Four queries of one room stopped capture for all
+
+**Found by** a model tester of stalls (D14).
+
+**How it showed.** Three nodes on one core took 120,000 records a second. Four `bisect`s of a room that had been loaded 20,000 times
+cut that to under 25,000, and acknowledgements took 28 s and rose.
+
+**Cause.** Searches for checkpoints and times passed no admission, and reads were charged only for the bytes of their replies.
+Each call opened a large block for a small answer, and the scheduler shares cores by goroutine.
+
+**Fix.** Searches wait their turn with reads, and both are charged for their time. A reader past its allowance gives way to packs
+as an export does. So does a sweeper, by its own more patient gate. Nodes' calls never do, since openings wait for them.
+
+**Test.** `TestSmallRepliesThatTakeLongGiveWayToPacks`, which fails once time isn't charged. It covers the admission, and the find's script the
+node: in one run acknowledgements took 2.6 s at most.
+
+**Cost.** A question that takes over a second of a node's time then has half its cores, and queues with exports.
+
+**Not done.** Heads and marks still pass no admission. A head is part of a poll, where a wait would read as a node that is down.
