@@ -8,6 +8,6 @@
 
 **Fix.** Every alert fires for ten minutes from its post. The ledger stores that moment, so that a takeover keeps it. The special case is gone.
 
-**Test.** `TestASplitThatHealsJustAfterItsPostStillPages`, which failed without the fix.
+**Test.** `TestASplitThatHealsJustAfterItsPostStillPages`, which failed without the fix. `TestAnAlertLinksToItsPageAndResolvesAfterAResync` demanded a resolution seconds after the post. It became `TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync`, which holds the end that a real Alertmanager has to both bounds.
 
 **Cost.** An alert resolves up to ten minutes later.

@@ -8,12 +8,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/launch"
 )
 
-func TestAnAlertLinksToItsPageAndResolvesAfterAResync(t *testing.T) {
+func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 	t.Parallel()
 	const room, token = "doc/a b&c", "sixteen-letters!"
 	onCall, notified := receive(t)
@@ -37,6 +38,7 @@ func TestAnAlertLinksToItsPageAndResolvesAfterAResync(t *testing.T) {
 		return string(Must(io.ReadAll(response.Body)))
 	}
 
+	began := time.Now().Truncate(time.Second)
 	run(t, 0, splitRoom(room), "record", "--cluster", c.File)
 	var notification struct {
 		Status            string
@@ -52,12 +54,20 @@ func TestAnAlertLinksToItsPageAndResolvesAfterAResync(t *testing.T) {
 		return strings.Contains(run(t, 0, "", "splits", "--unhealed", "--prefix", "doc/", "--cluster", c.File), "a:5")
 	}
 	eventually(t, "it is listed", unhealed)
+	endsAt := func() time.Time {
+		var alerts []struct{ EndsAt time.Time }
+		Check(json.Unmarshal([]byte(open("http://"+addrs[0]+"/api/v2/alerts")), &alerts))
+		Equal(t, "alerts", len(alerts), 1)
+		return alerts[0].EndsAt
+	}
+	const leastTime = 10 * time.Minute
+	hasItsEnd := func() bool { return time.Until(endsAt()) <= leastTime }
+	Equal(t, "it has an end while its split lasts", hasItsEnd(), false)
 
 	c.Nodes[0].Stop()
 	run(t, 0, `{"room":"`+room+`","replica":"b","pos":6,"restore":{"cut":{"a":5},"state":{"k":{"count":5}},"from":{"replica":"a","pos":5}}}`+"\n", "record", "--cluster", c.File)
-	_, body = notified()
-	Check(json.Unmarshal([]byte(body), &notification))
-	Equal(t, "the alert after the resync", notification.Status, "resolved")
+	eventually(t, "Alertmanager knows when it resolves", hasItsEnd)
+	Equal(t, "it fires for its least time", endsAt().Sub(began) >= leastTime-time.Second, true)
 	wantText(t, open(link), "has healed since")
 	eventually(t, "it is listed as healed", func() bool { return !unhealed() })
 
