@@ -18,11 +18,12 @@ func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 	t.Parallel()
 	const room, token = "doc/a b&c", "sixteen-letters!"
 	onCall, notified := receive(t)
+	second, posted := receive(t) // gets what Alertmanager does
 	addrs, dir := Must(launch.FreeAddrs(2)), t.TempDir()
 	startAlertmanager(t, addrs[0], onCall, "1s")
-	root := "http://" + addrs[1] + "/"
+	api, root := "http://"+addrs[0]+"/api/v2/alerts", "http://"+addrs[1]+"/"
 	c := start(t, launch.Options{
-		Dir: dir, Sweepers: 1, Webhook: "http://" + addrs[0] + "/api/v2/alerts",
+		Dir: dir, Sweepers: 1, Webhook: api + " " + second,
 		SweeperArgs: []string{"--webhook-format", "alertmanager", "--link", root + "?token=" + token},
 	})
 	tokenFile := filepath.Join(t.TempDir(), "token")
@@ -54,20 +55,29 @@ func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 		return strings.Contains(run(t, 0, "", "splits", "--unhealed", "--prefix", "doc/", "--cluster", c.File), "a:5")
 	}
 	eventually(t, "it is listed", unhealed)
-	endsAt := func() time.Time {
-		var alerts []struct{ EndsAt time.Time }
-		Check(json.Unmarshal([]byte(open("http://"+addrs[0]+"/api/v2/alerts")), &alerts))
-		Equal(t, "alerts", len(alerts), 1)
-		return alerts[0].EndsAt
-	}
 	const leastTime = 10 * time.Minute
-	hasItsEnd := func() bool { return time.Until(endsAt()) <= leastTime }
-	Equal(t, "it has an end while its split lasts", hasItsEnd(), false)
+	var alerts [1]struct {
+		Labels           json.RawMessage
+		StartsAt, EndsAt time.Time
+	}
+	nextPostHasItsEnd := func() bool {
+		_, post := posted()
+		Check(json.Unmarshal([]byte(post), &alerts))
+		return time.Until(alerts[0].EndsAt) <= leastTime
+	}
+	Equal(t, "it has an end while its split lasts", nextPostHasItsEnd(), false)
 
 	c.Nodes[0].Stop()
 	run(t, 0, `{"room":"`+room+`","replica":"b","pos":6,"restore":{"cut":{"a":5},"state":{"k":{"count":5}},"from":{"replica":"a","pos":5}}}`+"\n", "record", "--cluster", c.File)
-	eventually(t, "Alertmanager knows when it resolves", hasItsEnd)
-	Equal(t, "it fires for its least time", endsAt().Sub(began) >= leastTime-time.Second, true)
+	eventually(t, "a post says when it resolves", nextPostHasItsEnd)
+	Equal(t, "it fires for its least time", alerts[0].EndsAt.Sub(began) >= leastTime-time.Second, true)
+	alerts[0].EndsAt = time.Now() // as the repeats are once that time has passed
+	response, err := http.Post(api, "application/json", strings.NewReader(string(Must(json.Marshal(alerts)))))
+	Check(err)
+	Check(response.Body.Close())
+	_, body = notified()
+	Check(json.Unmarshal([]byte(body), &notification))
+	Equal(t, "the alert after the resync", notification.Status, "resolved")
 	wantText(t, open(link), "has healed since")
 	eventually(t, "it is listed as healed", func() bool { return !unhealed() })
 
