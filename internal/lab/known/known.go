@@ -123,6 +123,7 @@ var open = []issue{
 		"questions/replica-that-is-behind-at-a-late-start-is-listed-as-differing",
 		"user/unknown-operation-gets-a-second-reading-that-no-check-decides",
 	}},
+	{"Exports", nil},
 	{"Privacy", []string{
 		"access/masked-list-shows-names-that-the-report-masks",
 		"access/masking-makes-different-strings-equal",
