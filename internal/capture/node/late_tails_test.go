@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -82,28 +83,41 @@ func TestSparesAcknowledgeOnlyALateTailThatTheHomesKeep(t *testing.T) {
 	}
 }
 
+// giveAgain has 11-20 reach n0 alone, and expire there. Then the others save records from 11 on, and n0 returns.
+func (r *rig) giveAgain(to int, letter string) {
+	old := r.recorder("old")
+	r.save(old, "r", 1, 10, "x")
+	r.awaitWhole()
+	r.cut("n0", "n1", "n2", "recorder")
+	r.cut("old", "n1", "n2")
+	give(old, "r", 11, 20, "y")
+	time.Sleep(5 * time.Second)
+	crash(old)
+	r.cut("old", "*")
+	r.outlive()
+	r.record("r", 11, to, letter)
+	r.mend("n0", "n1")
+	r.mend("n0", "n2")
+	time.Sleep(retention * 3 / 4)
+}
+
 func TestAnExpiredCopyEndsNoOtherRunsRetention(t *testing.T) {
 	for again, want := range map[string]string{"y": "expired1-10 y11-25 closed", "z": "expired1-20 z21-25 closed"} {
 		withCluster(t, 3, func(r *rig) {
-			old := r.recorder("old")
-			r.save(old, "r", 1, 10, "x")
-			r.awaitWhole()
-			r.cut("n0", "n1", "n2", "recorder")
-			r.cut("old", "n1", "n2")
-			give(old, "r", 11, 20, "y")
-			time.Sleep(5 * time.Second)
-			crash(old)
-			r.cut("old", "*")
-			r.outlive()
-			r.record("r", 11, 25, again)
-			r.mend("n0", "n1")
-			r.mend("n0", "n2")
-			time.Sleep(retention * 3 / 4)
+			r.giveAgain(25, again)
 			r.expect("r", want)
 			time.Sleep(retention * 3 / 4)
 			r.expect("r", "expired1-25 closed")
 		})
 	}
+}
+
+func TestOpenBugAnExpiredCopyHidesAShorterOne(t *testing.T) {
+	OpenBug(t, "returning-node-expires-fresh-records")
+	withCluster(t, 3, func(r *rig) {
+		r.giveAgain(15, "y")
+		Equal(r.T, "the last expired position", Must(r.reader.Logs(r.soon(), "r"))[0].Expired, history.Pos(10))
+	})
 }
 
 func TestASeekCountsOnlyOnWhatANodeHasSearched(t *testing.T) {
@@ -135,4 +149,26 @@ func TestASeekCountsOnlyOnWhatANodeHasSearched(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARefillTakesNoFloorOverRecordsThatAnotherHomeRetains(t *testing.T) {
+	const rooms = 40
+	withCluster(t, 3, func(r *rig) {
+		r.recordInRooms(rooms, 1, 5)
+		r.awaitWhole()
+		r.rest()
+		for i := range rooms {
+			room := fmt.Sprint("r", i)
+			log := Must(r.reader.Logs(r.soon(), room))[0]
+			floors := store.Floors{{Room: room, Replica: "a", Epoch: log.Newest().Epoch}: {{Pos: 5, Chain: log.Tip.Chain}}}
+			Check(r.hosts[name(i%2)].node.Store().Expire(room, floors))
+		}
+		r.kill("n2")
+		r.hosts["n2"].fs = vfs.NewCrashableMem()
+		r.start("n2")
+		r.awaitWhole()
+		for i := range rooms {
+			Equal(r.T, "what it has copied", r.holds("n2", fmt.Sprint("r", i)), 5)
+		}
+	})
 }
