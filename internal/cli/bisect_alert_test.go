@@ -29,8 +29,9 @@ func TestAHashIsNotBehindIfItsNextRecordIsMissing(t *testing.T) {
 	for room, commands := range map[string]string{
 		"a: y1 x1-3 \n b: y1 x1-2 silent":          page + ` => 3 b lacks positions from 4 on \(unflushed\)` + "\n" + page + " --around T3 => 0 b lacks event x:3",
 		"a: y1 x1-4 \n b: y1 x1-2 x3~ x4 check":    page + ` => 3 b lacks position.* 4.*\(gap\)`,
-		"a: y1 x1-3 \n b: y1 x1-3 silent":          page + " => 0 b lacks event x:3",
-		"a: y1 x1-3 silent \n b: y1 x1-2":          page + " => 0 b lacks event x:3",
+		"a: y1 x1-3 \n b: y1 x1-3 silent":          page + " => 3 b lacks positions from 5 on\n" + page + " --around T3 => 0 b lacks event x:3",
+		"a: y1 x1-3 silent \n b: y1 x1-2":          page + " => 3 a lacks positions from 5 on",
+		"a: y1 x1-5 \n b: y1 x1-3 x4~ x5 check":    page + " --around T5 => 3 b lacks position.* 5\n" + page + " --around T3 => 0 b lacks event x:3",
 		"a: y1 x1-3 \n b: y1 x1-2 \n c: y1 silent": page + " => 0 b lacks event x:3",
 	} {
 		newShell(t, newCounters(room)).expect(commands)

@@ -256,8 +256,10 @@ func TestBounds(t *testing.T) {
 			export r --since T11 => 0
 			bisect r => 3`},
 		"a seal": {"a: x1-20 \n b: x1-10 sealed \n c: x1-20", `
-			bisect r => 0 Sealed.*Replica b has left
-			bisect r --json => 0 "to":10,"sealed":true
+			bisect r => 3 b"? lacks positions from 11 on \(gap\)
+			bisect r a c => 0
+			bisect r --since a:15 => 0 Sealed.*Replica b has left
+			bisect r --json => 3 "to":10,"sealed":true
 			bisect r a b => 3 b"? lacks positions from 11 on \(gap\)
 			bisect r a b --until a:10 => 0
 			cat r b --until a:20 => 3 from 11 on \(gap\)`},
@@ -353,7 +355,7 @@ func TestBounds(t *testing.T) {
 		"a drift that an event before --since found on a replica that lagged": {"a: x1 x2 y1-9 z1-3 \n b: x1 z1-3 drift x2 y1-9", `
 			bisect r --since a:5 => 3 \(earlier\)
 			bisect r --since a:5 --quick => 3 \(earlier\)`},
-		"splits that no diff shows": {"a: x1-3 z1 \n b: x1-3 y1 x2 \n c: x1-3 drift hash", `
+		"splits that no diff shows": {"a: x1-3 z1 \n b: x1-3 y1 x2 \n c: x1-3 hash drift hash", `
 			bisect r a b => 1 twice.*show r x:2[^\n]*\n$
 			bisect r a c => 1 drifted[^#]*$`},
 		"a cut that a log lacks part of": {"a: x1-20 \n b: x1-4 x6-20 \n c: x1-5", `

@@ -21,13 +21,12 @@ func TestSilenceRefusesAPageOfTwoLastStatesAsItDoesTheirRoom(t *testing.T) {
 		silent error
 		want   string
 	}{
-		"unloaded, with all heard":    {unloaded, nil, "agree "},
-		"unloaded, with one killed":   {unloaded, source.ErrUnheard, "agree , b unheard from 5"},
-		"unloaded, with one lapsed":   {unloaded, source.ErrLapsed, refused},
-		"unloaded, with many cut off": {unloaded, source.ErrCutOff, refused},
-		"closed with no check":        {"a: y1 x1-3 check \n b: y1 x1-2", source.ErrUnheard, refused},
-		"closed long before its peer": {"a: y1 x1-2 x3@600 check \n b: y1 x1-2 check", source.ErrUnheard, refused},
-		"closed while its peer runs":  {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
+		"unloaded, with all heard":       {unloaded, nil, "agree "},
+		"unloaded, with one silent":      {unloaded, source.ErrUnheard, refused},
+		"unloaded, and a member missing": {unloaded, source.ErrMemberUnheard, refused},
+		"closed with no check":           {"a: y1 x1-3 check \n b: y1 x1-2", source.ErrUnheard, refused},
+		"closed long before its peer":    {"a: y1 x1-2 x3@600 check \n b: y1 x1-2 check", source.ErrUnheard, refused},
+		"closed while its peer runs":     {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			gist := func(r *verdict.Report) string {
@@ -50,8 +49,8 @@ func TestAPageThatIsRefusedForWhatFollowsAStateSaysHowToAskUpToIt(t *testing.T) 
 	s := newShell(t, newCounters("a: y1 x1-3 \n b: y1 x1-2 silent"))
 	code, output := s.run(pageOf(3, 1, 2, 1))
 	Equal(t, "the exit code", code, int(exitRefused))
-	around := regexp.MustCompile(` --around \S+`).FindString(output)
-	s.expect(pageOf(3, 1, 2, 1) + around + " => 0 b lacks event x:3")
+	step := regexp.MustCompile(` --hash \S+ --hash \S+`).FindString(output)
+	s.expect("bisect r" + step + " => 0 b lacks event x:3")
 }
 
 // headless is a room whose head can't be had.

@@ -14,7 +14,7 @@ var asB = strings.NewReplacer(`"replica":"a"`, `"replica":"b"`)
 
 func TestRecordCannotTellWhoseABrokenLineWas(t *testing.T) {
 	var given []string
-	for room, code := range map[string]int{`"r"`: 1, `"other"`: 0} {
+	for room, code := range map[string]int{`"r"`: 1, `"other"`: 3} {
 		line := strings.NewReplacer(`"r"`, room, `"count":6`, `"count":99`).Replace(likes(6, 6))
 		c := capture{t, t.TempDir()}
 		c.run(likes(1, 5)+asB.Replace(likes(1, 6))+line, 0, "saved", "record")

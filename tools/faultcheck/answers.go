@@ -17,6 +17,8 @@ type question struct {
 	outage  bool // more than one node was faulty at some time during it
 	// unheard says that it overlaps a time in which some room's recorder was cut off.
 	unheard bool
+	// afterKill says the same of one that was killed, and whose spool had not been sent.
+	afterKill bool
 }
 
 func (q question) judge() (kind, why string) {
@@ -180,7 +182,8 @@ const goneOn = "may have gone on elsewhere"
 
 // mayHaveGoneOn says whether a refusal is for such logs alone: those that had been given their last line, in a range that has no end.
 func (q question) mayHaveGoneOn() bool {
-	return q.unheard && q.Until == 0 && strings.Contains(q.Report.Detail, goneOn) && !slices.ContainsFunc(q.Report.Missing, func(m missing) bool {
+	mayChange := q.room.Culprit == nil || !q.room.shown(q.Began) || q.room.endsInYoungHole()
+	return (q.unheard || q.afterKill && mayChange) && q.Until == 0 && strings.Contains(q.Report.Detail, goneOn) && !slices.ContainsFunc(q.Report.Missing, func(m missing) bool {
 		log := q.room.log(m.Replica)
 		return m.From != log.sent.by(q.ended)+1 || slices.ContainsFunc(log.sent, func(s step) bool { return s.pos >= m.From })
 	})

@@ -134,11 +134,12 @@ func judge(entries []entry, phases phases) (findings []finding) {
 	if len(rooms) == 0 {
 		findings = append(findings, finding{kind: failure, text: "the log has no rooms"})
 	}
-	cuts := cutsOf(rooms)
+	cuts, kills := cutsOf(rooms), killsOf(rooms)
 	for _, e := range entries {
 		if a := e.Answer; a != nil {
 			q := question{answer: a, room: rooms[e.Room], replica: e.Replica, ended: e.At, outage: phases.outage(a.Began, e.At) > 0}
-			q.unheard = slices.ContainsFunc(cuts, func(c [2]time.Time) bool { return c[0].Before(e.At) && c[1].After(a.Began) })
+			overlaps := func(c [2]time.Time) bool { return c[0].Before(e.At) && c[1].After(a.Began) }
+			q.unheard, q.afterKill = slices.ContainsFunc(cuts, overlaps), slices.ContainsFunc(kills, overlaps)
 			phases.at(a.Began).count(a, e.At.Sub(a.Began))
 			if kind, why := q.judge(); kind != "" {
 				call := fmt.Sprintf("%s %s %s (%s, until %d, %v)", a.Command, e.Room, e.Replica, q.room.Writer, a.Until, e.At.Sub(a.Began).Round(time.Millisecond))
@@ -171,6 +172,21 @@ func cutsOf(rooms map[string]*roomStory) (cuts [][2]time.Time) {
 		}
 	}
 	return cuts
+}
+
+// killsOf returns from when to when a recorder that was to be killed may have been dead, with its spool unsent.
+func killsOf(rooms map[string]*roomStory) (kills [][2]time.Time) {
+	for _, r := range rooms {
+		for _, log := range r.logs {
+			switch n := len(log.saved); {
+			case n > 0 && r.Writer == silent:
+				kills = append(kills, [2]time.Time{log.saved[n-1].at, log.saved[n-1].at.AddDate(1, 0, 0)})
+			case n > 0 && r.Writer == resumed:
+				kills = append(kills, [2]time.Time{log.saved[0].at, log.saved[n-1].at})
+			}
+		}
+	}
+	return kills
 }
 
 // judgeWaits returns the first line that waited too long. Time in an outage doesn't count.

@@ -100,7 +100,7 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			}
 		}
 	}
-	cuts := cutsOf(rooms)
+	cuts := append(cutsOf(rooms), killsOf(rooms)...)
 	slices.SortFunc(cuts, func(a, b [2]time.Time) int { return a[0].Compare(b[0]) })
 	overdue := func(from, to time.Time) bool { return to.Sub(from)-phases.outage(from, to) > maxUnlisted }
 	for name, r := range rooms {

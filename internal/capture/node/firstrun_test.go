@@ -14,7 +14,7 @@ func TestAnAgreementSaysThatAnUnheardRunMayPrecedeALogWithNoRestore(t *testing.T
 			withCluster(t, 3, func(r *rig) {
 				servers := r.threeHeardOfFive()
 				home, away := servers['x'], Must(servers['p'].Log("r", "b"))
-				addOne(Must(home.Log("r", "a")), 1, 1)
+				addOne(Must(home.Log("r", "a", "a", "b", "c")), 1, 1)
 				addOne(Must(home.Log("r", "c")), 1, 1)
 				addOne(away, 1, 99)
 				Check(away.Close())
@@ -26,8 +26,9 @@ func TestAnAgreementSaysThatAnUnheardRunMayPrecedeALogWithNoRestore(t *testing.T
 					}
 				}
 				time.Sleep(15 * time.Second)
-				Equal(r.T, "during the cut", r.scoped(r.reader), "agree  1")
-				Equal(r.T, "an export", r.scoped(r.exported()), "agree  1")
+				want := map[bool]string{true: "agree  1", false: "refused unflushed 0"}[blank] // the second lacks an event, and stands still
+				Equal(r.T, "during the cut", r.scoped(r.reader), want)
+				Equal(r.T, "an export", r.scoped(r.exported()), want)
 				r.heal()
 				time.Sleep(15 * time.Second)
 				Equal(r.T, "after it", r.scoped(r.reader), "misapplied on b 0")

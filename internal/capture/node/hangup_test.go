@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
@@ -148,7 +146,7 @@ func TestARecorderThatHasCalledAgainCanStillBeKilledOrExcused(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		r.start("n2")
 		r.awaitReady("n2")
-		Equal(r.T, "after its kill", r.answer(r.reader), "agree ")
+		Equal(r.T, "after its kill", r.answer(r.reader), "refused unflushed")
 		r.excuseAbsent(1)
 		Equal(r.T, "after its excuse", r.reader.CallRoll(r.soon(), "r"), nil)
 	})
@@ -169,56 +167,6 @@ func TestAStaleCallAndItsCloseAreNoKill(t *testing.T) {
 		time.Sleep(12 * time.Second)
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
-}
-
-// Each node finds a call and the connection's end at once, as when all resume from a pause.
-func TestOnlyAFreshTokenShowsThatARecorderWasCalling(t *testing.T) {
-	for wait, cutOff := range map[time.Duration]bool{3 * time.Second: false, 8 * time.Second: true} {
-		withCluster(t, 3, func(r *rig) {
-			caller, session, tokens := r.client(r.admin), protocol.Session{1}, map[string]protocol.Token{}
-			for _, node := range r.names() {
-				tokens[node] = Must(protocol.Vouch.Call(r.soon(), caller.Wire().Peer(node), protocol.VouchRequest{Session: session})).Token
-			}
-			time.Sleep(wait)
-			for node, token := range tokens {
-				Must(protocol.Vouch.Call(r.soon(), caller.Wire().Peer(node), protocol.VouchRequest{Session: session, Echo: token}))
-			}
-			Check(caller.Close())
-			Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), cutOff)
-		})
-	}
-}
-
-func TestACallThatWasHeldUpDoesNotBringAKilledRecorderBack(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		request, slow, killed := protocol.VouchRequest{Session: protocol.Session{1}}, r.client(r.admin), r.client(r.admin)
-		request.Echo = Must(protocol.Vouch.Call(r.soon(), slow.Wire().Peer("n2"), request)).Token
-		time.Sleep(10 * time.Second)
-		for _, node := range []string{"n0", "n1"} {
-			Must(protocol.Vouch.Call(r.soon(), killed.Wire().Peer(node), protocol.VouchRequest{Session: request.Session}))
-		}
-		Check(killed.Close())
-		time.Sleep(10 * time.Second)
-		Must(protocol.Vouch.Call(r.soon(), slow.Wire().Peer("n2"), request))
-		Check(slow.Close())
-		time.Sleep(time.Minute)
-		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), false)
-	})
-}
-
-func TestAKillIsKnownThoughOneNodeIsCutOff(t *testing.T) {
-	for _, nodes := range []int{3, 5} {
-		withCluster(t, nodes, func(r *rig) {
-			dead := r.recorder("dead")
-			r.unload("a", "b")
-			r.cut("n2", "*")
-			crash(dead)
-			Equal(r.T, "at once", r.answer(r.reader), "agree ")
-			time.Sleep(time.Minute)
-			r.heal()
-			Equal(r.T, "once that node is back", r.answer(r.reader), "agree ")
-		})
-	}
 }
 
 // unseenClose is a connection whose close a cut keeps from the other end.
@@ -298,20 +246,6 @@ func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 	}
 }
 
-func TestAKillIsKnownThoughItsRecorderHadYetToReachMostNodes(t *testing.T) {
-	for _, nodes := range []int{4, 5} {
-		withCluster(t, nodes, func(r *rig) {
-			r.unload("a", "b")
-			r.cut("dead", r.names()[2:]...)
-			dead := r.recorder("dead")
-			time.Sleep(time.Second)
-			crash(dead)
-			time.Sleep(time.Minute)
-			Equal(r.T, "the answer", r.answer(r.reader), "agree ")
-		})
-	}
-}
-
 func TestFewClosedConnectionsAreNoKillOfOneThatHasLivedLongerOrHasOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		reaches, closed int
@@ -354,26 +288,4 @@ func TestAKilledRecorderThatCouldNotOpenALogIsWaitedFor(t *testing.T) {
 		Check(r.recorderOn("heir", spool).Close(r.soon()))
 		Equal(r.T, "once its spool is sent", r.answer(r.reader), "misapplied on a")
 	})
-}
-
-func TestARecorderWhoseOpeningHasComeThroughIsKilledLikeAnyOther(t *testing.T) {
-	for opens, want := range map[bool]bool{true: false, false: true} {
-		withCluster(t, 3, func(r *rig) {
-			dead := r.client(r.admin)
-			request := protocol.VouchRequest{Session: protocol.Session{1}, Behind: []cluster.Partition{cluster.PartitionOf("other")}}
-			tokens := map[string]protocol.Token{}
-			for began := time.Now(); time.Since(began) < 15*time.Second; {
-				for _, node := range r.names() {
-					request.Echo = tokens[node]
-					tokens[node] = Must(protocol.Vouch.Call(r.soon(), dead.Wire().Peer(node), request)).Token
-				}
-			}
-			if opens {
-				opening := protocol.Opening{Log: protocol.LogID{Room: "other", Replica: "a"}, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
-				Must(dead.Open(r.soon(), protocol.OpenRequest{Session: request.Session, Logs: []protocol.Opening{opening}}))
-			}
-			Check(dead.Close())
-			Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), want)
-		})
-	}
 }

@@ -47,12 +47,6 @@ func (r *rig) stayAway(count int) (home, away *recorder.Recorder) {
 }
 
 func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
-	duringTheCut := map[string]string{ // a restore has ended the unheard split, and leaves no hint of it
-		"it is resynced":    "agree  1",
-		"it is rolled back": "agree  1",
-		"it is only opened": "refused unflushed 0",
-		"a peer goes wrong": "misapplied on a 1",
-	}
 	for name, comeBack := range map[string]func(a, b *recorder.Log){
 		"it is resynced":    func(_, b *recorder.Log) { Check(b.Restore(counterAt(2, 2))); addOne(b, 3, 3) },
 		"it is rolled back": func(_, b *recorder.Log) { Check(b.Restore(counterAt(1, 1))); addOne(b, 2, 2); addOne(b, 3, 3) },
@@ -65,14 +59,14 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 				comeBack(Must(home.Log("r", "a")), Must(home.Log("r", "b")))
 				r.flush(home)
 				for _, when := range []string{"at once", "once its connections are given up"} {
-					Equal(r.T, when, r.scoped(r.reader), duringTheCut[name])
+					Equal(r.T, when, r.scoped(r.reader), "refused unflushed 0")
 					time.Sleep(time.Minute)
 				}
-				Equal(r.T, "an export", r.scoped(r.exported()), duringTheCut[name])
+				Equal(r.T, "an export", r.scoped(r.exported()), "refused unflushed 0")
 				before := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 1}}
 				Equal(r.T, "the range before", Must(verdict.Bisect(r.soon(), r.reader, before)).Outcome, verdict.Agree)
 				r.restartInTurn()
-				Equal(r.T, "after the nodes' restart", r.scoped(r.reader), duringTheCut[name])
+				Equal(r.T, "after the nodes' restart", r.scoped(r.reader), "refused unflushed 0")
 				r.heal()
 				r.flush(away)
 				time.Sleep(5 * time.Second) // for it to answer the roll again
@@ -212,7 +206,7 @@ func TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts(t *testing.T) {
 				r.retain(time.Hour)
 				home := r.recorder("home")
 				r.recorder("away")
-				logs := func() (a, b *recorder.Log) { return Must(home.Log("r", "a")), Must(home.Log("r", "b")) }
+				logs := func() (a, b *recorder.Log) { return Must(home.Log("r", "a", "a", "b")), Must(home.Log("r", "b")) }
 				if c.before != nil {
 					r.unload("a", "b")
 					c.before(logs())
@@ -244,7 +238,7 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 		cut     bool
 		want    string
 	}{
-		"no list ever had it":            {nil, true, "agree "},
+		"no list ever had it":            {nil, true, "refused unflushed"},
 		"its peers list it":              {[]string{"a", "b", "c"}, true, "refused unflushed"},
 		"its server is on no roll":       {[]string{"a", "b", "c"}, false, "refused unflushed"},
 		"its peers leave it out":         {[]string{"a", "b"}, true, "agree "},
@@ -484,7 +478,7 @@ type stalled struct {
 func (s stalled) CallRoll(context.Context, string) error {
 	s.calls.Add(1)
 	time.Sleep(protocol.MaxLag)
-	return source.ErrCutOff
+	return source.ErrMemberUnheard
 }
 
 func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {

@@ -38,16 +38,20 @@ func TestALogWithNoRecordIsNoEarlierSession(t *testing.T) {
 }
 
 func TestAnAnswerWaitsForTheRestoreOfARunThatHasOpened(t *testing.T) {
-	for loading, want := range map[time.Duration]string{4 * time.Second: "agree ", 20 * time.Second: "refused unflushed"} {
+	for loading, want := range map[time.Duration]string{4 * time.Second: "misapplied on a", 20 * time.Second: "refused unflushed"} {
 		withCluster(t, 3, func(r *rig) {
 			server := r.amongStrangers()
-			logs := loadAt(server, 1, "a", "b")
+			logs := loadAt(server, 1, "a", "b", "c")
 			for _, log := range logs {
 				addOne(log, 2, 2)
 			}
 			Check(logs[1].Close())
-			next := Must(server.Log("r", "b", "a", "b"))
-			time.AfterFunc(loading, func() { Check(next.Restore(counterAt(2, 2))) })
+			next := Must(server.Log("r", "b", "a", "b", "c"))
+			time.AfterFunc(loading, func() { Check(next.Restore(counterAt(2, 2))); addOne(next, 3, 3) })
+			addOne(logs[0], 3, 3)
+			addOne(logs[2], 3, 3)
+			addOne(logs[0], 4, 99)
+			addOne(logs[2], 4, 4)
 			time.Sleep(time.Second)
 			Equal(r.T, "the answer", r.answer(r.reader), want)
 			time.Sleep(loading)
@@ -56,7 +60,7 @@ func TestAnAnswerWaitsForTheRestoreOfARunThatHasOpened(t *testing.T) {
 }
 
 func TestAnIdleRoomThatIsLoadedUnderNewNamesHasLeftTheOld(t *testing.T) {
-	for want, listed := range map[string][]string{"agree ": {"c", "d"}, "refused unflushed": {"b", "c", "d"}} {
+	for want, listed := range map[string][]string{"c d": {"c", "d"}, "b c d": {"b", "c", "d"}} {
 		withCluster(t, 3, func(r *rig) {
 			server := r.amongStrangers()
 			for _, log := range loadAt(server, 1, "a", "b") {
@@ -67,8 +71,8 @@ func TestAnIdleRoomThatIsLoadedUnderNewNamesHasLeftTheOld(t *testing.T) {
 			loadAt(server, 2, "c", "d")
 			Must(server.Log("r", "d", listed...))
 			time.Sleep(5 * time.Second)
-			Equal(r.T, "the answer", r.answer(r.reader), want)
-			Equal(r.T, "an export's", r.answer(r.exported()), want)
+			Equal(r.T, "the answer", r.doubted(r.reader), want)
+			Equal(r.T, "an export's", r.doubted(r.exported()), want)
 		})
 	}
 }

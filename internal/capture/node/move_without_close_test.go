@@ -5,9 +5,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
-	"example.com/splitpoint/reducer/kv"
 )
 
 // abandon is leaveBehind with no close, so that a's old recorder goes on vouching. It returns one that is slow to send.
@@ -31,17 +29,12 @@ func TestAnAgreementWaitsForAReplicaThatHasJustMovedWithNoClose(t *testing.T) {
 	})
 }
 
-// A replica that only lags leaves the same records, so no silence refuses this.
-func TestAnAgreementListsTheEndOfAReplicaThatMayHaveMovedWithNoClose(t *testing.T) {
+func TestAReplicaThatStandsStillMayHaveMovedToASilentRecorder(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.abandon()
 		r.cut("next", "*")
-		asked := time.Now()
-		report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
-		Equal(t, "the outcome", report.Outcome, verdict.Agree)
-		Equal(t, "it has waited out the silent recorder", time.Since(asked) > time.Second, false)
-		if u := report.Unheard; len(u) != 1 || u[0].Replica != "a" || u[0].From != 2 {
-			t.Errorf("it lists %+v as unheard, and not a from 2", u)
-		}
+		time.Sleep(15 * time.Second)
+		r.takesUnder(time.Second, "the refusal", func() { Equal(r.T, "the logs in doubt", r.doubted(r.reader), "a") })
+		Equal(r.T, "in an export", r.doubted(r.exported()), "a")
 	})
 }

@@ -54,13 +54,16 @@ func TestTheRangeThatARefusalGivesAnswersInARoomThatHasMoved(t *testing.T) {
 				}
 			}
 			q := verdict.Query{Room: "r", Reducer: kv.Reducer{}}
-			if seed%2 == 0 { // its restores leave no hint, so only a close refuses
-				Equal(r.T, "while it is live", r.scoped(r.reader), "agree  3")
+			if seed%2 == 0 {
+				Equal(r.T, "while it is live", r.scoped(r.reader), "refused unflushed 0")
 				Check(rec.Close(r.soon()))
 			}
 			refusal := Must(verdict.Bisect(r.soon(), r.reader, q))
 			if refusal.Reason != source.Unflushed || refusal.Whole == nil {
 				r.Fatalf("seed %d: %+v", seed, refusal)
+			}
+			if refusal.Unlisted {
+				q.Replicas = refusal.Replicas
 			}
 			replica, pos, _ := strings.Cut(refusal.Whole.Until, ":")
 			q.Until = source.Bound{Replica: replica, Pos: history.Pos(Must(strconv.Atoi(pos)))}

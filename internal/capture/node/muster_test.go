@@ -95,8 +95,8 @@ func TestOnlyAMissingMemberMakesSilenceWorseAndNoCountDoes(t *testing.T) {
 			return mustered
 		}
 		Equal(r.T, "with none", silenceWith(0), source.AllHeard)
-		Equal(r.T, "with three", silenceWith(3), source.Leased)
-		Equal(r.T, "with half", silenceWith(*fleetSize/2), source.Leased)
+		Equal(r.T, "with three", silenceWith(3), source.SomeSilent)
+		Equal(r.T, "with half", silenceWith(*fleetSize/2), source.SomeSilent)
 		addOne(Must(r.recorder("d").Log("r", "d", "a", "b", "c", "d", "e")), 1, 1)
 		Equal(r.T, "with a member that has no run", silenceWith(*fleetSize/2), source.MemberMissing)
 	})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/node/liveness"
@@ -24,8 +25,28 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	return reply, err
 }
 
+// speaksForRoll fails on a node that may have lost its roll, and has yet to copy its peers'.
+func (n *Node) speaksForRoll(partition cluster.Partition) error {
+	if partition >= cluster.Partitions {
+		return protocol.ErrMalformed
+	} else if !n.standing.in(partition).Ready {
+		return errors.New("the node is still catching up")
+	}
+	return nil
+}
+
 func (n *Node) callRoll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (protocol.RollReply, error) {
+	if err := n.speaksForRoll(partition); err != nil {
+		return protocol.RollReply{}, err
+	}
 	return n.roll.Call(ctx, partition, n.store.Saturated())
+}
+
+func (n *Node) muster(ctx context.Context, from *wire.Session, request protocol.MusterRequest) (protocol.MusterReply, error) {
+	if err := n.speaksForRoll(request.Partition); err != nil {
+		return protocol.MusterReply{}, err
+	}
+	return n.roll.Muster(ctx, from, request)
 }
 
 // startLiveness loads the roll, and keeps it and the list of silent logs until ctx ends.

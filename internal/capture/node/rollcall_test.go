@@ -30,7 +30,7 @@ func TestARecorderThatOneNodeKnowsIsWaitedFor(t *testing.T) {
 			r.cut("next", "n1", "n2")
 			next := r.recorder("next")
 			time.Sleep(time.Second)
-			Equal(r.T, "while it has nothing", r.answer(r.reader), "agree ")
+			Equal(r.T, "while it has nothing", r.answer(r.reader) == "agree ", !afterKill)
 			loadAndSplit(next)
 			time.Sleep(15 * time.Second)
 			Equal(r.T, "while it can't save", r.answer(r.reader), "refused unflushed")
@@ -117,7 +117,7 @@ func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { r.mend("reader", "n1") })
 		time.AfterFunc(time.Second/10, func() { r.mend("reader", "n2") })
 		r.cut("reader", "n2") // so that the dead node's failure comes first
-		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), true)
+		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrMemberUnheard), true)
 	})
 }
 

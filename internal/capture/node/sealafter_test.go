@@ -103,6 +103,8 @@ func TestASilentRecorderIsCalledByItsName(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		crash(away)
 		time.Sleep(15 * time.Second)
+		Equal(r.T, "a roll call", source.RecordersOf(r.reader.CallRoll(r.soon(), "r")), []string{"away"})
+		r.excuseAbsent(1)
 		Equal(r.T, "an answer", r.coverage(r.reader), unheardOnAway)
 		r.cut("frozen", "*")
 		r.kill(r.names()...)

@@ -68,7 +68,7 @@ func (r *rig) threeHeardOfFive() map[rune]*recorder.Recorder {
 	return servers
 }
 
-func TestAStayOnASilentRecorderThatAResyncEndsIsOnlyNoted(t *testing.T) {
+func TestAStayOnASilentRecorderThatAResyncEndsGetsNoAgreement(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		servers := r.threeHeardOfFive()
 		for i, server := range "ypy" {
@@ -85,7 +85,7 @@ func TestAStayOnASilentRecorderThatAResyncEndsIsOnlyNoted(t *testing.T) {
 				Equal(r.T, "while it is away", r.scoped(r.reader), "refused unflushed 0")
 			}
 		}
-		Equal(r.T, "once it is back", r.scoped(r.reader), "agree  1")
+		Equal(r.T, "once it is back", r.scoped(r.reader), "refused unflushed 0")
 		r.heal()
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "after the cut", r.scoped(r.reader), "misapplied on b 0")
@@ -188,9 +188,9 @@ func TestASilentStrangerRefusesNoSkipForARoomsFirstRestores(t *testing.T) {
 	})
 }
 
-// A replica that lacks the last event hints at a move, unless the whole room was unloaded then.
-func TestARoomThatIsUnloadedAtOneTimeLeavesNoReplicaBehind(t *testing.T) {
-	for apart, want := range map[time.Duration]string{time.Second: "agree  2", time.Minute: "refused unflushed 0"} {
+func TestARoomMayBeLoadedOnAKilledRecorderHoweverItWasUnloaded(t *testing.T) {
+	const want = "refused unflushed 0"
+	for _, apart := range []time.Duration{time.Second, time.Minute} {
 		withCluster(t, 3, func(r *rig) {
 			home := r.recorder("home")
 			crash(r.recorder("dead"))
@@ -208,8 +208,8 @@ func TestARoomThatIsUnloadedAtOneTimeLeavesNoReplicaBehind(t *testing.T) {
 	}
 }
 
-func TestNoNumberOfSilentStrangersRefusesALiveRoomThatWasReloaded(t *testing.T) {
-	for count, want := range map[int]string{3: "agree  2", 99: "misapplied on b 2"} {
+func TestNoNumberOfSilentStrangersRefusesTheSplitOfALiveRoomThatWasReloaded(t *testing.T) {
+	for count, want := range map[int]string{3: "refused unflushed 0", 99: "misapplied on b 2"} {
 		withCluster(t, 3, func(r *rig) {
 			home := r.threeHeardOfFive()['x']
 			for n := 2; n <= 3; n++ {
@@ -229,26 +229,6 @@ func TestNoNumberOfSilentStrangersRefusesALiveRoomThatWasReloaded(t *testing.T) 
 			r.flush(home)
 			Equal(r.T, "the answer", r.scoped(r.reader), want)
 			Equal(r.T, "an export", r.scoped(r.exported()), want)
-		})
-	}
-}
-
-// No node alone can tell a kill from a cut, so the nodes must outlive it for long enough to compare what they saw.
-func TestAKillJustBeforeAnOutageIsNamedAsTheCauseOfRefusals(t *testing.T) {
-	for before, want := range map[time.Duration]string{15 * time.Millisecond: "refused unflushed 0", 5 * time.Second: "agree  2"} {
-		withCluster(t, 3, func(r *rig) {
-			r.retain(time.Hour)
-			r.unload("a", "b")
-			crash(r.recorder("first"))
-			time.Sleep(15 * time.Second)
-			crash(r.recorder("last"))
-			time.Sleep(before)
-			r.kill(r.names()...)
-			r.start(r.names()...)
-			time.Sleep(15 * time.Second)
-			Equal(r.T, "the answer", r.scoped(r.reader), want)
-			silent := r.reader.CallRoll(r.soon(), "r").Error()
-			Equal(r.T, silent, strings.Contains(silent, ", besides 1 seen to be killed"), strings.HasPrefix(want, "refused"))
 		})
 	}
 }

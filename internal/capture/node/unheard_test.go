@@ -1,23 +1,17 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
@@ -69,41 +63,22 @@ func TestAClosedRoomMayBeLoadedOnARecorderThatIsCutOff(t *testing.T) {
 	})
 }
 
-func TestARecorderThatIsKilledKeepsNoClosedRoomFromItsVerdict(t *testing.T) {
+func TestARecorderThatIsKilledKeepsAClosedRoomFromAgreeing(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		dead := r.recorder("dead")
 		r.save(dead, "other", 1, 1, "x")
 		r.unload("a", "b")
 		r.kill("n2")
 		crash(dead)
-		Equal(r.T, "at once", r.answer(r.reader), "agree ")
+		Equal(r.T, "at once", r.answer(r.reader), "refused unflushed")
 		r.start("n2")
 		time.Sleep(time.Minute)
-		Equal(r.T, "with a node that missed it", r.answer(r.reader), "agree ")
+		Equal(r.T, "with a node that missed it", r.answer(r.reader), "refused unflushed")
 		r.kill(r.names()...)
 		r.start(r.names()...)
 		time.Sleep(5 * time.Second)
-		Equal(r.T, "after a stop of all nodes", r.answer(r.reader), "agree ")
-		Equal(r.T, "an export", r.answer(r.exported()), "agree ")
-	})
-}
-
-func TestANodeThatMissedAKillLearnsOfItBeforeTheOthersRestart(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b")
-		dead := r.recorder("dead")
-		r.cut("dead", "n1")
-		time.Sleep(time.Minute)
-		crash(dead)
-		time.Sleep(15 * time.Second)
-		r.wipe("n0")
-		r.awaitReady("n0")
-		r.wipe("n2")
-		r.awaitReady("n2")
-		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
-		for _, e := range Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n1"), nil)) {
-			Equal(r.T, "the node that missed it waits for nobody", e.HungUp || e.Turn.Excused(), true)
-		}
+		Equal(r.T, "after a stop of all nodes", r.answer(r.reader), "refused unflushed")
+		Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
 	})
 }
 
@@ -112,7 +87,7 @@ func TestARecorderWhoseSpoolCannotBeReadIsDeadButNotExcused(t *testing.T) {
 		room func(*rig)
 		want string
 	}{
-		"a whole room":             {func(r *rig) { r.unload("a", "b") }, "agree "},
+		"a whole room":             {func(r *rig) { r.unload("a", "b") }, "refused unflushed"},
 		"a replica that is behind": {func(r *rig) { r.leaveBehind() }, "refused unflushed"},
 	} {
 		withCluster(t, 3, func(r *rig) {
@@ -191,48 +166,14 @@ func TestEveryReaderWaitsForARecorderThatIsCutOff(t *testing.T) {
 	})
 }
 
-// dying is a connection that closes after its next write, once it is told to.
-type dying struct {
-	net.Conn
-	told *atomic.Bool
-}
-
-func (d dying) Write(b []byte) (int, error) {
-	if d.told.Load() {
-		defer d.Close()
-	}
-	return d.Conn.Write(b)
-}
-
-func TestARecorderThatIsKilledAsItCallsHasHungUp(t *testing.T) {
-	withCluster(t, 1, func(r *rig) {
-		for i := range 100 {
-			var told atomic.Bool
-			killed := wire.NewClient(cluster.NewView(r.admin), wire.ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-				conn, err := r.dialer("killed")(ctx, addr)
-				return dying{conn, &told}, err
-			}})
-			request := protocol.VouchRequest{Session: protocol.Session{byte(i), 1}}
-			Must(protocol.Vouch.Call(r.soon(), killed.Peer("n0"), request))
-			told.Store(true)
-			_, _ = protocol.Vouch.Call(r.soon(), killed.Peer("n0"), request)
-			Check(killed.Close())
-		}
-		time.Sleep(time.Second)
-		if err := r.reader.CallRoll(r.soon(), "r"); !errors.Is(err, source.ErrUnheard) || errors.Is(err, source.ErrCutOff) {
-			r.Errorf("cut off: %v, in %v", errors.Is(err, source.ErrCutOff), err)
-		}
-	})
-}
-
-func TestAnAgreementSaysWhatARecorderThatIsNotWaitedForMayHold(t *testing.T) {
+func TestNeitherAProxysCloseNorHalfALineExcusesARecorder(t *testing.T) {
 	for name, past := range map[string]func(r *rig){
 		"a proxy has closed its connections": func(r *rig) { r.loadBehindClosedConnections(r.names()...) },
 		"it has half a line":                 func(r *rig) { r.queueing(pump.Live); r.unload("a", "b"); time.Sleep(time.Minute) },
 	} {
 		withCluster(t, 3, func(r *rig) {
 			past(r)
-			Equal(r.T, name, r.scoped(r.reader), "agree  2")
+			Equal(r.T, name, r.scoped(r.reader), "refused unflushed 0")
 		})
 	}
 }
@@ -267,7 +208,9 @@ func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunPastAClose(t *testing.T) {
 		for _, src := range []source.Source{r.reader, r.exported()} {
 			Equal(r.T, "the verdict", r.scoped(src), "misapplied on b 2")
 			Equal(r.T, "with no bound", r.notesOn(src, source.Bound{}), unheardFrom(2))
-			Equal(r.T, "past the close", r.notesOn(src, source.Bound{Time: time.Now().Add(-30 * time.Second)}), unheardFrom(2))
+			past := scope.Query{Until: source.Bound{Time: time.Now().Add(-30 * time.Second)}, Replicas: []string{"b"}}
+			bounds := Must(scope.Open(Must(timeline.Open(r.soon(), src, "r")), past))[0]
+			Equal(r.T, "missing ranges past the close", len(Must(bounds.Alone(Must(bounds.Room.Log("b")))).Missing), 1)
 			Equal(r.T, "up to it", r.notesOn(src, source.Bound{Replica: "b", Pos: 1}), [2]string{})
 		}
 	})
@@ -277,12 +220,12 @@ func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunBetweenTwo(t *testing.T) {
 	for _, killedFirst := range []bool{false, true} {
 		withCluster(t, 3, func(r *rig) {
 			home, dead := r.recorder("home"), r.recorder("dead")
-			addOne(Must(home.Log("r", "a")), 1, 1)
+			addOne(Must(home.Log("r", "a", "a", "b")), 1, 1)
 			r.unload("b")
 			answer, notes := "agree  0", [2]string{}
 			if killedFirst {
 				crash(dead)
-				answer, notes = "agree  1", unheardFrom(2)
+				answer, notes = "refused unflushed 0", unheardFrom(2)
 			}
 			time.Sleep(15 * time.Second)
 			Check(Must(home.Log("r", "b")).Restore(counterAt(1, 1)))

@@ -45,7 +45,7 @@ func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
 			r.unload("a", "b")
 			time.Sleep(time.Minute)
 			known = append(known, r.allKnown())
-			Equal(r.T, "the logs that may have gone on", len(r.agreesUpToTheClose().Unheard), 2)
+			Equal(r.T, "the logs that may have gone on", r.doubted(r.reader), "a b")
 
 			addOne(Must(waiting.Log(room, "a")), 2, 99)
 			addOne(Must(waiting.Log(room, "b")), 2, 2)

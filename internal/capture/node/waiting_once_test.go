@@ -47,7 +47,7 @@ func TestARollCallAddsLittleToAWaitThatIsOver(t *testing.T) {
 
 // The room is idle from before c opens until a and b close. If c opens only after that, it may have been on a silent server meanwhile.
 func TestAnIdleRunMissesNoMemberThatOpenedBeforeItClosed(t *testing.T) {
-	for opensInTime, want := range map[bool]string{true: "agree ", false: "refused unflushed"} {
+	for opensInTime, want := range map[bool]string{true: "misapplied on b", false: "refused unflushed"} {
 		withCluster(t, 3, func(r *rig) {
 			servers := r.threeHeardOfFive()
 			open := func(server rune, replica string, events int) *recorder.Log {
@@ -70,7 +70,9 @@ func TestAnIdleRunMissesNoMemberThatOpenedBeforeItClosed(t *testing.T) {
 			}
 			time.Sleep(5 * time.Second)
 			for _, replica := range []string{"a", "b", "c"} {
-				addOne(open('y', replica, 2), 3, 3)
+				log := open('y', replica, 2)
+				addOne(log, 3, 3)
+				addOne(log, 4, 4+map[string]int{"b": 99}[replica])
 			}
 			time.Sleep(5 * time.Second)
 			Equal(r.T, "the answer", r.answer(r.reader), want)

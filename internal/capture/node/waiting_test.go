@@ -79,7 +79,7 @@ func TestAShortRunMissesNoMemberThatWasStillLoading(t *testing.T) {
 			Check(a.Close())
 			time.Sleep(loading)
 			open('z', "a", 4)
-			open('y', "c", 2)
+			addOne(open('y', "c", 2), 3, 3)
 			time.Sleep(15 * time.Second)
 			Equal(r.T, "the answer", r.answer(r.reader), want)
 		})

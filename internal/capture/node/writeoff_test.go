@@ -169,11 +169,8 @@ func TestASealLeavesATraceOfTheRunsThatNoNodeHeard(t *testing.T) {
 					r.flush(home)
 					Equal(r.T, "the sweeper lists no split", strings.HasSuffix(r.watch()(), "[]"), true)
 					Equal(r.T, "the answer", r.coverage(r.reader), c.want)
-					if got := r.coverage(r.exported()); strings.HasPrefix(c.want, "refused undecided") && strings.HasPrefix(got, "split, culprit drift on ,") {
-						r.Logf("expected to fail, as a known issue: an export gives %q, and its source %q", got, c.want)
-					} else {
-						Equal(r.T, "an export's", got, c.want)
-					}
+					unnamed := strings.NewReplacer("suspect drift on b", "suspect drift on ").Replace // a file may prove less of a source
+					Equal(r.T, "an export's", unnamed(r.coverage(r.exported())), unnamed(c.want))
 					saved[went] = r.savedContent()
 				})
 			}

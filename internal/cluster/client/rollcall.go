@@ -14,13 +14,12 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrCutOff)
+var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrMemberUnheard)
 
 // rollCall is what a room's nodes have said of one call.
 type rollCall struct {
 	roll
 	waiting map[protocol.Session]bool // for their input
-	leased  map[protocol.Session]bool // some node has heard them within protocol.Lease
 }
 
 // addReply takes in one node's word. A recorder that has answered it is waited for no more than one that has left.
@@ -35,11 +34,6 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 	}
 	for _, session := range reply.Waiting {
 		c.waiting[session] = true
-	}
-	for _, session := range reply.Absent {
-		if !slices.Contains(reply.Lapsed, session) {
-			c.leased[session] = true
-		}
 	}
 }
 
@@ -63,7 +57,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		err = c.callRoll(brief, room)
 	}
 	if err != nil && brief.Err() != nil {
-		return cmp.Or(ctx.Err(), source.ErrCutOff) // the worst that it could have found
+		return cmp.Or(ctx.Err(), source.ErrMemberUnheard) // the worst that it could have found
 	}
 	return err
 }
@@ -77,7 +71,7 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {
 		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
 	}
-	call := rollCall{roll: roll{}, waiting: map[protocol.Session]bool{}, leased: map[protocol.Session]bool{}}
+	call := rollCall{roll: roll{}, waiting: map[protocol.Session]bool{}}
 	m := c.Map()
 	candidates := protocol.Candidates(m, cluster.PartitionOf(room))
 	unheard, pending := candidates, candidates // a node that has failed is only the first
@@ -108,16 +102,11 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 			time.AfterFunc(time.Until(lingered), stop)
 		}
 	}
-	for _, e := range news {
-		call.add(e)
-		if e.For <= protocol.Lease {
-			call.leased[e.Session] = true
-		}
-	}
+	call.add(news...)
 	switch {
 	case len(call.awaited()) > 0:
 		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: c.silenceIn(&call, room), Recorders: labels(call.awaited())})
-	case len(unheard) == len(candidates):
+	case m.MaySave(unheard): // a recorder may be known to those alone
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
 	return ctx.Err()
@@ -135,27 +124,20 @@ func (c *Client) newsOf(ctx context.Context, nodes []cluster.Node, known roll) [
 	})
 }
 
-// silenceIn ranks a call that some recorder hasn't answered. The error names
+// silenceIn is the error for a call that some recorder hasn't answered. It names
 // the command that stops the wait for those, and for no recorder that has called since.
 func (c *Client) silenceIn(call *rollCall, room string) error {
 	absent := call.awaited()
 	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return call.waiting[e.Session] })
 	if len(silent) == 0 {
-		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Recorder())
+		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", c.unheardIn(room), absent[0].Recorder())
 	}
-	var count silentCount
-	for _, e := range silent {
-		switch {
-		case e.HungUp:
-			count.killed++
-		case call.leased[e.Session]:
-			count.leased++
-		default:
-			count.lapsed++
-		}
+	unheard := c.unheardIn(room)
+	if !slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
+		unheard = &source.KilledError{Silent: unheard}
 	}
 	silence := max(silent[len(silent)-1].For.Truncate(time.Second), protocol.MaxLag)
-	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", c.rank(count, room), nameSilent(silent), silence)
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", unheard, nameSilent(silent), silence)
 }
 
 func labels(entries []protocol.Enrolled) (all []string) {
@@ -165,42 +147,18 @@ func labels(entries []protocol.Enrolled) (all []string) {
 	return source.SomeRecorders(all)
 }
 
-// nameSilent counts the killed apart from those that are cut off, which refuse far more.
 func nameSilent(silent []protocol.Enrolled) string {
-	named := slices.DeleteFunc(slices.Clone(silent), func(e protocol.Enrolled) bool { return e.HungUp })
-	if len(named) == 0 {
-		named = silent
-	}
-	who := named[0].Recorder().String()
-	if len(named) > 1 {
-		who += fmt.Sprintf(" and %d more", len(named)-1)
-	}
-	if killed := len(silent) - len(named); killed > 0 {
-		who += fmt.Sprintf(", besides %d seen to be killed", killed)
+	who := silent[0].Recorder().String()
+	if len(silent) > 1 {
+		who += fmt.Sprintf(" and %d more", len(silent)-1)
 	}
 	return who
 }
 
-// silentCount sorts the recorders that haven't answered.
-type silentCount struct{ leased, lapsed, killed int }
-
-// rank returns the error that stands for a source.Silence.
-func (c *Client) rank(count silentCount, room string) error {
-	switch {
-	case count.leased > 0 && c.mayMissMember(room):
-		return source.ErrCutOff
-	case count.leased > 0:
-		return source.ErrLeased
-	case count.lapsed > 0:
-		return source.ErrLapsed
-	case count.killed > 0:
-		return source.ErrUnheard
+// unheardIn is the error for a silence. It says whether a room's lists of members may point to a run that no node knows.
+func (c *Client) unheardIn(room string) error {
+	if v, known := c.views.Peek(room); !known || succession.MissesMember(v.logs, v.heard) {
+		return source.ErrMemberUnheard
 	}
-	return nil
-}
-
-// mayMissMember reports whether a room's lists of members hint at a run that no node knows, or the room hasn't been read.
-func (c *Client) mayMissMember(room string) bool {
-	v, known := c.views.Peek(room)
-	return !known || succession.MissesMember(v.logs, v.heard)
+	return source.ErrUnheard
 }

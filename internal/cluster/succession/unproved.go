@@ -24,7 +24,7 @@ func (l *Log) Unproved(heard time.Time) (positions []history.Pos) {
 	return positions
 }
 
-// Unvouched is source.Log.Unvouched, given when that was last known of the killed recorders too.
+// Unvouched is source.Log.Unvouched, given the same.
 func (l *Log) Unvouched(heard time.Time) []history.Pos {
 	positions := l.Unproved(heard)
 	if l.beganSince(heard) && !slices.Contains(positions, 1) {

@@ -25,8 +25,8 @@ func (s mustered) Muster(_ context.Context, _ string, reach source.Reach) error 
 func TestAFileAndItsExportAnswerEachRollCallAsTheirSourceDid(t *testing.T) {
 	for _, answers := range []map[source.Reach]error{
 		{source.Lately: nil, source.LastRun: nil, source.Now: nil},
-		{source.Lately: nil, source.LastRun: source.ErrLeased, source.Now: source.ErrCutOff},
-		{source.Lately: source.ErrUnheard, source.LastRun: nil, source.Now: source.ErrLapsed},
+		{source.Lately: nil, source.LastRun: source.ErrUnheard, source.Now: source.ErrMemberUnheard},
+		{source.Lately: source.ErrUnheard, source.LastRun: nil, source.Now: source.ErrUnheard},
 	} {
 		var src source.Source = mustered{newRoom(t, 9), answers}
 		for range 2 {
@@ -42,7 +42,7 @@ func TestAFileAndItsExportAnswerEachRollCallAsTheirSourceDid(t *testing.T) {
 }
 
 func TestTheRollCallOfVersion2StandsForEveryReach(t *testing.T) {
-	for window, want := range map[string]source.Silence{`{}`: source.AllHeard, `{"unheard":true}`: source.Killed, `{"unheard":true,"cut_off":true}`: source.MemberMissing} {
+	for window, want := range map[string]source.Silence{`{}`: source.AllHeard, `{"unheard":true}`: source.SomeSilent, `{"unheard":true,"cut_off":true}`: source.MemberMissing} {
 		m := Must(parseManifest([]byte(`{"version":2,"window":` + window + `}`)))
 		Equal(t, window, source.SilenceOf(storedSilence(m.Window, source.LastRun)), want)
 	}

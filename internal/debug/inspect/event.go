@@ -80,7 +80,7 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 	}
 	if len(awaited) > 0 {
 		var err error
-		if room, err = room.Heard(awaited, source.Killed); err != nil {
+		if room, err = room.Heard(awaited, source.SomeSilent); err != nil {
 			return nil, err
 		}
 	}

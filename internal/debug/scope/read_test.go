@@ -155,20 +155,20 @@ func TestTheSilentAreAwaitedOnlyIfTheyWouldRefuse(t *testing.T) {
 		silence      source.Silence
 	}{
 		{source.Now, nil, nil, 0, "try muster", source.AllHeard},
-		{source.Now, source.ErrUnheard, nil, 0, "try muster", source.Killed},
-		{source.Now, source.ErrCutOff, nil, 0, "try muster full", source.AllHeard},
-		{source.Now, source.ErrCutOff, source.ErrLeased, 0, "try muster full", source.Leased},
+		{source.Now, source.ErrUnheard, nil, 0, "try muster full", source.AllHeard},
+		{source.Now, source.ErrMemberUnheard, nil, 0, "try muster full", source.AllHeard},
+		{source.Now, source.ErrMemberUnheard, source.ErrUnheard, 0, "try muster full", source.SomeSilent},
 		{source.Now, errors.ErrUnsupported, nil, 0, "try muster full", source.AllHeard},
-		{source.Lately, source.ErrCutOff, nil, 1, "try muster", source.MemberMissing},
+		{source.Lately, source.ErrMemberUnheard, nil, 1, "try muster", source.MemberMissing},
 		{source.Now, nil, nil, 1, "try muster try", source.AllHeard},
 		{source.LastRun, nil, nil, 1, "try muster try muster", source.AllHeard},
-		{source.LastRun, nil, source.ErrLeased, 100, times(6, "try muster") + " full try", source.Leased},
+		{source.LastRun, nil, source.ErrUnheard, 100, times(6, "try muster") + " full try", source.SomeSilent},
 	} {
 		s := newScripted()
 		s.muster, s.full, s.newRuns = c.muster, c.full, c.newRuns
 		var silent error
 		transcript := Must(s.read(t, scope.Request{}, func(v *scope.View, head source.Head) (err error) {
-			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.Leased, nil)
+			silent, err = v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), c.reach, source.SomeSilent, nil)
 			return err
 		}))
 		Equal(t, fmt.Sprint(c), transcript, c.transcript)

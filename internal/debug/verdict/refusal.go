@@ -19,7 +19,8 @@ type refusal struct {
 	missing        []source.Missing
 	lead           *Culprit
 	suspect        *Culprit
-	atUnprovedSeam bool // it is for a seam of a log that has Unproved positions
+	standing       *Culprit // a split that is real whatever is missing, though it may not be the earliest
+	atUnprovedSeam bool     // it is for a seam of a log that has Unproved positions
 
 	silence source.Silence // what its roll call found
 	opening history.Place  // a restore whose suspected drift may be a difference from before capture

@@ -29,11 +29,11 @@ type rollThrottle struct {
 func (g *rollThrottle) call(ctx context.Context, caller source.RollCaller, room string) error {
 	defer g.underWay.Add(-1)
 	if calls, slow := g.underWay.Add(1), g.lastSlow.Load(); calls > mostSlowRolls && slow != nil && time.Since(*slow) < slowRollsFor {
-		return source.ErrCutOff
+		return source.ErrMemberUnheard
 	}
 	began := time.Now()
 	err := caller.CallRoll(ctx, room)
-	if errors.Is(err, source.ErrCutOff) && time.Since(began) > slowRoll {
+	if errors.Is(err, source.ErrUnheard) && time.Since(began) > slowRoll {
 		g.lastSlow.Store(new(time.Now()))
 	}
 	return err
@@ -69,7 +69,7 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 		case mayBeLate:
 			holding[found], least, reach = silence, min(least, silence), source.Now
 		case kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed):
-			holding[found], least = source.Killed, source.Killed
+			holding[found], least = source.SomeSilent, source.SomeSilent
 		}
 	}
 	if len(holding) == 0 {
@@ -123,7 +123,7 @@ func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, hold
 			if log, err := r.extent.Log(end.Replica); err == nil {
 				mayGoOn := log.Unwritten() && end.Pos == log.End
 				inDoubt = inDoubt || mayGoOn || slices.Contains(log.Unproved, end.Pos+1)
-				if mayGoOn && refusing == source.Lapsed && r.extent.listerOf(end.Replica) != nil { // as in missMembers
+				if mayGoOn && refusing == source.SomeSilent && r.extent.listerOf(end.Replica) != nil { // as in missMembers
 					refusing = source.AllHeard
 				}
 			}
@@ -150,7 +150,7 @@ func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) 
 		for _, lack := range lacks {
 			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
 			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
-			mayHaveGoneOn := after != nil && after.Silence() >= r.refusingHole(lack.shown, lack.dot)
+			mayHaveGoneOn := after != nil && r.refusingHole(lack.shown, lack.dot) == source.SomeSilent
 			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
 				return true, nil
 			}

@@ -16,8 +16,8 @@ func (in *inquiry) runsBeforeBadLoads(culprits ...*Culprit) (runs []unheardRun) 
 		if c == nil || c.Kind != Drift || c.Between == nil {
 			continue
 		}
-		if at := (history.Place{Replica: c.Replica, Pos: c.Between[1]}); in.mayHaveLoadedUnheard(at) {
-			runs = append(runs, unheardRun{unflushedFrom(at.Replica, at.Pos), source.Killed, source.LastRun})
+		if at := (history.Place{Replica: c.Evidence.Pair[1], Pos: c.Between[1]}); in.mayHaveLoadedUnheard(at) {
+			runs = append(runs, unheardRun{unflushedFrom(at.Replica, at.Pos), source.SomeSilent, source.LastRun})
 		}
 	}
 	return runs
@@ -48,9 +48,9 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 				continue
 			}
 			refusing := onlyListed
-			_, unproved := slices.BinarySearch(l.Unproved, pos) // or else only killed recorders have not vouched since
+			unproved := slices.Contains(l.Unproved, pos) || slices.Contains(l.Unvouched, pos) // or else its recorder is written off
 			if unproved && in.mayChangeTheReport(l, pos) {
-				refusing, err = in.refusingBefore(l.Log, pos)
+				refusing, err = in.refusingPause(l.Log, pos)
 			}
 			if err != nil {
 				return nil, err
@@ -72,18 +72,36 @@ func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
 	return runs
 }
 
-// refusingBefore says how much silence it takes to suspect a run before the one that begins at a position.
+// refusingPause says what it takes to suspect a run before the one that begins at a position. Any silence refuses an
+// agreement, and a split if the room ran meanwhile. Otherwise no event of such a run has survived, and it takes some other sign.
+func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Silence, error) {
+	refusing, err := in.refusingBefore(log, pos)
+	switch {
+	case err != nil || refusing == source.SomeSilent || pos == 1 && (refusing == onlyListed || in.report.Outcome != Agree):
+		return refusing, err
+	case in.report.Outcome == Agree:
+		return source.SomeSilent, nil
+	}
+	before, err := in.extent.cutAt(log.Replica, pos-1)
+	after, afterErr := in.extent.cutAt(log.Replica, pos)
+	if err != nil || afterErr != nil || !before.Contains(after) {
+		refusing = source.SomeSilent
+	}
+	return refusing, nil
+}
+
+// refusingBefore is refusingPause, by what the run begins with.
 func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Silence, error) {
 	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
 	if life == nil || life.Base != pos || !slices.Contains(log.Resumes, pos) { // with no restore, nothing says where it began
-		return source.Leased, nil
+		return source.SomeSilent, nil
 	}
 	restore, err := log.At(pos)
 	switch {
 	case err != nil:
 		return 0, err
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
-		return source.Leased, nil
+		return source.SomeSilent, nil
 	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
 		return source.MemberMissing, nil
 	default:
@@ -105,7 +123,7 @@ func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error)
 		if err != nil || last.Cut.Filled().Size() >= life.Size {
 			return source.MemberMissing, err
 		}
-		refusing = source.Leased // it has events beyond all earlier logs
+		refusing = source.SomeSilent // it has events beyond all earlier logs
 	}
 	return refusing, nil
 }

@@ -1,9 +1,9 @@
 package verdict
 
 import (
-	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -19,12 +19,12 @@ func (in *inquiry) runsOfTheLeftBehind() (runs []unheardRun) {
 	unloaded := sync.OnceValue(in.unloadedTogether)
 	for _, l := range in.extent.logs {
 		if in.mayGoOn(l) && in.report.behindOf(l.Replica) != nil && !unloaded() {
-			runs = append(runs, runAfter(l.Log, source.Killed))
+			runs = append(runs, runAfter(l.Log, source.SomeSilent))
 		}
 	}
 	for _, l := range in.mayHaveReturned() {
 		if in.extent.listerOf(l.Replica) != nil && in.lacksEvents(l) {
-			runs = append(runs, runAfter(l, source.Killed))
+			runs = append(runs, runAfter(l, source.SomeSilent))
 		}
 	}
 	return runs
@@ -41,42 +41,69 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 	for _, run := range hinted {
 		delete(unwritten, run.Replica)
 	}
-	unloaded := sync.OnceValue(in.unloadedTogether)
 	for _, e := range in.extent.ends {
 		switch l := unwritten[e.life.Begins.Replica]; {
 		case l == nil:
 		case !e.inUse:
 			runs = append(runs, in.runAfterLeaving(l))
-		case in.report.Outcome == Agree: // a split that lasts may lie there, so no lease ends the wait
-			runs = append(runs, runAfter(l, source.Lapsed))
-		case !in.mayPrecedeCulprit(e): // it may only have healed there
+		case in.report.Outcome == Agree || in.mayPrecedeCulprit(e):
+			runs = append(runs, runAfter(l, source.SomeSilent))
+		default: // it may only have healed there
 			runs = append(runs, runAfter(l, onlyListed))
-		case unloaded():
-			runs = append(runs, runAfter(l, source.MemberMissing))
-		default:
-			runs = append(runs, runAfter(l, source.Leased))
 		}
 	}
 	for _, l := range in.mayHaveReturned() {
-		runs = append(runs, runAfter(l, source.Lapsed))
+		runs = append(runs, runAfter(l, source.SomeSilent))
 	}
 	return append(runs, in.runsOfTheUnlisted()...)
 }
 
-// awaitMovesWithNoClose is for an agreement over a running replica that lacks events. It may have gone on elsewhere
-// while its old recorder still vouches for the log. But one that only lags looks the same, so silence is only listed.
-func (in *inquiry) awaitMovesWithNoClose() error {
-	if in.report.Outcome != Agree || len(in.States) > 0 {
+// runsOfTheStill lists the ends of the logs that stand still. Such a replica may have gone on elsewhere, while its old recorder vouches for the log.
+func (in *inquiry) runsOfTheStill() (runs []unheardRun) {
+	for _, l := range in.extent.logs {
+		if in.standsStill(l) && in.mayChangeAfter(l, l.End) {
+			runs = append(runs, runAfter(l.Log, source.SomeSilent))
+		}
+	}
+	return runs
+}
+
+// standsStill reports whether the range takes in the end of a running log that lacks an event from before the question, and has had no record since.
+func (in *inquiry) standsStill(l *comparedLog) bool {
+	if len(in.States) > 0 || !l.Running || !l.part.Open {
+		return false
+	}
+	const skew = time.Second
+	behind := in.report.behindOf(l.Replica)
+	mayBeIdle := l.Idle >= scope.Grace || in.extent.Room.Window != nil // an export doesn't say
+	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && l.Time.Before(behind.Since.Add(skew)))
+}
+
+// runsOfStrangers is for an agreement up to the present on a room whose replicas nothing lists. Any recorder may have another.
+func (in *inquiry) runsOfStrangers() []unheardRun {
+	isOpen := func(l *comparedLog) bool { return l.part.Open }
+	if in.report.Outcome != Agree || !in.isUnlisted() || !slices.ContainsFunc(in.extent.logs, isOpen) {
+		return nil
+	}
+	return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
+}
+
+func (in *inquiry) isUnlisted() bool {
+	return len(in.Replicas) == 0 && len(in.extent.Room.Members) == 0
+}
+
+// awaitOpenings has the recorders that answer send their openings, before an agreement over a running replica.
+// That may have moved with no close. Silence is listed for those that lack events, which as a rule only lag.
+func (in *inquiry) awaitOpenings() error {
+	isRunning := func(l *comparedLog) bool { return l.Running && l.part.Open }
+	if in.report.Outcome != Agree || len(in.States) > 0 || !slices.ContainsFunc(in.extent.logs, isRunning) {
 		return nil
 	}
 	var runs []unheardRun
 	for _, l := range in.extent.logs {
-		if l.Running && l.part.Open && in.report.behindOf(l.Replica) != nil {
+		if isRunning(l) && in.report.behindOf(l.Replica) != nil {
 			runs = append(runs, runAfter(l.Log, onlyListed))
 		}
-	}
-	if len(runs) == 0 {
-		return nil
 	}
 	silent, err := in.view.HearTheSound(in.ctx, in.extent.Room)
 	if err == nil {
@@ -102,7 +129,7 @@ func (in *inquiry) runsOfTheUnlisted() (runs []unheardRun) {
 		return nil
 	}
 	for _, l := range in.expiredAfterClosing() {
-		runs = append(runs, runAfter(l, source.Leased))
+		runs = append(runs, runAfter(l, source.SomeSilent))
 	}
 	return runs
 }
@@ -175,38 +202,6 @@ func (in *inquiry) unloadedTogether() bool {
 		}
 	}
 	return scope.UnloadedTogether(logs...)
-}
-
-// missMembers refuses to agree over a replica that is left behind, or to call its young hole a skip, if a running
-// peer lists it as a member. By that one's word it runs too, so it must be on a server that is on no roll.
-func (in *inquiry) missMembers() error {
-	var missed *refusal
-	for _, place := range refusedBy(onlyListed, append(in.runsOfTheLeftBehind(), in.runsAfterYoungHoles()...)) {
-		peer := in.extent.listerOf(place.Replica)
-		if peer == nil {
-			continue
-		}
-		if missed == nil {
-			missed = &refusal{reason: source.Unflushed, suspect: in.report.Culprit, detail: fmt.Sprintf(
-				"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
-				place.Replica, peer.Replica)}
-		}
-		missed.missing = append(missed.missing, place)
-	}
-	if missed == nil {
-		return nil
-	}
-	return missed
-}
-
-// listerOf returns a running replica that lists another as a member, or nil.
-func (x *extent) listerOf(replica string) *comparedLog {
-	for _, peer := range x.logs {
-		if peer.Running && slices.Contains(peer.Members, replica) {
-			return peer
-		}
-	}
-	return nil
 }
 
 // withOpenEnds returns a head in which the logs with no writer read as silent, if a refusal misses what follows them.

@@ -46,7 +46,7 @@ func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
 // lostRunBehind returns one that may have made the snapshot that a culprit blames, or applied its skipped event, or else nil.
 func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
 	for _, run := range append(in.runsBeforeBadLoads(c), in.runsBehindSkip(c)...) {
-		if lost := in.lostRunAt(run.Missing); lost != nil && lost.Silence() >= run.refusing {
+		if lost := in.lostRunAt(run.Missing); lost != nil && (c.Kind != Skipped || in.doubtsSkips(lost.WriteOff)) && run.refusing == source.SomeSilent {
 			return lost
 		}
 	}
@@ -61,19 +61,21 @@ func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
 }
 
 // lostRunInHole returns one that may have applied an event which a record shows to be lacking, or else nil.
-// A killed recorder casts no doubt on a skip while it is on the roll, so it casts none afterwards.
 func (in *input) lostRunInHole(shown history.Place, event history.Dot) *lostRun {
 	life := in.extent.At(shown)
 	if life == nil {
 		return nil
 	}
 	for _, w := range life.Log.WrittenOff {
-		if w.CutOff && mayHaveApplied(life, w.Pos, shown.Pos, event) {
+		if in.doubtsSkips(w) && mayHaveApplied(life, w.Pos, shown.Pos, event) {
 			return &lostRun{life.Log, w}
 		}
 	}
 	return nil
 }
+
+// doubtsSkips is false only for a page and a killed recorder, as it is while that is on the roll.
+func (in *input) doubtsSkips(w source.WriteOff) bool { return w.CutOff || len(in.States) == 0 }
 
 // mayHaveApplied reports whether a run just before a position may have applied an event that a life's record at shown lacks.
 func mayHaveApplied(life *lineage.Life, pos, shown history.Pos, event history.Dot) bool {

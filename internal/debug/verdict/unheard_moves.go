@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -15,7 +16,7 @@ import (
 func (in *inquiry) mayBeMoving(outcome error) bool {
 	refused, is := errors.AsType[*refusal](outcome)
 	switch {
-	case !is || refused.reason != source.Unflushed:
+	case !is || refused.reason != source.Unflushed || len(refused.missing) == 0:
 		return false
 	case in.extent.allAreLoading(refused.missing):
 		return true
@@ -28,11 +29,11 @@ func (in *inquiry) mayBeMoving(outcome error) bool {
 	return err == nil && awaitsMember(head)
 }
 
-// allAreLoading reports whether at each of some places a run has opened, and has yet to say what it begins with.
+// allAreLoading reports whether at each of some places a run has opened, and has yet to say what it begins with, or has only just stopped.
 func (x *extent) allAreLoading(places []source.Missing) bool {
 	return !slices.ContainsFunc(places, func(m source.Missing) bool {
 		l, err := x.Log(m.Replica)
-		return err != nil || !l.Running || l.Tail != source.Live || m.From <= l.End
+		return err != nil || !l.Running || l.Tail != source.Live || m.From <= l.End || l.Idle >= scope.Grace && !slices.Contains(l.Unvouched, m.From)
 	})
 }
 

@@ -25,7 +25,7 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	switch {
 	case !youngHole && len(in.States) > 0: // later records can't refuse a page
 	case endsInHole && in.report.behindOf(c.Replica) != nil && !in.unloadedTogether(): // it was left behind, which hints at a move
-		return []unheardRun{runAfter(log, source.Lapsed)}
+		return []unheardRun{runAfter(log, source.SomeSilent)}
 	case endsInHole:
 		return []unheardRun{runAfter(log, refusing)}
 	case log.Unwritten() && youngHole && in.loadedInSilence(): // it may have come back under another name
@@ -76,7 +76,7 @@ func (in *inquiry) restoreBeforeHole(c *Culprit) history.Pos {
 func (in *inquiry) runsAfterYoungHoles() (runs []unheardRun) {
 	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
 		if log := in.closedInYoungHole(c); log != nil {
-			runs = append(runs, runAfter(log, source.Lapsed))
+			runs = append(runs, runAfter(log, source.SomeSilent))
 		}
 	}
 	return runs
@@ -88,7 +88,7 @@ func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
 		return nil
 	}
 	log, err := in.extent.Log(c.Replica)
-	if err != nil || !log.Unwritten() || in.refusingSkip(c) != source.Lapsed {
+	if err != nil || !log.Unwritten() || in.refusingSkip(c) != source.SomeSilent {
 		return nil
 	}
 	return log
@@ -109,7 +109,7 @@ func (in *input) refusingHole(shown history.Place, event history.Dot) source.Sil
 	if life := in.extent.At(shown); life != nil && holeLasted(life, shown.Pos, event) {
 		return source.MemberMissing
 	}
-	return source.Lapsed
+	return source.SomeSilent
 }
 
 // holeLasted reports whether a life, or one that goes on from it, has lacked an event for the grace by its own records, or does under a running writer.

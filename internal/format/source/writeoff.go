@@ -18,14 +18,6 @@ type WriteOff struct {
 	Recorders []string    `json:"recorders,omitempty"`
 }
 
-// Silence is the rank that its recorders had on the roll, at the least.
-func (w WriteOff) Silence() Silence {
-	if w.CutOff {
-		return Lapsed
-	}
-	return Killed
-}
-
 // Err says what is known of its recorders.
 func (w WriteOff) Err() error { return NameRecorders(errWrittenOff, w.Recorders) }
 

@@ -63,8 +63,7 @@
 //     refusal names true ranges. It is `chain` only after two writers or damage, `expired` only if the room
 //     is old enough, and `disjoint` only where a replica shares no event in the range.
 //   - Promise 5: a verdict covers its `--until`, or else all that came before the query (`agree`) or 10
-//     seconds before it (`split`). No `agree` passes over a living recorder that has saved before,
-//     unless that is cut off, the replica has gone on from a restore, and the report lists the place as unheard.
+//     seconds before it (`split`). No `agree` passes over a living recorder that has saved before.
 //   - Liveness: a whole history gets its verdict within 4 seconds: with one faulty node, after recovery, and
 //     after one more loss. A node starts on a full or partly unreadable disk. With a stranger frozen, a live
 //     room is answered and an agreement past a close refused, as quickly.

@@ -283,18 +283,13 @@ func (r *replica) due(outcome verdict.Outcome, asked time.Time) []*liveRecord {
 
 // checkCovered is the checker of promises 3, 4 and 5 for a verdict: a short history never passes for a whole one.
 func (r *replica) checkCovered(report *verdict.Report, asked time.Time, answer string) {
-	room, made := r.room, r.due(report.Outcome, asked)
-	due := slices.DeleteFunc(slices.Clone(made), func(record *liveRecord) bool { return r.mayPassOver(record.run, report, asked) })
+	room, due := r.room, r.due(report.Outcome, asked)
 	if b := room.bug; b != nil && b.replica == r && report.Outcome == verdict.Agree {
 		other := room.replicas[1-slices.Index(room.replicas, r)]
 		shows := func(record *liveRecord) bool {
 			return record.event == b.event && (b.lasts || !room.tooOld(record.offered, time.Now()))
 		}
-		showing := due
-		if b.lasts { // also in the restore after a run that is passed over
-			showing = made
-		}
-		if slices.ContainsFunc(showing, shows) && slices.ContainsFunc(other.due(report.Outcome, asked), shows) {
+		if slices.ContainsFunc(due, shows) && slices.ContainsFunc(other.due(report.Outcome, asked), shows) {
 			room.violate(promise3, "%v misapplied event %d, but: %s", r, b.event, answer)
 		}
 	}

@@ -21,8 +21,7 @@ type network struct {
 	random    *rand.Rand
 	listeners map[string]*listener // by machine
 	conns     map[*conn]bool
-	cuts      map[route]int       // how many faults hold each
-	mended    map[route]time.Time // when a cut of each last ended
+	cuts      map[route]int // how many faults hold each
 	delays    map[string]time.Duration
 	changed   chan struct{} // closed when a cut ends
 }
@@ -54,7 +53,7 @@ type process struct {
 func newNetwork(random *rand.Rand) *network {
 	return &network{
 		random: random, listeners: map[string]*listener{}, conns: map[*conn]bool{},
-		cuts: map[route]int{}, mended: map[route]time.Time{}, delays: map[string]time.Duration{}, changed: make(chan struct{}),
+		cuts: map[route]int{}, delays: map[string]time.Duration{}, changed: make(chan struct{}),
 	}
 }
 
@@ -69,7 +68,6 @@ func (n *network) cut(routes ...route) (mend func()) {
 		defer n.mu.Unlock()
 		for _, r := range routes {
 			n.cuts[r]--
-			n.mended[r] = time.Now()
 		}
 		close(n.changed)
 		n.changed = make(chan struct{})
@@ -79,14 +77,6 @@ func (n *network) cut(routes ...route) (mend func()) {
 // isCut needs n.mu.
 func (n *network) isCut(from, to string) bool {
 	return n.cuts[route{from, to}]+n.cuts[route{from, anyone}]+n.cuts[route{anyone, to}] > 0
-}
-
-// wasCut reports whether a route has been cut at any time since some moment.
-func (n *network) wasCut(from, to string, since time.Time) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	mendedSince := func(r route) bool { return n.mended[r].After(since) }
-	return n.isCut(from, to) || slices.ContainsFunc([]route{{from, to}, {from, anyone}, {anyone, to}}, mendedSince)
 }
 
 // slow adds to the most that a machine's traffic is delayed.

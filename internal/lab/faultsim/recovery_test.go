@@ -125,6 +125,7 @@ func (w *world) checkEveryRoom(when string) {
 	nodes := w.connect(readerMachine)
 	defer nodes.Close()
 	src := w.sabotage.source(nodes)
+	w.writeOffTornSpools(ctx, nodes)
 	for _, r := range w.rooms {
 		whole := true
 		for _, l := range r.logs {
@@ -145,6 +146,20 @@ func (w *world) checkEveryRoom(when string) {
 	}
 	for _, room := range w.liveRooms {
 		room.checkInTheEnd(ctx, src, when)
+	}
+}
+
+// writeOffTornSpools does what an operator must for a recorder whose spool a power cut has left unreadable.
+func (w *world) writeOffTornSpools(ctx context.Context, nodes *client.Client) {
+	w.mu.Lock()
+	torn := slices.ContainsFunc(w.servers, func(s *server) bool { return s.torn })
+	w.mu.Unlock()
+	if !torn {
+		return
+	}
+	absent, _ := nodes.Absent(ctx, 0) // a failure shows as a refusal
+	if dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }); len(dead) > 0 {
+		w.note("writing off %d recorders: %v", len(dead), nodes.Excuse(ctx, dead))
 	}
 }
 

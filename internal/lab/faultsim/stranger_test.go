@@ -20,7 +20,7 @@ func (p *process) noteSaved() {
 }
 
 // isAwaited reports whether a recorder lives, and the nodes knew it by some moment. An agreement
-// must then cover its runs, but for those of mayPassOver.
+// must then cover its runs.
 func (p *process) isAwaited(asked time.Time) bool {
 	return p != nil && before(p.firstSaved, asked) && !p.dead.Load()
 }

@@ -2,7 +2,6 @@ package faultsim
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,32 +15,6 @@ import (
 // passesThroughASilentServer is a schedule in which a replica moves to a server that is cut off, and on to a third.
 const passesThroughASilentServer = 100771005
 
-// mayPassOver reports whether an agreement may leave out a run of a living recorder. No node can know of the run, its
-// recorder was cut off, the replica has since gone on from a restore, and the report says that a run may lie before that.
-func (r *replica) mayPassOver(run *liveRun, report *verdict.Report, asked time.Time) bool {
-	if report.Outcome != verdict.Agree || !r.automatic || r.knowable(run, asked) {
-		return false
-	}
-	first := run.records[0].pos
-	restoredSince := slices.ContainsFunc(r.due(verdict.Agree, asked), func(record *liveRecord) bool {
-		return record.event == 0 && record.pos > first
-	})
-	// A report lists only each replica's first such place, which has no end.
-	listed := slices.ContainsFunc(report.Unheard, func(m verdict.Missing) bool { return m.Replica == r.name && m.From <= first })
-	return restoredSince && listed && r.room.wasCutOff(run.server, asked)
-}
-
-// wasCutOff reports whether a server has been apart from more than one node since some moment. One costs it no vouch.
-func (w *world) wasCutOff(s *server, since time.Time) bool {
-	apart := 0
-	for _, h := range w.hosts {
-		if w.network.wasCut(s.name, h.name, since) || w.network.wasCut(h.name, s.name, since) {
-			apart++
-		}
-	}
-	return apart > 1
-}
-
 // hearsAll says that no recorder has been silent since a room's last opening.
 type hearsAll struct{ *client.Client }
 
@@ -53,7 +26,7 @@ func (h hearsAll) Muster(ctx context.Context, room string, reach source.Reach) e
 }
 
 // Replica a makes one record on each of three servers, and only the second's is unsaved.
-func TestAnAgreementPassesOverOnlyAListedRunOfASilentRecorder(t *testing.T) {
+func TestAnAgreementPassesOverNoRunOfASilentRecorder(t *testing.T) {
 	type past struct {
 		*replica
 		report *verdict.Report
@@ -64,7 +37,7 @@ func TestAnAgreementPassesOverOnlyAListedRunOfASilentRecorder(t *testing.T) {
 		change func(past)
 		want   []promise
 	}{
-		"is listed":                    {func(past) {}, nil},
+		"is listed":                    {func(past) {}, stale},
 		"isn't listed":                 {func(p past) { p.report.Unheard = nil }, stale},
 		"is listed on another replica": {func(p past) { p.report.Unheard[0].Replica = "b" }, stale},
 		"lies before what is listed":   {func(p past) { p.report.Unheard[0].From = 3 }, stale},
@@ -78,7 +51,7 @@ func TestAnAgreementPassesOverOnlyAListedRunOfASilentRecorder(t *testing.T) {
 		}, stale},
 		"holds a split that lasts": {func(p past) {
 			p.room.bug = &bug{event: 2, replica: p.replica, lasts: true}
-		}, []promise{promise3}},
+		}, []promise{promise3, promise5}},
 	} {
 		Equal(t, "a run that "+name, brokenPromises(t, func(w *world) {
 			w.network, w.hosts = newNetwork(nil), []*host{{name: "n0"}, {name: "n1"}, {name: "n2"}}

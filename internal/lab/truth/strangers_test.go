@@ -80,7 +80,7 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 	src, q := expect.Must(t.capture(ctx, view, unswept)), query(t.room, view)
 	for _, running := range [][]string{nil, staying} {
 		want, usual := fleet{src, running, nil}.ask(ctx, q)
-		for _, silence := range []error{source.ErrUnheard, source.ErrLapsed, source.ErrLeased, source.ErrCutOff} {
+		for _, silence := range []error{source.ErrUnheard, source.ErrMemberUnheard} {
 			silent := fleet{src, running, silence}
 			got, took := silent.ask(ctx, q)
 			m := t.checkSilence(silent, view, want, got, took > usual)
@@ -93,7 +93,6 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 
 // checkSilence holds an answer among silent strangers against the one with nobody silent.
 func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report, waited bool) *truth.Mistake {
-	cutOff := source.SilenceOf(f.silence) > source.Killed
 	surely, maybe := t.judge.InUse()
 	closed := func(replica string) bool { return !slices.Contains(f.running, replica) }
 	agrees := want.Outcome == verdict.Agree && view.States == nil
@@ -103,18 +102,33 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 		return nil // it may withhold its lead
 	case !refused && answer(got) != answer(want):
 		return &truth.Mistake{Class: "another answer among strangers"}
-	case !refused && agrees && cutOff && slices.ContainsFunc(surely, closed):
-		return &truth.Mistake{Class: "agree past a close, with a recorder cut off"}
+	case !refused && agrees && slices.ContainsFunc(surely, closed):
+		return &truth.Mistake{Class: "agree past a close, with a recorder silent"}
+	case !refused && agrees && f.listsNobody(view, want):
+		return &truth.Mistake{Class: "agree with no list of replicas, and a recorder silent"}
 	case refused && want.Culprit != nil && naming(got.Suspect) != naming(want.Culprit):
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
-	case t.hintsAtARun(f, view, want):
+	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing):
 		return nil
-	case refused && (!agrees || !cutOff || !slices.ContainsFunc(maybe, closed)):
+	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
 		return &truth.Mistake{Class: "a needless refusal as unflushed", Miss: true}
 	case waited && !refused:
 		return &truth.Mistake{Class: "a needless wait for a stranger", Miss: true}
 	}
 	return nil
+}
+
+// listsNobody reports whether a question up to the present names no replicas, and nor does its room.
+func (f fleet) listsNobody(view truth.View, answer *verdict.Report) bool {
+	return len(view.Replicas) == 0 && view.Until.IsZero() && len(expect.Must(f.Head(context.Background(), answer.Room)).Members) == 0
+}
+
+// arePauses reports whether each of some places lies between two runs of a log.
+func (t *trial) arePauses(places []verdict.Missing) bool {
+	return len(places) > 0 && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
+		at := t.room.At(history.Place{Replica: m.Replica, Pos: m.From})
+		return m.From == 1 || at == nil || at.Record.Kind != history.Restore
+	})
 }
 
 // hintsAtARun reports whether a room's own records give a reason to look for a run that no node knows.
@@ -127,9 +141,18 @@ func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool
 	if view.States != nil {
 		return false
 	}
-	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool { return !slices.Contains(f.running, b.Replica) })
+	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool {
+		return !slices.Contains(f.running, b.Replica) || f.standsStill(want.Room, b)
+	})
 	missesMember := source.SilenceOf(f.silence) == source.MemberMissing
 	return leftBehind || missesMember && t.reloads()
+}
+
+// standsStill reports whether a replica has had no record since just after a peer applied what it lacks.
+func (f fleet) standsStill(room string, b verdict.Behind) bool {
+	return slices.ContainsFunc(expect.Must(f.Head(context.Background(), room)).Logs, func(l source.Log) bool {
+		return l.Replica == b.Replica && l.Time.Sub(b.Since) < time.Second
+	})
 }
 
 // anotherRunMayExplain reports whether such a run may have applied a skipped event, or taken a snapshot that seems to have drifted.

@@ -59,14 +59,6 @@ func (s *session) killed(now moment) bool { return s.hungUp && now-max(s.last, s
 // gone reports whether a session has dropped its connection, or makes no calls on it.
 func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > protocol.MaxLag }
 
-// lapsed reports whether a session's lease on a partition has run out. That is never stored or passed on.
-func (s *session) lapsed(partition cluster.Partition, now moment) bool {
-	if s.gone(now) {
-		return now-s.last > protocol.Lease
-	}
-	return now-max(s.proofFor(&partition).vouched, s.first) > protocol.Lease
-}
-
 // advance enrols a session, and raises its turn. Like the next three, it needs r.mu.
 func (r *Roll) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {

@@ -8,6 +8,9 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
+// stuckAfter is how long a recorder may be behind in a partition before a roll call stops waiting for it, and lists it as silent.
+const stuckAfter = 5 * time.Minute
+
 // rollCall asks every recorder to vouch for a partition.
 type rollCall struct {
 	partition cluster.Partition
@@ -38,7 +41,7 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 		return now-s.last > protocol.MaxLag || s.killed(now) || waited >= pokeAbsent
 	case s.hasHeldToken(c.muteAfter, now): // it gets a moment, in case it has just been resumed
 		return waited >= echoWithin
-	case s.lapsed(c.partition, now): // it calls, but has long saved nothing here
+	case now-max(s.proofFor(&c.partition).vouched, s.first) > stuckAfter: // it calls, but has long saved nothing here
 		return waited >= pokeAbsent
 	default:
 		return waited >= protocol.MaxLag
@@ -75,9 +78,6 @@ func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated 
 			reply.Absent = append(reply.Absent, id)
 		}
 		reply.Unheard = append(reply.Unheard, s.entry(id, r.now()))
-		if s.lapsed(partition, r.now()) {
-			reply.Lapsed = append(reply.Lapsed, id)
-		}
 	}
 	return reply, ctx.Err()
 }

@@ -1,0 +1,100 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// missTraced refuses an answer that a run could change to which the room's own records point. That takes no roll call.
+func (in *inquiry) missTraced() error {
+	return cmp.Or(in.missSealed(), in.missMembers(), in.missOwnEvents())
+}
+
+// mayChangeAfter reports whether a run just after a position could change the report: any agreement, or a split whose ancestors the log lacks there.
+func (in *inquiry) mayChangeAfter(l *comparedLog, pos history.Pos) bool {
+	c := in.report.Culprit
+	if c == nil {
+		return true
+	} else if at := c.Positions[l.Replica]; in.Quick || 0 < at && at <= pos {
+		return false
+	}
+	shown := c.shownAt()
+	past, err := in.extent.cutAt(shown.Replica, max(shown.Pos, 1)-1)
+	had, hadErr := in.extent.cutAt(l.Replica, pos)
+	return err != nil || hadErr != nil || !had.Contains(past)
+}
+
+// shownAt returns a record that has the split's event, or else shows its drift.
+func (c *Culprit) shownAt() history.Place {
+	replica := c.Evidence.Pair[1]
+	if c.Kind == Skipped {
+		replica = c.Evidence.Pair[0]
+	}
+	return history.Place{Replica: replica, Pos: c.Positions[replica]}
+}
+
+// missSealed refuses for the seals in the range, each of which ended a run at an unknown place.
+func (in *inquiry) missSealed() error {
+	var lost []source.Missing
+	for _, l := range in.extent.logs {
+		seals := l.Seals
+		if l.sealed() {
+			seals = append(slices.Clip(seals), l.End)
+		}
+		for _, seal := range seals {
+			inside, err := in.takesInSeal(l, seal)
+			if err != nil {
+				return err
+			} else if inside && in.mayChangeAfter(l, seal) {
+				lost = append(lost, source.Missing{Range: source.Range{Replica: l.Replica, From: seal + 1}, Reason: source.Gap})
+			}
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	return in.refuseOver(lost, source.Gap, fmt.Sprintf(
+		"the log of replica %q was sealed after position %d, and whatever it recorded next is lost; two hashes, a later --since or the other replicas ask about the rest",
+		lost[0].Replica, lost[0].From-1))
+}
+
+// takesInSeal reports whether the range holds the last record before a seal, and would hold the next.
+func (in *inquiry) takesInSeal(l *comparedLog, seal history.Pos) (bool, error) {
+	if inside, err := in.takesIn(l, seal+1); !inside || err != nil {
+		return false, err
+	}
+	first, err := in.extent.bounds.First(l.Log)
+	return first <= seal || seal == 0 && in.Since.IsZero(), err
+}
+
+// missMembers refuses for a replica that has no writer and lacks events, if a running peer lists it as a member.
+// By that one's word it runs too, so it must be on a server that is on no roll.
+func (in *inquiry) missMembers() error {
+	runs := append(in.runsOfTheLeftBehind(), in.runsAfterYoungHoles()...)
+	for _, l := range in.extent.logs {
+		if in.report.Outcome == Split && in.mayGoOn(l) && in.extent.listerOf(l.Replica) != nil && in.mayChangeAfter(l, l.End) {
+			runs = append(runs, runAfter(l.Log, source.SomeSilent))
+		}
+	}
+	places := slices.DeleteFunc(refusedBy(onlyListed, runs), func(m source.Missing) bool { return in.extent.listerOf(m.Replica) == nil })
+	if len(places) == 0 {
+		return nil
+	}
+	return in.refuseOver(places, source.Unflushed, fmt.Sprintf(
+		"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
+		places[0].Replica, in.extent.listerOf(places[0].Replica).Replica))
+}
+
+// listerOf returns a running replica that lists another as a member, or nil.
+func (x *extent) listerOf(replica string) *comparedLog {
+	for _, peer := range x.logs {
+		if peer.Running && slices.Contains(peer.Members, replica) {
+			return peer
+		}
+	}
+	return nil
+}
