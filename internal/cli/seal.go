@@ -25,8 +25,8 @@ func newSeal(app *App) *cobra.Command {
 		Use:   "seal {ROOM REPLICA | --silent-for TIME}",
 		Short: "End the log of a recorder that is gone for good",
 		Long: `A log whose recorder went silent without closing it makes its room refuse as
-"unflushed". Seal ends it at its last saved position, so that verdicts cover what
-was captured. It needs an operator's credential, and refuses if the recorder is alive.
+"unflushed". Seal ends it at its last saved position, which leaves a gap that
+narrower questions avoid. It needs an operator's credential, and refuses if the recorder is alive.
 
 If the server may come back, wait instead: its recorder sends what is left in its
 spool when it starts again. Records that come after a seal are still saved, and undo

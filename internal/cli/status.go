@@ -33,8 +33,8 @@ that its program knows: see "admin upgrade". FULL IN is when the disk will be fu
 the last day's traffic. A node that is ten times slower than the others is named.
 
 A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
-that it has left open. Their rooms refuse as "unflushed". Even with none open, one that
-wasn't seen to be killed keeps closed rooms from "agree". That is no fault of the
+that it has left open. Their rooms refuse as "unflushed". Even with none open, it keeps
+closed rooms, and those with no list of members, from "agree". That is no fault of the
 nodes, so it doesn't change the exit code.`,
 		Example: `  splitpoint status --cluster cluster.json
   splitpoint status --wait --timeout 10m && systemctl restart splitpoint-node`,

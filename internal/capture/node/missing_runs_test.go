@@ -96,3 +96,20 @@ func TestAnEmptiedNodeAloneEndsNoRollCall(t *testing.T) {
 		Equal(r.T, "the roll call", source.SilenceOf(r.reader.CallRoll(r.soon(), "r")), source.Unknown)
 	})
 }
+
+func TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.recorder("away")
+		addOne(Must(away.Log("r", "c")), 1, 1)
+		for n := 1; n <= 3; n++ {
+			addOne(Must(home.Log("r", "a")), n, n)
+			addOne(Must(home.Log("r", "b")), n, n+n/3)
+		}
+		Equal(r.T, "while c only lags", r.watch()(), "misapplied on b [misapplied]")
+		time.Sleep(5 * time.Second)
+		addFirstOf(away, "c", "concurrent") // so that it doesn't stand still
+		r.cut("away", "*")
+		addOne(Must(away.Log("r", "c")), 2, 99)
+		Equal(r.T, "just after the cut", r.answer(r.reader), "refused unflushed")
+	})
+}

@@ -1,0 +1,39 @@
+# No answer that a missing run could change
+
+A lease, a guess at a kill and a seal each turned a refusal into an answer, and each gave wrong ones. Now `agree` is refused for any place where a run is suspected, and a split for those in its own past. [The manual](../docs/capture.md#runs-that-no-node-knows) has the places.
+
+## What is left
+
+- The nodes still guess at kills. One answer goes by that: a kill casts no doubt on the skip behind two hashes. Without this `TestWeek` lost one page of 40 in every run.
+- A split stands across a pause in which its log missed no event, unless a member had no run meanwhile. Refusing those would take the splits of reloaded rooms.
+- In a room with no list of members, an `--until` inside all the logs agrees during a silence.
+
+## Costs
+
+Each was run once, side by side on a busy machine, so they can't resolve one point.
+
+`bench fleet --seed 4417 --rooms 150 --rate 300 --servers 20 --keys 4 --pages 80 --healthy 80 --duration 70s --sick 2`
+
+```
+at eaa506e6:
+Rooms that follow the guide    count  right   p50 / p99 / max         misses
+Rooms that give no provenance  count  right   p50 / p99 / max         misses
+Rooms that a sick server holds  count  right   p50 / p99 / max          misses
+The slowest right answers
+  pages right, other             100 %     24   95 %      met
+with these rules:
+Rooms that follow the guide    count  right   p50 / p99 / max          misses
+Rooms that give no provenance  count  right   p50 / p99 / max         misses
+Rooms that a sick server holds  count  right   p50 / p99 / max          misses
+The slowest right answers
+  pages right, other             95.4 %     22   95 %      met
+```
+
+`bench week --seed 4418 --names pod --days 4 --boards 16 --hour 100ms`
+
+```
+at eaa506e6:
+  pages                                  111: 111 right, 0 wrong, 0 refused with all records saved, 0 refused with records lost
+with these rules:
+  pages                                  111: 111 right, 0 wrong, 0 refused with all records saved, 0 refused with records lost
+```
