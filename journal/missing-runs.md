@@ -14,20 +14,12 @@ Each was run once, side by side on a busy machine, so they can't resolve one poi
 
 `bench fleet --seed 4417 --rooms 150 --rate 300 --servers 20 --keys 4 --pages 80 --healthy 80 --duration 70s --sick 2`
 
-```
-at eaa506e6:
-Rooms that follow the guide    count  right   p50 / p99 / max         misses
-Rooms that give no provenance  count  right   p50 / p99 / max         misses
-Rooms that a sick server holds  count  right   p50 / p99 / max          misses
-The slowest right answers
-  pages right, other             100 %     24   95 %      met
-with these rules:
-Rooms that follow the guide    count  right   p50 / p99 / max          misses
-Rooms that give no provenance  count  right   p50 / p99 / max         misses
-Rooms that a sick server holds  count  right   p50 / p99 / max          misses
-The slowest right answers
-  pages right, other             95.4 %     22   95 %      met
-```
+| | At eaa506e6 | With these rules |
+| --- | --- | --- |
+| Wrong answers and leads | 0 of 320 | 0 of 320 |
+| Pages right, in rooms that no sick server holds | 104 of 106 | 102 of 104 |
+| Healthy rooms that agree, likewise | 61 of 61 | 33 of 61 |
+| Pages right, in rooms that a sick server holds | 26 of 54 | 25 of 56 |
 
 `bench week --seed 4418 --names pod --days 4 --boards 16 --hour 100ms`
 

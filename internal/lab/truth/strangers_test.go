@@ -126,8 +126,9 @@ func (f fleet) listsNobody(view truth.View, answer *verdict.Report) bool {
 // arePauses reports whether each of some places lies between two runs of a log.
 func (t *trial) arePauses(places []verdict.Missing) bool {
 	return len(places) > 0 && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
-		at := t.room.At(history.Place{Replica: m.Replica, Pos: m.From})
-		return m.From == 1 || at == nil || at.Record.Kind != history.Restore
+		return m.From == 1 || !slices.ContainsFunc(t.room.Moments[m.Replica], func(at *sim.Moment) bool {
+			return at.Record != nil && at.Record.Pos == m.From && at.Record.Kind == history.Restore
+		})
 	})
 }
 
