@@ -8,6 +8,6 @@
 
 **Fix.** The wait is skipped only for an unhealed split whose past every live log has.
 
-**Test.** `TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors`, which was not seen to fail without the fix. The tester's script passes.
+**Test.** `TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors`. The tester's script passes.
 
 **Cost.** Other splits wait for the flush. See [the rule](../missing-runs.md).

@@ -66,7 +66,7 @@ type heldEvent struct {
 	holder *end
 }
 
-// newestEvents returns each origin's last event in the compared lineages.
+// newestEvents returns each origin's last event of the range in the compared lineages.
 func (x *extent) newestEvents() (map[string]heldEvent, error) {
 	tops := map[uint32]heldEvent{}
 	for _, e := range x.ends {
@@ -78,6 +78,9 @@ func (x *extent) newestEvents() (map[string]heldEvent, error) {
 			return nil, err
 		}
 		holder := &end{life: e.life, pos: e.pos, cut: cut}
+		if x.until != nil { // a peer may have applied later events before the last of the range
+			cut = cut.Intersect(x.until)
+		}
 		for top := range cut.Tops() {
 			if top.Seq > tops[top.Origin].Seq {
 				tops[top.Origin] = heldEvent{top, holder}
