@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -24,12 +25,15 @@ func (w *flushedOnDemand) FreshHead(ctx context.Context, room string, _ []string
 }
 
 func TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors(t *testing.T) {
-	w := newWorld(`
-		a: p:1 x+1, p:2 y+1, p:3 z+1
-		b: p:1 x+1, p:2 y+1, p:3 z+1 as z+2
-		c: p:1 x+1`)
+	w := newWorld("").count(1, 40, only(0))
+	for n := 1; n <= 40; n++ {
+		w.play("c", fmt.Sprintf("p:%d %c+1", n, 'k'+n%5))
+	}
+	w.count(41, 80, only(42))
 	sweep(t, w.sweeper(w))
-	w.SetTail(room, "c", source.Live)
-	got := ask(t, &flushedOnDemand{w, []string{"p:2 y+1 as y+2", "p:3 z+1"}}, verdict.Query{})
-	Equal(t, "the culprit", got.Culprit.Replica+" "+got.Culprit.ID.String(), "c p:2")
+	for _, replica := range []string{"a", "b", "c"} {
+		w.SetTail(room, replica, source.Live)
+	}
+	got := ask(t, &flushedOnDemand{w, []string{"p:41 l+1 as l+2"}}, verdict.Query{})
+	Equal(t, "the culprit", got.Culprit.Replica+" "+got.Culprit.ID.String(), "c p:41")
 }
