@@ -86,7 +86,7 @@ var forgeries = map[string]struct {
 	"a false split":     {wrongVerdict, verdicts("agree", func(a *answer) { a.Exit, a.Report = 1, &report{Outcome: "split", Culprit: &culprit{}} })},
 	"a missed split":    {partial, verdicts("split", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
 	"an ignored gap":    {partial, verdicts("refused", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
-	"a wrong range":     {falseRange, verdicts("refused", func(a *answer) { a.Report.Missing[0].From-- })},
+	"a wrong range":     {falseRange, verdicts("refused", widenFirstRange)},
 	"a needless no":     {needless, verdicts("agree", func(a *answer) { a.Exit, a.Report = 3, &report{Outcome: "refused", Reason: "unavailable"} })},
 	"no reading back":   {failure, func(e *entry) { e.Answer = nil }},
 	"no acknowledgment": {late, func(e *entry) { e.Saved = 0 }},
@@ -110,6 +110,12 @@ var forgeries = map[string]struct {
 			e.At = e.At.Add(maxLag + time.Second)
 		}
 	}},
+}
+
+func widenFirstRange(a *answer) {
+	if len(a.Report.Missing) > 0 { // a refusal for a replica that nothing lists has none
+		a.Report.Missing[0].From--
+	}
 }
 
 func rows(command string, change func([]row) []row) func(*entry) {

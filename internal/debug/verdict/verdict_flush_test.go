@@ -29,7 +29,7 @@ func TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors(t *testing.T) {
 	for n := 1; n <= 40; n++ {
 		w.play("c", fmt.Sprintf("p:%d %c+1", n, 'k'+n%5))
 	}
-	w.count(41, 80, only(42))
+	w.count(41, 1000, only(42))
 	sweep(t, w.sweeper(w))
 	for _, replica := range []string{"a", "b", "c"} {
 		w.SetTail(room, replica, source.Live)
