@@ -141,7 +141,7 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 }
 
 func withBenchCluster(ctx context.Context, file string, options recorder.Options, run func(*bench.Cluster) error) error {
-	src, err := openCluster(ctx, file)
+	src, err := openSource(ctx, &sourceFlags{cluster: file})
 	if err != nil {
 		return err
 	}

@@ -520,7 +520,7 @@ func TestAnOpeningRestoreWithOnlyAHashHasNotExpired(t *testing.T) {
 	s.pos, s.second = 1, 1
 	room.past["a"] = s
 	room.play("a", "x1-2")
-	newShell(t, room).expect("state r a => 2 restored at position 1 from a snapshot that wasn't captured")
+	newShell(t, room).expect("state r a => 3 restored at position 1 from a snapshot that wasn't captured")
 }
 
 func TestABrieflySlowClockFarPastUntil(t *testing.T) {

@@ -1,17 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/debug/ask"
@@ -82,7 +87,7 @@ It listens on loopback, and elsewhere only with TLS or behind a named proxy.`,
 func (s *serveCall) readSecrets() error {
 	s.options.Token = rand.Text()
 	if s.tokenFile != "" {
-		token, err := os.ReadFile(s.tokenFile)
+		token, err := disk.ReadText(s.tokenFile, math.MaxInt64)
 		if err != nil {
 			return err
 		}
@@ -102,18 +107,33 @@ func (s *serveCall) run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s.options.IsShortOfMemory = watchMemory(ctx)
 	// Each question opens the source and starts the reducer, as a command does. So none
 	// inherits another's hung reducer, or counts its bytes, and a timeout ends all its work.
 	s.options.Ask = func(ctx context.Context, room string, work func(context.Context, *ask.Asker) error) error {
 		return withAsker(ctx, s.from, s.reducers.of(room), work)
 	}
 	return s.from.with(ctx, func(src source.Source) error {
+		s.from.lasting, _ = src.(*client.Client)
 		return s.reducers.withAll(ctx, func(reducers map[string]reducer.Reducer) error {
 			s.options.List, s.options.Annals = listerOf(src, reducers)
 			fmt.Fprintln(s.app.Stdout, "ready", s.link(listener))
 			return serve.New(s.options).Serve(ctx, listener)
 		})
 	})
+}
+
+// watchMemory keeps garbage from taking the heap to half of what serve may use, so that only its questions can.
+func watchMemory(ctx context.Context) (isShort func() bool) {
+	const most = 4 << 30
+	allowed, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if it isn't known
+	memory := int64(min(cmp.Or(allowed, most), most))
+	if os.Getenv("GOGC") == "" {
+		go bulk.KeepUnder(ctx, memory*3/8)
+	}
+	return func() bool { return bulk.HeapSize() > memory/2 }
 }
 
 // listerOf says where incidents come from: a cluster's sweepers and nodes, or else a sweep of our own.

@@ -24,6 +24,9 @@ const (
 type sourceFlags struct {
 	cluster string // a cluster.json
 	local   string // a folder or an exported file
+
+	// lasting is optional. Each new client starts from its map, since the file's may name only nodes that are gone.
+	lasting *client.Client
 }
 
 // addSourceFlags gives cmd --cluster and --local, and takes over its PreRunE.
@@ -104,7 +107,7 @@ type openedSource interface {
 // openSource opens history for reading. The caller closes it.
 func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
 	if from.cluster != "" {
-		return openCluster(ctx, from.cluster)
+		return from.openCluster()
 	}
 	info, err := os.Stat(from.local)
 	if err != nil {
@@ -116,8 +119,12 @@ func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
 	return openFile(ctx, from.local)
 }
 
-func openCluster(_ context.Context, path string) (openedSource, error) {
-	return client.Load(path)
+func (from *sourceFlags) openCluster() (openedSource, error) {
+	nodes, err := client.Load(from.cluster)
+	if err == nil && from.lasting != nil {
+		_ = nodes.Wire().View().Adopt(from.lasting.Map().Signed()) // a file that is now another cluster's keeps its own
+	}
+	return nodes, err
 }
 
 // openFile opens an export or a case.

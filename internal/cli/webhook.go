@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/sweep"
@@ -100,7 +102,7 @@ func (w *webhookFlags) form() (sweep.Form, error) {
 	if w.template == "" {
 		return form, nil
 	}
-	document, err := os.ReadFile(w.template)
+	document, err := disk.ReadText(w.template, math.MaxInt64)
 	if err == nil {
 		form, err = sweep.Template(document)
 	}

@@ -8,8 +8,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+
+	"example.com/splitpoint/internal/base/disk"
 )
 
 // Identity is who holds a credential.
@@ -59,12 +59,7 @@ const (
 
 // Load reads a Config from a file.
 func Load(path string) (*Config, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, maxConfigSize))
+	data, err := disk.ReadText(path, maxConfigSize)
 	if err != nil {
 		return nil, err
 	}

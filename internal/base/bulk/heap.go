@@ -25,3 +25,10 @@ func KeepUnder(ctx context.Context, bytes int64) {
 		}
 	}
 }
+
+// HeapSize returns the bytes of the heap's objects, those that are yet to be collected too.
+func HeapSize() int64 {
+	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}

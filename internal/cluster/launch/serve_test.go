@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/launch"
@@ -86,4 +89,33 @@ func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 	run(t, 0, "", "admin", "erase", room, "--for-good", "--cluster", filepath.Join(dir, "admin.json"))
 	wantText(t, open(root+"api/v1/incidents"), `"incidents":[]`)
 	wantText(t, open(link), "has been erased")
+}
+
+func TestServeAnswersOnceTheNodesOfItsFileAreGone(t *testing.T) {
+	t.Parallel()
+	const token = "sixteen-letters!"
+	dir, own, addrs := t.TempDir(), t.TempDir(), Must(launch.FreeAddrs(4))
+	c, admin := start(t, launch.Options{Dir: dir}), filepath.Join(dir, "admin.json")
+	run(t, 0, splitRoom("doc"), "record", "--cluster", c.File)
+	asWindowsSaves := func(name, text string) string {
+		wide := Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
+		Check(os.WriteFile(filepath.Join(own, name), []byte(wide), 0o600))
+		return filepath.Join(own, name)
+	}
+	file := asWindowsSaves("reader.json", string(Must(os.ReadFile(filepath.Join(dir, "reader.json")))))
+	defer terminate(t, serve(t, "serve", "--cluster", file, "--listen", addrs[3], "--token-file", asWindowsSaves("token", token)))
+	for i, addr := range addrs[:3] {
+		name := fmt.Sprint("node-", i+4)
+		run(t, 0, "", "admin", "add", name+"="+addr, "--cluster", admin)
+		c.Nodes = append(c.Nodes, c.Node(name))
+		Check(c.Nodes[i+3].Start())
+		run(t, 0, "", "status", "--wait", "--cluster", admin)
+		run(t, 0, "", "admin", "remove", fmt.Sprint("node-", i+1), "--cluster", admin)
+	}
+	request := Must(http.NewRequest(http.MethodGet, "http://"+addrs[3]+"/bisect?room=doc", nil))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	Check(err)
+	defer response.Body.Close()
+	wantText(t, string(Must(io.ReadAll(response.Body))), "Replica b misapplied event a:5")
 }

@@ -27,7 +27,7 @@ func (a *Asker) WriteCase(ctx context.Context, v *render.Verdict, path string) (
 	}
 	counted, charge := a.meter(v)
 	defer charge()
-	size, err := casefile.Write(ctx, path, a.Source, v.Report, counted)
+	size, err := casefile.Write(ctx, path, a.Source, v.ForCase(), counted)
 	if err != nil {
 		return 0, fmt.Errorf("writing the case: %w", err)
 	}

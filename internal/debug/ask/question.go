@@ -77,7 +77,10 @@ func ParseQuestion(params url.Values) (Question, error) {
 	if err != nil {
 		return Question{}, err
 	}
-	return q, q.Check()
+	if err := q.Check(); err != nil {
+		return q, WrongCallf("%s", strings.ReplaceAll(err.Error(), "--", "")) // parameters have the flags' names
+	}
+	return q, nil
 }
 
 // CheckParams returns a WrongCall for a parameter that would be ignored, since the answer would then be to another question.

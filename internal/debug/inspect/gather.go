@@ -291,8 +291,9 @@ func (g *gatherer) shortfall() error {
 		return fmt.Errorf("the keys that no event has touched since position %d are unknown: %w", life.Base, Lacking(life.Log.Lacks(life.Base-1, life.Base-1)))
 	}
 	if life.Start == timeline.Restored {
-		return fmt.Errorf("replica %q was restored at position %d from a snapshot that wasn't captured, so the keys that no event has touched since are unknown",
-			life.Log.Replica, life.Base)
+		return fmt.Errorf("replica %q was restored at position %d from %w", life.Log.Replica, life.Base, errUncaptured)
 	}
 	return fmt.Errorf("the keys that no event has touched since position %d are unknown: %w", life.Base, Lacking(life.Log.Lacks(life.Base, life.Base)))
 }
+
+var errUncaptured = errors.New("a snapshot that wasn't captured, so the keys that no event has touched since are unknown")

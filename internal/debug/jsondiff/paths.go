@@ -2,25 +2,13 @@
 package jsondiff
 
 import (
-	"bytes"
-	"encoding/json"
+	"crypto/sha256"
 	"fmt"
 	"maps"
-	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 )
-
-// Decode reads captured JSON with its numbers exact. An absent value is nil.
-func Decode(captured []byte) (value any, _ error) {
-	if len(captured) == 0 {
-		return nil, nil
-	}
-	decoder := json.NewDecoder(bytes.NewReader(captured))
-	decoder.UseNumber()
-	err := decoder.Decode(&value)
-	return value, err
-}
 
 // Change is one place at which two values of a key differ.
 type Change struct {
@@ -28,8 +16,6 @@ type Change struct {
 	// Shape leaves out what is likely to be data, as in "list:*.cards[].title". One bug tends to have one in all rooms.
 	Shape string
 }
-
-func (c Change) extend(step, shape string) Change { return Change{c.Path + step, c.Shape + shape} }
 
 const (
 	// mostChanges is where the list of one key's changes ends.
@@ -54,7 +40,9 @@ func Changes(key string, x, y []byte) []Change {
 	if firstErr != nil || secondErr != nil {
 		return []Change{root}
 	}
-	return appendChanges(nil, root, first, second)
+	var w walk
+	w.compare(root, partOf(first), partOf(second))
+	return w.changes
 }
 
 // ChangedPaths lists the paths of Changes.
@@ -65,31 +53,70 @@ func ChangedPaths(key string, x, y []byte) (paths []string) {
 	return paths
 }
 
-// absent tells a part that isn't there from one that is null.
-type absent struct{}
-
-func appendChanges(changes []Change, at Change, x, y any) []Change {
-	if len(changes) >= mostChanges || reflect.DeepEqual(x, y) {
-		return changes
-	}
-	if reflect.TypeOf(x) == reflect.TypeOf(y) {
-		switch x := x.(type) {
-		case map[string]any:
-			return appendFields(changes, at, x, y.(map[string]any))
-		case []any:
-			return appendItems(changes, at, x, y.([]any))
-		}
-	}
-	return append(changes, at)
+// part is a value with a digest of all that lies below it, so that no comparison reads that again.
+// The zero part is one that isn't there.
+type part struct {
+	digest [sha256.Size]byte
+	fields map[string]part // nil but for an object
+	items  []part          // nil but for an array
 }
 
-func appendFields(changes []Change, at Change, x, y map[string]any) []Change {
-	field := func(object map[string]any, name string) any {
-		if value, present := object[name]; present {
-			return value
+func partOf(value any) (p part) {
+	text := fmt.Appendf(nil, "%T ", value)
+	switch value := value.(type) {
+	case map[string]any:
+		p.fields = make(map[string]part, len(value))
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			field := partOf(value[name])
+			p.fields[name], text = field, append(fmt.Appendf(text, "%q", name), field.digest[:]...)
 		}
-		return absent{}
+	case []any:
+		p.items = make([]part, len(value))
+		for i := range value {
+			p.items[i] = partOf(value[i])
+			text = append(text, p.items[i].digest[:]...)
+		}
+	default:
+		text = fmt.Append(text, value)
 	}
+	p.digest = sha256.Sum256(text)
+	return p
+}
+
+func (p part) item(i int) part {
+	if i < len(p.items) {
+		return p.items[i]
+	}
+	return part{}
+}
+
+// walk goes through two values side by side.
+type walk struct {
+	way     []Change // a step for each level
+	changes []Change
+}
+
+func (w *walk) compare(step Change, x, y part) {
+	if len(w.changes) >= mostChanges || x.digest == y.digest {
+		return
+	}
+	w.way = append(w.way, step)
+	switch {
+	case x.fields != nil && y.fields != nil:
+		w.compareFields(x.fields, y.fields)
+	case x.items == nil || y.items == nil:
+		w.note("")
+	case haveSameItems(x.items, y.items):
+		w.note(reordered)
+	default:
+		for i := range max(len(x.items), len(y.items)) {
+			w.compare(Change{fmt.Sprintf("[%d]", i), "[]"}, x.item(i), y.item(i))
+		}
+	}
+	w.way = w.way[:len(w.way)-1]
+}
+
+func (w *walk) compareFields(x, y map[string]part) {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(x)), maps.Keys(y))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
@@ -97,33 +124,26 @@ func appendFields(changes []Change, at Change, x, y map[string]any) []Change {
 		if !plainWord.MatchString(name) {
 			shape = "*"
 		}
-		changes = appendChanges(changes, at.extend("."+name, "."+shape), field(x, name), field(y, name))
+		w.compare(Change{"." + name, "." + shape}, x[name], y[name])
 	}
-	return changes
 }
 
-func appendItems(changes []Change, at Change, x, y []any) []Change {
-	if len(x) == len(y) && slices.Equal(sortedTexts(x), sortedTexts(y)) {
-		return append(changes, at.extend(reordered, reordered))
+func (w *walk) note(remark string) {
+	var path, shape strings.Builder
+	for _, step := range w.way {
+		path.WriteString(step.Path)
+		shape.WriteString(step.Shape)
 	}
-	item := func(array []any, i int) any {
-		if i < len(array) {
-			return array[i]
+	w.changes = append(w.changes, Change{path.String() + remark, shape.String() + remark})
+}
+
+func haveSameItems(x, y []part) bool {
+	count := func(items []part) map[[sha256.Size]byte]int {
+		counts := map[[sha256.Size]byte]int{}
+		for _, item := range items {
+			counts[item.digest]++
 		}
-		return absent{}
+		return counts
 	}
-	for i := range max(len(x), len(y)) {
-		changes = appendChanges(changes, at.extend(fmt.Sprintf("[%d]", i), "[]"), item(x, i), item(y, i))
-	}
-	return changes
-}
-
-func sortedTexts(items []any) []string {
-	texts := make([]string, len(items))
-	for i, item := range items {
-		text, _ := json.Marshal(item) // it was decoded from JSON
-		texts[i] = string(text)
-	}
-	slices.Sort(texts)
-	return texts
+	return len(x) == len(y) && maps.Equal(count(x), count(y))
 }

@@ -111,7 +111,7 @@ func TestAFoldersListFollowsItsRecords(t *testing.T) {
 }
 
 func TestMaskingShowsShapesAndPathsButNoContent(t *testing.T) {
-	folder := examples(t, `"value":"`, `"value":"SECRET`, `"count":`, `"count":90210`, `"op":"put"`, `"op":"put","to":{"SECRET@example.com":true}`)
+	folder := examples(t, `"value":"`, `"value":"SECRET`, `"count":`, `"count":90210`, `"op":"put"`, `"op":"put","SECRET.smith":1,"to":{"SECRET@example.com":true}`)
 	secret := regexp.MustCompile(`SECRET|90210|"proof"`)
 	for _, masked := range []bool{false, true} {
 		s := startServe(t, "--local", folder, fmt.Sprint("--mask-values=", masked))

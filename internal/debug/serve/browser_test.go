@@ -23,7 +23,7 @@ import (
 
 var screenshots = flag.String("screenshots", "", "save a picture of each page in this `folder`")
 
-const markup = `"><img src=x onerror=alert(1)></title></style></svg><script>alert(1)</script>/../#?&=%`
+const markup = `"><img  src=x onerror=alert(1)></title></style></svg><script>alert(1)</script>/../#?&=%`
 
 // faults lists what is wrong with a loaded page, whatever it shows.
 const faults = `[
@@ -34,6 +34,11 @@ const faults = `[
 	document.documentElement.scrollWidth > innerWidth && "it scrolls sideways",
 	/ZgotmplZ|NaN/.test(document.documentElement.outerHTML) && "a value was mangled",
 	[...document.querySelectorAll("input:not([type=hidden])")].some(e => !e.labels.length && !e.ariaLabel) && "a field has no label",
+	[...document.querySelectorAll("code, h1, .list th a")].some(e => e.checkVisibility() && e.textContent.includes("  ") && !e.innerText.includes("  ")) && "a run of spaces reads as one",
+	[...document.querySelectorAll(".probes th, .probes .result, [data-label=Kind]")].some(e => {
+		const word = new Range(), text = e.firstChild
+		return text && (word.setStart(text, 0), word.setEnd(text, text.data.search(/\W|$/)), word.getClientRects().length > 1)
+	}) && "one of our own words is broken",
 ].filter(Boolean).join("; ")`
 
 func TestEveryPageFitsAPhoneAndKeepsNamesAsText(t *testing.T) {
@@ -115,5 +120,5 @@ func TestFromAnAlertsLinkToTheEventByKeyboard(t *testing.T) {
 	k.follow(`a[href="./ask"]`, "Ask about a room")
 	k.press("doc-42\t" + hashOfA + " \tb=" + hashOfB + "\r")
 	k.await("Replica b misapplied event a:4")
-	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB)
+	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash=a%3A10%3D"+hashOfA+"&hash=b%3A10%3D"+hashOfB)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // The chart's grid, as pages/incidents.html draws it.
@@ -24,16 +23,17 @@ type chart struct {
 
 // course is how one cause's incidents lie in time. Each has a scale of its own.
 type course struct {
-	Began    time.Time
-	Unhealed int
-	Bars     []bar // the first is where it began
+	Began time.Time
+	healing
+	Bars []bar // the first is where it began
 }
 
 type bar struct {
-	X               int
-	From            time.Time // of its first incident
-	Count, Unhealed int
-	// Height is that of the whole bar, whose lower part stands for the incidents that haven't healed.
+	X     int
+	From  time.Time // of its first incident
+	Count int
+	healing
+	// Height is that of the whole bar, whose lower part stands for the incidents that aren't known to have healed.
 	Height, UnhealedHeight float64
 }
 
@@ -78,15 +78,13 @@ func courseOf(splits []*sweep.Finding, scale timeScale) course {
 		}
 		bin.Count++
 		most = max(most, bin.Count)
-		if split.Healed != verdict.Healed {
-			bin.Unhealed++
-			c.Unhealed++
-		}
+		bin.count(split)
+		c.count(split)
 	}
 	for x, b := range bins {
 		if b.Count > 0 {
 			b.X, b.Height = x, max(leastBar, chartHeight*float64(b.Count)/float64(most))
-			b.UnhealedHeight = b.Height * float64(b.Unhealed) / float64(b.Count)
+			b.UnhealedHeight = b.Height * float64(b.Unhealed+b.Unknown) / float64(b.Count)
 			c.Bars = append(c.Bars, b)
 		}
 	}

@@ -88,11 +88,11 @@ func (s *Server) admit(w http.ResponseWriter, r *http.Request) (who string, admi
 		s.fail(w, r, errOtherHost)
 	case r.URL.Query().Has("token"):
 		s.signIn(w, r, r.URL.Query().Get("token"))
-	case who != "":
-		return who, true
-	case r.Method == http.MethodPost: // the form that a stranger is shown
+	case r.Method == http.MethodPost: // the form that a stranger is shown, who may have signed in since
 		r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
 		s.signIn(w, r, strings.TrimSpace(r.PostFormValue("token")))
+	case who != "":
+		return who, true
 	default:
 		s.fail(w, r, errNoToken)
 	}

@@ -71,8 +71,9 @@ func TestSigningInLeadsBackToThePageWithoutTheToken(t *testing.T) {
 			cookie := Must(http.ParseSetCookie(response.Header().Get("Set-Cookie")))
 			Equal(t, "where it leads", response.Header().Get("Location"), "./ask?hash=a")
 			Equal(t, "the cookie is kept from scripts and from plain HTTP", cookie.HttpOnly && cookie.Secure, true)
-			for method, want := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPost: http.StatusMethodNotAllowed} {
-				again := httptest.NewRequest(method, page, nil)
+			for method, want := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPost: http.StatusSeeOther, http.MethodPut: http.StatusMethodNotAllowed} {
+				again := httptest.NewRequest(method, page, strings.NewReader("token="+given))
+				again.Header = typed.Header.Clone()
 				again.AddCookie(cookie)
 				Equal(t, method+" with the cookie", knock(again, nearby).Code, want)
 			}

@@ -76,12 +76,10 @@ type keyChange struct {
 
 func (found event) page(*http.Request) (view, error) {
 	page := eventPage{roomName: found.roomName, ID: found.ID.String()}
-	var first *inspect.Application
 	for _, o := range found.Outcomes {
 		row := eventOutcome{Outcome: o, Absence: render.Absence(o.Fate)}
 		if o.Application != nil {
-			first = cmp.Or(first, o.Application)
-			_, payload := render.Contrast(first.Payload, o.Payload, valueWidth)
+			_, payload := render.Contrast(found.payloadUnlike(o.Payload), o.Payload, valueWidth)
 			content := &eventContent{render.EventNames(o.Parents), payload.String()}
 			page.Content = cmp.Or(page.Content, content)
 			if *content != *page.Content {
@@ -94,11 +92,37 @@ func (found event) page(*http.Request) (view, error) {
 	return view{Template: "event", Title: "Event " + render.Name(page.ID), Data: page}, nil
 }
 
+// payloadUnlike returns the first payload that differs from one, or else that one.
+func (found event) payloadUnlike(payload []byte) []byte {
+	for _, o := range found.Outcomes {
+		if o.Application != nil && !bytes.Equal(o.Payload, payload) {
+			return o.Payload
+		}
+	}
+	return payload
+}
+
+// changesOf leaves out sound keys before any on which the reducer differs.
 func changesOf(applied *inspect.Application) (changes []keyChange) {
-	for _, key := range applied.Keys[:min(len(applied.Keys), mostKeys)] {
+	isWrong := func(i int) bool {
+		return applied.Replayed && !bytes.Equal(applied.Keys[i].After, applied.Keys[i].Replayed)
+	}
+	spare := mostKeys
+	for i := range applied.Keys {
+		if isWrong(i) {
+			spare--
+		}
+	}
+	for i, key := range applied.Keys {
+		if !isWrong(i) {
+			spare--
+		}
+		if len(changes) == mostKeys || spare < 0 && !isWrong(i) {
+			continue
+		}
 		change := keyChange{Key: key.Key}
 		change.Before, change.After = render.Contrast(key.Before, key.After, valueWidth)
-		if applied.Replayed && !bytes.Equal(key.After, key.Replayed) {
+		if isWrong(i) {
 			change.Expected = new(render.Excerpt)
 			change.After, *change.Expected = render.Contrast(key.After, key.Replayed, valueWidth)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/base/private"
@@ -85,6 +86,10 @@ func (s *Server) explain(err error) *failure {
 func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	f := s.explain(err)
 	switch f.Status {
+	case http.StatusNotFound:
+		if room := r.URL.Query().Get("room"); room != strings.TrimSpace(room) {
+			f = &failure{f.Status, f.Title, f.Text, "The room's name was given with white space around it, which counts."}
+		}
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusServiceUnavailable:
@@ -95,8 +100,9 @@ func (s *Server) fail(w http.ResponseWriter, r *http.Request, err error) {
 
 type failurePage struct {
 	*failure
-	SignIn bool
-	Form   *questionForm // the question, to mend and ask again
+	SignIn  bool
+	Form    *questionForm // the question, to mend and ask again
+	Filters *filterForm
 }
 
 func (f *failure) page(r *http.Request) (view, error) {
@@ -104,6 +110,9 @@ func (f *failure) page(r *http.Request) (view, error) {
 	keptOut := page.SignIn || f == errOtherHost || f == errPastProxy
 	if !keptOut && (r.URL.Path == "/bisect" || r.URL.Path == "/ask") {
 		page.Form = formOf(r.URL.Query())
+	}
+	if !keptOut && r.URL.Path == "/" {
+		page.Filters = incidentList{params: r.URL.Query()}.form()
 	}
 	return view{Template: "failure", Title: f.Title, Data: page, Bare: keptOut}, nil
 }

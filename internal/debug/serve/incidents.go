@@ -23,10 +23,9 @@ const incidentsOnAPage, mostCauses, mostOtherRooms = 50, 12, 20
 // incidentList is the answer of splits.
 type incidentList struct {
 	sweep.Summary
-	params       url.Values // those that aren't empty
-	number       int        // of the page, from 1
-	links        sweep.Pointers
-	unhealedOnly bool
+	params url.Values // those that aren't empty
+	number int        // of the page, from 1
+	links  sweep.Pointers
 }
 
 func (s *Server) incidents(r *http.Request) (answer, error) {
@@ -48,7 +47,7 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 	if !wantsJSON(r) {
 		known, age = append(known, "page"), pageListAge
 	}
-	if err := errors.Join(ask.CheckParams(params, known), ask.ParseParam(params, "page", strconv.Atoi, &list.number)); err != nil {
+	if err := errors.Join(ask.CheckParams(params, known), ask.ParseParam(params, "page", parsePage, &list.number)); err != nil {
 		return nil, err
 	}
 	all, err := s.keeper.get(r.Context(), age)
@@ -56,8 +55,16 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 	if isCached && s.Annals != nil && s.Annals.MayShowErased(r.Context(), all) {
 		all, err = s.keeper.get(r.Context(), 0)
 	}
-	list.Summary, list.unhealedOnly = filter.Apply(all), filter.Unhealed
+	list.Summary = filter.Apply(all)
 	return list, err
+}
+
+func parsePage(text string) (int, error) {
+	number, err := strconv.Atoi(text)
+	if err != nil {
+		return 0, errors.New("want a page's number")
+	}
+	return number, nil
 }
 
 func (l incidentList) MarshalJSON() ([]byte, error) {
@@ -83,12 +90,27 @@ func (l incidentList) MarshalJSON() ([]byte, error) {
 	}{Incidents: incidents, Caveats: append([]string{}, l.Caveats()...), Summary: l.Summary})
 }
 
-type incidentsPage struct {
+// filterForm is the filters as they were typed, which may be wrong.
+type filterForm struct {
 	Params                 url.Values
 	Filtered, UnhealedOnly bool
 	AllCauses              string // the address without the filter by cause, if there is one
-	Caveats                []string
-	Total, Rooms, Unhealed int
+}
+
+func (l incidentList) form() *filterForm {
+	form := &filterForm{Params: l.params, Filtered: l.with("page", "") != "./"}
+	form.UnhealedOnly, _ = strconv.ParseBool(l.params.Get("unhealed"))
+	if l.params.Has("group") {
+		form.AllCauses = l.with("group", "")
+	}
+	return form
+}
+
+type incidentsPage struct {
+	*filterForm
+	Caveats      []string
+	Total, Rooms int
+	healing
 
 	Causes     []cause
 	CauseCount int
@@ -100,6 +122,18 @@ type incidentsPage struct {
 
 	OtherRooms     []otherRoom
 	OtherRoomCount int
+}
+
+// healing counts the incidents that aren't known to have healed.
+type healing struct{ Unhealed, Unknown int }
+
+func (h *healing) count(split *sweep.Finding) {
+	switch split.Healed {
+	case verdict.Unhealed:
+		h.Unhealed++
+	case verdict.HealingUnknown:
+		h.Unknown++
+	}
 }
 
 type cause struct {
@@ -116,16 +150,10 @@ type otherRoom struct {
 
 func (l incidentList) page(*http.Request) (view, error) {
 	page := incidentsPage{
-		Params: l.params, Filtered: l.with("page", "") != "./", UnhealedOnly: l.unhealedOnly,
-		Caveats: l.Caveats(), Total: len(l.Splits), Rooms: l.CountRooms(), CauseCount: len(l.Groups),
-	}
-	if l.params.Has("group") {
-		page.AllCauses = l.with("group", "")
+		filterForm: l.form(), Caveats: l.Caveats(), Total: len(l.Splits), Rooms: l.CountRooms(), CauseCount: len(l.Groups),
 	}
 	for i := range l.Splits {
-		if l.Splits[i].Healed != verdict.Healed {
-			page.Unhealed++
-		}
+		page.count(&l.Splits[i])
 	}
 	groups := l.Groups[:min(len(l.Groups), mostCauses)]
 	drawn := chartOf(groups, l.Splits)

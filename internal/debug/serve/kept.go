@@ -3,8 +3,10 @@ package serve
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"example.com/splitpoint/internal/debug/ask"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/sweep"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -24,6 +26,18 @@ func (s *Server) recall(ctx context.Context, q ask.Question, kept *sweep.Finding
 		maskVerdict(v)
 	}
 	return report{Verdict: v, question: q, isKept: true}, nil
+}
+
+// linksToKept leads from a room that has lost records to its newest incidents that the nodes keep.
+func (s *Server) linksToKept(ctx context.Context, q ask.Question) (links []render.Step) {
+	const most = 5
+	kept, _ := s.Annals.Proved(ctx, q.Room) // the report stands without them
+	for _, f := range kept[max(len(kept)-most, 0):] {
+		if f.Name() != q.Incident {
+			links = append(links, render.Step{Why: "the kept incident of " + f.Began().UTC().Format(time.DateTime), Address: f.Call().Address()})
+		}
+	}
+	return links
 }
 
 // keptFacts is the refusal for an incident that has outlived its records with no case.

@@ -25,7 +25,7 @@ func TestItServesTLSWithALastingToken(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of a certificate, and a client that trusts it
 	defer lender.Close()
 	certificate := lender.TLS.Certificates[0]
-	s := startServe(t, "--local", examples(t), "--token-file", written(t, []byte("sixteen letters!\n")),
+	s := startServe(t, "--local", examples(t), "--token-file", written(t, []byte("\ufeffsixteen letters!\r\n")),
 		"--tls-cert", written(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})),
 		"--tls-key", written(t, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: Must(x509.MarshalPKCS8PrivateKey(certificate.PrivateKey))})))
 	Equal(t, "the token that it printed", s.token, "")

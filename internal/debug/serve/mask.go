@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -95,16 +94,13 @@ func (m masker) maskJSON(captured []byte) []byte {
 	return bytes.TrimSpace(masked.Bytes())
 }
 
-// programmersName is a field's name that is unlikely to be data, as an id or an address is.
-var programmersName = regexp.MustCompile(`^[$@]?[A-Za-z_]{1,32}[0-9]?$`)
-
 func (m masker) shape(value any) any {
 	switch value := value.(type) {
 	case map[string]any:
 		masked := map[string]any{}
 		for _, name := range slices.Sorted(maps.Keys(value)) {
 			shown := name
-			if !programmersName.MatchString(name) {
+			if !jsondiff.IsProgrammersName(name) {
 				shown = m.label("string", name)
 			}
 			masked[shown] = m.shape(value[name])

@@ -12,6 +12,8 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // report is bisect's answer.
@@ -19,6 +21,7 @@ type report struct {
 	*render.Verdict
 	question ask.Question
 	isKept   bool // it is from a case on the nodes
+	links    []render.Step
 }
 
 func (s *Server) bisect(r *http.Request) (answer, error) {
@@ -41,10 +44,34 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if kept := s.Annals.Outlived(r.Context(), q, found.Verdict, err); kept != nil {
 		return s.recall(r.Context(), q, kept)
 	}
-	if err == nil && s.MaskValues {
+	if err != nil {
+		return nil, err
+	}
+	if pinned := found.pinned(); !wantsJSON(r) && !slices.Equal(pinned.Hashes, q.Hashes) {
+		if len(found.Alert.Others) == 0 { // which that address wouldn't show
+			return elsewhere(pinned.Call().Address()), nil
+		}
+		found.links = append(found.links, render.Step{Why: "an address that always means these places", Address: pinned.Call().Address()})
+	}
+	if s.Annals != nil && (found.Reason == source.Expired || len(found.Begins) > 0) {
+		found.links = append(found.links, s.linksToKept(r.Context(), q)...)
+	}
+	if s.MaskValues {
 		maskVerdict(found.Verdict)
 	}
-	return found, err
+	return found, nil
+}
+
+// elsewhere is an answer that has another address.
+type elsewhere string
+
+// pinned returns the question with the places at which its hashes were found, since they may recur.
+func (found report) pinned() ask.Question {
+	q := found.question
+	if found.Alert != nil && found.Outcome != verdict.Refused {
+		q.Hashes = []string{found.Alert.Hashes[0].Argument(), found.Alert.Hashes[1].Argument()}
+	}
+	return q
 }
 
 // stepPages are the suggested commands that have a page.
@@ -68,7 +95,7 @@ func (found report) page(*http.Request) (view, error) {
 		call.Verb = "case"
 		links = append(links, render.Step{Why: "download the case", Address: call.Address()})
 	}
-	title, body, err := v.Fragment(append(links, asJSON))
+	title, body, err := v.Fragment(slices.Concat(links, found.links, []render.Step{asJSON}))
 	return view{Template: "report", Title: title, Data: body}, err
 }
 
@@ -97,7 +124,7 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 		case v.Case != nil:
 			err = ask.WrongCallf("the source is a case already")
 		default:
-			content, err = casefile.Encode(ctx, asker.Source, v.Report, asker.Reducer)
+			content, err = casefile.Encode(ctx, asker.Source, v.ForCase(), asker.Reducer)
 		}
 		return err
 	})
@@ -107,8 +134,13 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 		content, err = s.Annals.Case(r.Context(), kept.Kept)
 	case kept != nil:
 		err = errCaseNotKept
+	case err == nil && v.Reason == source.Erased:
+		err = source.ErrErased
 	case err == nil && content == nil:
 		err = ask.ErrNoCulprit
+	}
+	if err == nil && s.Annals != nil {
+		s.Annals.NoteExport(r.Context(), q.Room)
 	}
 	stem := strings.Trim(unfitForFileName.ReplaceAllString(q.Room, "-"), "-")
 	return download{fmt.Sprintf("%.100s.case", cmp.Or(stem, "room")), content}, err

@@ -55,18 +55,36 @@ type frame struct {
 
 func (s *Server) answerWith(action trail.Action, read reading) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.trail.Note(r.Context().Value(visitorKey{}).(trail.Visitor), action, r.URL.Query().Get("room"))
+		who, room := r.Context().Value(visitorKey{}).(trail.Visitor), r.URL.Query().Get("room")
 		found, err := read(r)
 		if err != nil {
-			s.fail(w, r, err)
+			f := s.explain(err)
+			s.trail.Note(who, f.insteadOf(action), room)
+			s.fail(w, r, f)
 			return
 		}
+		s.trail.Note(who, action, room)
 		s.write(w, r, http.StatusOK, found)
 	})
 }
 
+// insteadOf is what a visitor has done, whose action failed. A failure may quote records, but holds no file.
+func (f *failure) insteadOf(action trail.Action) trail.Action {
+	switch {
+	case f.Status == http.StatusForbidden:
+		return trail.Denied
+	case action == trail.Export:
+		return trail.Read
+	}
+	return action
+}
+
 // write sends an answer whole, or not at all.
 func (s *Server) write(w http.ResponseWriter, r *http.Request, status int, found answer) {
+	if address, isElsewhere := found.(elsewhere); isElsewhere {
+		redirect(w, string(address))
+		return
+	}
 	var body bytes.Buffer
 	var err error
 	switch file, isFile := found.(download); {

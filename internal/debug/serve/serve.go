@@ -1,6 +1,6 @@
 // Package serve answers in a browser, and as JSON, what the debugger's commands answer in a terminal. It only reads.
 //
-// A request passes the door (door.go), waits for one of a few turns (turns.go), and is put to package ask
+// A request passes the door (door.go), waits for one of a few turns (turns.go, memory.go), and is put to package ask
 // (a file for each page) or to the list of incidents (keeper.go). Its answer is masked if need be (mask.go), and written
 // as JSON or through a template in pages/. The pages run no script, and their links are relative, so that a proxy may add a prefix.
 package serve
@@ -37,7 +37,9 @@ type Options struct {
 	Timeout    time.Duration // of a request
 	AtOnce     int           // questions, and as many listings
 	MaskValues bool
-	Log        *slog.Logger
+	// IsShortOfMemory is optional.
+	IsShortOfMemory func() bool
+	Log             *slog.Logger
 }
 
 // Server is an http.Handler.
@@ -64,13 +66,14 @@ func New(options Options) *Server {
 	s := &Server{Options: options, routes: http.NewServeMux(), keeper: newKeeper(options.List), trail: trail.New(options.Log)}
 	// The list has turns of its own, so that it opens while slow questions hold all of theirs.
 	questions, listings := newTurns(options.AtOnce), newTurns(options.AtOnce)
+	memory := newShortage(options.IsShortOfMemory)
 	for name, read := range map[string]reading{"bisect": s.bisect, "show": s.show, "diff": s.diff, "replicas": s.replicas} {
-		s.routes.Handle("GET /"+name, s.answerWith(trail.Read, questions.limit(read)))
-		s.routes.Handle("GET "+apiRoot+name, s.answerWith(trail.Read, questions.limit(read)))
+		s.routes.Handle("GET /"+name, s.answerWith(trail.Read, questions.limit(memory.limit(read))))
+		s.routes.Handle("GET "+apiRoot+name, s.answerWith(trail.Read, questions.limit(memory.limit(read))))
 	}
 	s.routes.Handle("GET /{$}", s.answerWith(trail.List, listings.limit(s.incidents)))
 	s.routes.Handle("GET "+apiRoot+"incidents", s.answerWith(trail.List, listings.limit(s.incidents)))
-	s.routes.Handle("GET /case", s.answerWith(trail.Export, questions.limit(s.caseFile)))
+	s.routes.Handle("GET /case", s.answerWith(trail.Export, questions.limit(memory.limit(s.caseFile))))
 	s.routes.HandleFunc("GET /ask", s.askForm)
 	s.routes.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { s.fail(w, r, errNoPage) })
 	return s

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -43,17 +44,19 @@ type site struct {
 	t           *testing.T
 	root, token string
 	client      *http.Client
+	log         string // a file
 }
 
 func startServe(t *testing.T, args ...string) *site {
 	ctx, stop := context.WithCancel(context.Background())
 	output, stdout := io.Pipe()
-	exited := make(chan int, 1)
+	exited, log := make(chan int, 1), Must(os.Create(filepath.Join(t.TempDir(), "log")))
 	go func() {
-		exited <- (&cli.App{Stdout: stdout, Stderr: t.Output(), Reducer: kv.Reducer{}}).Run(ctx, append([]string{"serve", "--log-level", "warn"}, args...))
+		exited <- (&cli.App{Stdout: stdout, Stderr: io.MultiWriter(t.Output(), log), Reducer: kv.Reducer{}}).Run(ctx, append([]string{"serve", "--log-level", "warn"}, args...))
 		stdout.Close()
+		log.Close()
 	}()
-	s := &site{t: t, client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	s := &site{t: t, log: log.Name(), client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
 	t.Cleanup(func() {
 		stop()
 		Equal(t, "serve's exit code", <-exited, 0)

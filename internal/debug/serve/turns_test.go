@@ -3,14 +3,17 @@ package serve
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
 )
 
 func TestOnlySoManyWorkOrWaitHoweverLongTheirWorkHangs(t *testing.T) {
@@ -50,5 +53,31 @@ func TestOnlySoManyWorkOrWaitHoweverLongTheirWorkHangs(t *testing.T) {
 			time.Sleep(40 * time.Minute)
 		}
 		time.Sleep(time.Hour)
+	})
+}
+
+func TestWhileMemoryIsShortOneQuestionGoesOnAndAllAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each, shortAt = 1000, 1500
+		var held atomic.Int64
+		read := newShortage(func() bool { return held.Load() > shortAt }).limit(func(r *http.Request) (answer, error) {
+			for range each {
+				defer held.Add(-1)
+				if held.Add(1) > shortAt+each {
+					return nil, errors.New("out of memory")
+				}
+				if wait.For(r.Context(), time.Millisecond) != nil {
+					return "a refusal", nil //nolint:nilerr // as a question that was cut short may give
+				}
+			}
+			return "the answer", nil
+		})
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				Equal(t, "what a reader gets", fmt.Sprint(read(httptest.NewRequest(http.MethodGet, "/", nil))), "the answer<nil>")
+			})
+		}
+		readers.Wait()
 	})
 }

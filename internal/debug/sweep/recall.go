@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/debug/ask"
@@ -71,3 +72,13 @@ func (a *Annals) Recall(ctx context.Context, name verdict.IncidentName, kept *Fi
 	v.Notes = append(v.Notes, fmt.Sprintf("This report is from the case that the nodes keep until %s UTC.", kept.Kept.CaseUntil.UTC().Format(time.DateTime)))
 	return v, nil
 }
+
+// Proved returns the incidents that the nodes keep of a room and that weren't withdrawn, oldest first.
+func (a *Annals) Proved(ctx context.Context, room string) ([]Finding, error) {
+	kept, err := a.InRoom(ctx, room)
+	slices.SortFunc(kept, func(x, y Finding) int { return x.Began().Compare(y.Began()) })
+	return slices.DeleteFunc(kept, func(f Finding) bool { return f.withdrawn }), err
+}
+
+// NoteExport has the nodes log that a case leaves as a file.
+func (a *Annals) NoteExport(ctx context.Context, room string) { a.nodes.NoteExport(ctx, room) }

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/splitpoint/internal/debug/jsondiff"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 var (
 	// operationFields are where payloads usually say what they do, the likeliest first.
 	operationFields = []string{"op", "operation", "action", "cmd", "command", "method", "type", "_type", "kind", "event", "t"}
-	// A word has no digit but at its end, which sets names in a program apart from most ids.
+	// An operation's word has no digit but at its end, which sets names in a program apart from most ids.
 	word = regexp.MustCompile(`^[$@]?[A-Za-z_][A-Za-z_./:-]{0,39}[0-9]?$`)
 )
 
@@ -77,7 +79,7 @@ func objectShape(object map[string]any, depth int) (shape string, hasOperation b
 	}
 	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(object)) {
-		if !word.MatchString(name) {
+		if !jsondiff.IsProgrammersName(name) {
 			continue
 		}
 		if len(details) == 0 && depth > 1 {

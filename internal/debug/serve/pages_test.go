@@ -1,0 +1,89 @@
+package serve_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+// counting is a log of room r whose events each add 1, and leave these counts.
+func counting(replica string, counts ...int) (lines string) {
+	before := "null"
+	for i, count := range counts {
+		after := fmt.Sprintf(`{"count":%d}`, count)
+		lines += fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,"id":"p:%[2]d","payload":{"op":"add","key":"k","n":1},"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, i+1, before, after)
+		before = after
+	}
+	return lines
+}
+
+func recorded(t *testing.T, lines string) (folder string) {
+	folder = t.TempDir()
+	command(t, 0, lines, "record", "--complete", "--local", folder)
+	return folder
+}
+
+func TestASlipIsNamedInPlainWordsBesideItsForm(t *testing.T) {
+	s := startServe(t, "--local", examples(t))
+	s.get("ask?room=doc-42+", 404, "white space around it.*<form")
+	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=a=+"+hashOfA, 422, "a space or a colon")
+	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=a:+"+hashOfA, 422, "a space or a colon")
+	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=BEEF", 422, "capitals")
+	s.get("ask?room=doc-42&hash=ab", 400, `role="alert">Give hash twice`)
+	s.get("?page=x", 400, "want a page&#39;s number")
+	s.get("?since=7d", 400, `an age such as 24h.*name="since" value="7d"`)
+	s.get("?group=0&prefix=none", 200, `one cause.*href="./\?prefix=none"`)
+}
+
+func TestTheAccessLogGoesByTheOutcome(t *testing.T) {
+	for flag, want := range map[string]string{"--mask-values=false": "export doc-42,read none,", "--mask-values": "denied doc-42,denied none,"} {
+		s := startServe(t, "--local", examples(t), "--log-level", "info", flag)
+		s.fetch("case?room=doc-42")
+		s.fetch("case?room=none")
+		got := ""
+		for _, line := range regexp.MustCompile(`action=(\w+) room=(\S+)`).FindAllStringSubmatch(string(Must(os.ReadFile(s.log))), -1) {
+			got += line[1] + " " + line[2] + ","
+		}
+		Equal(t, "the log with "+flag, got, want)
+	}
+}
+
+func TestADiffGivesItsKeysThoughASnapshotIsUnknown(t *testing.T) {
+	folder := recorded(t, command(t, 0, "", strings.Fields("sim --seed 5 --events 500 --plant drift@300,add --plant restart@400,on=b")...))
+	command(t, 3, "", "diff", "room", "a", "b", "--local", folder)
+	startServe(t, "--local", folder).get("api/v1/diff?room=room&replica=a&replica=b", http.StatusOK, `"key":"k21".*"incomplete":`)
+}
+
+func TestAnEventsPageShowsWhatDiffersHoweverLargeItIs(t *testing.T) {
+	var adds, before, after []string
+	for i := range 250 {
+		adds = append(adds, fmt.Sprintf(`{"op":"add","key":"k%03d","n":1}`, i))
+		before, after = append(before, fmt.Sprintf(`"k%03d":null`, i)), append(after, fmt.Sprintf(`"k%03d":{"count":1}`, i))
+	}
+	line := fmt.Sprintf(`{"room":"r","replica":"a","pos":1,"id":"p:1","payload":{"op":"batch","ops":[%s],"z":"FIRST"},"before":{%s},"after":{%s}}`+"\n",
+		strings.Join(adds, ","), strings.Join(before, ","), strings.Join(after, ","))
+	other := strings.NewReplacer(`"a"`, `"b"`, "FIRST", "SECOND", `"k240":{"count":1}`, `"k240":{"count":2}`).Replace(line)
+	startServe(t, "--local", recorded(t, line+other)).get("show?room=r&event=p:1", http.StatusOK, "FIRST.*SECOND.*<code>k240</code>.*And 50 more keys")
+}
+
+func TestAPagesCaseLeadsWithThePagesEvent(t *testing.T) {
+	folder := recorded(t, counting("a", 1, 2, 3, 4, 5)+counting("b", 1, 7, 3, 4, 9))
+	page := "?room=r"
+	for _, replica := range []string{"a", "b"} {
+		page += "&hash=" + regexp.MustCompile(`"hash":"(\w+)"`).FindAllStringSubmatch(command(t, 0, "", "cat", "r", replica, "--local", folder), -1)[4][1]
+	}
+	s := startServe(t, "--local", folder)
+	s.get("bisect"+page, http.StatusOK, "<h1>[^<]*p:5")
+	startServe(t, "--local", written(t, []byte(s.get("case"+page, http.StatusOK, "")))).get("bisect?room=r", http.StatusOK, "<h1>[^<]*p:5")
+}
+
+func TestASuggestedCommandCanNameARoomWithANUL(t *testing.T) {
+	folder := recorded(t, counting("a", 1)+counting("b", 1)+strings.ReplaceAll(counting("a", 1)+counting("b", 2), `"r"`, `"r\u0000x"`))
+	startServe(t, "--local", folder).get("api/v1/bisect?room=r%00x", http.StatusOK, regexp.QuoteMeta(`$'r\\300\\200x'`))
+	command(t, 1, "", "diff", "r\300\200x", "a", "b", "--local", folder)
+}
