@@ -38,12 +38,12 @@ func (s justKilled) FreshHead(ctx context.Context, room string, replicas []strin
 	return head, err
 }
 
-func TestAPageOverAYoungHoleIsAnsweredRightAfterItsServerDies(t *testing.T) {
+func TestAPageOverAYoungHoleIsRefusedRightAfterItsServerDies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = "a: y1 x1-5 \n b: y1 x1 x3 x4 "
 		later := answerPage(t, newCounters(room+"silent"), 3, 2).Report
 		atOnce := answerPage(t, justKilled{newCounters(room + "live")}, 3, 2).Report
-		Equal(t, "the later outcome", later.Outcome, verdict.Split)
+		Equal(t, "the later outcome", later.Reason, source.Unflushed)
 		Equal(t, "the answer at once", reportGist(atOnce), reportGist(later))
 	})
 }

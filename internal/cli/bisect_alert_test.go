@@ -46,12 +46,12 @@ func TestAnUnshownDriftNeedsNoLaterRecordOfTheOtherReplica(t *testing.T) {
 	}
 }
 
-func TestLaterRecordsDoNotRefuseAPageOverASkip(t *testing.T) {
-	const assumed = ` => 1 b skipped event x:2.*assumed\s+to\s+have\s+skipped\s+it`
+func TestAPageOverAHoleIsRefusedWhileMissingRecordsMayFillIt(t *testing.T) {
+	const suspected = ` => 3 b lacks position.*perhaps replica b skipped event x:2`
 	for b, want := range map[string]string{
-		"x1 x3 silent":          assumed,
-		"x1 x3 x4 silent":       assumed,
-		"x1 x3 x4~ x5 check":    assumed,
+		"x1 x3 silent":          suspected,
+		"x1 x3 x4 silent":       suspected,
+		"x1 x3 x4~ x5 check":    suspected,
 		"x1 x3 x4":              " => 1 b skipped event x:2",
 		"x1 x3 x2 silent":       " => 0 b lacks event x:2",
 		"x1 x3 x4~ x2 x5 check": " => 0 b lacks event x:2",

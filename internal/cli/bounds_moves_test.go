@@ -126,7 +126,7 @@ func TestAPageIsNotPutBeforeARecordThatFoundTheKeySound(t *testing.T) {
 		"x2 drift=y drift hash hash y2": "1 b's state drifted",
 	} {
 		t.Run(between, func(t *testing.T) {
-			newShell(t, newCounters("a: x1 y1 x2 y2 \n b: x1 y1 "+between)).expect(page + " => " + want)
+			newShell(t, newCounters("a: x1 y1 x2 y2 hash \n b: x1 y1 "+between)).expect(page + " => " + want)
 		})
 	}
 }

@@ -57,7 +57,7 @@ var counterStep = regexp.MustCompile(`^([a-z]+)(\d+)(?:-(\d+))?([!~_]*)(?:@(\d+)
 //	x1-4        applies x:1 to x:4; with ! it adds 100 too many, with ~ the records are lost, and with _ it is before capture began
 //	x5@90       applies x:5 at second 90
 //	drift       adds 7 to x with no record, and drift=y to y
-//	check       logs the state, and hash only its hash
+//	check       logs the state, and hash only its hash; check=/x:2 says that its cut lacks that event
 //	from=a:3    restores what a held there; with a ! it spoils that
 //	load=a:3    does so with no "from"; with /x:2 either says that its cut lacks that event
 //	live        says so of the log's tail, as do silent and sealed
@@ -120,7 +120,11 @@ func (c *counters) play(replica, step string) {
 	case "hash":
 		put(object{"check": object{"cut": s.cut, "hash": hashOfCounts(s.counts)}}, false)
 	case "check":
-		put(object{"check": snapshot()}, false)
+		check := snapshot()
+		if _, hole, lacks := strings.Cut(argument, "/"); lacks {
+			check["except"] = [][2]string{{hole, hole}}
+		}
+		put(object{"check": check}, false)
 	case "from", "load":
 		argument, hole, _ := strings.Cut(argument, "/")
 		place, spoiled := strings.CutSuffix(argument, "!")

@@ -117,7 +117,7 @@ func TestALogThatIsSealedWithAYoungHoleHasSkippedNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) { newShell(t, newCounters(c.room)).expect(c.commands) })
 	}
 	hashes := fmt.Sprintf("--hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 4}), hashOfCounts(map[string]int{"x": 3}))
-	newShell(t, newCounters("a: x1-9 \n b: x1-2 x4 sealed")).expect("bisect r " + hashes + " => 1 assumed to have skipped")
+	newShell(t, newCounters("a: x1-9 \n b: x1-2 x4 sealed")).expect("bisect r " + hashes + " => 3 b lacks positions from 4 on.*perhaps replica b skipped event x:3")
 }
 
 func TestShowFindsALateParentThatARestartClaims(t *testing.T) {

@@ -91,15 +91,15 @@ func TestDecimalsThatRoundToOneDoubleAreOneNumber(t *testing.T) {
 }
 
 // The record that b lost is of the parent x:2, or of another event.
-func TestAPageGivesBothReadingsOfAParentThatMayHaveComeLater(t *testing.T) {
+func TestAPageIsRefusedOverAParentThatMayHaveComeLater(t *testing.T) {
 	page := pageOf(3, 1, 2, 1) + " --around T3"
 	var twins []string
 	for _, lost := range []string{"x2~", "z1~"} {
 		s := newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 "+lost+" y2"))
-		s.expect(page + ` => 1 ^room r: split: replica b skipped event x:2, or applied it only after that hash\n[^\n]*had not applied it at that hash`)
-		s.expect(page + ` --json => 1 "readings":\["skipped","late_parent"\]`)
+		s.expect(page + ` => 3 whether it skipped event x:2 or applied it late`)
+		s.expect(page + ` --json => 3 "reason":"gap".*"suspect":\{"id":"x:2","kind":"skipped"`)
 		_, text := s.run(page)
-		Equal(t, "it says never", strings.Contains(text, "never"), false)
+		Equal(t, "it denies the gap", strings.Contains(text, "no gap"), false)
 		twins = append(twins, string(Must(os.ReadFile(s.file))))
 	}
 	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)

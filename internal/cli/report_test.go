@@ -71,7 +71,6 @@ func TestThePageDrawsADriftsWindows(t *testing.T) {
 func TestACaseKeepsBothReadings(t *testing.T) {
 	for room, c := range map[string]struct{ command, headline string }{
 		"a: x1-9 \n b: x1-8 x9! \n c: x1-8 x9!": {"bisect r", "b misapplied event x:9, or the reducer is wrong on it"},
-		"a: y1 x1-3 z1 \n b: y1 x1 x3 x2~ y2":   {pageOf(3, 1, 2, 1) + " --around T3", "b skipped event x:2, or applied it only after that hash"},
 	} {
 		saved := &shell{t, filepath.Join(t.TempDir(), "case")}
 		newShell(t, newCounters(room)).expect(c.command + " --case " + saved.file + " => 1 " + c.headline)

@@ -28,6 +28,8 @@ func (p *Pass) overdue(l *lane, reach uint64, allIdle bool) bool {
 	switch {
 	case p.opt.Growing && l.endsAtGap():
 		return reach >= stopped+p.patienceAtGap()
+	case p.opt.Growing && l.life.Replaced && p.Pending() > keptWhileGrowing: // it never grows, and each listing judges all that waits
+		return reach >= max(stopped, l.Cut.Filled().Size())+p.patienceAtGap()
 	case !allIdle:
 		return reach >= stopped+p.opt.Patience
 	case !p.opt.Growing:

@@ -10,7 +10,6 @@ func (d *decision) annotate() (err error) {
 	if err != nil {
 		return err
 	}
-	d.noteLateParents()
 	d.describeCoverage()
 	d.report.Behind, err = d.behind()
 	d.report.Behind = slices.DeleteFunc(d.report.Behind, func(b Behind) bool { // no message to one that has left is late

@@ -13,8 +13,6 @@ type decision struct {
 	*analysis
 	inquiry *inquiry
 	report  *Report
-	// mayHaveComeLate has a page's splits that rest on the lack of a parent, which missing records after the page may hold.
-	mayHaveComeLate []*finding
 }
 
 func (in *inquiry) newDecision(a *analysis) *decision {
@@ -45,7 +43,7 @@ func (d *decision) decide() error {
 	for _, found := range []*finding{first, lasting} {
 		if found == nil {
 			continue
-		} else if err := d.requireNeverCame(found, r); err != nil {
+		} else if err := d.requireNeverCame(found); err != nil {
 			return err
 		}
 	}

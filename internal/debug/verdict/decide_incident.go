@@ -178,7 +178,7 @@ func (d *decision) nameIfSure(found *finding) (*Culprit, error) {
 		return nil, err
 	}
 	var c *Culprit
-	err := d.requireNeverCame(found, new(*d.report))
+	err := d.requireNeverCame(found)
 	if err == nil {
 		c, err = d.describer.name(found)
 	}

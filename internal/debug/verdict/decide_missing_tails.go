@@ -2,16 +2,13 @@ package verdict
 
 import (
 	"fmt"
-	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // requireNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
-// Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
-func (d *decision) requireNeverCame(found *finding, report *Report) error {
+func (d *decision) requireNeverCame(found *finding) error {
 	var missing []source.Missing
 	var doubted lack
 	sequel := scope.Sequel{Forest: d.extent.Forest, Read: d.read}
@@ -48,25 +45,8 @@ func (d *decision) requireNeverCame(found *finding, report *Report) error {
 	r.detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", d.origins.ID(doubted.dot))
 	if len(d.States) == 0 {
 		return r
+	} else if suspect, err := d.describer.name(found); err == nil { // the refusal stands without one
+		r.suspect = suspect
 	}
-	d.mayHaveComeLate = append(d.mayHaveComeLate, found)
-	report.Notes = append(report.Notes, r.detail+". It is assumed to have skipped it")
-	return nil
-}
-
-// noteLateParents gives the other reading to each of a page's splits that rests on a parent which may have come later.
-func (d *decision) noteLateParents() {
-	for _, c := range []*Culprit{d.report.Culprit, d.report.Lasting} {
-		if c != nil && slices.ContainsFunc(d.mayHaveComeLate, c.describes) {
-			c.addReading(OrLateParent)
-		}
-	}
-}
-
-func (c *Culprit) describes(found *finding) bool {
-	var event history.ID // a drift has none
-	if c.ID != nil {
-		event = *c.ID
-	}
-	return c.Kind == kinds[found.Kind] && event == found.ID && c.Replica == found.blamed.Replica
+	return r
 }

@@ -279,6 +279,7 @@ func TestWholeStatesAreComparedThoughNoEventFollowsTheirRestores(t *testing.T) {
 
 func TestAResyncFromAHashOnlyCheckHeals(t *testing.T) {
 	p, a, b := newPlay()
+	openEmpty(b)
 	run(1, "n+1", a, b)
 	a.secretly("k=9")
 	a.log("check", "hash")

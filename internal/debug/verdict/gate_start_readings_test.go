@@ -121,7 +121,11 @@ func TestADriftAtAFirstCheckHasTheRecordsOfAStoredState(t *testing.T) {
 	drifted, _, _ := past(false)
 	stored, a, b := past(true)
 	sameRecords(t, drifted, stored)
-	Equal(t, "the answer", stored.readings(t), "drift on a [j k] between [0 2] [drift late_start]")
+	Equal(t, "the answer", stored.readings(t), "earlier; suspect drift on a [j k] between [0 2]")
+	swept := stored.sweep(t, stored.capture())
+	Equal(t, "anything is listed", len(swept.Splits) > 0 || swept.Suspect != nil || swept.Unexplained != "", false)
+	drifted.actors[1].log("check", "hash")
+	Equal(t, "once b shows that it began empty", drifted.readings(t), "drift on a [j k] between [0 2] [drift late_start]")
 
 	run(1, "j+1", a, b)
 	Equal(t, "once b finds a value", gist(ask(t, stored.capture(), verdict.Query{Reducer: stored.reducer()})), "earlier")

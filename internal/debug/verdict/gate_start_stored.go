@@ -1,12 +1,16 @@
 package verdict
 
 import (
+	"slices"
+
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // Replicas may all begin from a stored state that no event made or touches, and then only their first hashes show it.
-// One first hash that misses its log's running hash is taken for a drift. A second, in another log, shows such a state.
+// So a first check that misses its log's running hash is a drift only if a peer's records show that it had no such state.
 
 // beganFromNoStoredState is the premise of a drift that is held only against its lineage's having begun empty.
 func (g *gate) beganFromNoStoredState(found *finding) (*refusal, error) {
@@ -26,8 +30,87 @@ func (g *gate) beganFromNoStoredState(found *finding) (*refusal, error) {
 		if shown, err := s.anotherHashShowsAState(); shown || err != nil {
 			return s.refuse("replica %q may have begun from a stored state, since no empty start explains another's first hash either", s.root.Begins.Replica), err
 		}
+		if differs, err := s.aPeerBeganOtherwise(found); !differs || err != nil {
+			return s.refuse("replica %q may have begun from a stored state, since no other's record shows that it lacked that", s.root.Begins.Replica), err
+		}
 	}
 	return nil, nil
+}
+
+// triedKeys is how many of a drift's keys are sought in each peer's records.
+const triedKeys = 8
+
+// aPeerBeganOtherwise reports whether a lineage with another root is proved to have begun empty, or has a record of what a drift changed.
+// Had that record found a value too, the room would be known to have had a state.
+func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
+	if drift.Kind != judge.Drift || s.extent.At(drift.Shown()) != s.root { // it lies between two lives, and noteLateStart has its reading
+		return true, nil
+	}
+	if slices.ContainsFunc(s.extent.Lives, restoresNothing) {
+		return true, nil
+	} else if differ, err := s.firstHashesDiffer(); differ || err != nil {
+		return true, err
+	}
+	var keys []string
+	for _, seen := range drift.sightings {
+		keys = append(keys, seen.Keys...)
+	}
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
+	for _, e := range s.extent.ends {
+		root := e.life.Root()
+		if root == s.root {
+			continue
+		}
+		if cut, err := s.cutOf(e); err != nil || drift.ID.Seq != 0 && cut.Has(s.origins.Dot(drift.ID)) {
+			return true, err
+		}
+		if peer := s.searchStart(e.place()); peer != nil {
+			if empty, err := peer.hashShowsEmptyStart(nil); empty || err != nil {
+				return true, err
+			}
+		}
+		for _, key := range keys[:min(len(keys), triedKeys)] {
+			if left, err := s.extent.Left(key, e.place()); err != nil || left.At.Pos > 0 {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// restoresNothing reports whether a life begins with a restore of the empty state.
+func restoresNothing(life *lineage.Life) bool {
+	if life.Size > 0 || life.Start != timeline.Restored {
+		return false
+	}
+	first, err := life.First()
+	return err == nil && first.State == history.StateHash{} // nothing unread convicts
+}
+
+// firstHashesDiffer reports whether no one start explains all of the root's first check and its snapshots before that.
+func (s *startSearch) firstHashesDiffer() (bool, error) {
+	starts := map[history.StateHash]bool{}
+	note := func(stated history.StateHash, after history.Pos) error {
+		running, err := s.root.Log.ProgressAt(after)
+		if err == nil {
+			starts[stated.Sub(running.State)] = true
+		}
+		return err
+	}
+	check, _, err := s.firstHash()
+	if check != nil {
+		err = note(check.Extra.State, check.Pos-1)
+	}
+	for _, copied := range s.root.Copies {
+		if err != nil || len(starts) > 1 || check != nil && copied.From.Pos >= check.Pos {
+			break
+		}
+		var loaded *history.Progress
+		if loaded, err = copied.First(); err == nil {
+			err = note(loaded.State, copied.From.Pos)
+		}
+	}
+	return len(starts) > 1, err
 }
 
 // assumedEmpty returns startsUnder, and the search for the source of a snapshot whose hash alone shows a drift, if that is its first.

@@ -54,6 +54,15 @@ func (h *hearing) snapshotShowsADriftThatAllTook() bool {
 	return h.report.Suspect == nil && len(h.visible()) == 0 && len(h.faults(shownByARestore)) > 0
 }
 
+// gapMayHoldAParent reports whether a page is refused for real gaps past its states, while one of those lacks a parent that no record brings.
+func (h *hearing) gapMayHoldAParent(gaps []source.Range) bool {
+	isReal := func(m verdict.Missing) bool {
+		return m.To != nil && slices.Contains(gaps, source.Range{Replica: m.Replica, From: m.From, To: *m.To})
+	}
+	neverComes := func(f *fault) bool { return f.kind == verdict.Skipped && !f.comes }
+	return h.report.Reason == source.Gap && len(h.report.Missing) > 0 && all(h.report.Missing, isReal) && len(h.faults(neverComes)) > 0
+}
+
 // mayHaveDifferedBefore reports whether a difference may go back to records that the view lacks.
 func (h *hearing) mayHaveDifferedBefore() bool {
 	switch {

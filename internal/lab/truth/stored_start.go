@@ -5,13 +5,18 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // suspectMayBeAStoredState reports whether the suspect is a drift at a log's first hash, and another log's first hash
-// is off by just as much. Sound replicas that began from one stored state leave the same records.
+// is off by just as much, or none shows how it began. Sound replicas that began from one stored state leave the same records.
 func (h *hearing) suspectMayBeAStoredState() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || c.Between == nil || c.Between[0] != 0 {
+	if c == nil || c.Kind != verdict.Drift || c.Between == nil {
+		return false
+	} else if slices.ContainsFunc(h.compared, h.aloneShowsTheSuspect) {
+		return true
+	} else if c.Between[0] != 0 {
 		return false
 	}
 	for replica, shown := range c.Positions {
@@ -28,6 +33,33 @@ func (h *hearing) suspectMayBeAStoredState() bool {
 		}
 	}
 	return false
+}
+
+// aloneShowsTheSuspect reports whether the suspect lies at a check that is the first hash of a lineage with no opening restore,
+// and no lineage from another log shows that it began without the suspect's change.
+func (h *hearing) aloneShowsTheSuspect(l *lineage) bool {
+	c, first, hash := h.report.Suspect, h.firstCaptured(l), h.firstHash(l)
+	if hash == nil || first == hash || hash.Record.Kind != history.Check || c.Positions[hash.Replica] != hash.Record.Pos {
+		return false
+	}
+	return !slices.ContainsFunc(h.compared, func(other *lineage) bool {
+		theirs := h.firstCaptured(other)
+		if theirs == nil || theirs == first {
+			return false
+		}
+		opensEmpty := !isEvent(theirs) && theirs.Record.Extra.State == history.StateHash{}
+		return opensEmpty || h.firstHashFits(theirs.Replica) || slices.ContainsFunc(c.Keys, func(key string) bool { return h.gives(other.steps, key) })
+	})
+}
+
+// firstCaptured returns a lineage's first record, or nil.
+func (h *hearing) firstCaptured(l *lineage) *sim.Moment {
+	for _, s := range l.steps {
+		if h.kept(s) {
+			return s.Moment
+		}
+	}
+	return nil
 }
 
 // firstHashFits reports whether a log's first hash is just the work of its events. The replicas then shared no stored state.

@@ -75,11 +75,12 @@ func TestAResyncWithNoFromHasTheRecordsOfAStoredState(t *testing.T) {
 		expect.Equal(t, "a refusal", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 2), true)
 		expect.Equal(t, "for another place", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 1), false)
 		expect.Equal(t, "if b checks first", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, check, load}), "a", 2), false)
-		expect.Equal(t, "if b gives no hash", mayRefuse(twoReplicas(style, drifts, []sim.Act{x}), "a", 2), false)
+		expect.Equal(t, "if b gives no hash", mayRefuse(twoReplicas(style, drifts, []sim.Act{x}), "a", 2), true)
+		expect.Equal(t, "if b gives the key", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, write(id("x", 2), "add", "k")}), "a", 2), false)
 		expect.Equal(t, "if a third's first hash fits", mayRefuse(sim.Enact(storyOf([][]sim.Act{drifts, {x, load}, {x, check}}), style), "a", 2), false)
 		expect.Equal(t, "at b's opening", mayRefuse(twoReplicas(style, drifts, []sim.Act{load}), "b", 1), true)
 		expect.Equal(t, "if a's first hash fits", mayRefuse(twoReplicas(style, []sim.Act{x, check, stray, check, save}, []sim.Act{load}), "b", 1), false)
 		style.From = true
-		expect.Equal(t, "if b names its source", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, load}), "a", 2), false)
+		expect.Equal(t, "if b checks, and then names its source", mayRefuse(twoReplicas(style, drifts, []sim.Act{x, check, load}), "a", 2), false)
 	}
 }
