@@ -14,6 +14,8 @@ type Own struct {
 	Hash, Sum        uint64 // the product's, and the running one
 	N                uint64
 	At               history.Place
+	// Unlogged is the events from before a late log, once it has stated a cut.
+	Unlogged Events `cbor:",omitzero"`
 }
 
 // Events stands for a set of events.
@@ -26,6 +28,14 @@ type Events struct {
 func (e Events) Add(more Events) Events {
 	return Events{Size: e.Size + more.Size, Digest: e.Digest + more.Digest}
 }
+
+// Sub returns the set without a part of it.
+func (e Events) Sub(part Events) Events {
+	return Events{Size: e.Size - part.Size, Digest: e.Digest - part.Digest}
+}
+
+// Stated is Passed, with the events from before the log.
+func (o *Own) Stated() Events { return o.Passed().Add(o.Unlogged) }
 
 // Passed returns the events that were applied or skipped.
 func (o *Own) Passed() Events { return o.Applied.Add(o.Skipped) }
@@ -45,10 +55,14 @@ type Mismatch struct{ First, Last [2]Own }
 // but also as lacking while the other side lacks it too.
 func pairOwns(sides [2]Side) iter.Seq[[2]Own] {
 	skips := func(s Side) bool { return len(s.Owns) > 0 && s.Owns[len(s.Owns)-1].Skipped.Size > 0 }
-	if !slices.ContainsFunc(sides[:], skips) {
+	late := slices.ContainsFunc(sides[:], func(s Side) bool { return slices.ContainsFunc(s.Owns, followsUnlogged) })
+	if !late && !slices.ContainsFunc(sides[:], skips) {
 		return sameCuts(sides, (*Own).applied)
 	}
 	pairs := slices.AppendSeq(slices.Collect(sameCuts(sides, (*Own).applied)), sameCuts(sides, (*Own).Passed))
+	if late {
+		pairs = slices.AppendSeq(pairs, sameCuts(sides, (*Own).Stated))
+	}
 	slices.SortFunc(pairs, func(x, y [2]Own) int { return cmp.Or(cmp.Compare(x[0].N, y[0].N), cmp.Compare(x[1].N, y[1].N)) })
 	return slices.Values(slices.Compact(pairs))
 }
@@ -80,6 +94,8 @@ func sameCuts(sides [2]Side, cut func(*Own) Events) iter.Seq[[2]Own] {
 	}
 }
 
+func followsUnlogged(own Own) bool { return own.Unlogged.Size > 0 }
+
 func distance(owns [2]Own) uint64 { return owns[0].Sum - owns[1].Sum }
 
 // compareOwns compares the product's own hashes wherever both sides held the same events.
@@ -99,7 +115,11 @@ func (c *comparison) compareOwns() {
 				c.healed = append(c.healed, open[0])
 				p.damage(open[0], nil)
 			}
-		case equal || !p.agreed() && c.sight() == Attached: // nothing else says that they began with the same events
+		case equal:
+		case !p.agreed() && c.sight() == Attached: // only a stated cut says that they began with the same events
+			if slices.ContainsFunc(owns[:], followsUnlogged) && owns[0].Stated() == owns[1].Stated() {
+				p.Mismatch = &Mismatch{owns, owns}
+			}
 		case distance(owns) == p.Offset:
 			c.openOwn(owns, owns)
 		case earlier != nil && distance(earlier.First) == distance(owns):
@@ -130,7 +150,8 @@ func (c *comparison) settleMismatch(m *Mismatch) {
 			}
 		}
 	}
-	if apart == 0 && !c.differs() {
+	neverEqual := !c.pair.agreed() && c.sight() == Attached // so the running hashes have no known distance
+	if (apart == 0 || neverEqual) && !c.differs() {
 		c.openOwn(m.First, m.Last)
 		return
 	}

@@ -31,16 +31,21 @@ func (p *Pass) takeOwns(sides []judge.Side) {
 	if !slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.Owns) > 0 }) {
 		return
 	}
-	applied, passed := ^uint64(0), ^uint64(0)
+	applied, passed, stated := ^uint64(0), ^uint64(0), ^uint64(0)
 	for _, l := range p.lanes {
 		applied, passed = min(applied, l.Size), min(passed, l.Size+l.Skips.Size)
+		stated = min(stated, l.Size+l.Skips.Size+l.unlogged().Size)
 		doubted := p.firstDoubt(l)
 		if i := sort.Search(len(l.Owns), func(i int) bool { return l.Owns[i].N >= doubted }); i < len(l.Owns) {
 			applied, passed = min(applied, l.Owns[i].Applied.Size), min(passed, l.Owns[i].Passed().Size)
+			stated = min(stated, l.Owns[i].Stated().Size)
 		}
 	}
 	for i, l := range p.lanes {
-		due := sort.Search(len(l.Owns), func(i int) bool { return l.Owns[i].Applied.Size >= applied || l.Owns[i].Passed().Size >= passed })
+		due := sort.Search(len(l.Owns), func(i int) bool {
+			own := &l.Owns[i]
+			return own.Applied.Size >= applied || own.Passed().Size >= passed || own.Stated().Size >= stated
+		})
 		sides[i].Owns, sides[i].Undue, l.Owns = l.Owns, len(l.Owns)-due, slices.Clone(l.Owns[due:])
 	}
 }

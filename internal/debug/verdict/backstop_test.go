@@ -15,7 +15,7 @@ func (a *actor) checkWithOwnHash(unrecorded string) {
 }
 
 func TestALateLogDoesNotAgreeOverUnequalOwnHashes(t *testing.T) {
-	for unrecorded, want := range map[string]string{"": "agree", "drifted": "undecided"} {
+	for unrecorded, want := range map[string]string{"": "agree", "drifted": "drift [] between [3 6]"} {
 		p, a, b := newPlay()
 		run(3, "n+1", a, b)
 		beginCapture(b)
@@ -24,7 +24,7 @@ func TestALateLogDoesNotAgreeOverUnequalOwnHashes(t *testing.T) {
 			a.checkWithOwnHash("")
 			b.checkWithOwnHash(onB)
 		}
-		run(1, "n+1", a, b)
+		run(2100, "n+1", a, b) // out of the backstop's reach
 		a.make("x+1")
 		b.make("y+1")
 		p.want(t, want)
@@ -44,4 +44,16 @@ func TestTwoMovesWithNoEventBetweenKeepNoSplitUnhealed(t *testing.T) {
 	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
 	Equal(t, "the culprit", *report.Culprit.ID, history.ID{Origin: "a", Seq: 1})
 	Equal(t, "it lasts", report.Culprit.Healed == verdict.Unhealed, false)
+}
+
+func TestALateLogWhoseOwnHashWasNeverEqualIsRefused(t *testing.T) {
+	p, a, b := newPlay()
+	run(3, "n+1", a, b)
+	beginCapture(b)
+	run(2, "n+1", a, b)
+	a.checkWithOwnHash("")
+	b.checkWithOwnHash("drifted")
+	run(2100, "n+1", a, b)
+	a.make("x+1")
+	p.want(t, "earlier")
 }
