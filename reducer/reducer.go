@@ -21,6 +21,9 @@ type Event struct {
 	// Ordered, if it isn't nil, is for Apply to set if the order of an object's fields may matter to it. Records don't keep
 	// that order. So an outcome that isn't the recorded one is tried with other orders, and is unknown if it changes.
 	Ordered *bool `cbor:"-" json:"-"`
+	// Threw, if it isn't nil, is for Apply to set if the event broke off, as it may have on a replica that then went on.
+	// What it left counts only if that reproduces the record. Otherwise the outcome is unknown.
+	Threw *bool `cbor:"-" json:"-"`
 }
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.

@@ -40,10 +40,12 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Confined and Ordered: what a caller asks about what it didn't give.
-type reach struct{ beyond, confined, ordered *bool }
+// reach is an event's Beyond, Confined, Ordered and Threw: what a caller asks about how far an answer holds.
+type reach struct{ beyond, confined, ordered, threw *bool }
 
-func reachOf(event reducer.Event) reach { return reach{event.Beyond, event.Confined, event.Ordered} }
+func reachOf(event reducer.Event) reach {
+	return reach{event.Beyond, event.Confined, event.Ordered, event.Threw}
+}
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
 func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) error {
@@ -65,6 +67,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		}
 		if asked.ordered != nil {
 			*asked.ordered = true
+		}
+		if asked.threw != nil {
+			*asked.threw = string(canon.Member(answer, "threw")) == "true"
 		}
 		return nil
 	}

@@ -94,6 +94,17 @@ test("the reducer says when it reached a key that it wasn't given", async () => 
   assert.equal(answers, '{"after":{"k":{"count":2}},"beyond":false}\n{"after":{"other":{"count":1}},"beyond":true}\n');
 });
 
+test("the reducer answers with what an event that throws has left", async () => {
+  const output = new PassThrough();
+  const throwing: typeof add = (event, state) => {
+    add(event, state);
+    throw new TypeError("no such list");
+  };
+  const request = JSON.stringify({ id: "x:1", payload: { key: "k", n: 1 }, before: { k: { count: 1 } } }) + "\n";
+  const [answer] = await Promise.all([text(output), serveReducer(throwing, Readable.from([request]), output)]);
+  assert.equal(answer, '{"after":{"k":{"count":2}},"beyond":false,"threw":true}\n');
+});
+
 test("a cut lists the events that it lacks", () => {
   const cut = new Cut({ cut: { "a:b": 2 }, except: [["a:b:1", "a:b:1"]] });
   for (const seq of [8, 5, 1, 5, 3]) cut.add(`a:b:${seq}`);

@@ -28,7 +28,9 @@ type Value struct {
 	Partial bool
 	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
 	Confined bool
-	whole    *wholeState
+	// Threw says that the value is Unsure because the reducer broke off.
+	Threw bool
+	whole *wholeState
 }
 
 // Status says how far a Value can be trusted.
@@ -232,6 +234,9 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 			after[i].Seen = e.Changes[i].After
 		}
 	}
+	if reach.threw && !isAsRecorded(e, before, after) {
+		return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), nil
+	}
 	if reach.ordered && !slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
 		if depends, err := r.dependsOnOrder(e, keys); depends {
 			return failed(len(before), Unsure), err
@@ -240,14 +245,23 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	return after, nil
 }
 
-// reach is what a reducer says of what it wasn't given.
-type reach struct{ beyond, confined, ordered bool }
+func isAsRecorded(e *timeline.Entry, before, after []Value) bool {
+	for i, c := range e.Changes {
+		if !bytes.Equal(before[i].Seen, c.Before) || !bytes.Equal(after[i].Seen, c.After) {
+			return false
+		}
+	}
+	return true
+}
+
+// reach is what a reducer says of how far its answer holds.
+type reach struct{ beyond, confined, ordered, threw bool }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
 	event := eventOf(e)
 	if reach != nil {
-		event.Beyond, event.Confined, event.Ordered = &reach.beyond, &reach.confined, &reach.ordered
+		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })

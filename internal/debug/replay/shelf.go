@@ -20,6 +20,8 @@ const (
 	shelfMoves, shelfTextBytes = 1 << 20, 64 << 20
 	// A state that took this many events to reach is saved, so that a bisection's next probe starts near it.
 	saveAfter = 1024
+	// One that took this many, to try an event on the very state, is saved as that. A rejection costs the held state.
+	saveExactAfter = 16
 	// A call to a command costs as much as several events, so a state is sent those that are likely
 	// to follow too: as many as it has had, within these.
 	leastAhead, mostAhead = 15, 255
@@ -34,6 +36,7 @@ type shelf struct {
 	loaded    []*loaded // least recently used first
 	moves     map[xxh3.Uint128]hashes
 	texts     map[string][]byte // by likeness
+	exact     map[*wholeState][]byte
 	textBytes int
 	hides     bool // the reducer gives own hashes, so its hash alone doesn't tell states apart
 }
@@ -73,12 +76,22 @@ func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most in
 	}
 	next := s.then(e)
 	understood, err := guard(e.ID, func() (err error) {
+		var guessed []*timeline.Entry // one of these may fail only because it meets a state that no replica had
 		if next.hashes = r.shelf.moves[r.shelf.move(next)]; next.hash == nil && !s.exact {
-			err = r.with(s, e.Build(), false, func(l *loaded) error { return r.advance(l, next, ahead(min(max(l.events, leastAhead), mostAhead))) })
+			err = r.with(s, e.Build(), false, func(l *loaded) error {
+				guessed = ahead(min(max(l.events, leastAhead), mostAhead))
+				return r.advance(l, next, guessed)
+			})
 		}
 		convicts := bytes.Equal(s.hash, e.Changes[0].Before) && !bytes.Equal(next.hash, e.Changes[0].After)
-		if errors.Is(err, errAstray) || errors.Is(err, reducer.ErrRejected) || err == nil && (convicts || s.exact) {
-			err = r.with(s, e.Build(), true, func(l *loaded) error { return r.advance(l, next, nil) })
+		unproved := err != nil && len(guessed) > 0 || errors.Is(err, errAstray) || errors.Is(err, reducer.ErrRejected)
+		if unproved || err == nil && (convicts || s.exact) {
+			err = r.with(s, e.Build(), true, func(l *loaded) error {
+				if err := r.saveExact(l); err != nil {
+					return err
+				}
+				return r.advance(l, next, nil)
+			})
 		}
 		if held = !errors.Is(err, errNotHeld); !held || errors.Is(err, errAstray) {
 			next.hash = nil
@@ -161,8 +174,12 @@ func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err
 	var lacks []reducer.Event
 	for from := s; l == nil; from = from.from {
 		text, saved := r.shelf.texts[r.shelf.likeness(from)]
-		if saved = saved && !exact; from.from == nil {
-			text, saved = from.text, true
+		very, isVery := r.shelf.exact[from]
+		if from.from == nil {
+			very, isVery = from.text, true
+		}
+		if saved = saved && !exact; isVery {
+			text, saved = very, true
 		}
 		if l = r.shelf.take(from, build, exact); l == nil && !saved {
 			lacks = append(lacks, from.event)
@@ -171,7 +188,7 @@ func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err
 			if held == nil {
 				return nil, cmp.Or(err, errNotHeld)
 			}
-			l = &loaded{Held: held, build: build, exact: from.from == nil}
+			l = &loaded{Held: held, build: build, exact: isVery}
 		}
 	}
 	slices.Reverse(lacks)
@@ -186,6 +203,22 @@ func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err
 		r.shelf.remember(s, text)
 	}
 	return l, err
+}
+
+// saveExact saves a state that is no stand-in, if that spares the next such one a long replay.
+func (r *Replayer) saveExact(l *loaded) error {
+	if len(l.lacks) < saveExactAfter {
+		return nil
+	}
+	if _, err := r.send(l); err != nil {
+		return err
+	}
+	text, err := l.Save()
+	if err == nil {
+		r.shelf.remember(l.at, text)
+		r.shelf.exact[l.at] = text
+	}
+	return err
 }
 
 // advance finds the hash of the state that follows a held one, and of those that some more events make of it.
@@ -255,7 +288,7 @@ func (h *shelf) put(l *loaded) {
 
 func (h *shelf) remember(s *wholeState, text []byte) {
 	if h.texts == nil || h.textBytes > shelfTextBytes {
-		h.texts, h.textBytes = map[string][]byte{}, 0
+		h.texts, h.exact, h.textBytes = map[string][]byte{}, map[*wholeState][]byte{}, 0
 	}
 	h.texts[h.likeness(s)], h.textBytes = text, h.textBytes+len(text)
 }

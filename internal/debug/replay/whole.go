@@ -176,9 +176,17 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 	return o, nil
 }
 
-// following returns some of the records after one, or none if they can't be read.
+// following returns some of the records after one, or none if they can't be read. It goes past no event that changed
+// nothing, since the replica may have rejected or ignored that, and then never had the state which the reducer makes of it.
 func following(e *timeline.Entry, most int) []*timeline.Entry {
+	isIdle := func(e *timeline.Entry) bool { return e.Kind == history.Event && !e.Changed() }
+	if isIdle(e) {
+		return nil
+	}
 	entries, _ := e.Log.Range(e.Pos+1, min(e.Pos+history.Pos(most), e.Log.End))
+	if i := slices.IndexFunc(entries, isIdle); i >= 0 {
+		return entries[:i]
+	}
 	return entries
 }
 

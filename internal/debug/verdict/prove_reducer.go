@@ -70,9 +70,9 @@ func (in *input) tryReducer(room *timeline.Room, claim *proof.Claim, witnessed b
 	var failed []history.ID
 	reproduced := 0
 	for _, e := range twins {
-		if replayed, _, err := in.replayer.Check(e); err != nil {
+		if replayed, after, err := in.replayer.Check(e); err != nil {
 			return 0, err
-		} else if replayed == replay.Wrong {
+		} else if replayed == replay.Wrong || after[0].Threw {
 			failed = append(failed, e.ID)
 		} else if replayed == replay.Right {
 			reproduced++

@@ -1,0 +1,90 @@
+package replay
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/timeline"
+	stored "example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/reducer"
+)
+
+// picky is a holder that first puts each event to a test.
+type picky struct {
+	holder
+	test func(state, payload int) error
+}
+
+type pickyNumber struct {
+	*heldNumber
+	test func(state, payload int) error
+}
+
+func (p picky) Load(build string, state []byte) (reducer.Held, error) {
+	held, err := p.holder.Load(build, state)
+	return pickyNumber{held.(*heldNumber), p.test}, err
+}
+
+func (p pickyNumber) Apply(events ...reducer.Event) (hashes [][]byte, _ error) {
+	for _, event := range events {
+		if err := p.test(p.n, number(event.Payload)); err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, Must(p.heldNumber.Apply(event))...)
+	}
+	return hashes, nil
+}
+
+// ignoringLog has one snapshot, and events that add 2. Each tenth is to add 1, and the replica ignores it.
+func ignoringLog(t *testing.T, a *adder, events int) []*timeline.Entry {
+	src, n := &stored.Source{}, 0
+	for i := range events {
+		extra, payload, before := &history.Extra{Whole: true}, "1", a.hash(n)
+		if i == 0 {
+			extra.Snapshot = []byte("0")
+		}
+		if i%10 != 9 {
+			payload, n = "2", n+2
+		}
+		Check(src.Append("r", "a", history.Record{
+			ID: history.ID{Origin: "a", Seq: uint64(i + 1)}, Payload: []byte(payload), Extra: extra,
+			Changes: []history.Change{{Key: history.WholeKey, Before: before, After: a.hash(n)}},
+		}))
+	}
+	return Must(Must(timeline.Open(t.Context(), src, "r")).Logs[0].Range(1, history.Pos(events)))
+}
+
+func TestRejectedEventsCostNoReplayFromTheSnapshotEach(t *testing.T) {
+	a := &adder{}
+	log := ignoringLog(t, a, 1000)
+	r := New(picky{holder{a}, func(_, payload int) error { return map[int]error{1: reducer.ErrRejected}[payload] }})
+	for _, e := range log {
+		Equal(t, "it is reproduced", Must(r.Verify(e)) == Right, e.Changed())
+	}
+	if r.Calls() > 6*int64(len(log)) {
+		t.Errorf("%d replays for %d events", r.Calls(), len(log))
+	}
+}
+
+func TestAStateThatNoReplicaHadEndsNoReplay(t *testing.T) {
+	a, met := &adder{}, 0
+	crashes := picky{holder{a}, func(state, _ int) error {
+		if state%2 == 0 {
+			return nil
+		}
+		met++
+		return errors.New("an odd state")
+	}}
+	r := New(crashes)
+	for _, e := range ignoringLog(t, a, 50) {
+		Equal(t, "it is reproduced", Must(r.Verify(e)) == Right, e.Changed())
+	}
+	Equal(t, "events sent on the work of an ignored one", met, 0)
+
+	r = New(crashes)
+	for i, e := range record(t, a, []int{2, 2, 1, 2}, 100, 2) {
+		Equal(t, "around a misapplied event", Must(r.Verify(e)), []Verdict{Right, Right, Wrong, Unknown}[i])
+	}
+}
