@@ -170,3 +170,9 @@ func TestTheLineOfAReplicaThatHasMovedKeepsNoOtherInUse(t *testing.T) {
 func TestALateParentThatAnExpiredRestoreClaimsIsRefused(t *testing.T) {
 	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1 x3 from=b:2 x4 x2 x5-8 expire=4")).expect(`bisect r => 3 \(expired\)`)
 }
+
+func TestAParentThatComesAfterAGapAndAReloadWasNotSkipped(t *testing.T) {
+	for rest, want := range map[string]string{"x2 x5": " => 3 b lacks position 3", "x5": " => 1 b skipped event x:2"} {
+		newShell(t, newCounters("a: x1-5 \n b: x1 x3 x4~ check=/x:2 from=b:4/x:2 "+rest)).expect("bisect r --until b:2" + want)
+	}
+}

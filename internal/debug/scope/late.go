@@ -244,13 +244,17 @@ func (s *Sequel) Logs(life *lineage.Life) (logs []*timeline.Log, _ error) {
 }
 
 // MayHold returns a missing range in which a life's replica may have gone on to apply an event that its records never do, or nothing.
+// A gap is passed over only if the event is still lacking after it, and no later life applies it.
 func (s *Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.Missing, err error) {
 	hole := history.NewCut(s.Room.Origins)
 	hole.Add(dot)
+	var crossed []source.Missing // the last gap that was passed over
 	for lives := []*lineage.Life{life}; len(lives) > 0 && len(missing) == 0 && err == nil; lives = lives[1:] {
-		err = s.follow(lives[0], hole, func(life *lineage.Life, _, _ *history.Cut) (bool, error) {
+		err = s.follow(lives[0], hole, func(life *lineage.Life, _, lacking *history.Cut) (bool, error) {
 			l := life.Log
-			if life.End == l.End && (l.Tail == source.Silent || l.Tail == source.Unreachable) {
+			if lacking.Size() == 0 && crossed != nil {
+				missing = crossed
+			} else if life.End == l.End && (l.Tail == source.Silent || l.Tail == source.Unreachable) {
 				missing = []source.Missing{Tail(l, 0)}
 			} else if gap := l.Lacks(life.End+1, life.End+1); len(gap) > 0 && !life.Replaced {
 				if next, err := s.stillLacks(life, dot); err != nil {
@@ -258,7 +262,7 @@ func (s *Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.
 				} else if next == nil {
 					missing = gap
 				} else if !slices.Contains(lives, next) {
-					lives = append(lives, next)
+					lives, crossed = append(lives, next), gap
 				}
 			}
 			return len(missing) == 0, nil

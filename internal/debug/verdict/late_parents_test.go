@@ -112,6 +112,17 @@ func (g growing) FreshHead(ctx context.Context, room string, replicas []string) 
 	return g.Source.FreshHead(ctx, room, replicas)
 }
 
+// goOnSteadily dates all records so far, and has both replicas apply an event each second for some time.
+func goOnSteadily(a, b *actor, from time.Time, span time.Duration) {
+	for _, line := range slices.Concat(a.records, b.records) {
+		line["time"] = from
+	}
+	for passed := time.Second; passed <= span; passed += time.Second {
+		b.apply(a.make("j+1"))
+		a.records[len(a.records)-1]["time"], b.records[len(b.records)-1]["time"] = from, from.Add(passed)
+	}
+}
+
 func TestAQueryWaitsForAParentThatIsOnItsWay(t *testing.T) {
 	const never = time.Hour
 	for name, c := range map[string]struct {
@@ -119,7 +130,7 @@ func TestAQueryWaitsForAParentThatIsOnItsWay(t *testing.T) {
 		want                    string
 	}{
 		"it comes":          {0, 0, time.Second, time.Second, "agree"},
-		"it never comes":    {4 * time.Second, 0, never, 6 * time.Second, "skipped a:1 on b [k]"},
+		"it never comes":    {4 * time.Second, 0, never, 7 * time.Second, "skipped a:1 on b [k]"}, // any one second may be a step of the clock
 		"the hole is old":   {time.Minute, 0, never, 0, "skipped a:1 on b [k]"},
 		"it only looks old": {0, time.Minute, never, 10 * time.Second, "skipped a:1 on b [k]"},
 	} {
@@ -130,19 +141,17 @@ func TestAQueryWaitsForAParentThatIsOnItsWay(t *testing.T) {
 				run(5, "k+1", a, b)
 				parent := a.make("k+1")
 				b.apply(a.make("j+1"), a.make("j+1"))
-				for _, line := range slices.Concat(a.records, b.records) {
-					line["time"] = began.Add(-c.age - c.idle)
-				}
-				b.records[6]["time"] = began.Add(-c.idle)
+				goOnSteadily(a, b, began.Add(-c.age-c.idle), c.age)
+				logged := len(b.records)
 				a.records[5]["time"] = began.Add(time.Hour) // a peer's fast clock keeps no hole young
 				src := p.capture()
 				src.SetTail(room, "a", source.Live)
 				src.SetTail(room, "b", source.Live)
 				report := Must(verdict.Bisect(t.Context(), growing{src, func() {
-					if time.Since(began) >= c.takes && len(b.records) == 7 {
+					if time.Since(began) >= c.takes && len(b.records) == logged {
 						b.apply(parent)
 						a.records = nil
-						p.captureMore(src, 7)
+						p.captureMore(src, logged)
 						src.SetTail(room, "b", source.Live)
 					}
 				}}, verdict.Query{Room: room, Reducer: p.reducer()}))
@@ -173,10 +182,7 @@ func TestAnExportThatEndsInAYoungHoleNamesNoSkip(t *testing.T) {
 		a.make("k+1")
 		b.apply(a.make("j+1"), a.make("j+1"))
 		logged := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-		for _, line := range slices.Concat(a.records, b.records) {
-			line["time"] = logged
-		}
-		b.records[6]["time"] = logged.Add(age)
+		goOnSteadily(a, b, logged, age)
 		src := p.capture()
 		src.SetTail(room, "a", source.Excerpt)
 		src.SetTail(room, "b", source.Excerpt)

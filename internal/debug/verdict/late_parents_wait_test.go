@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -30,5 +31,26 @@ func TestALogThatKeepsChangingWhileAParentIsAwaitedIsRefused(t *testing.T) {
 		w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
 		w.SetTail(room, "b", source.Live)
 		Equal(t, "the answer", gist(ask(t, &restless{world: w}, verdict.Query{})), "unavailable")
+	})
+}
+
+func TestAClockThatStepsForwardLeavesAParentItsGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, a, b := newPlay()
+		openEmpty(a, b)
+		parent := a.make("k+1")
+		run(2, "n+1", a, b)
+		for i, ahead := range []time.Duration{0, 0, 15 * time.Second} {
+			b.records[i]["time"] = time.Now().Add(ahead)
+		}
+		src := p.capture()
+		src.SetTail(room, "b", source.Live)
+		time.AfterFunc(3*time.Second, func() {
+			b.apply(parent)
+			p.actors = []*actor{b}
+			p.captureMore(src, 3)
+			src.SetTail(room, "b", source.Live)
+		})
+		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
 	})
 }

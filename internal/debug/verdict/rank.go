@@ -137,11 +137,13 @@ func (r *ranking) ancestry(found *finding) (*history.Cut, error) {
 	case found.Kind == judge.Skip:
 		places = []history.Place{found.At[1-found.Side]}
 	case found.Kind == judge.Duplicate:
-		original, err := r.original(found)
+		first, err := r.anyOriginal(found) // the cut before the repeat may have the event's descendants
 		if err != nil {
 			return nil, err
+		} else if first.Replica == "" {
+			return r.ancestorsOfRepeat(found.Shown())
 		}
-		places = []history.Place{original, found.Shown()}
+		places = []history.Place{first}
 	case found.pivot() != found.ID:
 		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
 	}

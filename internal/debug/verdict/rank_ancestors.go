@@ -50,6 +50,52 @@ func locate(life *lineage.Life, id history.ID, hint history.Pos) (history.Place,
 	return history.Place{}, nil
 }
 
+// anyOriginal finds a first application of a duplicate's event, on its own lineage if it can, or nothing.
+func (r *ranking) anyOriginal(found *finding) (history.Place, error) {
+	at, err := r.original(found)
+	for _, e := range r.endsInOrder() {
+		if at.Replica != "" || err != nil {
+			break
+		}
+		at, err = locate(e.life, found.ID, e.pos)
+		if slices.ContainsFunc(r.repeats, func(repeat *judge.Split) bool { return repeat.Shown() == at }) {
+			at = history.Place{}
+		}
+	}
+	if r.extent.expired(at) {
+		return history.Place{}, err
+	}
+	return at, err
+}
+
+func (r *ranking) endsInOrder() []*end {
+	return slices.SortedFunc(slices.Values(r.extent.ends), func(x, y *end) int { return judge.ComparePlaces(x.place(), y.place()) })
+}
+
+// ancestorsOfRepeat returns the known ancestors of an event that is on record only as a repeat. Other repeats may give their parents.
+func (r *ranking) ancestorsOfRepeat(at history.Place) (*history.Cut, error) {
+	cut, rest := history.NewCut(r.origins), slices.Clone(r.repeats)
+	for places := []history.Place{at}; len(places) > 0; {
+		for _, at := range places {
+			e, err := r.retained(at)
+			if err != nil {
+				return nil, err
+			} else if e != nil {
+				mentionParents(cut, e)
+			}
+		}
+		places = nil
+		rest = slices.DeleteFunc(rest, func(repeat *judge.Split) bool {
+			isAncestor := cut.Reaches(r.origins.Dot(repeat.ID))
+			if isAncestor {
+				places = append(places, repeat.Shown())
+			}
+			return isAncestor
+		})
+	}
+	return cut.Filled(), nil
+}
+
 // genealogy is the compared lineages, in a fixed order, as a source of events' parents.
 type genealogy struct {
 	*facts
@@ -64,8 +110,7 @@ func (r *ranking) gatherAncestors(at history.Place) (*history.Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := genealogy{facts: r.facts, held: history.NewCut(r.origins), near: at.Pos}
-	g.ends = slices.SortedFunc(slices.Values(r.extent.ends), func(x, y *end) int { return judge.ComparePlaces(x.place(), y.place()) })
+	g := genealogy{facts: r.facts, held: history.NewCut(r.origins), near: at.Pos, ends: r.endsInOrder()}
 	for _, end := range g.ends {
 		cut, err := r.cutOf(end)
 		if err != nil {

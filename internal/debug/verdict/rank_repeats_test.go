@@ -1,0 +1,30 @@
+package verdict_test
+
+import "testing"
+
+func TestARepeatedBatchRanksByItsFirstEvent(t *testing.T) {
+	for name, deliver := range map[string]func(a, b *actor, parent deed, batch []deed){
+		"after a late parent": func(_, b *actor, parent deed, batch []deed) {
+			b.apply(batch...)
+			b.apply(parent)
+		},
+		"before its log": func(a, b *actor, _ deed, _ []deed) { b.restores(a, "", "state", false) },
+		"before every log": func(a, b *actor, _ deed, _ []deed) {
+			beginCapture(a)
+			a.log("restore", "state")
+			b.restores(a, "", "state", false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, a, b := newPlay()
+			parent := a.makeAs("u", "other+1")
+			batch := []deed{a.make("i+1"), a.make("j+1"), a.make("k+1")}
+			deliver(a, b, parent, batch)
+			run(1, "n+1", a, b)
+			b.apply(batch...)
+			run(1, "n+1", a, b)
+			doubt := map[string]string{"before every log": "earlier; suspect "}[name] // only a cut says that b had it
+			p.wantDoubts(t, doubt+"duplicate a:1 on b [i]")
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A step of the clock turned a late parent into a skip
+
+**Found by** a model tester of answers.
+
+**How it showed.** A parent was 3 s late, and the replica's clock stepped 15 s forward meanwhile. `bisect` named a skip at once.
+
+**Cause.** A hole's age was the difference of two of the writer's times.
+
+**Fix.** Nodes keep no time of arrival for each record, so the writer's times still count, but without their longest pause. One step can then never age a hole. A sweeper's word counts as before.
+
+**Test.** `TestAClockThatStepsForwardLeavesAParentItsGrace`. It fails without the change. The tester's script passes. Two older tests aged their holes by just such a step, and now log an event each second.
+
+**Cost and what is left.** A skip in a nearly idle room that no sweeper has seen may wait 10 s, and its export is refused as `unflushed`. Two large steps within one grace would still age a hole. The rules for sealed logs still subtract two times.
