@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -15,6 +17,8 @@ type collector struct {
 	known    map[identity]*finding
 	private  []sighting                        // those between two lives of one replica
 	spoilers map[history.Place]*timeline.Entry // the answers of spoiler
+	applies  wait.Memo[holeIn, bool]           // whether a life's replica goes on to apply an event
+	skippers wait.Memo[holeIn, *lineage.Life]  // the answers of firstNeverToApply
 }
 
 // collect returns the splits between compared lineages, without those that rest on a parent which only came late.

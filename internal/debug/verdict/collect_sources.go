@@ -163,7 +163,8 @@ func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*ju
 		if !c.holds(e, incident, skip.Side) {
 			continue
 		}
-		life, err := c.firstNeverToApply(e.life, lender, c.origins.Dot(skip.ID))
+		dot := c.origins.Dot(skip.ID)
+		life, err := c.skippers.Get(holeIn{dot, lender, e.life}, func() (*lineage.Life, error) { return c.firstNeverToApply(e.life, lender, dot) })
 		switch {
 		case err != nil:
 			return nil, err
@@ -182,6 +183,12 @@ func (c *collector) whoSkipped(skip *judge.Split, incident *judge.Incident) (*ju
 	return &moved, nil
 }
 
+// holeIn is an event that a lineage lacks from one life through another.
+type holeIn struct {
+	dot           history.Dot
+	from, through *lineage.Life
+}
+
 // firstNeverToApply returns the first life of a lineage, from some life of it on, whose replica never applies an event.
 // There is none if the lineage's last replica does.
 func (c *collector) firstNeverToApply(last, from *lineage.Life, dot history.Dot) (first *lineage.Life, _ error) {
@@ -190,11 +197,14 @@ func (c *collector) firstNeverToApply(last, from *lineage.Life, dot history.Dot)
 	sequel := c.sequel()
 	sequel.PastGaps = true // records outside the range can't refuse it
 	for life := last; life != nil; life = life.Source {
-		late, err := sequel.Applies(life, hole)
+		late, err := c.applies.Get(holeIn{dot, life, life}, func() (bool, error) {
+			applied, err := sequel.Applies(life, hole)
+			return applied.Size() > 0, err
+		})
 		switch {
-		case err != nil || late.Size() > 0 && life == last:
+		case err != nil || late && life == last:
 			return nil, err
-		case late.Size() == 0:
+		case !late:
 			first = life
 		}
 		if life == from {

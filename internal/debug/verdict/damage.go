@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -54,7 +55,7 @@ func (d *damage) mayGoOn(found *finding, s sighting) bool {
 func (d *damage) stillHeld(found *finding, s sighting) bool {
 	switch {
 	case s.side == judge.Neither:
-		return d.inSight(s.incident, 0) && d.inSight(s.incident, 1) || d.carriedOn(s)
+		return d.inSight(s.incident, 0) && d.inSight(s.incident, 1) || d.carriedOn(s, func(i *judge.Incident, side int) bool { return d.owners(i, side).inUse })
 	case d.outOfSight(s.incident.Sides[s.side]), d.keptByTheLoader(s):
 		return true
 	}
@@ -91,7 +92,7 @@ func (d *damage) overwritten(keyless *finding, hidden *judge.Split, incident *ju
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
 // One that has lost its record may hold either.
-func (d *damage) carriedOn(s sighting) bool {
+func (d *damage) carriedOn(s sighting, inUse func(_ *judge.Incident, side int) bool) bool {
 	if s.Kind != judge.Disputed && s.Kind != judge.Content {
 		return false
 	}
@@ -111,8 +112,7 @@ func (d *damage) carriedOn(s sighting) bool {
 	}
 	return slices.ContainsFunc(s.Keys, func(key string) bool {
 		return slices.ContainsFunc(d.damagers(key), func(i *judge.Incident) bool {
-			bothInUse := d.owners(i, 0).inUse && d.owners(i, 1).inUse
-			return bothInUse && (opposed(i, 0) || opposed(i, 1))
+			return inUse(i, 0) && inUse(i, 1) && (opposed(i, 0) || opposed(i, 1))
 		})
 	})
 }
@@ -168,6 +168,21 @@ func (d *damage) endAlike(x, y *end, keys []string) bool {
 
 // mended reports whether a lineage was seen to be rid of a split, past some number of records.
 func (d *damage) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
+	const fewSightings = 16
+	if len(found.sightings) <= fewSightings {
+		return d.seekMending(e, found, part, past)
+	}
+	question := mendingOf{e, fmt.Sprintf("%q", part.Keys), past}
+	return remembered(&found.mended, question, func() bool { return d.seekMending(e, found, part, past) })
+}
+
+type mendingOf struct {
+	lineage *end
+	keys    string
+	past    uint64
+}
+
+func (d *damage) seekMending(e *end, found *finding, part *judge.Split, past uint64) bool {
 	mends := func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
 		healsByKey := s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier

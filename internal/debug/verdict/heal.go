@@ -48,7 +48,12 @@ type healer struct {
 
 	edges     map[[2]*lineage.Life][]*timeline.Entry // the answers of tiesAtTheEdge
 	equalEnds map[[2]*end]bool                       // of endEqual
-	movers    map[*end]bool                          // and of mayHaveMoved
+	movers    map[*end]bool                          // of mayHaveMoved
+	valued    map[*lineage.Life]bool                 // of mayHaveBegunWithAValue
+	stoodFor  map[*end]*end                          // and of standsFor
+
+	drifts    map[history.Place][]*finding // by the record that they blame
+	keyDrifts map[string][]history.Place   // by key, the drifts that are no split against a lineage which has them too
 
 	hasAFirstValue func() bool // some log with no opening restore has such a drift
 }
@@ -57,6 +62,8 @@ type healer struct {
 func (h *healer) healing(found *finding) Healing {
 	found = cmp.Or(found.cause, found)
 	switch {
+	case slices.ContainsFunc(h.inUse, h.mayNotBeLast):
+		return HealingUnknown
 	case found.onHeirs != nil && *found.onHeirs != Healed:
 		return *found.onHeirs
 	case h.damage.seemsHealed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
@@ -65,6 +72,22 @@ func (h *healer) healing(found *finding) Healing {
 		return Unhealed
 	}
 	return HealingUnknown
+}
+
+// mayNotBeLast reports whether only a clock that no node could check says that a lineage is its log's last:
+// an earlier life is neither its ancestor nor behind it.
+func (h *healer) mayNotBeLast(e *end) bool {
+	if !e.life.Log.Undated || len(h.States) > 0 {
+		return false
+	}
+	cut, failed := h.cutOf(e)
+	return slices.ContainsFunc(h.extent.Of(e.life.Begins.Replica), func(life *lineage.Life) bool {
+		if life.Base >= e.life.Base || e.life.Through(e.pos, life.Place(life.End)) {
+			return false
+		}
+		last, err := life.Last()
+		return cmp.Or(failed, err) != nil || !cut.Filled().Contains(last.Cut) || last.Cut.Contains(cut) // nothing unread is a proof
+	})
 }
 
 // placed reports whether the records say how a lineage stands to a split: which side it descends from, if either.

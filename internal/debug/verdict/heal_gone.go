@@ -114,16 +114,27 @@ func (h *healer) badlyReplaced(life *lineage.Life, incident *judge.Incident) boo
 		return len(s.Keys) == 0 || onlyHashesShow(incident) || slices.Contains(incident.Damage, s.Keys[0])
 	}
 	for life = life.Next(); life != nil; life = life.Next() {
-		i := slices.IndexFunc(h.all, func(drift *finding) bool {
-			return drift.Kind == judge.Drift && drift.blamed == life.Begins && slices.ContainsFunc(drift.sightings, damaged)
-		})
+		drifts := h.driftsAt(life.Begins)
+		i := slices.IndexFunc(drifts, func(drift *finding) bool { return slices.ContainsFunc(drift.sightings, damaged) })
 		if i < 0 {
 			return false
-		} else if !h.damage.seemsHealed(h.all[i]) || h.all[i].upheld() { // what is left of that one was put down to an odd loader
+		} else if !h.damage.seemsHealed(drifts[i]) || drifts[i].upheld() { // what is left of that one was put down to an odd loader
 			return true
 		}
 	}
 	return false
+}
+
+func (h *healer) driftsAt(at history.Place) []*finding {
+	if h.drifts == nil {
+		h.drifts = map[history.Place][]*finding{}
+		for _, found := range h.all {
+			if found.Kind == judge.Drift {
+				h.drifts[found.blamed] = append(h.drifts[found.blamed], found)
+			}
+		}
+	}
+	return h.drifts[at]
 }
 
 // isClear tries the cheaper proof first. Descent is dear only past a drift from the empty state, where it must prove how each log began.
@@ -175,16 +186,42 @@ func (h *healer) mayHaveCopiedUnseen(e *end, s sighting) bool {
 }
 
 // stillOpposed reports whether a lineage on a sighting's wrong side still differs by it from one in use that has the same events.
-// To have been equal with a third proves nothing then, since that may have come to be wrong alike.
+// To have been equal with a third proves nothing then, since that may have come to be wrong alike. Nor does it, at any events, if the third had drifted.
 func (h *healer) stillOpposed(e *end, found *finding, s sighting) bool {
 	return h.damage.unmended(found, s) && slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
 		return h.holds(e, s.incident, side) && slices.ContainsFunc(h.inUse, func(other *end) bool {
 			_, failed := h.cutOf(e)
 			_, err := h.cutOf(other)
 			unread := failed != nil || err != nil // nothing unread heals
-			return h.holds(other, s.incident, 1-side) && (unread || level(e, other))
+			return h.holds(other, s.incident, 1-side) && (unread || level(e, other) || h.mendedByADrifter(e, found))
 		})
 	})
+}
+
+// mendedByADrifter reports whether each lineage with which one came to be equal again had itself drifted on one of the split's keys.
+func (h *healer) mendedByADrifter(e *end, found *finding) bool {
+	if h.keyDrifts == nil {
+		h.keyDrifts = map[string][]history.Place{}
+		for _, incident := range h.incidents {
+			for _, s := range incident.Splits {
+				if s.Kind == judge.Drift && s.Aside && len(s.Keys) > 0 {
+					h.keyDrifts[s.Keys[0]] = append(h.keyDrifts[s.Keys[0]], s.Shown())
+				}
+			}
+		}
+	}
+	mended := false
+	for _, s := range found.sightings {
+		if !s.incident.Healed() || s.Aside || s.side == judge.Neither || !h.holds(e, s.incident, s.side) {
+			continue
+		}
+		third := s.incident.Sides[1-s.side]
+		onTheThird := func(at history.Place) bool { return h.extent.At(third).Through(third.Pos, at) }
+		if mended = slices.ContainsFunc(s.Keys, func(key string) bool { return slices.ContainsFunc(h.keyDrifts[key], onTheThird) }); !mended {
+			break
+		}
+	}
+	return mended
 }
 
 // matchMayDeceive reports whether the match that healed a sighting may be none, or may have left out some of its damage.
@@ -219,13 +256,14 @@ func (h *healer) mayHaveBegunLate(s sighting) bool {
 
 // mayHaveBegunWithAValue reports whether a log first finds a key written, and that isn't proved to be a drift.
 func (h *healer) mayHaveBegunWithAValue(root *lineage.Life) bool {
-	return slices.ContainsFunc(h.all, func(drift *finding) bool {
+	isUnproved := func(drift *finding) bool {
 		if !showsAFirstValue(drift) || h.extent.At(drift.Shown()) != root {
 			return false
 		}
 		doubt, err := h.gate.doubt(drift)
 		return doubt != nil || err != nil
-	})
+	}
+	return remembered(&h.valued, root, func() bool { return slices.ContainsFunc(h.all, isUnproved) })
 }
 
 func (h *healer) clearByState(e *end, found *finding) bool {
@@ -283,13 +321,9 @@ func (h *healer) seenEqualOn(keys []string, x, y *end) bool {
 // endEqual reports whether two lineages' whole states were equal at their last match.
 func (h *healer) endEqual(x, y *end) bool {
 	pair := [2]*end{x, y}
-	if _, known := h.equalEnds[pair]; !known {
-		if h.equalEnds == nil {
-			h.equalEnds = map[[2]*end]bool{}
-		}
-		h.equalEnds[pair] = !h.parted(x, y) && h.hashesCompared(x, y) && h.hashesEndEqual(pair) && h.lastWordsAgree(x, y)
-	}
-	return h.equalEnds[pair]
+	return remembered(&h.equalEnds, pair, func() bool {
+		return !h.parted(x, y) && h.hashesCompared(x, y) && h.hashesEndEqual(pair) && h.lastWordsAgree(x, y)
+	})
 }
 
 // lastWordsAgree reports whether two lineages' own last records bear out the judge's silence.
@@ -305,9 +339,9 @@ func level(x, y *end) bool {
 }
 
 // hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference
-// is enough only if they are level, since it says nothing of an end that it can't construct.
+// is enough only if they are level or go on from one state, since it says nothing of an end that it can't construct.
 func (h *healer) hashesEndEqual(pair [2]*end) bool {
-	if level(pair[0], pair[1]) {
+	if level(pair[0], pair[1]) || h.loadedStateOf(pair[0], pair[1]) || h.loadedStateOf(pair[1], pair[0]) {
 		return true
 	} else if slices.ContainsFunc(pair[:], h.crossesALinkedMerge) { // the link would lend the hash
 		return false
@@ -319,6 +353,16 @@ func (h *healer) hashesEndEqual(pair [2]*end) bool {
 	}
 	p, err := h.construct(pair, allEvents, (*history.Cut).Filled)
 	return err == nil && p.sure() && p.equal()
+}
+
+// loadedStateOf reports whether a lineage's last unproved start has the very hash of a state that another is proved to go on from.
+// They were level and equal then, whether that restore loaded the state or merged its way there, and no later event undoes that proof.
+func (h *healer) loadedStateOf(e, other *end) bool {
+	start := h.unprovedStart(e.life)
+	if start == nil || start.Source == nil || !other.life.Through(other.pos, start.From) {
+		return false
+	}
+	return h.unprovedStart(other.life) == h.unprovedStart(start.Source) && !h.mayDifferFromSource(start) && h.mayShareOwnHash(start.From, start.Begins)
 }
 
 // hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.
@@ -362,10 +406,12 @@ func (h *healer) standsFor(e *end) *end {
 		return nil
 	}
 	later := func(at history.Place) bool { return at.Replica == e.life.Begins.Replica && at.Pos >= e.life.Base }
-	for _, found := range h.all {
-		if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
-			return nil
+	return remembered(&h.stoodFor, e, func() *end {
+		for _, found := range h.all {
+			if slices.ContainsFunc(found.sightings, func(s sighting) bool { return slices.ContainsFunc(s.At[:], later) }) {
+				return nil
+			}
 		}
-	}
-	return sources[i]
+		return sources[i]
+	})
 }

@@ -44,3 +44,24 @@ func TestAHashThatUndoesASplitHealsIt(t *testing.T) {
 	run(5, "n+1", a, b)
 	p.want(t, "misapplied a:1 on b [k] healed")
 }
+
+// Replica a is sound and one event behind, and b drifts like c and d, but later.
+func TestEqualityWithAThirdThatDriftedAlikeHealsNothing(t *testing.T) {
+	p, a, b := newPlay()
+	c, d := p.cast("c"), p.cast("d")
+	step := func(payload string, replicas ...*actor) {
+		for _, payload := range []string{payload, "idle"} {
+			run(1, payload, replicas[0], replicas[1:]...)
+			for _, replica := range replicas {
+				replica.own("%s", replica.hash())
+			}
+		}
+	}
+	step("k+1", a, b, c, d)
+	c.secretly("k+5")
+	d.secretly("k+5")
+	step("k+1", a, b, c, d)
+	b.secretly("k+5")
+	step("k+1", b, c)
+	p.want(t, "drift on c [k] between [1 3] healing unknown; lasting drift on d [k] between [1 3]")
+}

@@ -197,7 +197,10 @@ func (h *healer) bothSidesStay(found *finding, s sighting) bool {
 	if stays(0) && stays(1) {
 		return true
 	}
-	return h.damage.carriedOn(s) && h.allPlaced(found)
+	surelyInUse := func(i *judge.Incident, side int) bool {
+		return slices.ContainsFunc(h.inUse, func(e *end) bool { return h.holds(e, i, side) && !h.mayHaveMoved(e) })
+	}
+	return h.damage.carriedOn(s, surelyInUse) && h.allPlaced(found)
 }
 
 func (h *healer) allPlaced(found *finding) bool {
@@ -233,7 +236,7 @@ func (h *healer) snapshotKeepsIt(found *finding, s sighting) bool {
 			keeps := func(key string) bool {
 				return slices.Contains(s.incident.Damage, key) && h.keepsValue(heir, other, key, h.abandonedAt(s.incident, side))
 			}
-			if other != nil && !h.placed(heir, found) && slices.ContainsFunc(s.Keys, keeps) {
+			if other != nil && !h.placed(heir, found) && !h.mayHaveMoved(heir) && slices.ContainsFunc(s.Keys, keeps) {
 				return true
 			}
 		}

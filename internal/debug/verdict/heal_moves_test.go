@@ -30,3 +30,18 @@ func TestALogThatMayHaveMovedDoesNotShowThatASplitLasts(t *testing.T) {
 	past(true, false, true).wantDoubts(t, "duplicate a:1 on a [k] healing unknown")
 	past(true, false, false).wantDoubts(t, "duplicate a:1 on a [k]")
 }
+
+func TestAHealthyMoveKeepsNoContentSplitUnhealed(t *testing.T) {
+	p, a, b := newPlay()
+	c, heir := p.cast("c"), p.cast("c2")
+	run(1, "n+1", a, b, c)
+	fault := a.make("k=1")
+	c.apply(fault)
+	fault.payload = "k=2"
+	b.apply(fault)
+	run(1, "n+1", a, b, c)
+	c.log("check", "state")
+	heir.restores(c, "", "state", false)
+	run(2, "k=5", a, b, heir)
+	p.want(t, "content a:1 [k] healing unknown")
+}

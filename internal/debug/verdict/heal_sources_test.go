@@ -25,3 +25,17 @@ func TestASplitLastsThroughADeployOfLogsThatOpenedInARunningRoom(t *testing.T) {
 		Equal(t, "healed", report.Culprit.Healed, want)
 	}
 }
+
+func TestAResyncWithNoFromStaysHealedWhileAnEventIsInFlight(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	run(1, "x+1", a, b)
+	a.make("x+1")
+	run(2, "x+1", a, b)
+	a.log("check", "state")
+	b.restores(a, "", "state", false)
+	run(2, "x+1", a, b)
+	p.want(t, "skipped a:1 on b [x] healed")
+	a.make("y+1")
+	p.want(t, "skipped a:1 on b [x] healed")
+}
