@@ -2,10 +2,8 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -88,12 +86,7 @@ its credential and its data.`,
 // redirected is a client that looks for a node at another address than the map's. Where that was
 // mistyped the node still has its vote, and a cluster of two can't be changed without it.
 func (a *admin) redirected(from, to string) *wire.Client {
-	return wire.NewClient(a.nodes.View(), wire.ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr == from {
-			addr = to
-		}
-		return wire.DialTCP(ctx, addr)
-	}})
+	return wire.NewClient(a.nodes.View(), wire.ClientOptions{Redirects: map[string]string{from: to}})
 }
 
 // pending returns the credential that an unfinished command has left in a node's folder, or nil.

@@ -15,10 +15,8 @@ period ago. Files outlast retention by that period anyway. The call leaves the q
 **Test.** `TestSparesAcknowledgeOnlyALateTailThatTheHomesKeep`. It failed before the fix, and the tester's script
 now passes.
 
-**Cost and what is left.** Two round trips for such a tail, and 2 s if only one home answers. With none, its whole
-pack waits. If the one home that answers has itself missed the later run and its expiry, the tail is still
+**Cost and what is left.** Two round trips for such a tail, and 2 s if only one home answers. With none, it
+waits. If the one home that answers has itself missed the later run and its expiry, the tail is still
 acknowledged. The run's age goes by the node's wall clock.
 
-**What the fix broke, which is open.** A model tester killed a room's three homes among six nodes, and sent its late
-tail. 4 to 7 of that recorder's 20 other rooms then got no acknowledgement in 12 s. Nothing is lost. Only the tail
-should wait, but a reply can't hold back one run: two refusals end its log.
+**What the fix broke.** [Other rooms of the pack waited too](one-late-tail-stops-spares-acknowledging-other-rooms.md).

@@ -23,7 +23,8 @@ var errNoHomeKeeps = errors.New("no home has taken a late tail, whose place may 
 // lateTail is a pack's run, of a log that has later ones.
 type lateTail struct {
 	store.Refusal
-	lapsed history.Pos // as in protocol.Succession
+	lapsed     history.Pos // as in protocol.Succession
+	isWithheld bool        // no home has taken it
 }
 
 // mayHide is store.Options.ClaimHides. Files outlast retention by a period, which covers a run that was opened within one.
@@ -45,7 +46,7 @@ func (n *Node) needsHomes(tail lateTail) bool {
 }
 
 // judgeTails finds how much of each tail no reader is shown.
-func (n *Node) judgeTails(ctx context.Context, tails []lateTail) (told []protocol.Succession, _ error) {
+func (n *Node) judgeTails(ctx context.Context, tails []lateTail, reply *protocol.AppendReply) error {
 	const atOnce = 64
 	judges, ctx := errgroup.WithContext(ctx)
 	judges.SetLimit(atOnce)
@@ -55,14 +56,16 @@ func (n *Node) judgeTails(ctx context.Context, tails []lateTail) (told []protoco
 		}
 	}
 	if err := judges.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	for _, t := range tails {
-		if !t.OnlyClaimed || t.lapsed >= t.Positions.From {
-			told = append(told, protocol.Succession{Span: t.Index, For: t.For, Lapsed: t.lapsed})
+		if t.isWithheld {
+			reply.Withheld = append(reply.Withheld, t.Index)
+		} else if !t.OnlyClaimed || t.lapsed >= t.Positions.From {
+			reply.Succeeded = append(reply.Succeeded, protocol.Succession{Span: t.Index, For: t.For, Lapsed: t.lapsed})
 		}
 	}
-	return told, nil
+	return nil
 }
 
 func (n *Node) judgeTail(ctx context.Context, tail *lateTail) error {
@@ -71,8 +74,8 @@ func (n *Node) judgeTail(ctx context.Context, tail *lateTail) error {
 	if n.needsHomes(*tail) {
 		log := protocol.LogID{Room: run.Room, Replica: run.Replica}
 		homes = n.cluster.BringHome(ctx, n.name, protocol.Part{Log: log, Epoch: run.Epoch, From: tail.Positions.From, To: tail.Positions.To})
-		if len(homes) == 0 {
-			return errNoHomeKeeps
+		if tail.isWithheld = len(homes) == 0; tail.isWithheld {
+			return nil
 		}
 	}
 	n.store.AwaitCut(run.Room)

@@ -172,3 +172,36 @@ func TestARefillTakesNoFloorOverRecordsThatAnotherHomeRetains(t *testing.T) {
 		}
 	})
 }
+
+func TestALateTailThatNoHomeTakesHoldsUpNoOtherRoom(t *testing.T) {
+	const rooms = 20
+	withCluster(t, 6, func(r *rig) {
+		old := r.recorder("old")
+		r.save(old, "r", 1, 10, "x")
+		for i := range rooms {
+			r.save(old, fmt.Sprint("r", i), 1, 1, "x")
+		}
+		r.cut("old", "*")
+		r.record("r", 16, 20, "y")
+		time.Sleep(retention / 2)
+		for _, home := range r.order("r")[:3] {
+			r.kill(home)
+		}
+		r.mend("old", "*")
+		time.Sleep(30 * time.Second)
+		give(old, "r", 11, 15, "x")
+		for i := range rooms {
+			give(old, fmt.Sprint("r", i), 2, 2, "x")
+		}
+		time.Sleep(10 * time.Second)
+		for i := range rooms {
+			Equal(r.T, "what another room has saved", Must(old.Log(fmt.Sprint("r", i), "a")).Saved(), history.Pos(2))
+		}
+		Equal(r.T, "what the late log has saved", Must(old.Log("r", "a")).Saved(), history.Pos(10))
+		for _, home := range r.order("r")[:3] {
+			r.start(home)
+		}
+		Check(old.Flush(r.soon()))
+		Equal(r.T, "once its homes are back", Must(old.Log("r", "a")).Saved(), history.Pos(15))
+	})
+}

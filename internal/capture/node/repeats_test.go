@@ -40,6 +40,7 @@ func TestARepeatIsAcknowledgedOnlyOnceTwoNodesHoldIt(t *testing.T) {
 		r.mu.Unlock()
 		r.start("n0")
 		r.awaitReady("n0")
+		r.cut("again", "n1", "n2") // or either may be first to compare
 		acknowledged := 0
 		defer time.AfterFunc(30*time.Second, r.heal).Stop()
 		for _, room := range rooms {

@@ -79,6 +79,15 @@ func TestAnExportGoesOnAfterItsConnectionsDrop(t *testing.T) {
 	})
 }
 
+func TestAnExportThatHasCopiedAllWaitsForAMajority(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordNoise("r", 600)
+		time.AfterFunc(5*time.Second, func() { r.cut("laptop", "n0", "n1") })
+		time.AfterFunc(100*time.Second, r.heal)
+		Equal(t, "records", int(Must(r.export(r.laptop(1e6), "r")).Records), 600)
+	})
+}
+
 func TestAnExportGivesUpOnNodesThatStayOutOfReach(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.recordNoise("r", 100)

@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -93,4 +95,25 @@ func TestAMistypedAddressOfTheSecondNodeIsMendedByReplace(t *testing.T) {
 	c.Nodes[0].Kill()
 	wantSaved(t, c.File, "before", 10)
 	wantSaved(t, c.File, "after", 10)
+}
+
+func TestAReaderThatWasStoppedDuringACallAsksAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir()})
+	run(t, 0, splitRoom("doc"), "record", "--cluster", c.File)
+	for _, node := range c.Nodes {
+		node.Pause()
+	}
+	reader := command(t, "bisect", "doc", "--cluster", c.File)
+	reader.Stdout = t.Output()
+	Check(reader.Start())
+	time.Sleep(time.Second)
+	Check(reader.Process.Signal(syscall.SIGSTOP))
+	for _, node := range c.Nodes {
+		node.Resume()
+	}
+	time.Sleep(9 * time.Second)
+	Check(reader.Process.Signal(syscall.SIGCONT))
+	_ = reader.Wait()
+	Equal(t, "the exit code", reader.ProcessState.ExitCode(), 1)
 }

@@ -1,12 +1,14 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 )
@@ -14,15 +16,37 @@ import (
 // Dialer opens a connection to a node's address.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
-// DialTCP is the default Dialer.
-func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1} // heartbeats do that job
-	return dialer.DialContext(ctx, "tcp", addr)
+// dialTCP is the default Dialer. Looking up a name takes as long as the resolver's own settings allow,
+// since by those it asks a second name server only once the first has been silent for a whole connectTimeout.
+func dialTCP(ctx context.Context, addr string) (conn net.Conn, err error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
+	for _, ip := range ips {
+		dialer := net.Dialer{Timeout: max(connectTimeout/time.Duration(len(ips)), 2*time.Second), KeepAlive: -1} // heartbeats do that job
+		if conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port)); err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+// timed gives up after connectTimeout. A nil Dialer is the default one.
+func (dial Dialer) timed(ctx context.Context, addr string) (net.Conn, error) {
+	if dial == nil {
+		return dialTCP(ctx, addr)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return dial(ctx, addr)
 }
 
 // ClientOptions are all optional.
 type ClientOptions struct {
-	Dial Dialer
+	Dial      Dialer
+	Redirects map[string]string // addresses to dial in the place of some in the map
 	// Unleveled has the client pass for a program of level 0, so that a test can play one.
 	Unleveled bool
 }
@@ -46,9 +70,6 @@ var errClosed = errors.New("the client is closed")
 
 // NewClient connects to nothing yet.
 func NewClient(view *cluster.View, options ClientOptions) *Client {
-	if options.Dial == nil {
-		options.Dial = DialTCP
-	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	return &Client{view: view, options: options, tls: tlsConfig(view), ctx: ctx, stop: stop}
 }
