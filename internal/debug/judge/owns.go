@@ -14,7 +14,7 @@ type Own struct {
 	Hash, Sum        uint64 // the product's, and the running one
 	N                uint64
 	At               history.Place
-	// Unlogged is the events from before a late log, once it has stated a cut.
+	// Unlogged is the events from before a late log, once it has stated a cut, or the skipped ones whose records have expired.
 	Unlogged Events `cbor:",omitzero"`
 }
 

@@ -6,7 +6,8 @@ import (
 )
 
 // prelude is the events that a late log's first stated cut has, and that the log has neither applied nor skipped.
-// Its own hashes count them, so that they meet the other lanes'. It is replaced, and never changed.
+// Past retention it is the holes with which a lane begins, since no record may be left to make skips of them.
+// The lane's own hashes count them, so that they meet the other lanes'. It is replaced, and never changed.
 type prelude struct {
 	Cut    []byte
 	Events judge.Events
