@@ -24,11 +24,18 @@ type Hints struct {
 	Telling map[[2]history.Place]history.Place
 	// Twice is the same for a check, and the find of its key, which had drifted again.
 	Twice map[redrift]history.Place
+	// Loads has the restores that are expected to change a key, since other loads of their source did.
+	Loads map[changedLoad]bool
+}
+
+type changedLoad struct {
+	key string
+	at  history.Place
 }
 
 // Len counts the hints.
 func (h *Hints) Len() int {
-	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling) + len(h.Twice)
+	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling) + len(h.Twice) + len(h.Loads)
 }
 
 func (h *Hints) add(more Hints) {
@@ -38,6 +45,7 @@ func (h *Hints) add(more Hints) {
 	h.Explained = extend(h.Explained, more.Explained)
 	h.Telling = extend(h.Telling, more.Telling)
 	h.Twice = extend(h.Twice, more.Twice)
+	h.Loads = extend(h.Loads, more.Loads)
 }
 
 func extend[K comparable, V any](set, more map[K]V) map[K]V {

@@ -52,7 +52,39 @@ func (l *lane) watches(e *timeline.Entry) bool {
 func (p *Pass) look(l *lane, key string, found uint64) error {
 	w, ok := l.Watched[key]
 	if delete(l.Watched, key); ok && w.Hash != found {
-		return errTelling(w.Ended, l.At, l.At)
+		return joinGuesses(errTelling(w.Ended, l.At, l.At), p.expectLoads(l, key))
 	}
 	return nil
+}
+
+// expectLoads has the next loads of a restore's source expected to change a key as it did, twice as many each time.
+// Otherwise the pass would go back once for each pair of loads.
+func (p *Pass) expectLoads(l *lane, key string) error {
+	if l.life == nil || l.life.Source == nil || l.At != l.life.Begins {
+		return nil
+	}
+	copies, loads := l.life.Source.Copies, map[changedLoad]bool{}
+	copies = copies[max(slices.Index(copies, l.life), 0):]
+	for _, life := range copies[:min(len(copies), len(p.opt.Hints.Loads)+1)] {
+		if life.Needed {
+			loads[changedLoad{strings.Clone(key), life.Begins}] = true
+		}
+	}
+	return &wrongGuess{Hints{Loads: loads}}
+}
+
+// awaitsALoad reports whether an ended lane has drifted on a key that a restore yet to be read is expected to change.
+func (p *Pass) awaitsALoad(ended *lane) bool {
+	drifted := map[string]bool{}
+	for i := 0; i < len(ended.Steps) && len(p.opt.Hints.Loads) > 0; i++ {
+		if step := ended.Steps[i]; step.Kind == judge.Seen {
+			drifted[step.Uses[0].Key] = true
+		}
+	}
+	for load := range p.opt.Hints.Loads {
+		if life := p.forest.At(load.at); drifted[load.key] && life != nil && life.Needed && !p.begun(life) {
+			return true
+		}
+	}
+	return false
 }

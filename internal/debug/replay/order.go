@@ -12,6 +12,7 @@ import (
 // Records don't keep the order of an object's fields, and many languages do. So a replay is given another order than the replica had.
 
 // dependsOnOrder reports whether a replay that gave some keys gives others when fields come in other orders.
+// The payload's are left alone if the record bears their order out: it is reproduced in that, and not in reverse.
 func (r *Replayer) dependsOnOrder(e *timeline.Entry, gave []history.Change) (bool, error) {
 	turns := 0
 	reverse, keep := slices.Reverse[[][]byte], func([][]byte) {}
@@ -19,8 +20,28 @@ func (r *Replayer) dependsOnOrder(e *timeline.Entry, gave []history.Change) (boo
 		turns++
 		copy(fields, slices.Concat(fields[turns%len(fields):], fields[:turns%len(fields)]))
 	}
+	if depends, err := r.varies(e, gave, fieldOrder{reverse, reverse}, fieldOrder{reverse, keep}, fieldOrder{rotate, rotate}); !depends || err != nil {
+		return depends, err
+	}
+	own := slices.Clone(e.Changes)
+	for i := range own {
+		own[i].After = own[i].Before
+	}
+	if understood, err := r.call(e, own, nil); !understood || digest(own, nil) != digest(e.Changes, nil) {
+		return true, err
+	}
+	if borneOut, err := r.varies(e, own, fieldOrder{reverse, keep}); !borneOut || err != nil {
+		return true, err
+	}
+	return r.varies(e, gave, fieldOrder{keep, reverse}, fieldOrder{keep, rotate})
+}
+
+type fieldOrder struct{ payload, values func(fields [][]byte) }
+
+// varies reports whether a replay gives other keys than it did, in one of some orders.
+func (r *Replayer) varies(e *timeline.Entry, gave []history.Change, orders ...fieldOrder) (bool, error) {
 	tried := []history.StateHash{inputOf(e.Payload, gave)}
-	for _, order := range []struct{ payload, values func([][]byte) }{{reverse, reverse}, {reverse, keep}, {rotate, rotate}} {
+	for _, order := range orders {
 		record, keys := *e.Record, make([]history.Change, len(gave))
 		for i, key := range gave {
 			value := reordered(key.Before, order.values)

@@ -100,7 +100,9 @@ func (r *Replayer) AfterKey(e *timeline.Entry, i int) (Value, error) {
 		return Value{Seen: e.Changes[i].After, whole: &wholeState{record: e}}, nil
 	}
 	verdict, after, err := r.Check(e)
-	if verdict != Right {
+	if verdict == Wrong && !e.Changed() { // the replica ignored it
+		return BeforeKey(e, i), nil
+	} else if verdict != Right {
 		return Value{Status: Unsure}, err
 	}
 	return after[0], nil

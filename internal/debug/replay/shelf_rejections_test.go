@@ -88,3 +88,11 @@ func TestAStateThatNoReplicaHadEndsNoReplay(t *testing.T) {
 		Equal(t, "around a misapplied event", Must(r.Verify(e)), []Verdict{Right, Right, Wrong, Unknown}[i])
 	}
 }
+
+func TestTheStateAfterAnIgnoredEventIsTheOneBeforeIt(t *testing.T) {
+	a := &adder{}
+	r := New(a)
+	state, _, err := r.State(Must(r.AfterKey(ignoringLog(t, a, 10)[9], 0)))
+	Check(err)
+	Equal(t, "the state", string(state), "18")
+}

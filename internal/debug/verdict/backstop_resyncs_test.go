@@ -102,5 +102,5 @@ func TestOwnHashesAreComparedOnceASkipHasExpired(t *testing.T) {
 	src := p.capture()
 	src.Expire(room, "a", 16)
 	src.Expire(room, "b", 16)
-	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift [] between [42 82]")
+	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift [] between [41 81]")
 }

@@ -65,3 +65,24 @@ func TestMovesAfterASkipDoNotTakeTimeByTheirCube(t *testing.T) {
 		return p
 	})
 }
+
+func TestLoadsThatMigrateDoNotSendThePassBackForEachPair(t *testing.T) {
+	const loads = 40
+	p := &play{rule: compute, numbers: map[string]uint64{}}
+	host := p.cast("host")
+	openEmpty(host)
+	run(1, "title=1", host)
+	for i := range loads {
+		guest := p.cast(fmt.Sprint("guest-", i))
+		host.log("check", "state")
+		guest.restores(host, "title=2", "state", true)
+		run(2, "n+1", host, guest)
+		guest.log("check", "state")
+	}
+	rounds := 0
+	q := verdict.Query{Room: room, Reducer: p.reducer(), Progress: func(int64, int64) { rounds++ }}
+	Equal(t, "the kind", Must(verdict.Bisect(t.Context(), p.capture(), q)).Culprit.Kind, verdict.Drift)
+	if rounds > loads {
+		t.Errorf("%d loads took %d rounds", loads, rounds)
+	}
+}

@@ -16,3 +16,16 @@ func TestASecondFaultIsNamedFromTheOtherSidesWholeState(t *testing.T) {
 	run(5, "n+1", a, b)
 	p.want(t, "drift on b [*] between [5 6] healed; lasting misapplied a:1 on b [*]")
 }
+
+func TestASplitOfWholeStatesWithNoSnapshotIsProvedByItsRecords(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(5, "n+1", a, b)
+	twin := a.make("k=1")
+	twin.payload = "k=2"
+	b.apply(twin)
+	for _, replica := range p.actors {
+		delete(replica.records[0]["whole"].(object), "state")
+	}
+	p.want(t, "content a:1 [*]")
+}
