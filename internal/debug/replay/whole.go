@@ -37,8 +37,11 @@ type hashes struct{ hash, own []byte }
 
 func (s *wholeState) value() Value { return Value{Seen: s.hash, whole: s} }
 
-// WholeValue pairs a whole state with its hash. Replays from it start from that very state.
+// WholeValue pairs a whole state with its hash. Replays from it start from that very state, and are Unsure if there is none.
 func WholeValue(hash, state []byte) Value {
+	if len(state) == 0 {
+		return Value{Seen: hash}
+	}
 	return (&wholeState{hashes: hashes{hash: hash}, text: state, exact: true}).value()
 }
 

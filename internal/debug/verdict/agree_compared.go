@@ -58,6 +58,8 @@ func (f *facts) requireMatches() error {
 	written := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return unwritten(e.place()) })
 	if len(written) == 0 {
 		return nil
+	} else if staying := slices.DeleteFunc(slices.Clone(written), f.hasOutlivedItsEvents); len(staying) >= 2 {
+		written = staying
 	}
 	tied, rest := slices.Clone(written[:1]), slices.Clone(written[1:])
 	for i := 0; i < len(tied); i++ {
@@ -74,6 +76,20 @@ func (f *facts) requireMatches() error {
 	}
 	return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
 		"one of replicas %q and %q lacks events that the other applied before its records begin", tied[0].life.Begins.Replica, rest[0].life.Begins.Replica)})
+}
+
+// hasOutlivedItsEvents reports whether a closed log that wasn't asked for has only checks left. It has left the room, like one that has expired whole.
+func (f *facts) hasOutlivedItsEvents(e *end) bool {
+	l := e.life.Log
+	if len(f.Replicas)+len(f.States) > 0 || l.Tail != source.Closed || l.Expired == 0 {
+		return false
+	}
+	for record, err := range l.Backward(l.Expired+1, l.End) {
+		if err != nil || record.Kind != history.Check {
+			return false
+		}
+	}
+	return true
 }
 
 // matches reports whether each of two lineages has the events that the other has lost.

@@ -154,7 +154,7 @@ func (f *findings) lagging() (lagging []Behind, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if log.Tail == source.Sealed {
+		if log.Tail == source.Sealed || hasDeparted(log) {
 			continue
 		} else if log.Tail == source.Closed && log.End > log.Expired {
 			if last, err := log.At(log.End); err != nil {

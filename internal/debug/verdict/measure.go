@@ -209,7 +209,7 @@ func present(room *timeline.Room) (replicas, departed []string) {
 	replicas = slices.Clone(room.Members)
 	for _, l := range room.Logs {
 		replicas = append(replicas, l.Replica)
-		if l.Expired > 0 && l.Expired >= l.End && ended(l) {
+		if hasDeparted(l) {
 			departed = append(departed, l.Replica)
 		}
 	}
@@ -220,6 +220,9 @@ func present(room *timeline.Room) (replicas, departed []string) {
 	}
 	return slices.DeleteFunc(replicas, func(replica string) bool { _, found := slices.BinarySearch(departed, replica); return found }), departed
 }
+
+// hasDeparted reports whether a log has ended, and has since expired whole.
+func hasDeparted(l *timeline.Log) bool { return l.Expired > 0 && l.Expired >= l.End && ended(l) }
 
 func ended(l *timeline.Log) bool { return l.Tail == source.Closed || l.Tail == source.Sealed }
 

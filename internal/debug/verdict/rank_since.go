@@ -142,9 +142,10 @@ func (r *ranking) sideGone(incident *judge.Incident, side int) (bool, error) {
 }
 
 // goneBefore reports whether a place lies before the range, and so does the restore that replaced its state, if one did.
+// A life with no retained record is gone in any case.
 func (r *ranking) goneBefore(at history.Place) (bool, error) {
 	life := r.extent.At(at)
-	endsInALoad := life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil
+	endsInALoad := life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil && !r.extent.expired(at)
 	if endsInALoad && replacedInRange(r.extent.At(life.Place(at.Pos+1))) {
 		at.Pos++
 	}

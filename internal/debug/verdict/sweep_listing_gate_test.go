@@ -94,3 +94,15 @@ func TestAParentThatComesAfterAMergeClaimedItIsNoSkip(t *testing.T) {
 	b.apply(parent)
 	p.wantDoubts(t, "undecided; suspect skipped a:1 on b [k] healing unknown")
 }
+
+func TestALateLogThatIsOnlyBehindShowsNoDifference(t *testing.T) {
+	p, a, b := newPlay()
+	b.apply(a.make("n+1"))
+	a.apply(b.make("n+1"))
+	a.make("x+1")
+	beginCapture(a, b)
+	a.apply(b.make("x+5"))
+	a.log("check", "hash")
+	b.log("check", "hash")
+	Equal(t, "what is listed", p.sweep(t, p.capture()).Unexplained, "")
+}

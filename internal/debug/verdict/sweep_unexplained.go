@@ -41,14 +41,21 @@ func (f *findings) endApart(x, y *end, keys []string) bool {
 			return false
 		}
 	}
-	if slices.ContainsFunc(keys, func(key string) bool { return f.lastValuesDiffer(x, y, key) }) {
-		return true
-	}
 	if strings.HasPrefix(keys[0], anyKey) && f.lastChecksDiffer(x, y) {
+		return true
+	} else if x.lacksPreludeOf(y) || y.lacksPreludeOf(x) {
+		return false
+	}
+	if slices.ContainsFunc(keys, func(key string) bool { return f.lastValuesDiffer(x, y, key) }) {
 		return true
 	}
 	what, err := f.lastDifference(x, y)
 	return err == nil && what != ""
+}
+
+// lacksPreludeOf reports whether a lineage has yet to hear of an event from before another's late log. That may have touched any key.
+func (e *end) lacksPreludeOf(late *end) bool {
+	return late.life.Root().Attached && !e.cut.Filled().Contains(late.cut.Filled().Without(late.cut))
 }
 
 // lastValuesDiffer reports whether two lineages leave a key unequal, though each has the other's last event on it.

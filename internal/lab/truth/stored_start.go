@@ -12,12 +12,10 @@ import (
 // is off by just as much, or none shows how it began. Sound replicas that began from one stored state leave the same records.
 func (h *hearing) suspectMayBeAStoredState() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || c.Between == nil {
+	if c == nil || c.Kind != verdict.Drift || c.Between == nil || c.Between[0] != 0 {
 		return false
 	} else if slices.ContainsFunc(h.compared, h.aloneShowsTheSuspect) {
 		return true
-	} else if c.Between[0] != 0 {
-		return false
 	}
 	for replica, shown := range c.Positions {
 		if h.opensWithASurplus(history.Place{Replica: replica, Pos: shown}) {
