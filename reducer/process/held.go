@@ -107,6 +107,9 @@ func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 		list := []byte(`"events":[`)
 		for _, event := range some {
 			list = append(appendEvent(list, event), "},"...)
+			if event.Ordered != nil {
+				*event.Ordered = true
+			}
 		}
 		list[len(list)-1] = ']'
 		given := fmt.Sprintf("event %q", some[0].ID)

@@ -2,7 +2,11 @@ package replay
 
 import (
 	"bytes"
+	"math"
+	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -14,13 +18,8 @@ import (
 // dependsOnOrder reports whether a replay that gave some keys gives others when fields come in other orders.
 // The payload's are left alone if the record bears their order out: it is reproduced in that, and not in reverse.
 func (r *Replayer) dependsOnOrder(e *timeline.Entry, gave []history.Change) (bool, error) {
-	turns := 0
-	reverse, keep := slices.Reverse[[][]byte], func([][]byte) {}
-	rotate := func(fields [][]byte) { // each object by one more, so that equal ones come to differ
-		turns++
-		copy(fields, slices.Concat(fields[turns%len(fields):], fields[:turns%len(fields)]))
-	}
-	if depends, err := r.varies(e, gave, fieldOrder{reverse, reverse}, fieldOrder{reverse, keep}, fieldOrder{rotate, rotate}); !depends || err != nil {
+	rotate := rotation()
+	if depends, err := r.varies(e, gave, otherOrders(shufflesFor(e, gave))...); !depends || err != nil {
 		return depends, err
 	}
 	own := slices.Clone(e.Changes)
@@ -37,6 +36,82 @@ func (r *Replayer) dependsOnOrder(e *timeline.Entry, gave []history.Change) (boo
 }
 
 type fieldOrder struct{ payload, values func(fields [][]byte) }
+
+var reverse, keep = slices.Reverse[[][]byte], func([][]byte) {}
+
+// rotation turns each object by one more, so that equal ones come to differ.
+func rotation() func([][]byte) {
+	turns := 0
+	return func(fields [][]byte) {
+		turns++
+		copy(fields, slices.Concat(fields[turns%len(fields):], fields[:turns%len(fields)]))
+	}
+}
+
+// otherOrders returns three regular orders and some shuffles, which are the same each time.
+func otherOrders(shuffles int) []fieldOrder {
+	random, rotate := rand.New(rand.NewPCG(1, 1)), rotation()
+	shuffle := func(fields [][]byte) {
+		random.Shuffle(len(fields), func(i, j int) { fields[i], fields[j] = fields[j], fields[i] })
+	}
+	return append([]fieldOrder{{reverse, reverse}, {reverse, keep}, {rotate, rotate}}, slices.Repeat([]fieldOrder{{shuffle, shuffle}}, shuffles)...)
+}
+
+// A replay that would convict its record is tried in more orders. Few may round a sum otherwise, so that takes many.
+const shufflesToConvict, shufflesForRounding = 8, 1024
+
+func shufflesFor(e *timeline.Entry, gave []history.Change) int {
+	switch {
+	case !slices.EqualFunc(gave, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.Before, y.Before) }):
+		return 0
+	case slices.EqualFunc(gave, e.Changes, func(x, y history.Change) bool { return equalButForRounding(x.After, y.After) }):
+		return shufflesForRounding
+	}
+	return shufflesToConvict
+}
+
+var numeral = regexp.MustCompile(`-?\d+(\.\d+)?([eE][-+]?\d+)?`)
+
+func equalButForRounding(x, y []byte) bool {
+	near := func(a, b []byte) bool {
+		m, _ := strconv.ParseFloat(string(a), 64)
+		n, _ := strconv.ParseFloat(string(b), 64)
+		return m == n || math.Abs(m-n) <= 1e-9+1e-13*math.Abs(m)
+	}
+	return bytes.Equal(numeral.ReplaceAll(x, nil), numeral.ReplaceAll(y, nil)) && slices.EqualFunc(numeral.FindAll(x, -1), numeral.FindAll(y, -1), near)
+}
+
+// wholeDependsOnOrder is dependsOnOrder for an event on a whole state that has been resolved.
+func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, error) {
+	text, known, err := r.text(s)
+	if !known {
+		return true, err
+	}
+	if text, err = canonical(e.ID, text); err != nil {
+		return true, err
+	}
+	var tried []history.StateHash
+	var first Value
+	for i, order := range append([]fieldOrder{{keep, keep}}, otherOrders(0)...) {
+		record, state := *e.Record, reordered(text, order.values)
+		record.Payload = reordered(e.Payload, order.payload)
+		input := inputOf(record.Payload, []history.Change{{Before: state}})
+		if slices.Contains(tried, input) {
+			continue
+		}
+		tried = append(tried, input)
+		apart := New(r.reducer) // or this state would stand in for others with its hash
+		after, err := apart.step(&timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot}, WholeValue(s.hash, state).whole, nil)
+		apart.Close()
+		if r.Count(apart.Calls()); i == 0 {
+			first = after
+		}
+		if err != nil || after.Status != first.Status || !bytes.Equal(after.Seen, first.Seen) {
+			return true, err
+		}
+	}
+	return false, nil
+}
 
 // varies reports whether a replay gives other keys than it did, in one of some orders.
 func (r *Replayer) varies(e *timeline.Entry, gave []history.Change, orders ...fieldOrder) (bool, error) {

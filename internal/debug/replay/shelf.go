@@ -39,6 +39,7 @@ type shelf struct {
 	exact     map[*wholeState][]byte
 	textBytes int
 	hides     bool // the reducer gives own hashes, so its hash alone doesn't tell states apart
+	ordered   bool // the reducer has said that the order of fields may matter to it
 }
 
 type loaded struct {
@@ -248,6 +249,7 @@ func (r *Replayer) send(l *loaded, more ...reducer.Event) ([]hashes, error) {
 		return nil, nil
 	}
 	r.calls.Add(int64(len(events)))
+	events[0].Ordered = &r.shelf.ordered
 	given, err := l.Apply(events...)
 	own := reducer.OwnHashes(l.Held)
 	if err == nil && (len(given) != len(events) || own != nil && len(own) != len(events)) {

@@ -103,9 +103,11 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 		return Value{Status: Unsure}, err
 	}
 	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: HashKey}}
-	if understood, err := r.call(e, keys, nil); !understood {
+	var reach reach
+	if understood, err := r.call(e, keys, &reach); !understood {
 		return Value{Status: Rejected}, err
 	}
+	r.shelf.ordered = r.shelf.ordered || reach.ordered
 	hash, err := canonical(e.ID, keys[1].After)
 	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
 }
@@ -173,6 +175,13 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 			o.left = o.gave.whole
 		} else if e.Changed() {
 			o.left = nil
+		}
+		if r.shelf.ordered && o.gave.Status == Sure && o.left != o.gave.whole {
+			if depends, err := r.wholeDependsOnOrder(e, s); err != nil {
+				return outcome{}, err
+			} else if depends {
+				o.gave = Value{Status: Unsure}
+			}
 		}
 	}
 	r.outcomes.put(placeOf(e), o)
