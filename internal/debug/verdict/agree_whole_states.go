@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // requireWholeStatesCompared refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
 func (d *decision) requireWholeStatesCompared() error {
-	if err := d.refuseHashlessMerges(); err != nil {
+	if err := cmp.Or(d.refuseHashlessMerges(), d.requireExplainedSnapshots()); err != nil {
 		return err
 	}
 	sweptWhatIsGone := d.report.Background.Examined > 0 && !d.extent.Intact()

@@ -29,3 +29,31 @@ func TestASplitOfWholeStatesWithNoSnapshotIsProvedByItsRecords(t *testing.T) {
 	}
 	p.want(t, "content a:1 [*]")
 }
+
+func TestAnEventThatNoSnapshotPrecedesMayBeTheEarlierSplit(t *testing.T) {
+	for snapshots, want := range []string{"undecided", "misapplied a:2 on b [*]", "misapplied a:2 on b [*]"} {
+		p, a, b := newPlay()
+		a.whole, b.whole = true, true
+		run(5, "n+1", a, b)
+		parent, child, other := a.make("i+1"), a.make("j+1"), b.make("k+1")
+		a.apply(other)
+		b.apply(parent)
+		b.log("check", "")
+		b.botch(child, "j+2")
+		for _, replica := range p.actors[:2-snapshots] {
+			delete(replica.records[0]["whole"].(object), "state")
+		}
+		p.want(t, want)
+	}
+}
+
+func TestALastStateWithNoHashIsHeldToItsEvents(t *testing.T) {
+	for drift, want := range map[string]string{"": "agree", "n=99": "undecided"} {
+		p, a, b := newPlay()
+		a.whole, b.whole = true, true
+		run(5, "n+1", a, b)
+		b.secretly(drift)
+		delete(b.log("check", "")["whole"].(object), "hash")
+		p.want(t, want)
+	}
+}

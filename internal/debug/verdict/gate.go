@@ -77,6 +77,7 @@ var premises = []premise{
 	(*gate).witnessIsPlaced,
 	(*gate).noVoterDrifted,
 	(*gate).reducerAccepts,
+	(*gate).earlierEventsWereReplayed,
 }
 
 // doubt returns the refusal for a split that rests on a guess, or nil.
