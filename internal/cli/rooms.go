@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -141,6 +142,9 @@ func (r *roomRow) fill(ctx context.Context, src source.Source, order *roomOrder)
 		for _, m := range replica.Missing {
 			r.Reasons = append(r.Reasons, string(m.Reason))
 		}
+	}
+	if len(scope.AllExpired(head.Logs...)) > 0 {
+		r.Reasons = append(r.Reasons, string(source.Expired))
 	}
 	slices.Sort(r.Reasons)
 	r.Reasons, r.Whole = slices.Compact(r.Reasons), len(r.Reasons) == 0

@@ -1,9 +1,11 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -118,11 +120,15 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 			return nil, err
 		}
 	}
-	sequel := scope.Sequel{Forest: forest}
+	sequel, seen := scope.Sequel{Forest: forest}, time.Now()
 	for i := 0; i < len(logs) && len(logs) > 1; i++ {
 		if life := forest.At(history.Place{Replica: logs[i].Replica, Pos: ends[i]}); life != nil {
 			late, err := sequel.Late(life, ends[i])
 			if err != nil {
+				return nil, err
+			}
+			cut = cut.Without(late)
+			if late, err = scope.AwaitParents(logs[i], cut, seen); err != nil {
 				return nil, err
 			}
 			cut = cut.Without(late)
@@ -224,7 +230,7 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 		return nil, unreachableError{log.Replica, "its log begins later"}
 	} else if root := life.Root(); root.Start == timeline.AfterExpiry {
 		return nil, Lacking(root.Log.Lacks(1, 1))
-	} else if err := lostSource(forest, root); err != nil {
+	} else if err := cmp.Or(lostSource(forest, root), unseenSource(forest, root)); err != nil {
 		return nil, err
 	}
 	why := slices.Insert(runNotes(log, 1, end, false), 0, "its saved history starts after it, or never holds all of it")
@@ -245,6 +251,24 @@ func lostSource(forest *lineage.Forest, root *lineage.Life) error {
 		return Lacking([]source.Missing{scope.Tail(log, at.Pos)})
 	}
 	return Lacking(log.Lacks(at.Pos, at.Pos))
+}
+
+// unseenSource names all the places where a root's snapshot may have been taken, if it names none.
+func unseenSource(forest *lineage.Forest, root *lineage.Life) error {
+	if !root.Restored() || root.Awaits.Pos != 0 {
+		return nil
+	}
+	room, err := forest.Room.Fresh(nil) // a recorder that has just died still reads as live
+	if err != nil {
+		return err
+	}
+	var missing []source.Missing
+	for _, log := range room.Logs {
+		if log.Replica != root.Log.Replica && log.Tail != source.Excerpt {
+			missing = append(missing, scope.Unknowns(log)...)
+		}
+	}
+	return Lacking(missing)
 }
 
 // along constructs a cut's state in the lineage of a position of a life, from one of its lives that begins inside the cut.

@@ -27,6 +27,7 @@ type trueHash struct {
 	sound            int // the same, up to the last that left no drift unaccounted for
 	blind            bool
 	late             bool // the running hash lacks the keys from before capture, so the first check shows no drift
+	mayBeLate        bool // the lineage lacks some origin's first events, and may have had them before capture
 
 	firsts firstValues
 	// guessed is what drifts of keys that had no record yet may have added since the last check or restore, in each combination.
@@ -72,7 +73,7 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) 
 		}
 		after, h.checked = h.checked, h.records
 	}
-	h.late = h.late && !anchors(e)
+	h.late, h.mayBeLate = h.late && !anchors(e), h.mayBeLate && !anchors(e)
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
 		h.guessed = nil
@@ -140,6 +141,15 @@ func (d *driftSearch) addUp() {
 	}
 	for i, first := range d.drifts {
 		extend(d.drifts[i:i+1], first.added, d.drifts[i+1:min(i+together, len(d.drifts))])
+		var sum history.StateHash // many that happened at once are shown in a row
+		for n, next := range d.drifts[i:min(i+mostSums/len(d.drifts), len(d.drifts))] {
+			if sum = sum.Add(next.added); n >= together {
+				d.sums[sum] = append(d.sums[sum], d.drifts[i:i+n+1])
+			}
+		}
+	}
+	for _, w := range d.unfound {
+		w.untried = len(d.drifts) > together
 	}
 }
 
@@ -218,6 +228,11 @@ func (d *driftSearch) read() error {
 			}
 			h := &trueHash{terms: map[string]term{}, complete: !root.Blind() && first.State == history.StateHash{}, running: first.State, blind: first.Blind}
 			h.late = root.Attached || root.Start == timeline.AfterExpiry && first.Cut.HasHoles()
+			lacked, err := root.LackedFirsts()
+			if err != nil {
+				return err
+			}
+			h.mayBeLate = root.Start == timeline.Born && lacked.Size() > 0
 			if d.firsts != nil && d.firsts[first.State] == nil {
 				d.firsts[first.State] = firstValues{}
 			}
@@ -243,7 +258,7 @@ func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 		if h.blind || !d.looksOn(w, at.Replica) || !w.mayBeAt(at.Pos) {
 			continue
 		}
-		if h.late {
+		if h.late || h.mayBeLate {
 			w.late = at.Replica
 		}
 		added := w.ours.Sub(h.running.Add(h.missed))

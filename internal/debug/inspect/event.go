@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -30,7 +31,7 @@ const (
 	Applied    Fate = "applied"
 	NotApplied Fate = "not applied"
 	Inherited  Fate = "inherited" // the replica has it, from a snapshot or from history that is gone
-	Unknown    Fate = "unknown"   // it may lie in a missing range, or past the end of what is saved
+	Unknown    Fate = "unknown"   // it may lie in a missing range, before the log, or past the end of what is saved
 )
 
 // Outcome is an event on one replica. A replica that was rolled back may have several.
@@ -91,29 +92,31 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 	event, known := &Event{ID: id}, false
 	var hint history.Pos
 	var missing []source.Missing
-	var sequel *scope.Sequel
+	trace := sync.OnceValues(func() (*scope.Sequel, error) {
+		forest, err := lineage.Trace(room)
+		return &scope.Sequel{Forest: forest}, err
+	})
 	for _, log := range room.Logs {
 		fate := NotApplied
-		lacking := log.Lacks(log.Expired+1, log.End)
-		if log.Tail != source.Closed && log.Tail != source.Live {
-			lacking = append(lacking, scope.Tail(log, 0))
-		}
-		if len(lacking) > 0 {
+		if lacking := scope.Unknowns(log); len(lacking) > 0 {
 			fate, missing = Unknown, append(missing, lacking...)
 		}
 		positions, has, err := locate(log, id, hint, false)
 		if err != nil {
 			return nil, err
 		}
-		if known = known || has; has && len(positions) == 0 {
-			if sequel == nil {
-				forest, err := lineage.Trace(room)
-				if sequel = (&scope.Sequel{Forest: forest}); err != nil {
-					return nil, err
-				}
+		if known = known || has; len(positions) == 0 && (has || fate == NotApplied) {
+			var unseen bool
+			sequel, err := trace()
+			if err == nil && has {
+				positions, has, err = behindClaims(sequel, log, room.Origins.Dot(id))
+			} else if err == nil {
+				unseen, err = sequel.MayHaveHad(log, room.Origins.Dot(id))
 			}
-			if positions, has, err = behindClaims(sequel, log, room.Origins.Dot(id)); err != nil {
+			if err != nil {
 				return nil, err
+			} else if unseen {
+				fate = Unknown
 			}
 		}
 		if has {

@@ -13,7 +13,9 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // ErrLateStart is the refusal for a state that goes back to before its log.
@@ -46,6 +48,10 @@ type gatherer struct {
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
 	complete bool            // a wanted key that is not in values is absent
 
+	unhashed []byte           // the last whole state, if its record gives no hash, and no event follows it
+	tears    []source.Missing // of the point's life, until a hash that follows them vouches for what lies before
+	torn     bool             // the reading has come to one
+
 	doubter   history.Place   // the last check whose hash isn't what the events before it add up to
 	doubted   map[string]bool // the keys that only records before it give
 	disproved bool            // any of those may be wrong, and so may a key's absence
@@ -60,7 +66,12 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 	}
 	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: firstStride}
 	g.account = sync.OnceValue(func() *account { return accountFor(p) })
-	if len(keys) > 0 {
+	for life := p.life; life != nil && !g.unsplit && err == nil; life = life.Source {
+		if g.unsplit, err = life.Whole(); life.End > life.Base {
+			break
+		}
+	}
+	if g.tears = scope.Tears(p.life.Log, p.life.Base, p.Pos); len(keys) > 0 && !g.unsplit { // a whole state has no keys to choose from
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
 			g.wanted[key] = true
@@ -68,11 +79,6 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 	}
 	for key, value := range p.Keys {
 		g.meet(key, value.Seen)
-	}
-	for life := p.life; life != nil && !g.unsplit && err == nil; life = life.Source {
-		if g.unsplit, err = life.Whole(); life.End > life.Base {
-			break
-		}
 	}
 	g.judge()
 	if g.unsplit && g.done() && err == nil {
@@ -106,8 +112,10 @@ func (g *gatherer) judge() {
 	if g.unsplit {
 		return // only a record of the product's own hash tells
 	}
+	if g.complete = g.complete || g.wanted != nil && len(g.values) == len(g.wanted); len(g.tears) > 0 {
+		return
+	}
 	g.complete = g.complete || g.atAnEmptyStart() ||
-		g.wanted != nil && len(g.values) == len(g.wanted) ||
 		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash && g.metAllThatAppeared()
 }
 
@@ -129,7 +137,9 @@ func (g *gatherer) atAnEmptyStart() bool {
 	return err == nil && first.State == history.StateHash{}
 }
 
-func (g *gatherer) done() bool { return g.complete || g.disproved || g.next < g.life.FirstRecord() }
+func (g *gatherer) done() bool {
+	return g.complete || g.disproved || g.torn || g.next < g.life.FirstRecord()
+}
 
 // nextPart returns the last unread records of the life that may matter. Its first record always does.
 func (g *gatherer) nextPart() (history.Interval, error) {
@@ -164,6 +174,12 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		return err
 	}
 	for _, e := range slices.Backward(entries) {
+		if g.torn = len(g.tears) > 0 && e.Pos < g.tears[len(g.tears)-1].From; g.torn {
+			g.judge()
+			return nil
+		} else if e.Whole() && len(e.Changes) == 0 && e.Extra.Snapshot != nil && g.life == g.point.life {
+			return g.takeUnhashed(e)
+		}
 		if g.unsplit && !e.Whole() && e.Kind != history.Event {
 			continue
 		} else if e == doubter {
@@ -173,6 +189,9 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 			g.meet(c.Key, c.After)
 		}
 		g.unproven, g.stated = g.unproven && e.Kind != history.Check, g.stated || e.Kind != history.Event
+		if g.stated {
+			g.tears = nil
+		}
 		if e.Whole() && len(e.Changes) > 0 {
 			g.whole = e
 		}
@@ -195,6 +214,15 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		err = g.settleDoubt()
 	}
 	return err
+}
+
+// takeUnhashed takes a check or a restore that gives a whole state with no hash.
+func (g *gatherer) takeUnhashed(e *timeline.Entry) error {
+	if err := g.takeFirstBefore(); err != nil || g.complete {
+		return err
+	}
+	g.unhashed, g.complete, g.point.Sure = bytes.Clone(e.Extra.Snapshot), true, false
+	return nil
 }
 
 // takeFirstBefore finds a whole state of which no record so far gave the hash. The next event does.
@@ -233,6 +261,10 @@ func (g *gatherer) follow(start *timeline.Entry) error {
 
 // expandWhole puts the state itself in place of the hash that the log records for it.
 func (g *gatherer) expandWhole() error {
+	if g.unhashed != nil {
+		g.values[history.WholeKey] = g.unhashed
+		return nil
+	}
 	var value replay.Value
 	var err error
 	if projected := g.point.Keys[history.WholeKey]; projected != nil && g.whole != nil {
@@ -280,6 +312,9 @@ func (g *gatherer) shortfall() error {
 		return nil
 	} else if g.disproved {
 		return fmt.Errorf("%w, as the hash at position %d of replica %q shows, so the keys that no event has touched since are unknown", ErrDisproved, g.doubter.Pos, g.doubter.Replica)
+	}
+	if n := len(g.tears); n > 0 {
+		return fmt.Errorf("the keys that no event has touched since a run was sealed are unknown, until a check: %w", Lacking(g.tears[n-1:]))
 	}
 	if life = g.life; life.Attached {
 		return fmt.Errorf("%w on replica %q, so the keys that no event has touched since are unknown", ErrLateStart, life.Log.Replica)

@@ -161,6 +161,7 @@ func ListKey(room *timeline.Room, q KeyQuery) (*KeyHistory, error) {
 	if err != nil {
 		return nil, err
 	}
+	var logs []source.Log
 	for i, replica := range replicas {
 		listing, err := listIn(ranges[i], replica, since, until)
 		if lacking, ok := errors.AsType[*source.MissingError](err); ok {
@@ -169,12 +170,16 @@ func ListKey(room *timeline.Room, q KeyQuery) (*KeyHistory, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		logs = append(logs, listing.log.Log)
 		for _, note := range listing.Notes {
 			h.Notes = append(h.Notes, fmt.Sprintf("replica %q: %s", replica, note))
 		}
 		if len(listing.ranges)+len(listing.missing) > 0 {
 			h.listings = append(h.listings, listing)
 		}
+	}
+	if since.IsZero() && len(h.listings) == 0 {
+		h.unlisted = append(h.unlisted, scope.AllExpired(logs...)...)
 	}
 	if len(h.listings) > mostKeyColumns {
 		return nil, fmt.Errorf("%d logs lie in the range, and the limit is %d: name some replicas, or give --since", len(h.listings), mostKeyColumns)

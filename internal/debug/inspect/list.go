@@ -29,7 +29,11 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	if err != nil {
 		return nil, err
 	}
-	return listIn(ranges[0], replica, since, until)
+	l, err := listIn(ranges[0], replica, since, until)
+	if err == nil && since.IsZero() && len(l.missing) == 0 {
+		l.missing = scope.AllExpired(l.log.Log)
+	}
+	return l, err
 }
 
 func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Listing, error) {

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // StateQuery says what is wanted of a state.
@@ -85,7 +86,7 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 		if q.Quick && round&(round-1) == 0 && accountForHashes(a, b) {
 			return differences(a, b), nil
 		}
-		if round == roundsBeforeSuspects && len(q.Keys) == 0 {
+		if round == roundsBeforeSuspects && len(q.Keys)+len(a.tears)+len(b.tears) == 0 {
 			if found, all := diffOfSuspects([2]*gatherer{a, b}, q.Quick); all {
 				return found, nil
 			}
@@ -95,6 +96,11 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.unhashed != nil || b.unhashed != nil {
+		if err := cmp.Or(a.spellOut(), b.spellOut()); err != nil {
+			return nil, err
+		}
+	}
 	if a.disproved || b.disproved {
 		if proven, err := provenByPeer(a, b, q.Progress); err != nil {
 			return nil, err
@@ -103,6 +109,14 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 		}
 	}
 	return differences(a, b), cmp.Or(a.shortfall(), b.shortfall())
+}
+
+// spellOut puts a whole state in a form that can be compared with one that has no hash.
+func (g *gatherer) spellOut() (err error) {
+	if err = g.expandWhole(); err == nil && len(g.values[history.WholeKey]) > 0 {
+		g.values[history.WholeKey], err = canon.Value(g.values[history.WholeKey])
+	}
+	return err
 }
 
 func newGatherers(x, y *Point, keys []string) (a, b *gatherer, err error) {
@@ -131,7 +145,7 @@ func finishBoth(a, b *gatherer, progress func(done, total int64)) error {
 // accountForHashes is addUp, unless the hashes or the values are in doubt.
 func accountForHashes(a, b *gatherer) bool {
 	doubted := a.doubter.Pos+b.doubter.Pos != 0 || !a.point.Sure || !b.point.Sure
-	return !a.unsplit && !doubted && addUp(a, b)
+	return !a.unsplit && !doubted && len(a.tears)+len(b.tears) == 0 && addUp(a, b)
 }
 
 // addUp reports whether the differences so far account for that of the hashes.

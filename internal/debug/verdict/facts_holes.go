@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -58,40 +57,8 @@ func (f *facts) youth(l lack) (time.Duration, error) {
 	if shown == nil {
 		return 0, err
 	}
-	lasted, err := provedAge(shown)
+	lasted, err := scope.ProvedAge(shown)
 	return holeGrace - lasted, err
-}
-
-// provedAge returns how long a log went on after a record, up to holeGrace.
-// Its clock may have stepped between any two records, so the longest pause doesn't count.
-func provedAge(shown *timeline.Entry) (time.Duration, error) {
-	const fewRecords = 256
-	log, through, last := shown.Log, shown.Log.End, timeOf(shown)
-	var total, longest time.Duration
-	for from := shown.Pos + 1; from <= through && log.Time.After(last) && total-longest < holeGrace; {
-		next := from
-		if through-from > fewRecords { // many are taken together, which only makes the longest pause longer
-			later, err := log.SeekTime(last.Add(holeGrace / 4))
-			if next = min(later, through); err != nil {
-				return 0, err
-			} else if later < from { // the clock was once further on, so no seek finds a later record
-				next = from + (through-from)/8
-			}
-		}
-		if lacking := log.Lacks(next, next); len(lacking) > 0 {
-			from = cmp.Or(lacking[0].To, through) + 1
-			continue
-		}
-		e, err := log.At(next)
-		if err != nil {
-			return 0, err
-		} else if timeOf(e).Before(last) { // it has stepped back, and proves no more
-			break
-		}
-		pause := timeOf(e).Sub(last)
-		total, longest, last, from = total+pause, max(longest, pause), timeOf(e), next+1
-	}
-	return min(total-longest, holeGrace), nil
 }
 
 // hasLasted reports whether a sweeper saw a hole outlast its grace.

@@ -1,0 +1,119 @@
+package scope
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// AwaitParents gives the holes at the end of a log the rest of their Grace, and returns those that it fills.
+// If events is set, only those count. The log's head was read by the given time. With a young hole in a log
+// whose recorder isn't heard, the error is a *source.MissingError.
+func AwaitParents(l *timeline.Log, events *history.Cut, seen time.Time) (*history.Cut, error) {
+	came := history.NewCut(l.Room.Origins)
+	madeLive := l.Tail == source.Excerpt && l.Room.Window != nil && l.Room.Window.Until.IsZero() && !l.Room.Window.Through.IsZero()
+	if l.Tail == source.Closed || l.Tail == source.Excerpt && !madeLive {
+		return came, nil
+	}
+	holes, left, err := youngHoles(l, events)
+	if err != nil || left <= 0 {
+		return came, err
+	}
+	ctx, _ := l.Room.Source()
+	defer source.Await(ctx, "an event that seems skipped, and may only be late")()
+	for due := seen.Add(left - l.Idle); ; {
+		last := !time.Now().Before(due)
+		room, err := l.Room.Fresh([]string{l.Replica})
+		if err != nil {
+			return nil, err
+		}
+		now, err := room.Log(l.Replica)
+		if err != nil {
+			return nil, err
+		}
+		reached, err := now.ProgressAt(now.End)
+		if err == nil {
+			came, err = history.ReadCut(l.Room.Origins, reached.Cut.Bytes())
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case came.Contains(holes) || now.Tail == source.Closed || now.Tail == source.Live && last:
+			return came.Intersect(holes), nil
+		case now.Tail != source.Live:
+			return nil, &source.MissingError{Missing: []source.Missing{Tail(now, 0)}}
+		}
+		if err := wait.For(ctx, min(Poll, time.Until(due))); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// youngHoles returns the holes that a log's last life has opened and not filled, and how much of Grace the newest isn't proved to have lasted.
+func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left time.Duration, err error) {
+	lives := l.Lives(l.End)
+	if len(lives) == 0 || lives[len(lives)-1].FollowsGap() {
+		return nil, 0, nil
+	}
+	life := lives[len(lives)-1]
+	first, err := life.First()
+	if err != nil {
+		return nil, 0, err
+	}
+	last, err := life.Last()
+	if err != nil {
+		return nil, 0, err
+	}
+	holes = last.Cut.Filled().Without(last.Cut)
+	if holes = holes.Intersect(cmp.Or(events, holes)); first.Cut.Filled().Contains(holes) {
+		return nil, 0, nil
+	}
+	opened := life.Base + 1 + history.Pos(sort.Search(int(life.End-life.Base-1), func(i int) bool {
+		at, failed := l.ProgressAt(life.Base + 1 + history.Pos(i))
+		err = cmp.Or(err, failed)
+		return err != nil || at.Cut.Filled().Contains(holes)
+	}))
+	shown, failed := l.At(opened)
+	if err = cmp.Or(err, failed); err != nil {
+		return nil, 0, err
+	}
+	lasted, err := ProvedAge(shown)
+	return holes, Grace - lasted, err
+}
+
+// ProvedAge returns how long a log went on after a record, up to Grace.
+// Its clock may have stepped between any two records, so the longest pause doesn't count.
+func ProvedAge(shown *timeline.Entry) (time.Duration, error) {
+	const fewRecords = 256
+	log, through, last := shown.Log, shown.Log.End, time.Unix(0, shown.Time)
+	var total, longest time.Duration
+	for from := shown.Pos + 1; from <= through && log.Time.After(last) && total-longest < Grace; {
+		next := from
+		if through-from > fewRecords { // many are taken together, which only makes the longest pause longer
+			later, err := log.SeekTime(last.Add(Grace / 4))
+			if next = min(later, through); err != nil {
+				return 0, err
+			} else if later < from { // the clock was once further on, so no seek finds a later record
+				next = from + (through-from)/8
+			}
+		}
+		if lacking := log.Lacks(next, next); len(lacking) > 0 {
+			from = cmp.Or(lacking[0].To, through) + 1
+			continue
+		}
+		e, err := log.At(next)
+		if err != nil {
+			return 0, err
+		} else if time.Unix(0, e.Time).Before(last) { // it has stepped back, and proves no more
+			break
+		}
+		pause := time.Unix(0, e.Time).Sub(last)
+		total, longest, last, from = total+pause, max(longest, pause), time.Unix(0, e.Time), next+1
+	}
+	return min(total-longest, Grace), nil
+}
