@@ -15,6 +15,9 @@ type Event struct {
 	// Beyond, if it isn't nil, is for Apply to set if the event writes to a key that wasn't given.
 	// On inputs that no replica had, the outcome then counts as unknown.
 	Beyond *bool `cbor:"-" json:"-"`
+	// Reached, if it isn't nil, is for Apply to set if the event reads, writes or deletes a key that wasn't given.
+	// A case can't judge a fix that does.
+	Reached *bool `cbor:"-" json:"-"`
 	// Confined, if it isn't nil, is for Apply to set if more keys would have made no difference: the event asked for no other.
 	// That spares a replay on all the keys of a long partition.
 	Confined *bool `cbor:"-" json:"-"`
@@ -32,7 +35,7 @@ type Reducer interface {
 	Name() string
 
 	// Apply sets After in each of keys, from the event and the keys' Before
-	// values. The keys are all those that the event may read or write, in
+	// values. The keys are all those that the event may read or write, and perhaps more, in
 	// order. After starts out equal to Before. Values are JSON, and empty where
 	// a key is absent. Apply must not write into the bytes that it is given.
 	//

@@ -92,6 +92,9 @@ func (f function) Apply(event Event, keys []history.Change) error {
 	}
 	given := &bounded{Map: state, keys: keys}
 	err := f.apply(event, withoutNulls{given})
+	if event.Reached != nil {
+		*event.Reached = given.left
+	}
 	if event.Confined != nil {
 		*event.Confined = !given.left
 	}

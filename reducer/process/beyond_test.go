@@ -67,3 +67,19 @@ func TestACommandMayVouchThatItNeededNoOtherKey(t *testing.T) {
 		Equal(t, answer, confined, want)
 	}
 }
+
+func TestACommandShowsThatItReadOrDeletedAnotherKey(t *testing.T) {
+	reads := reducer.Func("go", func(_ reducer.Event, state reducer.State) error {
+		state.Get("other")
+		return nil
+	})
+	var served bytes.Buffer
+	Check(Serve(reads, strings.NewReader(`{"id":"a:1","payload":0,"before":{"k":null}}`+"\n"), &served))
+	for answer, want := range map[string]bool{strings.TrimSpace(served.String()): true, `{"after":{"other":null}}`: true, `{"after":{"k":null}}`: false} {
+		var reached bool
+		r := New(t.Context(), Options{Command: answering(answer)})
+		Check(r.Apply(reducer.Event{ID: history.ID{Origin: "a", Seq: 1}, Payload: []byte("0"), Reached: &reached}, []history.Change{{Key: "k"}}))
+		Check(r.Close())
+		Equal(t, answer, reached, want)
+	}
+}

@@ -40,11 +40,11 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Confined, Ordered and Threw: what a caller asks about how far an answer holds.
-type reach struct{ beyond, confined, ordered, threw *bool }
+// reach is an event's Beyond, Reached, Confined, Ordered and Threw: what a caller asks about how far an answer holds.
+type reach struct{ beyond, reached, confined, ordered, threw *bool }
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Confined, event.Ordered, event.Threw}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Ordered, event.Threw}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
@@ -58,7 +58,11 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
-		beyond := readAfter(after, keys) || string(canon.Member(answer, "beyond")) == "true"
+		named, written := readAfter(after, keys)
+		beyond := written || string(canon.Member(answer, "beyond")) == "true"
+		if asked.reached != nil {
+			*asked.reached = beyond || named || string(canon.Member(answer, "reached")) == "true"
+		}
 		if asked.beyond != nil {
 			*asked.beyond = beyond
 		}
@@ -76,8 +80,8 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 	return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
 }
 
-// readAfter reports whether the answer gives a value to any other key.
-func readAfter(after []byte, keys []history.Change) (others bool) {
+// readAfter reports whether the answer names any other key, and whether it gives one a value.
+func readAfter(after []byte, keys []history.Change) (named, written bool) {
 	asked := make(map[string]*history.Change, len(keys))
 	for i := range keys {
 		asked[keys[i].Key] = &keys[i]
@@ -89,8 +93,8 @@ func readAfter(after []byte, keys []history.Change) (others bool) {
 		if key := asked[string(name)]; key != nil {
 			key.After = value
 		} else {
-			others = others || value != nil
+			named, written = true, written || value != nil
 		}
 	}
-	return others
+	return named, written
 }

@@ -30,12 +30,14 @@ func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		var beyond, confined bool
-		after, err := s.answer(line[:len(line)-1], reach{beyond: &beyond, confined: &confined})
+		var beyond, reached, confined bool
+		after, err := s.answer(line[:len(line)-1], reach{beyond: &beyond, reached: &reached, confined: &confined})
 		if errors.Is(err, reducer.ErrRejected) {
 			_, err = fmt.Fprintf(answers, `{"rejected":%s,"holds":%t}`+"\n", canon.AppendText(nil, strings.ToValidUTF8(err.Error(), "?")), holds)
 		} else if err == nil && beyond {
 			_, err = fmt.Fprintf(answers, `{"after":{%s},"beyond":true,"holds":%t}`+"\n", after, holds)
+		} else if err == nil && reached {
+			_, err = fmt.Fprintf(answers, `{"after":{%s},"reached":true,"holds":%t}`+"\n", after, holds)
 		} else if err == nil && confined {
 			_, err = fmt.Fprintf(answers, `{"after":{%s},"confined":true,"holds":%t}`+"\n", after, holds)
 		} else if err == nil {
@@ -65,7 +67,7 @@ func (s server) answer(request []byte, asked reach) ([]byte, error) {
 		keys, err = append(keys, history.Change{Key: string(name), Before: value, After: value}), cmp.Or(err, failed)
 	}
 	if err == nil {
-		event.Beyond, event.Confined = asked.beyond, asked.confined
+		event.Beyond, event.Reached, event.Confined = asked.beyond, asked.reached, asked.confined
 		err = s.reducer.Apply(event, keys)
 	}
 	var members [][]byte

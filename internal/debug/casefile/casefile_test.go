@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -167,7 +168,7 @@ func TestFixes(t *testing.T) {
 		return kv.Reducer{}.Apply(event, keys)
 	})
 	addsOnce := function(func(event reducer.Event, keys []history.Change) error {
-		if keys[0].Key == "own" && keys[0].Before != nil {
+		if slices.ContainsFunc(keys, func(c history.Change) bool { return c.Key == "own" && c.Before != nil }) {
 			return nil
 		}
 		return kv.Reducer{}.Apply(event, keys)

@@ -21,22 +21,30 @@ func (r rule) apply(event reducer.Event, state reducer.State) error {
 	return nil
 }
 
+func logOf(r rule, state reducer.Map, order string) (log []history.Record) {
+	for digit := range strings.SplitSeq(order, "") {
+		event := reducer.Event{ID: history.ID{Origin: "u" + digit, Seq: 1}, Payload: []byte(digit)}
+		log = append(log, history.Record{ID: event.ID, Payload: event.Payload, Changes: Must(reducer.Track(state, event, r.apply))})
+	}
+	return log
+}
+
 // caseOf writes the case of replicas that each apply some digits by a rule.
 func caseOf(t *testing.T, r rule, orders ...string) *Case {
 	logs := make([][]history.Record, len(orders))
 	for i, order := range orders {
-		state := reducer.Map{}
-		for digit := range strings.SplitSeq(order, "") {
-			event := reducer.Event{ID: history.ID{Origin: "u" + digit, Seq: 1}, Payload: []byte(digit)}
-			logs[i] = append(logs[i], history.Record{ID: event.ID, Payload: event.Payload, Changes: Must(reducer.Track(state, event, r.apply))})
-		}
+		logs[i] = logOf(r, reducer.Map{}, order)
 	}
 	c, _ := roundTrip(t, load(t, logs), reducer.Func("old", r.apply))
 	return c
 }
 
 func (c *Case) fixedBy(t *testing.T, r rule) string {
-	_, recheck, err := c.Recheck(t.Context(), reducer.Func("new", r.apply))
+	return c.fixedUnder(t, reducer.Func("new", r.apply))
+}
+
+func (c *Case) fixedUnder(t *testing.T, r reducer.Reducer) string {
+	_, recheck, err := c.Recheck(t.Context(), r)
 	if Check(err); recheck.Fixed == nil {
 		return "unknown"
 	}
@@ -44,10 +52,6 @@ func (c *Case) fixedBy(t *testing.T, r rule) string {
 }
 
 func TestAFixThatUsesAnotherKeyIsUnknown(t *testing.T) {
-	lastWins := func(digit []byte, state reducer.State) { state.Set("k", digit) }
-	greatestWins := func(digit []byte, state reducer.State) {
-		state.Set("k", []byte(max(string(digit), string(state.Get("k")))))
-	}
 	c := caseOf(t, lastWins, "12", "21")
 	Equal(t, "no change", c.fixedBy(t, lastWins), "false")
 	Equal(t, "a fix within the key", c.fixedBy(t, greatestWins), "true")
@@ -66,15 +70,14 @@ func TestAFixThatUsesAnotherKeyIsUnknown(t *testing.T) {
 }
 
 func TestARepeatIsTriedOnWhatTheFixLeaves(t *testing.T) {
-	appends := func(digit []byte, state reducer.State) { state.Set("k", slices.Concat(state.Get("k"), digit)) }
-	marks := func(digit []byte, state reducer.State) {
-		if marked := slices.Concat(digit, []byte("0")); !bytes.Contains(state.Get("k"), marked) {
-			appends(marked, state)
-		}
-	}
 	Equal(t, "no change", caseOf(t, appends, "12", "112").fixedBy(t, appends), "false")
 	Equal(t, "a repeat at once", caseOf(t, appends, "12", "112").fixedBy(t, marks), "true")
-	Equal(t, "one after another event", caseOf(t, appends, "123", "1213").fixedBy(t, marks), "unknown")
+	Equal(t, "one after another event", caseOf(t, appends, "123", "1213").fixedBy(t, marks), "true")
+	Equal(t, "a fix that remembers only the last", caseOf(t, appends, "123", "1213").fixedBy(t, func(digit []byte, state reducer.State) {
+		if marked := slices.Concat(digit, []byte("0")); !bytes.HasSuffix(state.Get("k"), marked) {
+			appends(marked, state)
+		}
+	}), "false")
 }
 
 func TestTheCaseOfAnIncidentHoldsNoOtherSplit(t *testing.T) {
@@ -82,5 +85,20 @@ func TestTheCaseOfAnIncidentHoldsNoOtherSplit(t *testing.T) {
 	for _, incident := range []*verdict.Culprit{first, later} {
 		narrowed := narrow(&verdict.Report{Culprit: first, Lasting: later, Incident: incident})
 		Equal(t, "it is the culprit, and alone", narrowed.Culprit == incident && narrowed.Lasting == nil, true)
+	}
+}
+
+func lastWins(digit []byte, state reducer.State) { state.Set("k", digit) }
+
+func greatestWins(digit []byte, state reducer.State) {
+	state.Set("k", []byte(max(string(digit), string(state.Get("k")))))
+}
+
+func appends(digit []byte, state reducer.State) { state.Set("k", slices.Concat(state.Get("k"), digit)) }
+
+// marks is appends, but remembers each event in a form of its own.
+func marks(digit []byte, state reducer.State) {
+	if marked := slices.Concat(digit, []byte("0")); !bytes.Contains(state.Get("k"), marked) {
+		appends(marked, state)
 	}
 }

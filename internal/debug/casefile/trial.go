@@ -2,60 +2,45 @@ package casefile
 
 import (
 	"bytes"
-	"errors"
+	"maps"
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
-// trial reads and replays single records, and keeps the first error.
+// trial reads a culprit's records and replays them under a mended reducer. It keeps the first error.
 type trial struct {
 	room     *timeline.Room
+	culprit  *verdict.Culprit
+	claim    *proof.Claim
 	replayer *replay.Replayer
-	rejected bool
+	watch    *watched
 	err      error
 }
 
-// record is an event as a replica applied it.
-type record struct {
-	*timeline.Entry
-	listed history.StateHash // of the keys that the replica listed, before it
-}
-
-type outcome struct {
-	understood bool
-	change     history.StateHash // what the event adds to the state hash
-	hash       history.StateHash // that, and the listed keys before it
-}
-
-func (o outcome) changes() bool { return o.change != history.StateHash{} }
-
 // at reads a record, unless the replica had the event from a snapshot, or from before retention.
-func (t *trial) at(replica string, pos history.Pos) []record {
+func (t *trial) at(replica string, pos history.Pos) []*timeline.Entry {
 	if t.err != nil || pos == 0 {
 		return nil
 	}
-	e, err := recordOf(t.room, replica, pos)
-	if errors.As(err, new(*source.MissingError)) || err == nil && e.Kind != history.Event {
+	e, err := proof.ReadIfKept(t.room, history.Place{Replica: replica, Pos: pos})
+	if t.err = err; e == nil || e.Kind != history.Event {
 		return nil
 	}
-	if t.err = err; err != nil {
-		return nil
-	}
-	r := record{Entry: e}
-	for _, c := range e.Changes {
-		r.listed = r.listed.Add(history.KeyHash(c.Key, c.Before))
-	}
-	return []record{r}
+	return []*timeline.Entry{e}
+}
+
+func (t *trial) both(at [2]history.Place) []*timeline.Entry {
+	return append(t.at(at[0].Replica, at[0].Pos), t.at(at[1].Replica, at[1].Pos)...)
 }
 
 // records reads an event on both sides of a split, which may be two lineages of one replica.
-func (t *trial) records(pair [2]string, id *history.ID, at map[string]history.Pos) (records []record) {
+func (t *trial) records(pair [2]string, id *history.ID, at map[string]history.Pos) (records []*timeline.Entry) {
 	if pair[0] != pair[1] || id == nil || t.err != nil {
 		return append(t.at(pair[0], at[pair[0]]), t.at(pair[1], at[pair[1]])...)
 	}
@@ -70,85 +55,121 @@ func (t *trial) records(pair [2]string, id *history.ID, at map[string]history.Po
 	return records
 }
 
-// widen gives records of one event each other's keys. A build that misses a
-// cascade doesn't list what it missed, and its mended successor needs those keys.
-func widen(records []record) []record {
-	wide := slices.Clone(records)
-	for i, r := range records {
-		copied := *r.Record
-		copied.Changes = slices.Clip(copied.Changes)
-		for _, other := range records {
-			for _, c := range other.Changes {
-				if r.Change(c.Key) == nil {
-					copied.Changes = append(copied.Changes, history.Change{Key: c.Key, Before: c.Before, After: c.Before})
-				}
-			}
-		}
-		if len(copied.Changes) > len(r.Changes) {
-			slices.SortStableFunc(copied.Changes, func(x, y history.Change) int { return strings.Compare(x.Key, y.Key) })
-			copied.Changes = slices.CompactFunc(copied.Changes, func(x, y history.Change) bool { return x.Key == y.Key })
-			wide[i].Entry = &timeline.Entry{Record: &copied, Log: r.Log, Dot: r.Dot, ParentDots: r.ParentDots}
-		}
+// trail returns the records that the case holds before one, in its lineage.
+func (t *trial) trail(e *timeline.Entry) (trail []*timeline.Entry) {
+	if t.err != nil {
+		return nil
 	}
-	return wide
+	trail, t.err = replay.Trail(e)
+	return trail[:len(trail)-1]
 }
 
-// ignores reports whether an event that had an effect on a replica has none under the reducer.
-// A right merge may let it lose on both sides, so it is also tried on absent keys.
-func (t *trial) ignores(records []record) bool {
-	if !slices.ContainsFunc(records, func(r record) bool { return r.Changed() }) {
-		return false
+// found returns what a record found. Of a whole state it has only the hash. If the
+// reducer doesn't lead there, it is what the reducer makes of the last snapshot.
+func (t *trial) found(e *timeline.Entry) proof.State {
+	s := proof.Found(e)
+	if !e.Whole() || t.err != nil {
+		return s
 	}
-	tries := slices.Clone(records)
-	for _, r := range records {
-		if r.Whole() {
+	known, err := t.replayer.Knows(s[history.WholeKey])
+	if t.err = err; known {
+		return s
+	}
+	trail := t.trail(e)
+	for i, at := range slices.Backward(trail) {
+		if at.Whole() && at.Extra.Snapshot != nil {
+			return t.follow(proof.Found(at), trail[i:])
+		}
+	}
+	return s
+}
+
+// follow takes a state's keys through some records. An event finds its other keys as recorded, and a repeat that the replica ignored is passed over.
+func (t *trial) follow(s proof.State, records []*timeline.Entry, applied ...history.ID) proof.State {
+	s, seen := maps.Clone(s), map[history.ID]bool{}
+	for _, id := range applied {
+		seen[id] = true
+	}
+	followed := func(c history.Change) bool { _, has := s[c.Key]; return has }
+	for _, e := range records {
+		if e.Kind != history.Event || seen[e.ID] && !e.Changed() || !slices.ContainsFunc(e.Changes, followed) {
 			continue
 		}
-		bare := *r.Record
-		bare.Changes = slices.Clone(bare.Changes)
-		for i := range bare.Changes {
-			bare.Changes[i].Before = nil
+		seen[e.ID] = true
+		after := t.apply(over(proof.Found(e), s), e)
+		for key := range s {
+			s[key] = after[key]
 		}
-		tries = append(tries, record{Entry: &timeline.Entry{Record: &bare, Log: r.Log, Dot: r.Dot, ParentDots: r.ParentDots}})
 	}
-	// Each is tried only if those before it changed nothing, since a reducer may fail on inputs that no replica had.
-	return !slices.ContainsFunc(tries, func(r record) bool { return t.replay(r)[0].changes() })
+	return s
 }
 
-// repeatAtOnce returns a repeat that finds what the reducer makes of the event's first record, unless that is what was recorded.
-// It also says whether the real repeat found just what the first had left.
-func (t *trial) repeatAtOnce(first, repeat []record) (_ []record, nothingBetween bool) {
-	if len(first) == 0 || len(repeat) == 0 || first[0].Whole() || t.err != nil {
-		return nil, false
+func (t *trial) apply(from proof.State, e *timeline.Entry) (after proof.State) {
+	if t.err == nil {
+		after, t.err = from.After(t.replayer, e)
 	}
-	replayed, after, err := t.replayer.Check(first[0].Entry)
-	if t.err = err; replayed != replay.Wrong || after[0].Status != replay.Sure {
-		return nil, false
-	}
-	again := *repeat[0].Record
-	again.Changes = slices.Clone(first[0].Changes)
-	for i, value := range after {
-		again.Changes[i].Before = value.Seen
-	}
-	follows := func(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.After, y.Before) }
-	return []record{{Entry: &timeline.Entry{Record: &again, Log: repeat[0].Log, Dot: repeat[0].Dot}}}, slices.EqualFunc(first[0].Changes, repeat[0].Changes, follows)
+	return after
 }
 
-func (t *trial) replay(records ...record) (outcomes []outcome) {
-	for _, r := range records {
-		var after []replay.Value
-		if t.err == nil {
-			_, after, t.err = t.replayer.Check(r.Entry)
-		}
-		o := outcome{understood: t.err == nil}
-		for i, value := range after {
-			t.rejected, o.understood = t.rejected || value.Status == replay.Rejected, o.understood && value.Status == replay.Sure
-			o.change = o.change.Replace(r.Changes[i].Key, r.Changes[i].Before, value.Seen)
-		}
-		if o.hash = r.listed.Add(o.change); !o.understood {
-			o = outcome{}
-		}
-		outcomes = append(outcomes, o)
+// effect is what an event does to a state.
+type effect int
+
+const (
+	unknown effect = iota
+	rejected
+	idle
+	changed
+)
+
+func (t *trial) effect(from proof.State, e *timeline.Entry) effect {
+	return compare(from, t.apply(from, e))
+}
+
+// compare says how one state differs from another with the same keys.
+func compare(x, y proof.State) effect {
+	values := slices.AppendSeq(slices.Collect(maps.Values(x)), maps.Values(y))
+	some := func(status replay.Status) bool {
+		return slices.ContainsFunc(values, func(v replay.Value) bool { return v.Status == status })
 	}
-	return outcomes
+	switch {
+	case some(replay.Unsure):
+		return unknown
+	case some(replay.Rejected):
+		return rejected
+	case maps.EqualFunc(x, y, func(v, w replay.Value) bool { return bytes.Equal(v.Seen, w.Seen) }):
+		return idle
+	}
+	return changed
+}
+
+// over returns the keys of all the states, each with its value in the last that has it.
+func over(states ...proof.State) proof.State {
+	all := proof.State{}
+	for _, s := range states {
+		maps.Copy(all, s)
+	}
+	return all
+}
+
+// most returns the most that some records do under the reducer, from what they found or from the claim's state.
+// A right merge may let an event lose on both sides, so it is also tried on absent keys.
+func (t *trial) most(records []*timeline.Entry) (most effect) {
+	for _, e := range records {
+		if most = max(most, t.effect(t.claim.Start(e), e)); most != changed {
+			most = max(most, t.effect(over(t.claim.Start(e), t.found(e)), e))
+		}
+	}
+	// That comes last, since a reducer may fail on inputs that no replica had. Where they lead it doesn't count.
+	defer func(was watched) { *t.watch = was }(*t.watch)
+	t.watch.known = map[string][]byte{}
+	for _, e := range records {
+		if most == idle && !e.Whole() {
+			absent := proof.State{}
+			for _, c := range e.Changes {
+				absent[c.Key] = replay.Value{}
+			}
+			most = max(most, t.effect(absent, e))
+		}
+	}
+	return most
 }

@@ -1,11 +1,13 @@
 package casefile
 
 import (
+	"encoding/json"
 	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
@@ -46,6 +48,8 @@ func TestFixesOfAMissedCascade(t *testing.T) {
 		"disputed in one log": {[][]history.Record{{good, rollback, bad}}, verdict.Culprit{Kind: verdict.Disputed, Evidence: verdict.Evidence{Pair: [2]string{"a", "a"}}}},
 	} {
 		c.culprit.ID, c.culprit.Positions = &id, map[string]history.Pos{"a": 1, "b": 1}
+		c.culprit.Proof = Must(json.Marshal(proof.Claim{Version: proof.Version, Kind: c.culprit.Kind, ID: id,
+			At: [2]history.Place{{Replica: "a", Pos: 1}, {Replica: "b", Pos: 1}}, From: []proof.Witness{{Key: "comment", Value: one}}}))
 		src := load(t, c.logs)
 		saved := Must(newCase(Must(timeline.Open(t.Context(), src, "room")), &verdict.Report{Room: "room", Culprit: &c.culprit}))
 		saved.src = src

@@ -1,25 +1,68 @@
 package casefile
 
 import (
-	"sync/atomic"
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
 
-// watched is a reducer that notes whether a replay of a culprit's events went beyond the keys that it was given.
+// watched is a reducer that notes whether a replay reached a key that it wasn't given. It is for one goroutine.
+// A reducer that doesn't vouch for its keys could read another unseen. So the culprit's
+// events are replayed again beside all the keys that the case knows, and must do the same.
 type watched struct {
 	reducer.Reducer
-	culprit *verdict.Culprit
-	beyond  atomic.Bool
+	events  [2]history.ID
+	known   map[string][]byte
+	tried   map[string]bool // inputs that have been replayed beside those
+	reached bool            // the reducer says so
+	swayed  bool            // more keys changed its answer
+}
+
+func watch(r reducer.Reducer, events [2]history.ID, earlier []*timeline.Entry) *watched {
+	w := &watched{Reducer: r, events: events, known: map[string][]byte{}, tried: map[string]bool{}}
+	for _, e := range earlier {
+		for _, c := range e.Changes {
+			if w.known[c.Key] = c.After; len(c.After) == 0 {
+				delete(w.known, c.Key)
+			}
+		}
+	}
+	return w
 }
 
 func (w *watched) Apply(event reducer.Event, keys []history.Change) error {
+	var beyond, reached, confined bool
+	event.Beyond, event.Reached, event.Confined = &beyond, &reached, &confined
 	err := w.Reducer.Apply(event, keys)
-	is := func(id *history.ID) bool { return id != nil && *id == event.ID }
-	if event.Beyond != nil && *event.Beyond && (is(w.culprit.ID) || is(w.culprit.With)) {
-		w.beyond.Store(true)
+	w.reached = w.reached || reached || beyond
+	if err == nil && !confined && slices.Contains(w.events[:], event.ID) {
+		w.swayed = w.swayed || w.differsBeside(reducer.Event{ID: event.ID, Payload: event.Payload, Build: event.Build}, keys)
 	}
 	return err
+}
+
+func (w *watched) differsBeside(event reducer.Event, gave []history.Change) bool {
+	before, want := maps.Clone(w.known), maps.Clone(w.known)
+	input := fmt.Sprintf("%s %q %s", event.ID, event.Build, event.Payload)
+	for _, c := range gave {
+		before[c.Key], want[c.Key] = c.Before, c.After
+		input += fmt.Sprint(history.KeyHash(c.Key, c.Before))
+	}
+	if len(before) == len(gave) || w.tried[input] {
+		return false
+	}
+	w.tried[input] = true
+	var keys []history.Change
+	for _, key := range slices.Sorted(maps.Keys(before)) {
+		keys = append(keys, history.Change{Key: key, Before: before[key], After: before[key]})
+	}
+	return w.Reducer.Apply(event, keys) != nil || slices.ContainsFunc(keys, func(c history.Change) bool {
+		return !bytes.Equal(c.After, want[c.Key]) && !canon.RoundAlike(c.After, want[c.Key])
+	})
 }

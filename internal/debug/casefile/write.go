@@ -225,9 +225,14 @@ func prove(ctx context.Context, path string, r reducer.Reducer) error {
 	if err != nil {
 		return err
 	}
-	report, _, err := c.Recheck(ctx, r)
-	if err == nil && report.Outcome != verdict.Split {
-		err = errors.New(report.Detail)
+	for i, culprit := range c.Culprits() {
+		report, err := verdict.Prove(ctx, file, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}, culprit)
+		if err != nil {
+			return err
+		}
+		if len(report.Missing) > 0 || i == 0 && report.Outcome != verdict.Split {
+			return errors.New(report.Detail)
+		}
 	}
-	return err
+	return nil
 }

@@ -79,6 +79,22 @@ func (k *Checker) Recall(proved []Value) ([]Value, error) {
 	}
 }
 
+// Sides replays the two sides of an order or content claim, from each state in which the proof does. No record stands in for a replay.
+func (k *Checker) Sides() (sides [][2]State, err error) {
+	if k.Kind == Order {
+		_, ends, err := k.bothOrders()
+		return [][2]State{ends}, err
+	}
+	for _, e := range k.at {
+		_, ends, err := k.bothRecords(e)
+		if err != nil {
+			return nil, err
+		}
+		sides = append(sides, ends)
+	}
+	return sides, nil
+}
+
 // read returns the record at a place, or nil for position zero.
 func read(room *timeline.Room, at history.Place) (*timeline.Entry, error) {
 	if at.Pos == 0 {
@@ -106,16 +122,22 @@ func is(id history.ID, entries ...*timeline.Entry) error {
 	return nil
 }
 
-// state is some keys' values.
-type state map[string]replay.Value
+// State is some keys' values.
+type State map[string]replay.Value
 
-// start is the claim's state, or else what a record found.
-func (k *Checker) start(e *timeline.Entry) state {
-	s := state{}
+// Found is what a record found.
+func Found(e *timeline.Entry) State {
+	s := State{}
 	for i, c := range e.Changes {
 		s[c.Key] = replay.BeforeKey(e, i)
 	}
-	for _, w := range k.From {
+	return s
+}
+
+// Start is the claim's state, or else what a record found.
+func (c *Claim) Start(e *timeline.Entry) State {
+	s := Found(e)
+	for _, w := range c.From {
 		s[w.Key] = replay.Value{Seen: w.Value}
 		if e.Whole() {
 			s[w.Key] = replay.WholeValue(w.Value, w.State)
@@ -124,15 +146,15 @@ func (k *Checker) start(e *timeline.Entry) state {
 	return s
 }
 
-// run replays events on all of a state's keys.
-func (k *Checker) run(from state, events ...*timeline.Entry) (state, error) {
-	s, keys := maps.Clone(from), slices.Sorted(maps.Keys(from))
+// After replays events on all of a state's keys.
+func (s State) After(replayer *replay.Replayer, events ...*timeline.Entry) (State, error) {
+	s, keys := maps.Clone(s), slices.Sorted(maps.Keys(s))
 	for _, e := range events {
 		before := make([]replay.Value, len(keys))
 		for i, key := range keys {
 			before[i] = s[key]
 		}
-		after, err := k.replayer.Apply(replay.Rekey(e, keys), before)
+		after, err := replayer.Apply(replay.Rekey(e, keys), before)
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +166,7 @@ func (k *Checker) run(from state, events ...*timeline.Entry) (state, error) {
 }
 
 // recorded is what a record left of a state.
-func recorded(from state, e *timeline.Entry) state {
+func recorded(from State, e *timeline.Entry) State {
 	s := maps.Clone(from)
 	for _, c := range e.Changes {
 		s[c.Key] = replay.Value{Seen: c.After}
@@ -153,7 +175,7 @@ func recorded(from state, e *timeline.Entry) state {
 }
 
 // contrast lists the keys on which two outcomes differ, and fails if there are none.
-func (k *Checker) contrast(from, expected, actual state, ifNone string) (values []Value, err error) {
+func (k *Checker) contrast(from, expected, actual State, ifNone string) (values []Value, err error) {
 	for _, key := range slices.Sorted(maps.Keys(from)) {
 		x, y := expected[key], actual[key]
 		if x.Status != replay.Unsure && y.Status != replay.Unsure && (x.Status != y.Status || !bytes.Equal(x.Seen, y.Seen)) {

@@ -16,8 +16,8 @@ func (k *Checker) misapplied() ([]Value, error) {
 	if err := is(k.ID, e); err != nil {
 		return nil, err
 	}
-	from := k.start(e)
-	expected, err := k.run(from, e)
+	from := k.Start(e)
+	expected, err := from.After(k.replayer, e)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (k *Checker) disputed() ([]Value, error) {
 	if err := is(k.ID, k.at[:]...); err != nil {
 		return nil, err
 	}
-	from := k.start(k.at[1])
+	from := k.Start(k.at[1])
 	for _, c := range k.at[0].Changes {
 		if _, listed := from[c.Key]; !listed {
 			from[c.Key] = replay.Value{Seen: c.Before}
@@ -56,14 +56,11 @@ func (k *Checker) content() ([]Value, error) {
 	var values []Value
 	var err error
 	for _, e := range k.at {
-		from := k.start(k.at[0])
-		maps.Copy(from, k.start(k.at[1]))
-		maps.Copy(from, k.start(e))
-		var outcomes [2]state
+		from, outcomes, failed := k.bothRecords(e)
+		if failed != nil {
+			return nil, failed
+		}
 		for side, e := range k.at {
-			if outcomes[side], err = k.run(from, e); err != nil {
-				return nil, err
-			}
 			if k.Recorded || !slices.ContainsFunc(slices.Collect(maps.Values(outcomes[side])), func(v replay.Value) bool { return v.Status == replay.Sure }) {
 				outcomes[side] = recorded(from, e)
 			}
@@ -75,7 +72,30 @@ func (k *Checker) content() ([]Value, error) {
 	return values, err
 }
 
+// bothRecords replays each side's record from what one of them found.
+func (k *Checker) bothRecords(e *timeline.Entry) (from State, ends [2]State, err error) {
+	if err := is(k.ID, k.at[:]...); err != nil {
+		return nil, ends, err
+	}
+	from = k.Start(k.at[0])
+	maps.Copy(from, k.Start(k.at[1]))
+	maps.Copy(from, k.Start(e))
+	if ends[0], err = from.After(k.replayer, k.at[0]); err == nil {
+		ends[1], err = from.After(k.replayer, k.at[1])
+	}
+	return from, ends, err
+}
+
 func (k *Checker) order() ([]Value, error) {
+	from, ends, err := k.bothOrders()
+	if err != nil {
+		return nil, err
+	}
+	return k.contrast(from, ends[0], ends[1], "the two events commute")
+}
+
+// bothOrders replays the two events in each side's order.
+func (k *Checker) bothOrders() (from State, ends [2]State, err error) {
 	for _, pair := range []*[2]*timeline.Entry{&k.at, &k.with} {
 		for side, e := range pair {
 			if k.Restored && e != nil && e.Kind == history.Restore {
@@ -84,7 +104,7 @@ func (k *Checker) order() ([]Value, error) {
 		}
 	}
 	if err := cmp.Or(is(k.ID, k.at[:]...), is(k.With, k.with[:]...)); err != nil {
-		return nil, err
+		return nil, ends, err
 	}
 	// A lineage's records may lie in several logs, and only those of one can be compared by position.
 	var first [2]int // is the event first: 1 yes, -1 no, 0 unknown
@@ -94,23 +114,18 @@ func (k *Checker) order() ([]Value, error) {
 		}
 	}
 	if first[0] != 0 && first[0] == first[1] {
-		return nil, Unproved("the replicas applied the two events in the same order")
+		return nil, ends, Unproved("the replicas applied the two events in the same order")
 	}
 	events := []*timeline.Entry{k.at[k.Replayed&1], k.with[k.Replayed&1]}
 	if first[0] < 0 || first[1] > 0 {
 		slices.Reverse(events)
 	}
-	from := k.start(k.with[0])
-	maps.Copy(from, k.start(k.at[0]))
-	expected, err := k.run(from, events...)
-	if err != nil {
-		return nil, err
+	from = k.Start(k.with[0])
+	maps.Copy(from, k.Start(k.at[0]))
+	if ends[0], err = from.After(k.replayer, events...); err == nil {
+		ends[1], err = from.After(k.replayer, events[1], events[0])
 	}
-	actual, err := k.run(from, events[1], events[0])
-	if err != nil {
-		return nil, err
-	}
-	return k.contrast(from, expected, actual, "the two events commute")
+	return from, ends, err
 }
 
 func (k *Checker) duplicate() ([]Value, error) {
@@ -124,7 +139,7 @@ func (k *Checker) duplicate() ([]Value, error) {
 	if k.Original.Replica == k.At[1].Replica && k.Original.Pos >= k.At[1].Pos {
 		return nil, Unproved("the event was not applied before")
 	}
-	from := k.start(k.at[1])
+	from := k.Start(k.at[1])
 	return k.contrast(from, from, recorded(from, k.at[1]), "the repeat changed nothing")
 }
 
@@ -136,14 +151,14 @@ func (k *Checker) skipped() ([]Value, error) {
 	if k.at[1] != nil && k.at[1].Kind == history.Event && k.at[1].ID == k.ID {
 		return nil, Unproved("the replica applied the event")
 	}
-	from, ownInputs := k.start(e), true
+	from, ownInputs := k.Start(e), true
 	for _, c := range e.Changes {
 		ownInputs = ownInputs && bytes.Equal(c.Before, from[c.Key].Seen)
 	}
 	expected := recorded(from, e)
 	if !ownInputs {
 		var err error
-		if expected, err = k.run(from, e); err != nil {
+		if expected, err = from.After(k.replayer, e); err != nil {
 			return nil, err
 		}
 	}
