@@ -4,8 +4,8 @@
 
 **Cause.** A seal leaves no gap in the log, and readers looked only for gaps.
 
-**Fix.** `scope.Tears` lists such places. `state` and `diff` stop at one unless a hash follows it, `show` says `unknown`, and `history` marks no omission. `rooms` and `replicas` still list nothing there.
+**Fix.** `scope.Tears` lists such places. `state` and `diff` stop at one unless a hash follows it, `show` says `unknown`, and `history` marks no omission. `rooms` gives the reason `gap`. `replicas` still lists nothing there.
 
-**Test.** `TestNoReaderAnswersAcrossTheEndOfASealedRun`, seen to fail without the fix.
+**Test.** `TestNoReaderAnswersAcrossTheEndOfASealedRun`, `TestARoomThatGoesOnFromASealedRunIsNotWhole`, seen to fail without the fix.
 
 **Cost.** They also refuse where nothing was lost, until the next check.

@@ -71,7 +71,7 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 			break
 		}
 	}
-	if g.tears = scope.Tears(p.life.Log, p.life.Base, p.Pos); len(keys) > 0 && !g.unsplit { // a whole state has no keys to choose from
+	if g.tears = scope.Tears(p.life.Log.Log, p.life.Base, p.Pos); len(keys) > 0 && !g.unsplit { // a whole state has no keys to choose from
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
 			g.wanted[key] = true

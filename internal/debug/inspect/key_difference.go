@@ -245,7 +245,7 @@ func (s *keySide) pass(cell *KeyCell) {
 // It is nil if there are none, or if they may lie in a gap or before the log began.
 func finalHoles(log *timeline.Log, trace func() (*lineage.Forest, error)) (*history.Cut, error) {
 	lives := log.Lives(log.End)
-	if len(lives) == 0 || lives[len(lives)-1].FollowsGap() || len(scope.Tears(log, lives[len(lives)-1].Base, log.End)) > 0 {
+	if len(lives) == 0 || lives[len(lives)-1].FollowsGap() || len(scope.Tears(log.Log, lives[len(lives)-1].Base, log.End)) > 0 {
 		return nil, nil
 	}
 	last, err := lives[len(lives)-1].Last()

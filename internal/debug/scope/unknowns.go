@@ -12,7 +12,7 @@ import (
 
 // Unknowns lists where a replica may have done what its log doesn't show, from the first position that is kept.
 func Unknowns(l *timeline.Log) []source.Missing {
-	missing := slices.Concat(l.Lacks(l.Expired+1, l.End), Tears(l, l.Expired+1, l.End))
+	missing := slices.Concat(l.Lacks(l.Expired+1, l.End), Tears(l.Log, l.Expired+1, l.End))
 	if l.Tail != source.Closed && l.Tail != source.Live {
 		missing = append(missing, Tail(l, 0))
 	}
@@ -20,7 +20,7 @@ func Unknowns(l *timeline.Log) []source.Missing {
 }
 
 // Tears lists the places between two positions at which a run goes on from a sealed one with no restore. The end of that one may be lost.
-func Tears(l *timeline.Log, from, to history.Pos) (missing []source.Missing) {
+func Tears(l source.Log, from, to history.Pos) (missing []source.Missing) {
 	for _, seal := range l.Seals {
 		if from <= seal && seal < to && slices.Contains(l.Seams, seal+1) {
 			missing = append(missing, source.Missing{Range: source.Range{Replica: l.Replica, From: seal + 1}, Reason: source.Gap})
