@@ -36,7 +36,7 @@ func newAdminAdd(app *App) *cobra.Command {
 		Example: "  splitpoint admin add d=d.example:7400@south --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	return newNodeCommand(app, cmd, func(a *admin, node cluster.Node, dir string) error {
+	return newNodeCommand(app, addGiveUpZonesFlag(cmd), func(a *admin, node cluster.Node, dir string) error {
 		if _, taken := a.newest().Node(node.Name); taken && a.pending(node, dir) == nil {
 			return fmt.Errorf("the cluster already has a node %q", node.Name)
 		}
@@ -71,7 +71,8 @@ its credential and its data.`,
 		there := a.redirected(old.Addr, node.Addr)
 		defer there.Close()
 		if membership.Answers(a.ctx, there, old.Name) {
-			if _, err := membership.Change(a.ctx, there, membership.SetAddr(old, node.Addr)); err != nil {
+			a.changes.Nodes = there
+			if err := a.change(membership.SetAddr(old, node.Addr)); err != nil {
 				return err
 			}
 			fmt.Fprintf(a.Stdout, "Node %s already runs at %s, so only its address was changed.\n", old.Name, node.Addr)
@@ -148,7 +149,7 @@ func (a *admin) lostNode(name string) (cluster.Node, error) {
 }
 
 func newAdminDrain(app *App) *cobra.Command {
-	return adminCommand(app, addOverflowFlag(&cobra.Command{
+	return adminCommand(app, addMoveFlags(&cobra.Command{
 		Use:     "drain NAME",
 		Short:   "Move a node's rooms to the others",
 		Long:    "Drain returns once the node holds no room. If it is interrupted the nodes carry on.",
@@ -191,7 +192,7 @@ node's process then ends by itself.`,
   splitpoint admin remove b --lost --cluster ./prod/admin.json`,
 		Args: cobra.ExactArgs(1),
 	}
-	addOverflowFlag(cmd)
+	addMoveFlags(cmd)
 	lost := cmd.Flags().Bool("lost", false, "the node is down for good: don't wait for it to hand its rooms off")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
 		remove := a.removeDrained

@@ -81,6 +81,7 @@ type clusterStatus struct {
 	Silent     []*silentRecorder `json:"silent_recorders"`
 	SealAfter  time.Duration     `json:"seal_after_ns,omitempty"`
 	NotSealing string            `json:"not_sealing,omitempty"` // why, though SealAfter is set
+	Undecided  []string          `json:"undecided,omitempty"`   // the change of the map that nodes have accepted, and that isn't in force
 	healing
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -26,9 +27,6 @@ type healing struct {
 
 func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
 	m := c.Map()
-	if m.Reserved() == 0 {
-		return
-	}
 	statuses, up := membership.Statuses{}, m.Nodes
 	for _, n := range s.Nodes {
 		if n.Status == nil {
@@ -36,6 +34,9 @@ func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
 		} else {
 			statuses[n.Name] = n.Status
 		}
+	}
+	if s.Undecided = membership.Undecided(ctx, c.Wire(), up); m.Reserved() == 0 {
+		return
 	}
 	absent, _ := m.AbsentNode()
 	s.healing = healing{HealAfter: m.HealAfter, HealingsLeft: membership.HealingsLeft(ctx, c.Wire(), up), Absent: absent.Name}
@@ -45,6 +46,9 @@ func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
 }
 
 func (s clusterStatus) printHealing(w io.Writer) {
+	if len(s.Undecided) > 0 {
+		fmt.Fprintf(w, "a change is undecided: %s. No rooms are taken over until its command is run again, or `admin set` decides it.\n", render.Line(strings.Join(s.Undecided, "; ")))
+	}
 	if s.Absent != "" {
 		fmt.Fprintf(w, "%s: fell silent, so the others have its rooms until it returns. If it won't, run `admin replace` or `admin remove --lost`.\n", render.Name(s.Absent))
 	}

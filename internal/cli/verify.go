@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/capture/folder"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/audit"
@@ -20,6 +22,8 @@ import (
 // verifyTimeout is longer than reading any disk takes. A node that dies or
 // pauses meanwhile is noticed by its connection.
 const verifyTimeout = 7 * 24 * time.Hour
+
+const verifyStatusTimeout = 10 * time.Second
 
 func newVerify(app *App) *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,8 +49,8 @@ It exits 0 if all is sound, and 3 if anything is damaged, missing or out of reac
 		}
 		defer src.Close()
 		var sound bool
-		if cluster, is := src.(*client.Client); is && len(rooms) == 0 {
-			sound, err = verifyNodes(cmd.Context(), app.Stdout, cluster)
+		if nodes, is := src.(*client.Client); is && len(rooms) == 0 {
+			sound, err = verifyNodes(cmd.Context(), app.Stdout, nodes)
 		} else {
 			sound, err = verifyRooms(cmd.Context(), app.Stdout, src, rooms)
 		}
@@ -59,21 +63,32 @@ It exits 0 if all is sound, and 3 if anything is damaged, missing or out of reac
 }
 
 func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool, err error) {
-	m := c.Map()
-	answers := client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
+	var statuses []client.Answer[protocol.NodeStatus]
+	var answers []client.Answer[protocol.Verified]
+	m := c.Wire().View().UnderNewest(func(m *cluster.Map) {
+		// The statuses come first, since a node reads only what it holds when it is asked.
+		if statuses = client.AskEach(ctx, c, m, verifyStatusTimeout, protocol.Status, protocol.None{}); c.Map() == m {
+			answers = client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
+		}
+	})
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
 	sound = true
 	for i, answer := range answers {
 		name, damage := render.Name(m.Nodes[i].Name), answer.Reply.Damage
-		if answer.Err != nil {
+		if answer.Err = cmp.Or(answer.Err, statuses[i].Err); answer.Err != nil {
 			fmt.Fprintf(w, "%s: not checked: %s\n", name, render.Line(answer.Err.Error()))
 		} else {
 			fmt.Fprintf(w, "%s: %s read, %s\n", name, render.Count(answer.Reply.Bytes, "byte"), render.Count(len(damage), "damaged range"))
 		}
 		printDamage(w, damage)
-		sound = sound && answer.Err == nil && len(damage) == 0
+		status := statuses[i].Reply
+		filled := status.Ready && status.Settled
+		if answer.Err == nil && !filled {
+			fmt.Fprintln(w, "  missing: the copies that it has yet to fetch")
+		}
+		sound = sound && answer.Err == nil && len(damage) == 0 && filled
 	}
 	return sound, nil
 }

@@ -19,6 +19,11 @@ func (m *Map) ChangesSince(before *Map) (changes []string) {
 	return changes
 }
 
+// Deletes reports whether the map has the nodes delete something that the one before keeps.
+func (m *Map) Deletes(before *Map) bool {
+	return m.Retention < before.Retention || m.KeepCases < before.KeepCases || m.Erased.Len() > before.Erased.Len()
+}
+
 // statements lists all that admins have decided, sorted. The map's other fields follow from these.
 func (m *Map) statements() []string {
 	all := []string{

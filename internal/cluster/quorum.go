@@ -8,9 +8,21 @@ import "slices"
 const ZoneLevel Level = 1
 
 // CountsZones reports whether the map has zones, and no writer can save in one of them alone.
-func (m *Map) CountsZones() bool {
-	return m.Level >= ZoneLevel && m.Zoned() && slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Zone != "" })
+func (m *Map) CountsZones() bool { return m.Level >= ZoneLevel && m.SavesByZone() }
+
+// SavesByZone reports whether the map has zones, and they are its domains. Below ZoneLevel, old nodes and recorders may not heed that.
+func (m *Map) SavesByZone() bool { return m.Zoned() && m.namesZones() }
+
+func (m *Map) namesZones() bool {
+	return slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Zone != "" })
 }
+
+// GivesUpZones reports whether two nodes of one zone can save a fact, which took two zones under the map before.
+func (m *Map) GivesUpZones(before *Map) bool {
+	return before.namesZones() && len(before.Nodes) > 1 && !before.zoneSavesAlone() && m.zoneSavesAlone()
+}
+
+func (m *Map) zoneSavesAlone() bool { return !m.Zoned() && countZones(m.Nodes) < len(m.Nodes) }
 
 // MaySave reports whether some nodes could save a fact by themselves, under this map.
 func (m *Map) MaySave(nodes []Node) bool {
@@ -113,6 +125,12 @@ func (m *Map) IsQuorum(nodes []Node) bool {
 	}
 	allButOneZone := !m.MaySave(Without(m.Nodes, Names(nodes)...))
 	return allButOneZone || (most && m.MaySave(nodes))
+}
+
+// KnowNewest reports whether the nodes that have answered must between them know of any later map. One that
+// isn't ready may have lost what it knew, so that takes a quorum of ready ones, or else every node.
+func (m *Map) KnowNewest(answered, ready []string) bool {
+	return m.IsQuorum(Among(m.Nodes, ready...)) || len(Without(m.Nodes, answered...)) == 0
 }
 
 // Without returns a copy of some nodes that lacks the named ones.

@@ -28,17 +28,34 @@ func (r *rig) wipeAndRefillSlowly(name string) {
 	r.wipe(name)
 }
 
-func TestAnEmptiedNodeVotesWhileItRefills(t *testing.T) {
+func TestAnEmptiedNodeVotesOnlyOnceItHasRefilled(t *testing.T) {
 	withClusterAs(t, 3, keepingADay, func(r *rig) {
 		r.record("r", 1, 30000, "x")
 		r.awaitWhole()
 		r.wipeAndRefillSlowly("n0")
 		r.await("it votes", func() bool { return r.hosts["n0"].node.Status().Votes })
-		Equal(t, "it has yet to refill", r.holds("n0", "r") < 30000, true)
+		Equal(t, "what it holds by then", r.holds("n0", "r"), 30000)
 		r.kill("n1")
 		r.expect("r", "x1-30000 closed")
 		r.record("new", 1, 10, "x")
 		r.expect("new", "x1-10 closed")
+	})
+}
+
+func TestAnEmptiedNodeDoesNotConfirmAnOldRetention(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		first := r.hosts["n1"].config
+		r.kill("n2")
+		r.edit(func(m *cluster.Map) error { m.Retention = 100 * retention; return nil })
+		r.kill("n0", "n1")
+		r.cut("reader", "n1", "n2")
+		r.hosts["n1"].config = first
+		r.wipe("n1")
+		r.start("n2")
+		time.Sleep(3 * retention)
+		Equal(t, "what the node with the old map holds", r.holds("n2", "r"), 10)
 	})
 }
 

@@ -154,6 +154,15 @@ func TestTwoAcknowledgementsStandForTwoZonesToARecorderThatCountsNodes(t *testin
 	}
 }
 
+func TestALoneZoneSavesNothingForAnOldRecorderBeforeTheUpgradeEither(t *testing.T) {
+	withZones(t, 3, 3, func(r *rig) {
+		r.editAsAdmin(func(m *cluster.Map) error { m.Level = 0; return nil })
+		zone := r.doubledZone()
+		r.kill(r.without(zone...)...)
+		Equal(t, "who acknowledges", r.sendAsLevelZero(zone, "r"), zone[:1])
+	})
+}
+
 func TestASpareTakesTheMixedPacksOfARecorderThatCountsNodesWhileAZoneIsDown(t *testing.T) {
 	withZones(t, 3, 3, func(r *rig) {
 		r.cut("n2", "*")

@@ -107,8 +107,6 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 		return status.Failure
 	case status.Refilled:
 		return "has refilled, and waits for the nodes that take no writes to get room or be drained"
-	case status.Behind && status.Votes:
-		return "refilling an old or empty disk, and votes meanwhile"
 	case status.Behind:
 		return "refilling an old or empty disk, which needs all its peers"
 	case !status.Ready:

@@ -51,7 +51,7 @@ func TestACredentialThatIsDecidedKeepsItsFile(t *testing.T) {
 	Must(membership.NewVoter(view, nil, func(vote []byte) error { // the node goes out of reach once it has accepted the map
 		listener.deaf.Store(bytes.Contains(vote, []byte("alice")))
 		return nil
-	})).Register(server)
+	})).Register(server, func() bool { return true })
 	go func() { _ = server.Serve(t.Context(), listener) }()
 
 	said, _ := command(t, "admin", "issue", alice, "--role", "reader", "--cluster", admin).CombinedOutput()

@@ -49,7 +49,7 @@ func startVoters(t *testing.T, count int) *voters {
 		view := c.view(config)
 		voter, _ := NewVoter(view, nil, func([]byte) error { return nil })
 		server := wire.NewServer(view, nil)
-		voter.Register(server)
+		voter.Register(server, func() bool { return true })
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
 		serving.Go(func() { _ = server.Serve(ctx, listeners[i]) })

@@ -75,7 +75,7 @@ func (h *Healer) look(ctx context.Context, m *cluster.Map) error {
 	}}
 	_, err = p.change(ctx)
 	if errors.Is(err, cluster.ErrNotPermitted) { // it has met a proposal that isn't a node's
-		return errors.New("an admin's change is undecided: run that command again")
+		return errors.New("an admin's change is undecided: run that command again, or `admin set`")
 	}
 	return err
 }

@@ -41,13 +41,13 @@ func withStandIns(t *testing.T, count int, ail func(self cluster.Node, status *p
 			view := cluster.NewView(config)
 			server := wire.NewServer(view, nil)
 			voter := Must(NewVoter(view, nil, func([]byte) error { return nil }))
-			voter.Register(server)
 			report := func() protocol.NodeStatus {
 				status := protocol.NodeStatus{Map: view.Map().Version, Ready: true, Settled: true, Votes: true}
 				self, _ := view.Map().Node(config.Name)
 				ail(self, &status)
 				return status
 			}
+			voter.Register(server, func() bool { return report().Votes })
 			protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) { return report(), nil })
 			peers := wire.NewClient(view, wire.ClientOptions{Dial: network.Dial})
 			defer peers.Close()
@@ -59,7 +59,7 @@ func withStandIns(t *testing.T, count int, ail func(self cluster.Node, status *p
 }
 
 func (s *standIns) move(edit Edit) error {
-	_, err := Move(s.ctx, s.admin, edit, func([]string) {})
+	_, err := Admin{Nodes: s.admin, GivesUpZones: true}.Move(s.ctx, edit, func([]string) {})
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // ErrNotUpgradable reports a node that is down, or runs an older release.
@@ -18,14 +17,15 @@ var ErrNotUpgradable = errors.New("every node must be up, and run this release")
 //
 // A node that goes back to an older program after it was asked can't vote, and
 // counts as down from then on. Such a node, or one that has just died, is named in lagging.
-func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err error) {
+func (a Admin) Upgrade(ctx context.Context) (lagging []string, err error) {
+	client := a.Nodes
 	unable := func(_ cluster.Node, status *protocol.NodeStatus) string {
 		if status.Level < cluster.TopLevel {
 			return "running an older release"
 		}
 		return ""
 	}
-	m, err := Change(ctx, client, func(next *cluster.Map) error {
+	m, err := a.Change(ctx, func(next *cluster.Map) error {
 		if next.Level == cluster.TopLevel {
 			return nil
 		}
@@ -46,7 +46,7 @@ func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err er
 
 // AwaitSpread returns once the homes have all that one zone could save alone under earlier
 // maps, and the map says so. It calls waiting whenever the reasons for the wait change.
-func AwaitSpread(ctx context.Context, client *wire.Client, waiting func(reasons []string)) error {
+func (a Admin) AwaitSpread(ctx context.Context, waiting func(reasons []string)) error {
 	moot := func(m *cluster.Map) bool { return !m.Unspread }
 	fetching := func(_ cluster.Node, status *protocol.NodeStatus) string {
 		if !status.Ready || !status.Settled {
@@ -55,11 +55,11 @@ func AwaitSpread(ctx context.Context, client *wire.Client, waiting func(reasons 
 		return ""
 	}
 	for {
-		settled, err := await(ctx, client, waiting, sparesNone, moot, fetching)
+		settled, err := await(ctx, a.Nodes, waiting, sparesNone, moot, fetching)
 		if err != nil || moot(settled) {
 			return err
 		}
-		_, err = Change(ctx, client, func(next *cluster.Map) error {
+		_, err = a.Change(ctx, func(next *cluster.Map) error {
 			if next.Version == settled.Version+1 {
 				next.Unspread = false
 			}

@@ -46,7 +46,7 @@ func TestTheMapChangesWithoutTheLargestZoneAndNeverByItAlone(t *testing.T) {
 
 func TestTheMapCallsOldFactsSpreadOnlyOnceEveryNodeHasSettled(t *testing.T) {
 	for name, finish := range map[string]func(*standIns) error{
-		"by waiting": func(s *standIns) error { return AwaitSpread(s.ctx, s.admin, func([]string) {}) },
+		"by waiting": func(s *standIns) error { return Admin{Nodes: s.admin}.AwaitSpread(s.ctx, func([]string) {}) },
 		"by a move":  func(s *standIns) error { return s.move(SetCopies(4)) },
 	} {
 		var roomy atomic.Bool
@@ -59,7 +59,7 @@ func TestTheMapCallsOldFactsSpreadOnlyOnceEveryNodeHasSettled(t *testing.T) {
 			Check(s.move(SetState("n5", cluster.Draining)))
 			briefly, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 			defer cancel()
-			Equal(t, "the wait runs out", errors.Is(AwaitSpread(briefly, s.admin, func([]string) {}), context.DeadlineExceeded), true)
+			Equal(t, "the wait runs out", errors.Is(Admin{Nodes: s.admin}.AwaitSpread(briefly, func([]string) {}), context.DeadlineExceeded), true)
 			Equal(t, "unspread beside a full node", s.admin.View().Map().Unspread, true)
 			roomy.Store(true)
 			Check(finish(s))
@@ -89,7 +89,7 @@ func TestAMoveDoesWithoutADeadZoneWhileEveryRoomKeepsTwo(t *testing.T) {
 	} {
 		withStandIns(t, 5, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
 			s.putInZones("aabbc")
-			Check(AwaitSpread(s.ctx, s.admin, func([]string) {}))
+			Check(Admin{Nodes: s.admin}.AwaitSpread(s.ctx, func([]string) {}))
 			s.stop["n0"]()
 			s.stop["n1"]()
 			err := s.move(c.edit(s))

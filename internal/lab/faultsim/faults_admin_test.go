@@ -2,6 +2,7 @@ package faultsim
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// administer repeats a change of the map until it is made.
+// administer repeats a change of the map until it is made, or is refused since it would give up the zones.
 func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.Map, error)) *cluster.Map {
 	admin := s.connect(adminMachine)
 	defer admin.Close()
@@ -24,6 +25,10 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 		if err == nil {
 			s.note("the map is at version %d", m.Version)
 			return m
+		}
+		if errors.Is(err, membership.ErrGivesUpZones) {
+			s.note("the change is refused: %v", err)
+			return admin.Map()
 		}
 		if wait.For(ctx, time.Second) != nil {
 			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
@@ -59,9 +64,16 @@ func (s *spell) drainNode() {
 		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
 	} else {
 		s.locked(func() { s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim) })
-		s.move(membership.Remove(node))
+		h.retireIfOutOf(s.move(membership.Remove(node)))
+	}
+}
+
+func (h *host) retireIfOutOf(m *cluster.Map) bool {
+	_, stays := m.Node(h.name)
+	if !stays {
 		h.retire()
 	}
+	return !stays
 }
 
 // loseNode then replaces the node, or does without it.
@@ -70,10 +82,8 @@ func (s *spell) loseNode() {
 	resume := s.swapDisk(vfs.NewCrashableMem(), false)
 	time.Sleep(s.lasts)
 	node, _ := s.adminFile.Map.Node(h.name)
-	if s.chance() {
-		s.change(membership.RemoveLost(node))
+	if s.chance() && h.retireIfOutOf(s.change(membership.RemoveLost(node))) {
 		s.locked(func() { s.removedAsLost = true })
-		h.retire()
 		return
 	}
 	config := Must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))

@@ -127,6 +127,5 @@ func (s *spell) removeBesideADeadZone() {
 	}
 	h := s.hostElsewhere()
 	node, _ := s.move(membership.SetState(h.name, cluster.Draining)).Node(h.name)
-	s.move(membership.Remove(node))
-	h.retire()
+	h.retireIfOutOf(s.move(membership.Remove(node)))
 }

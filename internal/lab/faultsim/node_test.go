@@ -98,7 +98,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	}
 	server := wire.NewServer(view, h.logger(p))
 	n.Register(server)
-	voter.Register(server)
+	voter.Register(server, n.Votes)
 	sweep.NewBoard(view).Register(server, n)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

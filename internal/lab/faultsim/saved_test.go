@@ -64,7 +64,6 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
 	}
-	domains := min(copies, w.domainsLeft())
 	w.tally.Audits++
 	return func() {
 		holders := map[copyOf][]string{}
@@ -88,10 +87,10 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 				if rotten || !e.first.After(lostAt) {
 					counted = append(slices.DeleteFunc(slices.Clone(held), func(name string) bool { return name == victim }), victim)
 				}
-				scarce := len(counted) < copies || w.countDomains(counted) < domains
+				scarce := len(counted) < copies || w.countDomains(counted) < min(copies, zoneCount)
 				if before(e.acked, ackedBy.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
-					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d in %d zones",
-						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies, domains)
+					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d",
+						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies)
 					break
 				}
 			}

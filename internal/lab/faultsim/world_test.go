@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -106,10 +107,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		}
 		w.awaitNewsOfLoss()
 		last := oneOf(s.randomFor("last loss"), w.members()...)
-		lost := last.name
-		if s.zoned() && w.domainsLeft() == zoneCount { // it takes three zones to do without one
-			lost = s.zoneOf(last.name)
-		}
+		lost := cmp.Or(s.zoneOf(last.name), last.name)
 		w.note("%s is lost", lost)
 		for _, h := range w.members() {
 			if h == last || s.zoneOf(h.name) == lost {

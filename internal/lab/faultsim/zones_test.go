@@ -60,15 +60,6 @@ func (s *schedule) countDomains(nodes []string) int {
 	return len(domains)
 }
 
-// domainsLeft counts those of the members, up to zoneCount. An admin may have removed a zone's last node. It needs world.mu.
-func (w *world) domainsLeft() int {
-	var names []string
-	for _, h := range w.members() {
-		names = append(names, h.name)
-	}
-	return min(w.countDomains(names), zoneCount)
-}
-
 func (s *spell) hostsOfZone() []*host {
 	return slices.DeleteFunc(s.everyHost(), func(h *host) bool { return s.zoneOf(h.name) != s.zoneOf(s.host.name) })
 }

@@ -215,7 +215,7 @@ func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 	f := startRolledFleet(t)
 	admin, killed := f.connectAdmin().Wire(), errors.New("killed before any node had the map")
 	admin.View().Persist(func(*cluster.Map) error { return killed })
-	_, err := membership.Upgrade(t.Context(), admin)
+	_, err := membership.Admin{Nodes: admin}.Upgrade(t.Context())
 	Equal(t, "the upgrade", err, killed)
 	f.awaitStatus("the cluster is at level 0")
 

@@ -21,13 +21,13 @@ func (w *Wear) shown(peer string) protocol.Wear {
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
-// Exchange shows a peer this node's wear, and takes in what the peer knows.
-func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) error {
+// Exchange shows a peer this node's wear, and takes in what the peer knows. It reports whether the peer has caught up.
+func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, _ error) {
 	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
 	if err != nil {
-		return err
+		return false, err
 	} else if reply.Unproven {
-		return errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
+		return false, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -38,7 +38,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) error {
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
-	return err
+	return !reply.Unfilled && !reply.Unready, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

@@ -34,8 +34,8 @@ type Progress struct {
 type Standing interface {
 	// Update changes the progress with a peer.
 	Update(peer string, change func(*Progress))
-	// HeardFrom notes that a peer has witnessed the node's disk. The time is by the store's clock.
-	HeardFrom(peer string, asked time.Time)
+	// HeardFrom notes that a peer has witnessed the node's disk, and whether it had caught up. The time is by the store's clock.
+	HeardFrom(peer string, asked time.Time, ready bool)
 	// HasHeard reports whether it has, since the node started.
 	HasHeard(peer string) bool
 

@@ -38,7 +38,7 @@ import (
 // Wear is the part of diskid.Wear that repair needs.
 type Wear interface {
 	Behind() bool
-	Exchange(context.Context, *wire.Peer) error
+	Exchange(context.Context, *wire.Peer) (ready bool, _ error)
 }
 
 // Options are all required, but for Dial.

@@ -1,0 +1,52 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// interrupt has some nodes accept a change whose admin then dies.
+func (s *standIns) interrupt(edit Edit, nodes ...string) *cluster.Map {
+	base := s.admin.View().Map()
+	next := Must(Admin{}.draft(base, edit))
+	for _, name := range nodes {
+		Must(s.healers[name].Voter.cast(ballot{Format: formatAt(next.Level), Version: base.Version + 1, Number: 1 << 60, Proposal: encode(next)}))
+	}
+	return next
+}
+
+func shorten(m *cluster.Map) error { m.Retention = 2 * time.Second; return nil }
+
+func withUndecidedDeletion(t *testing.T, test func(s *standIns, slip *cluster.Map)) {
+	withStandIns(t, 3, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) { test(s, s.interrupt(shorten, "n0", "n1")) })
+}
+
+func TestAnInterruptedDeletionIsShownAndAnotherChangeDropsIt(t *testing.T) {
+	for _, other := range []Edit{Revoke("x"), Keep} {
+		withUndecidedDeletion(t, func(s *standIns, slip *cluster.Map) {
+			Equal(t, "undecided", Undecided(s.ctx, s.admin, slip.Nodes), []string{"- retention 168h0m0s", "+ retention 2s"})
+			var told string
+			admin := Admin{Nodes: s.admin, Met: func(changes []string, completed bool) { told = fmt.Sprint(changes, completed) }}
+			m := Must(admin.Change(s.ctx, other))
+			Equal(t, "the retention", m.Retention, cluster.DefaultRetention)
+			Equal(t, "the new map outranks the dropped one", m.Version > slip.Version, true)
+			Equal(t, "what the admin is told", told, "[- retention 168h0m0s + retention 2s] false")
+			Equal(t, "undecided afterwards", len(Undecided(s.ctx, s.admin, m.Nodes)), 0)
+		})
+	}
+}
+
+func TestWithANodeDownOnlyItsOwnCommandDecidesAnInterruptedDeletion(t *testing.T) {
+	withUndecidedDeletion(t, func(s *standIns, slip *cluster.Map) {
+		s.stop["n0"]()
+		_, err := Change(s.ctx, s.admin, Revoke("x"))
+		Equal(t, "another is refused", errors.Is(err, ErrUndecided), true)
+		Equal(t, "the map", Must(Change(s.ctx, s.admin, shorten)).Version, slip.Version)
+	})
+}
