@@ -23,7 +23,8 @@ import (
 // pauses meanwhile is noticed by its connection.
 const verifyTimeout = 7 * 24 * time.Hour
 
-const verifyStatusTimeout = 10 * time.Second
+// answerTimeout is for a call that takes a node no work.
+const answerTimeout = 10 * time.Second
 
 func newVerify(app *App) *cobra.Command {
 	cmd := &cobra.Command{
@@ -67,7 +68,7 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 	var answers []client.Answer[protocol.Verified]
 	m := c.Wire().View().UnderNewest(func(m *cluster.Map) {
 		// The statuses come first, since a node reads only what it holds when it is asked.
-		if statuses = client.AskEach(ctx, c, m, verifyStatusTimeout, protocol.Status, protocol.None{}); c.Map() == m {
+		if statuses = client.AskEach(ctx, c, m, answerTimeout, protocol.Status, protocol.None{}); c.Map() == m {
 			answers = client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
 		}
 	})

@@ -92,7 +92,11 @@ func certify(t, parent *x509.Certificate, subject ed25519.PublicKey, signer ed25
 
 // Issue makes a credential, and returns it in a Config that starts from m.
 func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
-	return a.IssueLimited(name, role, Limits{}, m)
+	c, err := a.IssueLimited(name, role, Limits{}, m)
+	if err == nil && role&RoleNode != 0 {
+		c.Issued = time.Now().UTC().Truncate(time.Second)
+	}
+	return c, err
 }
 
 // IssueLimited is Issue for a credential with limits.

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/splitpoint/internal/base/disk"
 )
@@ -32,6 +33,7 @@ type Config struct {
 	Map       *Map       // the newest when the file was written
 	Authority *Authority // nil except for an admin
 	Permit    *Permit    // of the first map; nil except for its nodes
+	Issued    time.Time  // of a node's credential; zero if an older release has written the file
 
 	root, cert *x509.Certificate
 	key        ed25519.PrivateKey
@@ -40,16 +42,17 @@ type Config struct {
 // configFile is a Config as JSON. Roles, Limits and Nodes are there for people to read:
 // what counts is in the certificate and the signed map.
 type configFile struct {
-	Format       int      `json:"format"`
-	Roles        []string `json:"roles"`
-	Limits       Limits   `json:"limits,omitzero"`
-	Nodes        []Node   `json:"nodes"`
-	Map          []byte   `json:"map"`
-	Root         []byte   `json:"root"`                    // DER
-	Certificate  []byte   `json:"certificate"`             // DER
-	Key          []byte   `json:"key"`                     // Ed25519 seed
-	AuthorityKey []byte   `json:"authority_key,omitempty"` // Ed25519 seed
-	Permit       *Permit  `json:"permit,omitempty"`
+	Format       int       `json:"format"`
+	Roles        []string  `json:"roles"`
+	Limits       Limits    `json:"limits,omitzero"`
+	Nodes        []Node    `json:"nodes"`
+	Map          []byte    `json:"map"`
+	Root         []byte    `json:"root"`                    // DER
+	Certificate  []byte    `json:"certificate"`             // DER
+	Key          []byte    `json:"key"`                     // Ed25519 seed
+	AuthorityKey []byte    `json:"authority_key,omitempty"` // Ed25519 seed
+	Permit       *Permit   `json:"permit,omitempty"`
+	Issued       time.Time `json:"issued,omitzero"`
 }
 
 const (
@@ -101,7 +104,7 @@ func Parse(data []byte) (*Config, error) {
 			return nil, err
 		}
 	}
-	c.Identity, c.Permit = IdentityOf(c.cert), f.Permit
+	c.Identity, c.Permit, c.Issued = IdentityOf(c.cert), f.Permit, f.Issued
 	return &c, nil
 }
 
@@ -118,7 +121,7 @@ func keyFor(cert *x509.Certificate, seed []byte) (ed25519.PrivateKey, error) {
 func (c *Config) Marshal() []byte {
 	f := configFile{
 		Format: configFormat, Roles: c.Role.Names(), Limits: c.Limits, Nodes: c.Map.Nodes, Map: c.Map.signed,
-		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(), Permit: c.Permit,
+		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(), Permit: c.Permit, Issued: c.Issued,
 	}
 	if c.Authority != nil {
 		f.AuthorityKey = c.Authority.key.Seed()

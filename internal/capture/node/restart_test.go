@@ -84,7 +84,7 @@ func TestARestartedNodeVotesOnceItsPeersHaveRepairedEachOther(t *testing.T) {
 		crash(rec)
 		crash(other)
 		time.Sleep(20 * time.Second) // the connections that held records up are gone
-		r.kill("n0")
+		r.reboot("n0")               // so that no witness has seen what it loses
 		h.fs = before
 		r.heal()
 

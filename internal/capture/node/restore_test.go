@@ -125,10 +125,11 @@ func TestAWitnessThatComesLateStillCounts(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		time.Sleep(2 * time.Second)
 		r.kill("n2")
-		image := r.snapshot("n0")
+		image, memory := r.snapshot("n0"), r.snapshotMemory("n0")
 		r.record("r", 1, 10, "x")
 		time.Sleep(2 * time.Second)
 		r.cut("n1", "*")
+		r.hosts["n0"].witness = memory
 		r.rollBack("n0", image)
 		r.start("n2")
 		r.awaitReady("n0", "n2") // nothing within reach knows better

@@ -47,6 +47,7 @@ type rig struct {
 
 // host is one node's machine.
 type host struct {
+	witness  vfs.File     // its machine's memory, which only reboot clears
 	leap     atomic.Int64 // of its wall clock
 	config   *cluster.Config
 	fs       *vfs.MemFS
@@ -143,7 +144,10 @@ func (r *rig) start(names ...string) {
 			fs = h.wrap(fs)
 		}
 		now := func() time.Time { return time.Now().Add(time.Duration(h.leap.Load())) }
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
+		if h.witness == nil {
+			h.witness = Must(vfs.NewMem().OpenReadWrite("witness", ""))
+		}
+		n := Must(node.Open(node.Options{Witness: h.witness, View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
 		server := wire.NewServer(view, nil)
 		if h.noMuster {
 			node.RegisterWithoutMuster(n, server)

@@ -39,13 +39,13 @@ func (r *rig) remains(names ...string) map[string]string {
 	return files
 }
 
-func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
+func TestARollbackWithNoWitnessUpAndItsTwinALostNodeAreBothRefused(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("s", 1, 10, "x")
 		r.unload("a", "b")
 		r.awaitWhole()
 		r.kill(r.names()...)
-		images := map[string]*vfs.MemFS{}
+		images, memory := map[string]*vfs.MemFS{}, r.hosts["n0"].witness
 		for _, name := range r.names() {
 			images[name] = r.hosts[name].fs
 		}
@@ -55,20 +55,21 @@ func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 			}
 		}
 		answer := func() string {
+			r.reboot("n0", "n2")
 			r.start("n0", "n2")
-			r.awaitReady("n0", "n2")
-			r.agreesUpToTheClose()
+			Equal(t, "n0 is ready", r.readyWithin(10*time.Second, "n0"), false)
 			return r.describe(r.reader, "s")
 		}
 
 		// The power fails, and n1 is lost: the one loss that saved records must survive.
 		putBack("n0", "n2")
 		first := r.remains("n0", "n2")
-		Equal(t, "the first past", answer(), "x1-10 closed")
+		Equal(t, "the first past", answer(), "unavailable")
 		r.kill(r.names()...)
 
 		// n0 and n1 come back and save more. Then n1 stops, and n0's volume is rolled back.
 		putBack(r.names()...)
+		r.hosts["n0"].witness = memory
 		r.start("n0", "n1")
 		r.record("s", 11, 20, "y")
 		next := r.recorder("next")
@@ -78,7 +79,7 @@ func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
 		r.kill("n0", "n1")
 		putBack("n0")
 		Equal(t, "what is within reach", r.remains("n0", "n2"), first)
-		Equal(t, "the second past", answer(), "x1-10 closed")
+		Equal(t, "the second past", answer(), "unavailable")
 
 		r.start("n1")
 		time.Sleep(5 * time.Second)
@@ -94,7 +95,7 @@ func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
 	withCluster(t, 1, func(r *rig) {
 		config := r.hosts["n0"].config
 		unpack := func() map[string]string {
-			r.kill(r.names()...)
+			r.reboot(r.names()...)
 			r.hosts["n0"].config, r.hosts["n0"].fs = config, vfs.NewCrashableMem()
 			return r.remains("n0")
 		}

@@ -109,6 +109,10 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 		return "has refilled, and waits for the nodes that take no writes to get room or be drained"
 	case status.Behind:
 		return "refilling an old or empty disk, which needs all its peers"
+	case status.Unbegun:
+		return "is empty, and has met no node with a past. If the cluster is new, run `admin begin`"
+	case status.Unwitnessed:
+		return "catching up after its machine's restart, which needs all its peers"
 	case !status.Ready:
 		return "catching up"
 	case !status.Settled:

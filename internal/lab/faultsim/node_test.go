@@ -27,9 +27,10 @@ func (c *clock) now() time.Time { return time.Now().Add(time.Duration(c.skew.Loa
 // host is a machine that runs a node whenever no fault holds it down.
 type host struct {
 	*world
-	name  string
-	drive *drive
-	clock clock
+	name    string
+	drive   *drive
+	clock   clock
+	witness vfs.File // its memory
 
 	// These are guarded by world.mu.
 	config  *cluster.Config // with the last map that it stored
@@ -43,11 +44,24 @@ type host struct {
 func (w *world) addHost(config *cluster.Config) *host {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	h := &host{world: w, name: config.Name, config: config}
+	h := &host{world: w, name: config.Name, config: config, witness: Must(vfs.NewMem().OpenReadWrite("witness", ""))}
 	h.drive = &drive{random: w.randomFor("disk of " + h.name), fs: vfs.NewCrashableMem(), lying: w.sabotage.lyingDisks}
 	w.hosts = append(w.hosts, h)
 	h.start()
 	return h
+}
+
+// memoryOf is a machine's, as one process has it.
+type memoryOf struct {
+	vfs.File
+	p *process
+}
+
+func (m memoryOf) WriteAt(b []byte, offset int64) (int, error) {
+	if m.p.dead.Load() {
+		return 0, errors.New("killed")
+	}
+	return m.File.WriteAt(b, offset)
 }
 
 // start needs world.mu.
@@ -91,7 +105,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	voter := Must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
-		Memory: h.memory, Logger: h.logger(p),
+		Memory: h.memory, Witness: memoryOf{h.witness, p}, Logger: h.logger(p),
 	})
 	if err != nil {
 		return err

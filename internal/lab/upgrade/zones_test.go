@@ -22,7 +22,19 @@ func startZones(t *testing.T) (*fleet, []string) {
 		args = append(args, fmt.Sprintf("%s=%s@%s", nodes[i], addr, nodes[i][:1]))
 	}
 	f.run(f.old, 0, args...)
-	f.startNodes(f.now, nodes...)
+	for _, name := range nodes {
+		f.spawnNode(f.now, name)
+	}
+	f.awaitStatus("run `admin begin`")
+	f.await(func() string { // until all listen
+		if out, err := f.command(f.now, "splitpoint", "admin", "begin", "--cluster", "c/admin.json").CombinedOutput(); err != nil {
+			return fmt.Sprintf("%v: %s", err, out)
+		}
+		return ""
+	})
+	for _, name := range nodes {
+		f.nodes[name].awaitReady()
+	}
 	return f, nodes
 }
 

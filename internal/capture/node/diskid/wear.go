@@ -27,6 +27,7 @@ import (
 // and survive the loss of the machine. A file beside the data is written before
 // each acknowledgement, and so notices a copy that is only moments old. Where that
 // file is put back as well, it is seen to be a copy (birth.go) or outdone by a stamp (stamp.go).
+// Where the whole volume goes back, see offvolume.go.
 //
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
 type Wear struct {
@@ -35,13 +36,14 @@ type Wear struct {
 	log   *slog.Logger
 
 	// These are read without mu, each by the method of its name.
-	behind, belied, unpurged, hasFilledWitness atomic.Bool
+	behind, belied, proven, unpurged, hasFilledWitness atomic.Bool
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
 	mu          sync.Mutex
 	file        disk.File
 	stamp       stamp
+	memory      Memory // or nil
 	atStart     protocol.Wear
 	generation  uint64
 	most        protocol.Wear            // that any witness has seen
@@ -51,6 +53,7 @@ type Wear struct {
 	caughtUp    bool                     // and the disk has a new generation
 	peers       map[string]protocol.Wear // the most that each has shown
 	answered    map[string]bool          // the peers that have said, in this life, how worn they knew the disk
+	hearings    map[string]*hearing
 }
 
 func encodeWear(w protocol.Wear) []byte {
@@ -67,9 +70,9 @@ func decodeWear(b []byte) protocol.Wear {
 }
 
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
-func (f *Folder) OpenWear(s *store.Store) (*Wear, error) {
+func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, store: s, log: f.log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}}
+	w := &Wear{name: f.name, store: s, log: f.log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
@@ -94,6 +97,9 @@ func (f *Folder) OpenWear(s *store.Store) (*Wear, error) {
 		var most protocol.Wear
 		if w.stamp, most = openStamp(fs, dir); most.Less(decodeWear(content[:size])) {
 			most = decodeWear(content[:size])
+		}
+		if recalled := w.recall(memory); most.Less(recalled) {
+			most = recalled
 		}
 		if w.stamp.twice { // the index may have outlived the copy, and with it the count of erasures
 			w.unpurged.Store(true)
@@ -213,7 +219,7 @@ func (w *Wear) noteLocked() {
 	if now := (protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}); w.most.Less(now) {
 		w.most = now
 		_, err := w.file.WriteAt(encodeWear(now), 0)
-		if err = errors.Join(err, w.stamp.note(now)); err != nil {
+		if err = errors.Join(err, w.stamp.note(now), w.memorize(now)); err != nil {
 			w.log.Debug("can't note the disk's wear", "error", err)
 		}
 	}

@@ -38,7 +38,13 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, _ err
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
-	return !reply.Unfilled && !reply.Unready, err
+	if err == nil && reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation {
+		w.proven.Store(true)
+	}
+	if reply.Votes == nil {
+		return !reply.Unfilled, err
+	}
+	return *reply.Votes, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

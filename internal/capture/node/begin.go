@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// beginWithin is how long a node's folder stands for its admin's word that the cluster is new. Later,
+// empty nodes may as well be the remains of one that has grown by others which they can't reach.
+const beginWithin = 24 * time.Hour
+
+// isUnbegun is protocol.NodeStatus.Unbegun.
+func (s *standing) isUnbegun() bool {
+	w := s.node.wear
+	return !s.mayBegin.Load() && !s.isNewcomer() && !w.HasFilledWitness() && w.Unused()
+}
+
+func (n *Node) begin(context.Context, *wire.Session, protocol.None) (protocol.None, error) {
+	n.standing.mayBegin.Store(true)
+	n.standing.reconsider()
+	return protocol.None{}, nil
+}
