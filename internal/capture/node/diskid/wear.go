@@ -191,7 +191,7 @@ func (w *Wear) BeginPurge() { w.unpurged.Store(false) }
 func (w *Wear) Unused() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.atStart == protocol.Wear{} && !w.behind.Load()
+	return w.atStart == protocol.Wear{} && w.reborn == protocol.Wear{} && !w.behind.Load()
 }
 
 // ForRecorders returns the wear with which this life began, and that of now. A node that is behind
