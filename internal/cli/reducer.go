@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
@@ -107,4 +109,18 @@ func (r *reducerFlags) args() (args []string) {
 		args = append(args, "--reducer-timeout", r.timeout.String())
 	}
 	return args
+}
+
+var notInAVariable = regexp.MustCompile(`\W`)
+
+// publicWords is args for a post, as a shell reads them. A command may hold secrets, so each is left to a variable of the reader's.
+func (r *reducerFlags) publicWords() (words []string) {
+	if r.command != "" {
+		words = append(words, "--reducer-cmd", `"${SPLITPOINT_REDUCER:?}"`)
+	}
+	for _, text := range r.builds {
+		build, _, _ := strings.Cut(text, "=")
+		words = append(words, "--build-cmd", fmt.Sprintf(`%s="${SPLITPOINT_REDUCER_%s:?}"`, render.Command(build), notInAVariable.ReplaceAllString(build, "_")))
+	}
+	return append(words, (&reducerFlags{timeout: r.timeout}).args()...)
 }

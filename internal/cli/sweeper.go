@@ -66,7 +66,7 @@ func (s *sweeperFlags) with(ctx context.Context, options *host.SweeperOptions, w
 // shell is for an alert's command. It names no source, since the reader has a credential of their own.
 func (s *sweeperFlags) shell(room string) ask.Shell {
 	flags := s.reducers.of(room)
-	shell := ask.Shell{ReducerFlags: flags.args()}
+	shell := ask.Shell{ReducerWords: flags.publicWords()}
 	if _, isStock := flags.app.Reducer.(kv.Reducer); !isStock {
 		shell.Program = flags.app.program()
 	}

@@ -64,7 +64,8 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
 	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
 	sweeper := sweep.New(sweep.Options{
-		Cluster: nodes, Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
+		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,
+		Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

@@ -23,6 +23,9 @@ func guardSurvey(from *wire.Session, request surveyRequest, answer func(surveyRe
 	}
 	p, err := answer(request)
 	p.Notices = protocol.Within(from.Prefix, p.Notices, notice.room)
+	for _, n := range p.Notices {
+		p.By = append(p.By, n.by)
+	}
 	return p, err
 }
 

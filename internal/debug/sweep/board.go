@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ type Board struct {
 
 	mu       sync.Mutex
 	sweepers map[member]heard[Status]
-	notices  [cluster.Partitions]map[string]heard[notice] // by room
+	notices  [cluster.Partitions]map[subject]heard[notice]
 	tidied   map[cluster.Prefix]time.Time
 	erased   int // the tombstones that it has obeyed
 }
@@ -76,15 +77,18 @@ func (b *Board) checkIn(_ context.Context, from *wire.Session, c checkIn) (roste
 		}
 		part := cluster.PartitionOf(n.Room)
 		if b.notices[part] == nil {
-			b.notices[part] = map[string]heard[notice]{}
+			b.notices[part] = map[subject]heard[notice]{}
 		}
-		b.notices[part][n.Room] = heard[notice]{n, now}
+		n.by = from.Prefix
+		b.notices[part][n.subject()] = heard[notice]{n, now}
 	}
 	// Notices age only here, so they stay listed while no sweeper of their rooms runs.
 	if now.Sub(b.tidied[from.Prefix]) > time.Minute && !c.Status.Starting {
 		b.tidied[from.Prefix] = now
 		for _, notices := range &b.notices {
-			maps.DeleteFunc(notices, func(room string, n heard[notice]) bool { return from.Prefix.Covers(room) && now.Sub(n.at) > reportTTL })
+			maps.DeleteFunc(notices, func(of subject, n heard[notice]) bool {
+				return from.Prefix.Covers(of.room) && now.Sub(n.at) > reportTTL
+			})
 		}
 	}
 	sweepers := reaches{}
@@ -102,7 +106,7 @@ func (b *Board) forgetErased() cluster.Tombstones {
 	if erased.Len() != b.erased {
 		b.erased = erased.Len()
 		for _, notices := range &b.notices {
-			maps.DeleteFunc(notices, func(room string, _ heard[notice]) bool { return erased.Has(room) })
+			maps.DeleteFunc(notices, func(of subject, _ heard[notice]) bool { return erased.Has(of.room) })
 		}
 	}
 	return erased
@@ -127,15 +131,16 @@ func (b *Board) survey(_ context.Context, from *wire.Session, request surveyRequ
 	b.forgetErased()
 	// The list is only as whole as the sweepers that see all the rooms asked about.
 	asked := cmp.Or(request.Room, string(from.Prefix))
+	atWork := map[cluster.Prefix]bool{}
 	for who, sweeper := range b.live() {
-		if who.prefix.Covers(asked) {
+		if atWork[who.prefix] = true; who.prefix.Covers(asked) {
 			p.Sweepers = append(p.Sweepers, sweeper.value)
+		} else if request.Room == "" && from.Prefix.Covers(string(who.prefix)) {
+			p.Narrower = append(p.Narrower, narrowSweeper{who.prefix, sweeper.value})
 		}
 	}
 	if request.Room != "" {
-		if n, found := b.notices[cluster.PartitionOf(request.Room)][request.Room]; found {
-			p.Notices = []notice{n.value}
-		}
+		p.Notices = slices.DeleteFunc(b.current(cluster.PartitionOf(request.Room), atWork), func(n notice) bool { return n.Room != request.Room })
 		return p, nil
 	}
 	for part, size := request.From, 0; part < cluster.Partitions; part++ {
@@ -143,9 +148,23 @@ func (b *Board) survey(_ context.Context, from *wire.Session, request surveyRequ
 			p.Next = part
 			break
 		}
-		for _, n := range b.notices[part] {
-			p.Notices, size = append(p.Notices, n.value), size+n.value.size()
+		for _, n := range b.current(part, atWork) {
+			p.Notices, size = append(p.Notices, n), size+n.size()
 		}
 	}
 	return p, nil
+}
+
+// current returns a partition's notices. One of a prefix with no sweeper stands only until another's is newer. It needs b.mu.
+func (b *Board) current(part cluster.Partition, atWork map[cluster.Prefix]bool) (notices []notice) {
+	newest := map[string]time.Time{}
+	for of, n := range b.notices[part] {
+		newest[of.room] = later(newest[of.room], n.at)
+	}
+	for of, n := range b.notices[part] {
+		if atWork[of.by] || n.at.Equal(newest[of.room]) {
+			notices = append(notices, n.value)
+		}
+	}
+	return notices
 }

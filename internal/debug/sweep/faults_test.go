@@ -302,3 +302,24 @@ func TestASweeperThatIsFirstAtRestartedNodesDoesNotPostForTheOther(t *testing.T)
 		w.wantPosted(its + " a:1")
 	})
 }
+
+func TestASweeperThatKeepsCrashingHoldsUpNoPost(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		var want []string
+		for life := range 30 {
+			_, crash := w.startSweeper()
+			time.Sleep(time.Second)
+			if life == 1 {
+				for _, name := range roomNames(200) {
+					w.split(name)
+					want = append(want, name+" a:1")
+				}
+			}
+			time.Sleep(2 * time.Second)
+			crash()
+			time.Sleep(5 * time.Second / 2)
+		}
+		w.wantPosted(want...)
+	})
+}

@@ -3,6 +3,7 @@ package sweep
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +33,7 @@ type file struct {
 	withdrawn []Finding // as in verdict.Listing
 	unposted  []*posting
 	alerts    []*Finding // as they were posted; never changed
+	stale     bool       // another sweeper may have had the room since its last visit
 	notice    notice
 	serial    uint64 // of notice
 }
@@ -42,7 +44,8 @@ func (f *file) unlock() { <-f.turn }
 // open returns a room's file, which may be new. It needs s.mu.
 func (s *Sweeper) open(room string) *file {
 	if s.files[room] == nil {
-		s.files[room] = &file{turn: make(chan struct{}, 1), ledger: ledger{room: room, entries: map[Incident]*entry{}}, notice: notice{Room: room}}
+		l := ledger{room: room, prefix: s.options.Prefix, hasAlerts: s.options.Delivery.Repeats, entries: map[Incident]*entry{}}
+		s.files[room] = &file{turn: make(chan struct{}, 1), ledger: l, notice: notice{Room: room}}
 	}
 	return s.files[room]
 }
@@ -150,6 +153,7 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 		if swept.WrongReducer && !f.WrongReducer {
 			s.warnings.Do(func() { s.options.Log.Warn("the reducer is not the one that a room's replicas ran", "room", r.name) })
 		}
+		f.stale = false
 		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
 		if s.publish(f); !f.empty() {
 			return revisit
@@ -169,6 +173,7 @@ func (s *Sweeper) shareOfRetention() time.Duration {
 // fail reports that a room can't be swept. It needs s.mu.
 func (s *Sweeper) fail(room, why string, outage bool) {
 	f := s.open(room)
+	f.stale = f.stale && outage
 	f.Failure, f.Outage = strings.ToValidUTF8(why[:min(len(why), maxFailureBytes)], ""), outage
 	s.publish(f)
 }
@@ -181,7 +186,7 @@ func (s *Sweeper) inherit(notices []notice) {
 		listed := protocol.Decode(n.Report, &report) == nil
 		s.mu.Lock()
 		switch f := s.files[n.Room]; {
-		case !s.owned[cluster.PartitionOf(n.Room)]:
+		case !s.owned[cluster.PartitionOf(n.Room)], n.by != s.options.Prefix:
 		case f == nil && listed:
 			f = s.open(n.Room)
 			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
@@ -217,6 +222,7 @@ func (s *Sweeper) countFiles(now time.Time) {
 			*rooms++
 		}
 	}
+	maps.DeleteFunc(s.waits, func(_ roomIncident, due time.Time) bool { return now.Sub(due) > refreshEvery })
 	erased := s.options.Cluster.Map().Erased
 	for room, f := range s.files {
 		if erased.Has(room) { // with its postings

@@ -69,6 +69,9 @@ func (f Filter) Apply(s Summary) Summary {
 	if f == (Filter{}) {
 		return s
 	}
+	if s.all != nil {
+		s.Sweepers = s.sweepersOf(f.Prefix)
+	}
 	s.Splits = keep(s.Splits, f.picks)
 	s.Groups = groupsOf(s.Splits)
 	s.Behind = keep(s.Behind, func(l *Laggard) bool { return f.picksRoom(&l.Room) })

@@ -3,10 +3,12 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -23,6 +25,8 @@ const (
 type storedLedger struct {
 	Format  int     // absent in the first
 	Entries []entry // since format 2; a drift has its logs since format 3
+	// Apart says that sweepers of other prefixes keep their own. Without it, any of them may have written this one.
+	Apart bool `cbor:",omitempty"`
 }
 
 // entry is also the whole of a ledger in the first format.
@@ -47,10 +51,12 @@ type entry struct {
 // ledger is when each of a room's incidents was found, and whether it was
 // posted. It keeps a restart or a takeover from taking old splits for new.
 type ledger struct {
-	room    string
-	entries map[Incident]*entry
-	version uint64 // of its mark
-	unsaved bool
+	room      string
+	prefix    cluster.Prefix // only the sweepers that share rooms share a webhook, and so a ledger
+	hasAlerts bool           // as Delivery.Repeats
+	entries   map[Incident]*entry
+	version   uint64 // of its mark
+	unsaved   bool
 }
 
 // enter sets Found in each finding, and returns the splits that no sweeper had listed.
@@ -148,17 +154,9 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 // load adds what the mark knows, since two sweepers may own a room for a moment.
 // It notes if the mark lacks anything, as when the other wrote it last.
 func (l *ledger) load(ctx context.Context, nodes Cluster) error {
-	mark, err := nodes.Mark(ctx, l.room, ledgerKey, 0)
+	stored, err := l.read(ctx, nodes)
 	if err != nil {
 		return err
-	}
-	l.version = max(l.version, mark.Version)
-	var stored storedLedger
-	if protocol.Decode(mark.Value, &stored) == nil && stored.Format == 0 {
-		stored.Entries = make([]entry, 1)
-		if protocol.Decode(mark.Value, &stored.Entries[0]) != nil {
-			stored.Entries = nil
-		}
 	}
 	for _, e := range stored.Entries {
 		if known := l.entries[e.Incident]; known != nil {
@@ -172,6 +170,36 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	}
 	l.unsaved = l.unsaved || len(l.entries) > len(stored.Entries)
 	return nil
+}
+
+func (l *ledger) key() string {
+	if l.prefix == "" {
+		return ledgerKey
+	}
+	return fmt.Sprintf("%s-%d", ledgerKey, len(l.prefix)) // the room's name has the rest
+}
+
+// read falls back on a ledger that all prefixes shared, until there is one of this prefix.
+func (l *ledger) read(ctx context.Context, nodes Cluster) (storedLedger, error) {
+	mark, err := nodes.Mark(ctx, l.room, l.key(), 0)
+	if l.version = max(l.version, mark.Version); err != nil || mark.Version > 0 || l.prefix == "" {
+		return decodeLedger(mark.Value), err
+	}
+	mark, err = nodes.Mark(ctx, l.room, ledgerKey, 0)
+	if shared := decodeLedger(mark.Value); !shared.Apart {
+		return shared, err
+	}
+	return storedLedger{}, err
+}
+
+func decodeLedger(value []byte) (stored storedLedger) {
+	if protocol.Decode(value, &stored) == nil && stored.Format == 0 {
+		stored.Entries = make([]entry, 1)
+		if protocol.Decode(value, &stored.Entries[0]) != nil {
+			stored.Entries = nil
+		}
+	}
+	return stored
 }
 
 // asStored leaves out the content of findings, since a ledger outlives its room's records.
@@ -194,7 +222,7 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 	if !l.unsaved {
 		return nil
 	}
-	stored := storedLedger{Format: ledgerFormat}
+	stored := storedLedger{Format: ledgerFormat, Apart: true}
 	for _, e := range l.entries {
 		if !e.Alert.needsRepeats() {
 			e.Alert = nil
@@ -202,7 +230,7 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 		stored.Entries = append(stored.Entries, e.asStored())
 	}
 	l.version++
-	mark, saved := source.Mark{Key: ledgerKey, Version: l.version, Value: protocol.Encode(stored)}, true
+	mark, saved := source.Mark{Key: l.key(), Version: l.version, Value: protocol.Encode(stored)}, true
 	if slices.ContainsFunc(stored.Entries, func(e entry) bool { return e.Announced }) {
 		saved, err = nodes.SaveMark(ctx, l.room, mark)
 	} else {

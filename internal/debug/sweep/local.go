@@ -25,19 +25,19 @@ func NewLocal(src source.Source, reducers map[string]reducer.Reducer) *Local {
 
 // Survey examines what is new in each room, and sums up as for a cluster. Only one call may be under way.
 func (l *Local) Survey(ctx context.Context) (Summary, error) {
-	notices := map[string]notice{}
+	notices := map[subject]notice{}
 	for room, err := range l.src.Rooms(ctx) {
 		if err != nil {
 			return Summary{}, err
 		}
 		if report := l.report(ctx, room); !report.empty() {
-			notices[room] = notice{Room: room, Report: protocol.Encode(report)}
+			notices[subject{room: room}] = notice{Room: room, Report: protocol.Encode(report)}
 		}
 		if err := ctx.Err(); err != nil {
 			return Summary{}, err
 		}
 	}
-	return summarize(notices, map[string]Status{"local": {Name: "local", Reducer: l.examiner.Name}}, true)
+	return summarize(notices, map[string]narrowSweeper{"local": {Status: Status{Name: "local", Reducer: l.examiner.Name}}}, true)
 }
 
 func (l *Local) report(ctx context.Context, room string) Report {

@@ -46,9 +46,19 @@ type notice struct {
 	Room   string
 	Issued int64  // Unix nanoseconds; the newest counts
 	Report []byte // empty withdraws the last
+
+	by cluster.Prefix // of the sweeper that sent it
 }
 
-func (n notice) size() int { return 16 + len(n.Room) + len(n.Report) }
+// subject is what a notice replaces the last one of. The sweepers of each prefix have their own word on a room.
+type subject struct {
+	room string
+	by   cluster.Prefix
+}
+
+func (n notice) subject() subject { return subject{n.Room, n.by} }
+
+func (n notice) size() int { return 16 + len(n.Room) + len(n.by) + len(n.Report) }
 
 type checkIn struct {
 	Status  Status
@@ -71,8 +81,15 @@ type surveyRequest struct {
 
 type page struct {
 	Notices  []notice
-	Sweepers []Status
+	By       []cluster.Prefix  `cbor:",omitempty"` // for each notice
+	Sweepers []Status          // those that cover all the rooms asked about
+	Narrower []narrowSweeper   `cbor:",omitempty"` // and those that cover some
 	Next     cluster.Partition // zero at the end
+}
+
+type narrowSweeper struct {
+	Prefix cluster.Prefix
+	Status Status
 }
 
 // share is a set of partitions.

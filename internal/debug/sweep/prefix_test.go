@@ -10,6 +10,8 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func (w *world) connectFor(prefix cluster.Prefix) *wire.Client {
@@ -49,4 +51,29 @@ func TestAFeedNamesNoRoomOutsideThePrefix(t *testing.T) {
 		}))
 		Equal(t, "a page that goes on at "+next, got, changes{rooms[1:2], rooms[1:2], rooms[1:2], protocol.Cursor{Serial: 7, From: want}})
 	}
+}
+
+func TestSweepersOfOverlappingPrefixesEachListAndPost(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.split("a/1")
+		tenants, _, _ := w.startOn(w.connectFor("a/"))
+		time.Sleep(promise)
+		for prefix, want := range map[string]int{"": 0, "a": 0, "a/": 1, "a/1": 1} {
+			Equal(t, "sweepers of "+prefix, len(Filter{Prefix: prefix}.Apply(w.survey()).Sweepers), want)
+		}
+		w.startSweeper()
+		time.Sleep(promise)
+		w.wantSplits("a/1")
+		Check(tenants.fileSplits(t.Context(), "a/1", verdict.Listing{}, true))
+		time.Sleep(time.Second)
+		Equal(t, "splits once the tenant's sweeper sees none", len(w.survey().Splits), 1)
+		w.wantPosted("a/1 a:1", "a/1 a:1")
+	})
+}
+
+func TestAPrefixTakesOverTheLedgerThatAllShared(t *testing.T) {
+	shared := protocol.Encode(storedLedger{Format: ledgerFormat, Entries: []entry{{Announced: true}}})
+	l := ledger{room: "a/1", prefix: "a/", entries: map[Incident]*entry{}}
+	Check(l.load(t.Context(), fakeMarks{w: &world{marks: map[string]source.Mark{"a/1/" + ledgerKey: {Version: 1, Value: shared}}}}))
+	Equal(t, "entries", len(l.entries), 1)
 }

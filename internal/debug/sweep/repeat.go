@@ -62,9 +62,7 @@ func (l *ledger) followHealing(e *entry, listed Finding) {
 		l.set(&e.Over, true)
 	case verdict.Unhealed:
 		if e.Over && e.Announced && !e.Alert.lasts() {
-			again := *cmp.Or(e.Alert, new(listed.asPosted()))
-			again.Found, again.FiresUntil = e.Found, time.Time{}
-			e.Alert, e.Fired = &again, time.Now()
+			l.fireAlert(e, listed)
 		}
 		l.set(&e.Over, false)
 	case verdict.HealingUnknown:
@@ -72,9 +70,18 @@ func (l *ledger) followHealing(e *entry, listed Finding) {
 			l.set(&e.Over, e.Over && !e.Gone)
 		}
 	}
+	if l.hasAlerts && e.Announced && !e.Over && e.Alert == nil { // it was posted in another form
+		l.fireAlert(e, listed)
+	}
 }
 
-// repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no node, and no other receiver.
+func (l *ledger) fireAlert(e *entry, listed Finding) {
+	alert := *cmp.Or(e.Alert, new(listed.asPosted()))
+	alert.Found, alert.FiresUntil = e.Found, time.Time{}
+	e.Alert, e.Fired, l.unsaved = &alert, time.Now(), true
+}
+
+// repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no other receiver.
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 	for wait.For(ctx, repeatEvery) == nil {
 		for alerts := range slices.Chunk(s.alertsToRepeat(), maxPosted) {
@@ -83,12 +90,16 @@ func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 	}
 }
 
+// alertsToRepeat leaves out those that another sweeper may have resolved. Their leases outlast an outage of the nodes.
 func (s *Sweeper) alertsToRepeat() (alerts []Finding) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.isAssured() {
+		return nil
+	}
 	for _, f := range s.files {
 		for _, alert := range f.alerts {
-			if alert.needsRepeats() {
+			if alert.needsRepeats() && !f.stale {
 				alerts = append(alerts, *alert)
 			}
 		}

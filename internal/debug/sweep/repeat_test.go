@@ -207,7 +207,7 @@ func TestAnAlertFiresHoweverLongNobodyTookIt(t *testing.T) {
 	})
 }
 
-func TestRepeatsNeedNoNode(t *testing.T) {
+func TestASweeperRepeatsOnlyWhatItKnowsToHold(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
@@ -216,10 +216,26 @@ func TestRepeatsNeedNoNode(t *testing.T) {
 		for _, stop := range w.stop {
 			stop()
 		}
+		time.Sleep(alertLease / 2)
+		a.want(t, "by its lease", 1, 0)
+		a.wantRepeated(t, 0, "while another sweeper may have the room", 0, 0)
+		for i := range w.stop {
+			w.startNode(i)
+		}
+		a.wantRepeated(t, promise, "once the nodes answer", 1, 0)
+	})
+}
+
+func TestALastingSplitThatWasPostedInAnotherFormBecomesAnAlert(t *testing.T) {
+	withWorld(t, func(w *world) {
+		_, crash := w.startSweeper()
+		w.split("lasts")
+		w.list(verdict.Healed)
 		time.Sleep(promise)
-		a.restart(nil)
-		time.Sleep(repeatEvery + time.Second)
-		a.want(t, "in the outage", 1, 0)
+		crash()
+		a := w.addAlertmanager()
+		w.startSweeper()
+		a.wantRepeated(t, promise, "after the move", 1, 0)
 	})
 }
 

@@ -18,6 +18,7 @@ const lapseAfter = rosterTTL - 2*checkInEvery
 // shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
 // It returns the files of the rooms that no longer are.
 func (s *Sweeper) shareOut() (lost []*file) {
+	defer s.assure()
 	roster, m := s.tallyRoster(), s.options.Cluster.Map()
 	if roster == nil {
 		s.tallied = time.Time{}
@@ -59,10 +60,31 @@ func (s *Sweeper) shareOut() (lost []*file) {
 	for room, f := range s.files {
 		if !ours[cluster.PartitionOf(room)] {
 			lost = append(lost, f)
+			s.rememberWaits(f)
 			delete(s.files, room)
 		}
 	}
 	return lost
+}
+
+// isAssured reports whether most nodes have just confirmed the sweeper's share. It needs s.mu.
+func (s *Sweeper) isAssured() bool { return time.Since(s.assured) <= lapseAfter }
+
+// assure notes that most nodes answer. After a time in which they didn't, each file is stale until its room's next visit.
+func (s *Sweeper) assure() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.mostAnswer() {
+		return
+	}
+	if !s.isAssured() {
+		for room, f := range s.files {
+			if f.stale = len(f.alerts) > 0; f.stale {
+				s.noteRoom(room, true, time.Now())
+			}
+		}
+	}
+	s.assured = time.Now()
 }
 
 // bequeath sees that the nodes have the ledgers of rooms that have changed hands. They may not

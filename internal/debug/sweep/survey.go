@@ -55,7 +55,8 @@ type Summary struct {
 	// PastIncomplete says that too few nodes answered to list all the incidents that they keep.
 	PastIncomplete bool `json:"past_incomplete,omitempty"`
 
-	erasures int // the rooms that were known to be erased when Annals began it
+	all      map[string]narrowSweeper // by name; those in Sweepers have no prefix here
+	erasures int                      // the rooms that were known to be erased when Annals began it
 }
 
 // Failure is why a room can't be swept, or says that its replicas differ for no reason on record.
@@ -78,19 +79,17 @@ func Survey(ctx context.Context, client *wire.Client, room string) (Summary, err
 		if room != "" && m.Erased.Has(room) {
 			return Summary{}, source.ErrErased
 		}
-		maps.DeleteFunc(notices, func(room string, _ notice) bool { return m.Erased.Has(room) }) // a node may lack the map
+		maps.DeleteFunc(notices, func(of subject, _ notice) bool { return m.Erased.Has(of.room) }) // a node may lack the map
 		return summarize(notices, sweepers, room == "")
 	}
 }
 
-func summarize(notices map[string]notice, sweepers map[string]Status, newestFirst bool) (Summary, error) {
-	s := Summary{Splits: []Finding{}, Behind: []Laggard{}, WrongReducer: []string{}, Failing: []Failure{}, Sweepers: []Status{}}
-	for _, room := range slices.Sorted(maps.Keys(notices)) {
-		var report Report
-		if len(notices[room].Report) == 0 {
-			continue
-		}
-		if err := protocol.Decode(notices[room].Report, &report); err != nil {
+func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, newestFirst bool) (Summary, error) {
+	s := Summary{Splits: []Finding{}, Behind: []Laggard{}, WrongReducer: []string{}, Failing: []Failure{}}
+	byRoom := partition(slices.Collect(maps.Values(notices)), notice.room)
+	for _, room := range slices.Sorted(maps.Keys(byRoom)) {
+		report, err := jointReport(byRoom[room])
+		if err != nil {
 			return Summary{}, fmt.Errorf("the report on room %q: %w", room, err)
 		}
 		s.Splits, s.Behind = append(s.Splits, report.Splits...), append(s.Behind, report.Behind...)
@@ -105,13 +104,46 @@ func summarize(notices map[string]notice, sweepers map[string]Status, newestFirs
 		slices.SortStableFunc(s.Splits, func(a, b Finding) int { return b.Found.Compare(a.Found) })
 	}
 	slices.SortStableFunc(s.Behind, func(a, b Laggard) int { return a.Since.Compare(b.Since) })
-	s.Sweepers = slices.AppendSeq(s.Sweepers, maps.Values(sweepers))
-	slices.SortFunc(s.Sweepers, func(a, b Status) int { return cmp.Compare(a.Name, b.Name) })
+	s.all = sweepers
+	s.Sweepers = s.sweepersOf("")
 	return s, nil
 }
 
+// sweepersOf returns those that cover all the surveyed rooms with some prefix, by name.
+func (s Summary) sweepersOf(prefix string) []Status {
+	covering := []Status{}
+	for _, name := range slices.Sorted(maps.Keys(s.all)) {
+		if s.all[name].Prefix.Covers(prefix) {
+			covering = append(covering, s.all[name].Status)
+		}
+	}
+	return covering
+}
+
+// jointReport has all that the sweepers of any prefix say of one room. Where they differ, the widest prefix's word counts.
+func jointReport(notices []notice) (joint Report, _ error) {
+	slices.SortFunc(notices, func(a, b notice) int { return len(a.by) - len(b.by) })
+	for _, n := range notices {
+		var r Report
+		if len(n.Report) == 0 {
+			continue
+		} else if err := protocol.Decode(n.Report, &r); err != nil {
+			return Report{}, err
+		}
+		joint.Splits = append(joint.Splits, slices.DeleteFunc(r.Splits, func(f Finding) bool {
+			return slices.ContainsFunc(joint.Splits, func(known Finding) bool { return f.restates(known.Incident) })
+		})...)
+		if len(joint.Behind) == 0 {
+			joint.Behind = r.Behind
+		}
+		joint.WrongReducer, joint.Failure = joint.WrongReducer || r.WrongReducer, cmp.Or(joint.Failure, r.Failure)
+		joint.Unexplained, joint.Unwatched = cmp.Or(joint.Unexplained, r.Unexplained), cmp.Or(joint.Unwatched, r.Unwatched)
+	}
+	return joint, nil
+}
+
 // readBoards returns the newest notice of each room, and the newest status of each sweeper.
-func readBoards(ctx context.Context, client *wire.Client, room string) (map[string]notice, map[string]Status, error) {
+func readBoards(ctx context.Context, client *wire.Client, room string) (map[subject]notice, map[string]narrowSweeper, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m := client.View().Map()
@@ -128,8 +160,8 @@ func readBoards(ctx context.Context, client *wire.Client, room string) (map[stri
 		}()
 	}
 	var (
-		notices  = map[string]notice{}
-		sweepers = map[string]Status{}
+		notices  = map[subject]notice{}
+		sweepers = map[string]narrowSweeper{}
 		failures []error
 		unheard  = m.Nodes
 		began    = time.Now()
@@ -141,13 +173,16 @@ func readBoards(ctx context.Context, client *wire.Client, room string) (map[stri
 			continue
 		}
 		for _, n := range a.Notices {
-			if n.Issued > notices[n.Room].Issued {
-				notices[n.Room] = n
+			if n.Issued > notices[n.subject()].Issued {
+				notices[n.subject()] = n
 			}
 		}
 		for _, s := range a.Sweepers {
-			if s.Visits >= sweepers[s.Name].Visits {
-				sweepers[s.Name] = s
+			a.Narrower = append(a.Narrower, narrowSweeper{Status: s})
+		}
+		for _, s := range a.Narrower {
+			if s.Status.Visits >= sweepers[s.Status.Name].Status.Visits {
+				sweepers[s.Status.Name] = s
 			}
 		}
 		unheard = cluster.Without(unheard, a.node)
@@ -171,7 +206,12 @@ func readBoard(ctx context.Context, peer *wire.Peer, room string) (page, error) 
 	for err == nil && all.Next != 0 {
 		var next page
 		next, err = call(ctx, peer, surveyMethod, surveyRequest{From: all.Next})
-		all.Notices, all.Next = append(all.Notices, next.Notices...), next.Next
+		all.Notices, all.By, all.Next = append(all.Notices, next.Notices...), append(all.By, next.By...), next.Next
+	}
+	if len(all.By) == len(all.Notices) { // an earlier release gives none
+		for i, by := range all.By {
+			all.Notices[i].by = by
+		}
 	}
 	return all, err
 }

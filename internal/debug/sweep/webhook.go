@@ -12,7 +12,8 @@ import (
 	"net/url"
 )
 
-var errTooLarge = errors.New("it answered that the post is too large")
+// errTooLarge says that a smaller post may be taken.
+var errTooLarge = errors.New("the post may be too large")
 
 // Receiver takes one post.
 type Receiver func(context.Context, []Finding) error
@@ -35,8 +36,13 @@ func Webhook(target string, header http.Header, form Form) (Receiver, error) {
 	if u, err := url.Parse(target); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the webhook must be an http or https URL")
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	return webhookOver(http.DefaultTransport.(*http.Transport).Clone(), target, header, form), nil
+}
+
+func webhookOver(transport *http.Transport, target string, header http.Header, form Form) Receiver {
 	transport.MaxIdleConnsPerHost = postsAtOnce
+	// Over HTTP/2 a call that times out leaves its connection in use, so only pings show that one is dead.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: callTimeout / 2, PingTimeout: callTimeout / 2}
 	// Following a redirect would turn the POST into a GET, which passes for success, or send names to another host.
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return func(ctx context.Context, findings []Finding) error {
@@ -60,15 +66,21 @@ func Webhook(target string, header http.Header, form Form) (Receiver, error) {
 		}
 		defer response.Body.Close()
 		_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
-		if response.StatusCode == http.StatusRequestEntityTooLarge {
-			return errTooLarge
-		}
-		switch response.StatusCode / 100 {
-		case 2:
-			return nil
-		case 4:
-			return fmt.Errorf("it answered %s: check the webhook's URL, format and headers", response.Status)
-		}
+		return failureOf(response)
+	}
+}
+
+// failureOf takes any refusal to be about the post's size, unless it is about the caller, the address or the pace.
+// Chat and paging services answer an overlong field with 400 or 422, and some proxies with 403.
+func failureOf(response *http.Response) error {
+	const advice = "check the webhook's URL, format and headers"
+	switch code := response.StatusCode; {
+	case code/100 == 2:
+		return nil
+	case code/100 != 4, code == http.StatusTooManyRequests:
 		return fmt.Errorf("it answered %s", response.Status)
-	}, nil
+	case code == http.StatusUnauthorized, code == http.StatusNotFound, code == http.StatusMethodNotAllowed:
+		return fmt.Errorf("it answered %s: %s", response.Status, advice)
+	}
+	return fmt.Errorf("it answered %s: %w, or else %s", response.Status, errTooLarge, advice)
 }

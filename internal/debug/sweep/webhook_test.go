@@ -1,12 +1,16 @@
 package sweep
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,4 +84,42 @@ func TestATemplateThatFailsOnOneIncidentStillPostsIt(t *testing.T) {
 	if text := body["text"].(string); body["to"] != "on-call" || !strings.Contains(text, "splitpoint bisect r") {
 		t.Errorf("got %v", body)
 	}
+}
+
+func TestARefusalThatMayBeForItsSizeHalvesAPost(t *testing.T) {
+	for code, halves := range map[int]bool{400: true, 403: true, 413: true, 422: true, 401: false, 429: false, 503: false} {
+		Equal(t, http.StatusText(code), errors.Is(failureOf(&http.Response{StatusCode: code}), errTooLarge), halves)
+	}
+}
+
+// lossyConn drops all that is written once it is dead.
+type lossyConn struct {
+	net.Conn
+	dead atomic.Bool
+}
+
+func (c *lossyConn) Write(p []byte) (int, error) {
+	if c.dead.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestARetryLeavesADeadHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	var newest atomic.Pointer[lossyConn]
+	transport := server.Client().Transport.(*http.Transport).Clone()
+	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		newest.Store(&lossyConn{Conn: Must(new(net.Dialer).DialContext(ctx, network, addr))})
+		return newest.Load(), nil
+	}
+	s := New(Options{Delivery: Delivery{Receivers: []Receiver{webhookOver(transport, server.URL, nil, Forms["split"])}}})
+	post := func() bool { return s.postTo(t.Context(), 0, make([]Finding, 1)) == nil }
+	Equal(t, "the first is taken", post(), true)
+	newest.Load().dead.Store(true)
+	Equal(t, "the next is taken within three tries", slices.Contains([]bool{post(), post(), post()}, true), true)
 }

@@ -193,6 +193,7 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 	nodes := client.New(connection)
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
+		Prefix:  connection.View().Config().Prefix,
 		Visit: func(_ context.Context, name string) (verdict.Swept, error) {
 			w.mu.Lock()
 			down := w.down
