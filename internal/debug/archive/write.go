@@ -28,21 +28,27 @@ type Summary struct {
 // in the file too, but one that is merely out of reach fails the export. So does
 // a late run that moves a log's records meanwhile, with timeline.ErrRearranged.
 func Write(ctx context.Context, path string, src source.Source, plan Plan) (Summary, error) {
-	m, err := plan.outline(ctx, src)
-	if err != nil {
-		return Summary{}, err
-	}
 	draft, err := disk.NewDraft(path)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer draft.Discard()
-	w := &writer{file: draft.File, size: int64(len(magic))}
-	records, err := w.writeAll(ctx, src, m, plan)
+	summary, err := WriteInto(ctx, draft.File, src, plan)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := draft.Publish(); err != nil {
+	return summary, draft.Publish()
+}
+
+// WriteInto is Write, for an empty file that is open.
+func WriteInto(ctx context.Context, file *os.File, src source.Source, plan Plan) (Summary, error) {
+	m, err := plan.outline(ctx, src)
+	if err != nil {
+		return Summary{}, err
+	}
+	w := &writer{file: file, size: int64(len(magic))}
+	records, err := w.writeAll(ctx, src, m, plan)
+	if err != nil {
 		return Summary{}, err
 	}
 	return Summary{Head: m.head(), Records: records, Bytes: w.size}, nil

@@ -3,53 +3,57 @@ package casefile
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
-	"path/filepath"
 
 	"example.com/splitpoint/internal/debug/archive"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
-	"example.com/splitpoint/reducer"
 )
-
-// Encode returns the content of the file that Write would save.
-func Encode(ctx context.Context, src source.Source, report *verdict.Report, r reducer.Reducer) (content []byte, _ error) {
-	err := withScratchPath(func(path string) error {
-		_, err := Write(ctx, path, src, report, r)
-		if err == nil {
-			content, err = os.ReadFile(path)
-		}
-		return err
-	})
-	return content, err
-}
 
 // Decode opens the case in a file's content, for as long as use runs.
 func Decode(ctx context.Context, content []byte, use func(*Case) error) error {
-	return withScratchPath(func(path string) error {
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			return err
-		}
-		file, err := archive.Open(ctx, path, nil)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		c, err := From(file)
-		if err != nil {
-			return err
-		} else if c == nil {
-			return errors.New("the file is not a case")
-		}
-		return use(c)
-	})
-}
-
-func withScratchPath(work func(path string) error) error {
-	dir, err := os.MkdirTemp("", "splitpoint-case-")
+	scratch, err := namelessFile()
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	return work(filepath.Join(dir, "case"))
+	if _, err := scratch.WriteAt(content, 0); err != nil {
+		return errors.Join(err, scratch.Close())
+	}
+	file, err := archive.OpenFile(ctx, scratch, nil)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c, err := From(file)
+	if err != nil {
+		return err
+	} else if c == nil {
+		return errors.New("the file is not a case")
+	}
+	return use(c)
+}
+
+func contentOf(ctx context.Context, src source.Source, plan archive.Plan) ([]byte, error) {
+	scratch, err := namelessFile()
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.Close()
+	written, err := archive.WriteInto(ctx, scratch, src, plan)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(scratch, 0, written.Bytes))
+}
+
+// namelessFile returns one that goes with its process, however that ends. No erasure would reach a case that was left behind.
+func namelessFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "splitpoint-case-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -33,46 +31,53 @@ var reaches = []history.Pos{256, 32, 4, 0}
 // Write saves the case of a report's culprit, and returns its size. The file
 // appears only once the culprit has been proved from it.
 func Write(ctx context.Context, path string, src source.Source, report *verdict.Report, r reducer.Reducer) (int64, error) {
+	content, err := Encode(ctx, src, report, r)
+	if err != nil {
+		return 0, err
+	}
+	draft, err := disk.NewDraft(path)
+	if err != nil {
+		return 0, err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(content); err != nil {
+		return 0, err
+	}
+	return int64(len(content)), draft.Publish()
+}
+
+// Encode returns the content of the file that Write would save.
+func Encode(ctx context.Context, src source.Source, report *verdict.Report, r reducer.Reducer) (content []byte, _ error) {
 	report = narrow(report)
 	head, err := src.Head(ctx, report.Room)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	room := timeline.At(ctx, src, report.Room, head)
 	c, err := newCase(room, report)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	plan := archive.Plan{Room: report.Room, Head: head}
 	plan.Head.Members, plan.Head.Window = nil, nil
 	if plan.Attachment, err = json.Marshal(c); err != nil {
-		return 0, err
+		return nil, err
 	}
-	dir, err := os.MkdirTemp(filepath.Dir(path), ".case-")
-	if err != nil {
-		return 0, err
-	}
-	defer os.RemoveAll(dir)
-	draft := filepath.Join(dir, "draft")
-	var written archive.Summary
 	for _, reach := range reaches {
 		if plan.Ranges, err = c.ranges(room, reach); err != nil {
-			return 0, err
+			return nil, err
 		}
-		if written, err = archive.Write(ctx, draft, exactSource{src, room}, plan); err != nil {
-			return 0, err
+		if content, err = contentOf(ctx, exactSource{src, room}, plan); err != nil {
+			return nil, err
 		}
-		if written.Bytes <= MaxBytes {
+		if len(content) <= MaxBytes {
 			break
 		}
 	}
-	if err := prove(ctx, draft, r); err != nil {
-		return 0, fmt.Errorf("the case doesn't prove its culprit: %w", err)
+	if err := Decode(ctx, content, func(c *Case) error { return c.prove(ctx, r) }); err != nil {
+		return nil, fmt.Errorf("the case doesn't prove its culprit: %w", err)
 	}
-	if err := os.Rename(draft, path); err != nil {
-		return 0, err
-	}
-	return written.Bytes, disk.SyncDir(disk.OS(), filepath.Dir(path))
+	return content, nil
 }
 
 // narrow makes a report's incident its culprit, so that a fix for it isn't held to the room's other splits.
@@ -215,18 +220,9 @@ func (s exactSource) Checkpoint(_ context.Context, _, replica string, pos histor
 	return progress.Checkpoint(chain), err
 }
 
-func prove(ctx context.Context, path string, r reducer.Reducer) error {
-	file, err := archive.Open(ctx, path, nil)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	c, err := From(file)
-	if err != nil {
-		return err
-	}
+func (c *Case) prove(ctx context.Context, r reducer.Reducer) error {
 	for i, culprit := range c.Culprits() {
-		report, err := verdict.Prove(ctx, file, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}, culprit)
+		report, err := verdict.Prove(ctx, c.src, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}, culprit)
 		if err != nil {
 			return err
 		}

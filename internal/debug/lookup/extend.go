@@ -56,7 +56,7 @@ func Extend(growths []Growth, deadline time.Time, others []timeline.Skimmed) err
 func fill(drafts []*draft, others []timeline.Skimmed) error {
 	bySegment := map[history.Pos][]timeline.Skimmed{}
 	for _, d := range drafts {
-		from, to := max(d.Through, d.log.Expired)+1, d.to/d.Segment*d.Segment
+		from, to := d.nextRange()
 		bySegment[d.Segment] = append(bySegment[d.Segment], timeline.Skimmed{Log: d.log, From: from, To: to, Begin: d.begin})
 	}
 	for segment, ranges := range bySegment {
@@ -66,6 +66,22 @@ func fill(drafts []*draft, others []timeline.Skimmed) error {
 		others = nil
 	}
 	return nil
+}
+
+// nextRange takes a long gap in one step: it ends with the segment in which one begins, and the next begins with that in which it ends.
+func (d *draft) nextRange() (from, to history.Pos) {
+	from, to = max(d.Through, d.log.Expired)+1, d.to/d.Segment*d.Segment
+	segmentAt := func(pos history.Pos) history.Pos { return (pos-1)/d.Segment*d.Segment + 1 }
+	for _, gap := range d.log.Missing {
+		switch {
+		case gap.To < from || gap.From > to || gap.To-gap.From < leastSegments*d.Segment:
+		case gap.From > from:
+			return from, segmentAt(gap.From) + d.Segment - 1
+		default:
+			from = max(from, segmentAt(min(gap.To, to)))
+		}
+	}
+	return from, to
 }
 
 // addition is a segment on its way into a draft.
@@ -88,8 +104,8 @@ func (d *draft) add(s *segment) error {
 	if err := d.Ledger.load(d.shelf); err != nil {
 		return err
 	}
-	if s.from > d.Through+1 {
-		d.Unread = s.from - 1
+	if d.log.Expired > d.Through {
+		d.Unread = d.log.Expired
 	}
 	d.Through = s.to
 	d.Ledger.settle(s, s.uses, d.Ledger.find)

@@ -50,32 +50,12 @@ func (s *Sweeper) queue(f *file) {
 			f.unposted = append(f.unposted, p)
 			continue
 		}
-		f.unposted = append(f.unposted, &posting{Finding: split, file: f, most: maxPosted, due: s.firstDue(split.Room, e)})
-	}
-}
-
-type roomIncident struct {
-	room string
-	Incident
-}
-
-// firstDue gives a room's last owner time to notice that it has lost the room, and to end a post that it may have begun.
-// An incident waits so only once, or a sweeper that keeps crashing would hold it up for good. It needs s.mu.
-func (s *Sweeper) firstDue(room string, e *entry) time.Time {
-	if due, waited := s.waits[roomIncident{room, e.Incident}]; waited {
-		return due
-	}
-	due := s.contested.Add(rosterTTL)
-	if e.inherited {
-		due = due.Add(callTimeout)
-	}
-	return later(due, time.Now())
-}
-
-// rememberWaits is for the file of a room that may come back. It needs s.mu.
-func (s *Sweeper) rememberWaits(f *file) {
-	for _, p := range f.unposted {
-		s.waits[roomIncident{p.Room, p.Incident}] = p.due
+		// The last owner gets time to notice that it has lost the room, and to end a post that it may have begun.
+		due := s.contested.Add(rosterTTL)
+		if e.inherited {
+			due = due.Add(callTimeout)
+		}
+		f.unposted = append(f.unposted, &posting{Finding: split, file: f, most: maxPosted, due: later(due, time.Now())})
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
@@ -97,26 +98,26 @@ func (a *Archivist) beginDue(ctx context.Context, errands map[string]*errand) {
 	a.sweeper.unkept.Store(int64(unkept))
 }
 
-// listed returns the splits of each room that has any, and then those that it has withdrawn. Nobody changes them.
+// listed returns the splits of each room that has any, and then the delisted ones. Nobody changes them.
 func (s *Sweeper) listed() map[string][]Finding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	listed := map[string][]Finding{}
 	for room, f := range s.files {
-		if splits := append(slices.Clip(f.Splits), f.withdrawn...); len(splits) > 0 {
+		if splits := append(slices.Clip(f.Splits), f.delisted...); len(splits) > 0 {
 			listed[room] = splits
 		}
 	}
 	return listed
 }
 
-// forgetWithdrawn is for findings whose withdrawal the nodes have taken.
-func (s *Sweeper) forgetWithdrawn(kept []Finding) {
+// forgetDelisted is for findings whose end the nodes have taken.
+func (s *Sweeper) forgetDelisted(kept []Finding) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.files[kept[0].Room]; f != nil {
-		f.withdrawn = slices.DeleteFunc(f.withdrawn, func(w Finding) bool {
-			return slices.ContainsFunc(kept, func(k Finding) bool { return k.withdrawn && k.Incident == w.Incident })
+		f.delisted = slices.DeleteFunc(f.delisted, func(w Finding) bool {
+			return slices.ContainsFunc(kept, func(k Finding) bool { return k.delisted && k.Incident == w.Incident })
 		})
 	}
 }
@@ -134,7 +135,7 @@ func (a *Archivist) run(ctx context.Context, e *errand, splits []Finding) {
 	defer e.underWay.Store(false)
 	err := inPlace(ctx, a.places, func() error { return a.keepRoom(ctx, splits) })
 	if e.done = err == nil; e.done {
-		a.sweeper.forgetWithdrawn(splits)
+		a.sweeper.forgetDelisted(splits)
 	}
 	if e.done || ctx.Err() != nil {
 		return
@@ -162,21 +163,29 @@ func (a *Archivist) keepRoom(ctx context.Context, splits []Finding) (failures er
 	if err != nil {
 		return err
 	}
-	listed := slices.DeleteFunc(slices.Clone(splits), Finding.isWithdrawn)
+	listed := slices.DeleteFunc(slices.Clone(splits), Finding.isDelisted)
 	pairs := pairWithKept(listed, kept)
 	for i, old := range pairs {
 		failures = errors.Join(failures, a.keep(ctx, &listed[i], old))
 	}
 	for i, old := range kept {
-		withdraws := func(f Finding) bool { return f.withdrawn && f.restates(old.Incident) }
-		if slices.ContainsFunc(splits, withdraws) && !old.withdrawn && !slices.Contains(pairs, &kept[i]) {
+		if !slices.Contains(pairs, &kept[i]) && old.takeEnd(splits) {
 			label := old.Kept.label
 			label.Version++
-			old.withdrawn = true
 			failures = errors.Join(failures, a.nodes.Keep(ctx, label.With(encodeFacts(&old, old.Kept.Replicas))))
 		}
 	}
 	return failures
+}
+
+// takeEnd gives a kept finding the end that one of the delisted has found, and reports whether that is news.
+func (f *Finding) takeEnd(splits []Finding) bool {
+	i := slices.IndexFunc(splits, func(now Finding) bool { return now.delisted && now.restates(f.Incident) })
+	if i < 0 || f.withdrawn || !splits[i].withdrawn && f.Healed == verdict.Healed {
+		return false
+	}
+	f.withdrawn, f.Healed = splits[i].withdrawn, splits[i].Healed
+	return true
 }
 
 // keep brings what the nodes have of an incident, which may be nil, up to date. Its healing takes no new proof.

@@ -19,11 +19,13 @@ type Board struct {
 	life uint64
 	view *cluster.View
 
-	mu       sync.Mutex
-	sweepers map[member]heard[Status]
-	notices  [cluster.Partitions]map[subject]heard[notice]
-	tidied   map[cluster.Prefix]time.Time
-	erased   int // the tombstones that it has obeyed
+	mu        sync.Mutex
+	sweepers  map[member]heard[Status]
+	notices   [cluster.Partitions]map[subject]heard[notice]
+	joined    map[member]time.Time
+	diedYoung map[cluster.Prefix]time.Time // when a sweeper last did
+	tidied    map[cluster.Prefix]time.Time
+	erased    int // the tombstones that it has obeyed
 }
 
 // member is a sweeper, with its credential's prefix.
@@ -39,7 +41,10 @@ type heard[T any] struct {
 
 // NewBoard returns an empty Board.
 func NewBoard(view *cluster.View) *Board {
-	return &Board{view: view, life: rand.Uint64(), sweepers: map[member]heard[Status]{}, tidied: map[cluster.Prefix]time.Time{}}
+	return &Board{
+		view: view, life: rand.Uint64(), sweepers: map[member]heard[Status]{}, joined: map[member]time.Time{},
+		diedYoung: map[cluster.Prefix]time.Time{}, tidied: map[cluster.Prefix]time.Time{},
+	}
 }
 
 // Feed is a node's news of its rooms.
@@ -67,7 +72,8 @@ func (b *Board) checkIn(_ context.Context, from *wire.Session, c checkIn) (roste
 	defer b.mu.Unlock()
 	now, caller := time.Now(), member{from.Prefix, c.Status.Name}
 	b.sweepers[caller] = heard[Status]{c.Status, now}
-	if c.Leaving {
+	if b.joined[caller] = cmp.Or(b.joined[caller], now); c.Leaving {
+		delete(b.joined, caller)
 		delete(b.sweepers, caller)
 	}
 	erased := b.forgetErased()
@@ -91,13 +97,17 @@ func (b *Board) checkIn(_ context.Context, from *wire.Session, c checkIn) (roste
 			})
 		}
 	}
-	sweepers := reaches{}
+	r := roster{Life: b.life, Sweepers: reaches{}}
 	for other, sweeper := range b.live() {
-		if other.prefix == from.Prefix {
-			sweepers[other.name] = sweeper.value.Unreached
+		if other.prefix != from.Prefix {
+			continue
+		}
+		r.Sweepers[other.name] = sweeper.value.Unreached
+		if now.Sub(b.joined[other]) < trialFor && now.Sub(b.diedYoung[from.Prefix]) < 2*trialFor {
+			r.OnTrial = append(r.OnTrial, other.name)
 		}
 	}
-	return roster{b.life, sweepers}, nil
+	return r, nil
 }
 
 // forgetErased needs b.mu.
@@ -114,7 +124,16 @@ func (b *Board) forgetErased() cluster.Tombstones {
 
 // live needs b.mu.
 func (b *Board) live() map[member]heard[Status] {
-	maps.DeleteFunc(b.sweepers, func(_ member, s heard[Status]) bool { return time.Since(s.at) > rosterTTL })
+	for who, last := range b.sweepers {
+		if time.Since(last.at) <= rosterTTL {
+			continue
+		}
+		if last.at.Sub(b.joined[who]) < trialFor {
+			b.diedYoung[who.prefix] = last.at
+		}
+		delete(b.sweepers, who)
+		delete(b.joined, who)
+	}
 	return b.sweepers
 }
 

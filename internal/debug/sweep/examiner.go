@@ -45,8 +45,22 @@ func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[strin
 func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error) {
 	swept, err := e.sweeperOf(room).Sweep(ctx, room)
 	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
-		found, _ := e.unaided.Sweep(ctx, room) // the room is failing already
-		swept.Splits, swept.Behind = found.Splits, found.Behind
+		found, failure := e.unaided.Sweep(ctx, room) // the room is failing already
+		swept.Splits, swept.Withdrawn, swept.Unexplained, swept.Due = found.Splits, found.Withdrawn, found.Unexplained, found.Due
+		swept.Behind, swept.Unaided = found.Behind, failure == nil && !found.Behind
+	}
+	if err != nil || !swept.WrongReducer {
+		return swept, err
+	}
+	// A wrong reducer can also explain a real difference away.
+	found, err := e.unaided.Sweep(ctx, room)
+	listed := slices.Clip(swept.Splits)
+	swept.Splits, swept.Behind = listed, swept.Behind || found.Behind
+	for _, c := range found.Splits {
+		isListed := func(other *verdict.Culprit) bool { return findingOf(room, c).restates(findingOf(room, other).Incident) }
+		if len(swept.Splits) < verdict.ListedSplits && !slices.ContainsFunc(listed, isListed) {
+			swept.Splits = append(swept.Splits, c)
+		}
 	}
 	return swept, err
 }

@@ -3,7 +3,6 @@ package sweep
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,13 +28,13 @@ type file struct {
 
 	// Sweeper.mu guards the rest.
 	Report
-	suspects  []Finding // at most one
-	withdrawn []Finding // as in verdict.Listing
-	unposted  []*posting
-	alerts    []*Finding // as they were posted; never changed
-	stale     bool       // another sweeper may have had the room since its last visit
-	notice    notice
-	serial    uint64 // of notice
+	suspects []Finding // at most one
+	delisted []Finding // until the nodes have taken their ends
+	unposted []*posting
+	alerts   []*Finding // as they were posted; never changed
+	stale    bool       // another sweeper may have had the room since its last visit
+	notice   notice
+	serial   uint64 // of notice
 }
 
 func (f *file) lock()   { f.turn <- struct{}{} }
@@ -65,9 +64,18 @@ func (s *Sweeper) publish(f *file) {
 
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
 
-// fileSplits takes in the splits that a visit found. Unless they are complete, those listed so far stay as they are.
-func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.Listing, complete bool) error {
-	culprits := listing.Splits
+// coverage says which of a room's splits a visit can have seen.
+type coverage int
+
+const (
+	partly    coverage = iota
+	byRecords          // all that need no reducer
+	wholly
+)
+
+// fileSplits takes in the splits that a visit found. Those listed so far that it can't have seen stay as they are.
+func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.Listing, reach coverage) error {
+	culprits, complete := listing.Splits, reach == wholly
 	s.mu.Lock()
 	f := s.files[room]
 	if len(culprits)+len(listing.Withdrawn) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
@@ -81,8 +89,11 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 		found = slices.Clone(listed)
 	}
 	s.mu.Unlock()
-	if f == nil || len(culprits) == 0 && !complete {
+	if f == nil || len(culprits) == 0 && reach == partly {
 		return nil
+	}
+	if reach == byRecords {
+		found = followRecords(found, room, listing)
 	}
 	kept := len(found)
 	for _, c := range culprits {
@@ -107,7 +118,8 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
 		crowded = listed
 	}
-	mayDiffer := !complete || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
+	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0
+	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded, mayDiffer)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
@@ -119,12 +131,31 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 		return err
 	}
 	f.Splits, f.suspects = found[:proved:proved], found[proved:]
-	if complete {
-		f.withdrawn = withdrawalsOf(room, listing)
+	if reach != partly {
+		f.delisted = delistedOf(room, listing)
 	}
 	s.queue(f)
 	s.publish(f)
 	return nil
+}
+
+// followRecords heals and withdraws listed splits by a listing that had no reducer. They keep their kinds, which one may have told.
+func followRecords(listed []Finding, room string, listing verdict.Listing) (left []Finding) {
+	for _, split := range listed {
+		restates := func(c *verdict.Culprit) bool { return findingOf(room, c).restates(split.Incident) }
+		if slices.ContainsFunc(listing.Splits, restates) {
+			split.Healed = verdict.Healed
+		}
+		for _, c := range listing.Splits {
+			if restates(c) {
+				split.Healed = split.Healed.And(c.Healed)
+			}
+		}
+		if !slices.ContainsFunc(listing.Withdrawn, restates) {
+			left = append(left, split)
+		}
+	}
+	return left
 }
 
 // fileCondition takes in the rest of what a good visit found. It returns when
@@ -132,14 +163,14 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
 	var lagging, listed []Laggard
 	revisit = min(refreshEvery, s.shareOfRetention()) // a finding's keys must go with its records, also if a feed misses that
+	if f := s.files[r.name]; f != nil {               // which may be the last owner's
+		r.laggards = append(r.laggards, f.Behind...)
+	}
 	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
-		// Records may have no time, or that of a clock which is ahead.
+		// No record's clock can say for how long.
 		l := Laggard{r.name, b.Replica, b.First.String(), b.Events, now.Truncate(time.Second)}
 		if i := slices.IndexFunc(r.laggards, func(old Laggard) bool { return old.Replica == l.Replica && old.First == l.First }); i >= 0 {
 			l.Since = r.laggards[i].Since
-		}
-		if b.Since.Unix() > 0 && b.Since.Before(l.Since) {
-			l.Since = b.Since
 		}
 		if lagging = append(lagging, l); now.Sub(l.Since) >= behindAfter {
 			listed = append(listed, l)
@@ -222,7 +253,6 @@ func (s *Sweeper) countFiles(now time.Time) {
 			*rooms++
 		}
 	}
-	maps.DeleteFunc(s.waits, func(_ roomIncident, due time.Time) bool { return now.Sub(due) > refreshEvery })
 	erased := s.options.Cluster.Map().Erased
 	for room, f := range s.files {
 		if erased.Has(room) { // with its postings
@@ -241,7 +271,7 @@ func (s *Sweeper) countFiles(now time.Time) {
 		for _, p := range f.unposted {
 			status.Unposted, status.UnpostedFor = status.Unposted+1, max(status.UnpostedFor, now.Sub(p.Found))
 		}
-		idle := f.empty() && len(f.withdrawn) == 0 && f.age() > reportTTL && s.rooms[room] == nil
+		idle := f.empty() && len(f.delisted) == 0 && f.age() > reportTTL && s.rooms[room] == nil
 		if idle && !slices.ContainsFunc(f.alerts, (*Finding).needsRepeats) {
 			delete(s.files, room)
 		}

@@ -84,7 +84,7 @@ func (f Filter) picksRoom(room *string) bool { return strings.HasPrefix(*room, f
 
 func (f Filter) picks(split *Finding) bool {
 	switch began := split.Began(); {
-	case f.Group != "" && split.Group != f.Group:
+	case f.Group != "" && split.Group != f.Group && split.FirstGroup != f.Group:
 	case f.Unhealed && split.Healed == verdict.Healed:
 	case began.Before(f.Since) || !f.Until.IsZero() && began.After(f.Until):
 	case f.Build != "" && !split.implicates(f.Build):

@@ -56,21 +56,28 @@ type Finding struct {
 	Suspect *Suspicion `json:"suspect,omitempty"`
 	// FiresUntil is when its alert resolves. It is zero while that has no end.
 	FiresUntil time.Time `cbor:"fires_until,omitzero" json:"-"`
+	// FirstGroup is the Group that it had when it was found, and that its alert has, if later records have changed that.
+	FirstGroup string `cbor:"first_group,omitempty" json:"-"`
 	// Kept is set, by Annals, once the nodes keep it.
 	Kept *Kept `cbor:"-" json:"kept,omitempty"`
 
-	withdrawn bool // later records have shown that it was no split
+	since     history.Pos            // drift: where its window begins
+	keyless   map[string]history.Pos // as in entry
+	withdrawn bool                   // later records have shown that it was no split
+	delisted  bool                   // it is withdrawn, or has healed since it made way for others
 }
 
-func (f Finding) isWithdrawn() bool { return f.withdrawn }
+func (f Finding) isDelisted() bool { return f.delisted }
 
-func withdrawalsOf(room string, listing verdict.Listing) (withdrawn []Finding) {
-	for _, c := range listing.Withdrawn {
+// delistedOf returns the findings that a proof has ended outside the list.
+func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {
+	for i, c := range slices.Concat(listing.Withdrawn, listing.Crowded) {
 		f := findingOf(room, c)
-		f.withdrawn = true
-		withdrawn = append(withdrawn, f)
+		if f.delisted, f.withdrawn = true, i < len(listing.Withdrawn); f.withdrawn || f.Healed == verdict.Healed {
+			delisted = append(delisted, f)
+		}
 	}
-	return withdrawn
+	return delisted
 }
 
 // Incident tells a room's findings apart.
@@ -112,7 +119,7 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 	if c.ID != nil {
 		f.ID = c.ID.String()
 	} else if c.Between != nil {
-		f.Pos, f.Logs = c.Between[1], logsOf(c)
+		f.since, f.Pos, f.Logs, f.keyless = c.Between[0], c.Between[1], logsOf(c), keylessPlaces(c)
 	}
 	if c.With != nil {
 		f.With = c.With.String()
@@ -125,11 +132,24 @@ func logsOf(c *verdict.Culprit) string {
 	var logs []string
 	for replica := range c.Positions {
 		if c.Replica == "" || replica == c.Replica {
-			logs = append(logs, fmt.Sprintf("%016x", xxh3.HashString(replica)))
+			logs = append(logs, logDigest(replica))
 		}
 	}
 	slices.Sort(logs)
 	return strings.Join(logs, " ")
+}
+
+func logDigest(replica string) string { return fmt.Sprintf("%016x", xxh3.HashString(replica)) }
+
+func keylessPlaces(c *verdict.Culprit) map[string]history.Pos {
+	if len(c.Keys) > 0 {
+		return nil
+	}
+	places := map[string]history.Pos{}
+	for replica, pos := range c.Positions {
+		places[logDigest(replica)] = pos
+	}
+	return places
 }
 
 func causeOf(c *verdict.Culprit) Cause {
@@ -200,9 +220,13 @@ func (f Finding) restates(old Incident) bool {
 	return (old.Pos == f.Pos || moved) && f.sharesLog(old)
 }
 
-// explains reports whether f may be the key of a drift that only own hashes had shown, on no replica.
-func (f Finding) explains(old Incident) bool {
-	return old.Replica == "" && f.Replica != "" && old.Shown <= f.Shown && f.sharesLog(old)
+// explains reports whether f is the key of a drift that only hashes had shown: its window holds the record that showed that.
+func (f Finding) explains(old *entry) bool {
+	shown, isKeyless := old.Keyless[f.Logs]
+	if old.Keyless == nil && old.Replica == "" { // an earlier release noted one position
+		shown, isKeyless = old.Pos, true
+	}
+	return isKeyless && f.Replica != "" && f.sharesLog(old.Incident) && f.since <= shown && shown <= f.Pos
 }
 
 func (f Finding) sharesLog(old Incident) bool {

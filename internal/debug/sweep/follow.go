@@ -21,7 +21,7 @@ const (
 
 // follower is a sweeper's dealings with one node. Sweeper.mu guards it.
 type follower struct {
-	roster heard[reaches]
+	roster heard[roster]
 	listed uint64 // the takeover since which all the rooms that the node may have news of are taken in
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
@@ -77,7 +77,7 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 		}
 		life, sent = reply.Life, serial
 		s.mu.Lock()
-		f.roster = heard[reaches]{reply.Sweepers, time.Now()}
+		f.roster = heard[roster]{reply, time.Now()}
 		s.mu.Unlock()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
@@ -99,7 +99,7 @@ func checkInWith(ctx context.Context, peer *wire.Peer, status Status, news []not
 		if err != nil {
 			return roster{}, err
 		}
-		first = roster{cmp.Or(first.Life, reply.Life), reply.Sweepers}
+		first = roster{cmp.Or(first.Life, reply.Life), reply.Sweepers, reply.OnTrial}
 	}
 	return first, nil
 }

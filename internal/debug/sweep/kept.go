@@ -51,6 +51,7 @@ type facts struct {
 	Readings         []verdict.Reading
 	ShownBy          string
 	LastSoundCheck   *verdict.SoundCheck `cbor:",omitempty"`
+	FirstGroup       string              `cbor:",omitempty"`
 	Withdrawn        bool                `cbor:",omitempty"`
 }
 
@@ -58,7 +59,7 @@ func encodeFacts(f *Finding, replicas []string) []byte {
 	return protocol.Encode(facts{
 		Format: factsFormat, Incident: f.Incident, With: f.With, Healed: f.Healed,
 		Group: f.Group, Build: f.Build, Builds: f.Builds, Replicas: replicas, Readings: f.Readings, ShownBy: f.ShownBy,
-		LastSoundCheck: f.LastSoundCheck, Withdrawn: f.withdrawn,
+		LastSoundCheck: f.LastSoundCheck, Withdrawn: f.withdrawn, FirstGroup: f.FirstGroup,
 	})
 }
 
@@ -83,7 +84,7 @@ func DecodeKept(keepsakes []protocol.Keepsake, m *cluster.Map) (kept []Finding, 
 		f := Finding{
 			Room: k.Room, Incident: stored.Incident, With: stored.With, Keys: []string{}, Healed: stored.Healed, Found: time.Unix(k.Found, 0),
 			Cause: Cause{Group: stored.Group, Build: stored.Build, Builds: stored.Builds, Readings: stored.Readings}, ShownBy: stored.ShownBy,
-			LastSoundCheck: stored.LastSoundCheck, withdrawn: stored.Withdrawn,
+			LastSoundCheck: stored.LastSoundCheck, withdrawn: stored.Withdrawn, FirstGroup: stored.FirstGroup,
 		}
 		if f.Shown != 0 {
 			f.Time = time.Unix(0, f.Shown).Truncate(time.Second) // as in a sweeper's report
@@ -109,7 +110,7 @@ func pairWithKept(listed, kept []Finding) []*Finding {
 	}
 	pairBy(func(now, then *Finding) bool { return now.Incident == then.Incident })
 	pairBy(func(now, then *Finding) bool {
-		return now.Found.Equal(then.Found) && (now.restates(then.Incident) || now.explains(then.Incident))
+		return now.Found.Equal(then.Found) && (now.restates(then.Incident) || now.sharesLog(then.Incident) && then.Shown < now.Shown)
 	})
 	return pairs
 }

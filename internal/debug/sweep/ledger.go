@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -37,6 +38,9 @@ type entry struct {
 	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
 	Gone      bool      `cbor:",omitempty"` // it is no longer listed
 	Suspected bool      `cbor:",omitempty"` // it has never been listed as a split
+	Group     string    `cbor:",omitempty"` // when it was found
+	// Keyless has, for a drift that only hashes show, where they do in each log, by its digest.
+	Keyless map[string]history.Pos `cbor:",omitempty"`
 	// Owed is the finding, if it left a full list before it was posted.
 	Owed *Finding `cbor:",omitempty"`
 	// Alert is the finding as it was posted, while that needs repeats. Later records may
@@ -103,7 +107,10 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 	}
 	err = l.save(ctx, nodes)
 	for i := range found {
-		found[i].Found = l.entries[found[i].Incident].Found
+		e := l.entries[found[i].Incident]
+		if found[i].Found = e.Found; e.Group != found[i].Group {
+			found[i].FirstGroup = e.Group
+		}
 	}
 	return fresh, err
 }
@@ -133,16 +140,17 @@ func (l *ledger) alerts() (alerts []*Finding) {
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
 // If another record showed the old one, that must not have left the list before now, or have healed while this one lasts.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
-	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
+	added := &entry{Incident: f.Incident, Group: f.Group, Keyless: f.keyless, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
 		ended := e.Gone || e.Over && f.Healed != verdict.Healed
 		again := ended && old.Shown != 0 && old.Shown != f.Shown
-		sameSplit := f.restates(old) && !again || !e.Over && f.explains(old)
+		sameSplit := f.restates(old) && !again || !e.Over && f.explains(e)
 		nextSuspect := f.Suspect != nil && e.Suspected && e.watched && !e.Gone // the room has differed all along
 		if sameSplit || nextSuspect {
 			added.Suspected, added.Fired, added.Over, added.Gone = e.Suspected, e.Fired, e.Over, e.Gone
 			added.Found, added.Announced, added.Alert, added.inherited = e.Found, e.Announced, e.Alert, e.inherited
+			added.Group = cmp.Or(e.Group, added.Group)
 			delete(unlisted, old)
 			delete(l.entries, old)
 			return false

@@ -31,6 +31,8 @@ const (
 	checkInEvery = 500 * time.Millisecond
 	// A sweeper that is silent for rosterTTL loses its rooms.
 	rosterTTL = 3 * time.Second
+	// Once a sweeper has died younger than trialFor, others that young get no rooms which an older one can sweep.
+	trialFor = 30 * time.Second
 	// Rooms with a report are visited, and it is sent, this often even if
 	// nothing changes, so that a finding can expire with its events.
 	refreshEvery = 5 * time.Minute
@@ -69,6 +71,7 @@ type checkIn struct {
 type roster struct {
 	Life     uint64 // changes when the Board has lost its memory
 	Sweepers reaches
+	OnTrial  []string `cbor:",omitempty"` // those that may be in a loop of crashes
 }
 
 // reaches lists sweepers, each with the nodes that don't answer it.

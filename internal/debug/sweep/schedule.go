@@ -36,6 +36,8 @@ const (
 	maxRetry    = time.Minute
 	// outageRetry is the same for a room whose nodes failed it, since their return is no news in any feed.
 	outageRetry = 3 * time.Second
+	// unaidedPace is the same for a room that changes, and whose records show splits though its reducer fails.
+	unaidedPace = 8 * time.Second
 )
 
 // room is what a sweeper knows of a room. Sweeper.mu guards it.
@@ -58,6 +60,7 @@ type room struct {
 	began    time.Time   // of the visit under way, if any
 	failures int         // in a row
 	failing  time.Time   // since when
+	unaided  bool        // the last of them was as in verdict.Swept
 	slices   int         // visits in a row that left a backlog
 }
 
@@ -115,6 +118,8 @@ func (s *Sweeper) noteRoom(name string, listing bool, now time.Time) {
 		r.unswept = now
 	}
 	switch {
+	case r.failures > 0 && r.unaided && !listing && r.due.Sub(now) > unaidedPace:
+		s.schedule(r, &s.broken, now.Add(unaidedPace))
 	case r.inLane || r.failures > 0:
 	case !listing:
 		s.scheduleChanged(r, now)

@@ -41,7 +41,8 @@ func (s *Sweeper) shareOut() (lost []*file) {
 		gains = gains || ours[p] && !s.owned[p]
 	}
 	// One that has just dropped out may only be slower to reach nodes that have restarted.
-	alone := len(roster) == 1 && len(s.roster) <= 1
+	_, hadAShare := s.roster[self]
+	alone := len(roster) == 1 && (len(s.roster) == 0 || len(s.roster) == 1 && hadAShare)
 	if s.roster, s.sharedBy = roster, m; !gains && ours == s.owned {
 		return nil
 	}
@@ -60,7 +61,6 @@ func (s *Sweeper) shareOut() (lost []*file) {
 	for room, f := range s.files {
 		if !ours[cluster.PartitionOf(room)] {
 			lost = append(lost, f)
-			s.rememberWaits(f)
 			delete(s.files, room)
 		}
 	}
@@ -142,16 +142,29 @@ func (s *Sweeper) tallyRoster() reaches {
 		return nil
 	}
 	slices.SortFunc(answering, func(a, b *follower) int { return a.roster.at.Compare(b.roster.at) })
-	roster, votes := reaches{}, map[string]int{}
+	roster, votes, onTrial := reaches{}, map[string]int{}, []string{}
 	for _, f := range answering {
-		for name, unreached := range f.roster.value {
+		onTrial = append(onTrial, f.roster.value.OnTrial...)
+		for name, unreached := range f.roster.value.Sweepers {
 			roster[name] = unreached
 			votes[name]++
 		}
 	}
 	maps.DeleteFunc(roster, func(name string, _ []string) bool { return votes[name] <= len(answering)/2 })
 	roster[s.status.Name] = s.unreached()
+	roster.passOver(onTrial)
 	return roster
+}
+
+// passOver takes out each sweeper on trial for which another can stand in. Every life would take rooms again, and die before their posts.
+func (r reaches) passOver(onTrial []string) {
+	for tried, unreached := range r {
+		if !slices.Contains(onTrial, tried) {
+			maps.DeleteFunc(r, func(name string, its []string) bool {
+				return slices.Contains(onTrial, name) && len(its) >= len(unreached)
+			})
+		}
+	}
 }
 
 // unreached lists the nodes that don't answer. It needs s.mu.

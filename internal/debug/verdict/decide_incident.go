@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -67,12 +68,13 @@ func (n IncidentName) String() string {
 }
 
 // Fits reports whether a split may be the one that is named. A late tail can move a drift's record, which keeps its tag.
+// A later record can show its key, and the window then holds the record that showed it first.
 func (n IncidentName) Fits(c *Culprit) bool {
 	switch {
 	case c == nil || n.IsZero():
 		return false
 	case n.isDrift():
-		return c.Between != nil && (c.Between[1] == n.Pos || n.tags(c))
+		return c.Between != nil && (c.Between[1] == n.Pos || n.tags(c) || n.Tag != "" && c.Between[0] < n.Pos && n.Pos < c.Between[1])
 	}
 	isNamed := func(id *history.ID) bool { return id != nil && *id == n.Event }
 	return isNamed(c.ID) || isNamed(c.With)
@@ -142,11 +144,18 @@ func (d *decision) findIncident() (*finding, error) {
 			return nil, err
 		case d.Incident.Fits(c) && d.Incident.tags(c):
 			return found, nil
-		case d.Incident.Fits(c):
+		case d.Incident.Fits(c), d.Incident.namesAnEffect(found):
 			untagged = cmp.Or(untagged, found)
 		}
 	}
 	return untagged, nil
+}
+
+// namesAnEffect reports whether the name is of own hashes that differ, and that a drift has since explained. It may be the other log's position.
+func (n IncidentName) namesAnEffect(found *finding) bool {
+	return n.isDrift() && slices.ContainsFunc(cmp.Or(found.cause, found).effects, func(effect *finding) bool {
+		return effect.Kind == judge.OwnDrift && (effect.At[0].Pos == n.Pos || effect.At[1].Pos == n.Pos)
+	})
 }
 
 // candidates returns the findings that are worth describing: those at the name's event or position or, for a drift that has moved, all drifts.
@@ -160,7 +169,7 @@ func (n IncidentName) candidates(all []*finding) []*finding {
 			if split.ID == n.Event || split.With == n.Event {
 				inPlace = append(inPlace, found)
 			}
-		case split.At[0].Pos == n.Pos || split.At[1].Pos == n.Pos:
+		case split.At[0].Pos == n.Pos || split.At[1].Pos == n.Pos, n.namesAnEffect(found):
 			inPlace = append(inPlace, found)
 		case n.Tag != "":
 			moved = append(moved, found)

@@ -36,3 +36,9 @@ func (r *sweptRoom) awaitSweptRecords(head source.Head) error {
 	}
 	return nil
 }
+
+// freshHead is for a listing, whose waits for recorders don't count as its work.
+func (r *sweptRoom) freshHead(replicas []string) (source.Head, error) {
+	defer func(began time.Time) { r.listed.waited += time.Since(began) }(time.Now())
+	return r.src.FreshHead(r.ctx, r.Room, replicas)
+}

@@ -57,7 +57,7 @@ func (r *sweptRoom) allAreHeard(f *analysis) bool {
 	for _, e := range f.inUse {
 		inUse = append(inUse, e.life.Log.Replica)
 	}
-	fresh, err := r.src.FreshHead(r.ctx, r.Room, inUse)
+	fresh, err := r.freshHead(inUse)
 	return err == nil && !scope.HasNewRun(r.extent.Room, fresh) && f.seesAllIn(fresh)
 }
 

@@ -26,7 +26,7 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 	l, now := &r.listed, time.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
-	l.holeDue = time.Time{}
+	l.holeDue, l.vouchDue = time.Time{}, time.Time{}
 	for _, found := range current {
 		if seam, err := f.gate.seamUnder(cmp.Or(found.cause, found)); err != nil {
 			return nil, nil, err
@@ -51,7 +51,7 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 		old := now.Sub(h.Since) >= holeGrace
 		if old && h.Through.Pos == 0 && log.Tail == source.Live {
 			if _, asked := fresh[log.Replica]; !asked {
-				head, err := r.src.FreshHead(r.ctx, r.Room, []string{log.Replica})
+				head, err := r.freshHead([]string{log.Replica})
 				if err != nil {
 					return nil, nil, err
 				}
@@ -70,7 +70,7 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 		case h.Lasted:
 			kept = append(kept, found)
 		case old && log.Tail != source.Live && !ended(log):
-			unheard = append(unheard, found)
+			unheard, l.vouchDue = append(unheard, found), now.Add(holeGrace)
 		case l.holeDue.IsZero() || h.Since.Add(holeGrace).Before(l.holeDue):
 			l.holeDue = h.Since.Add(holeGrace)
 		}
@@ -106,7 +106,8 @@ func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, sho
 				return log, shown, nil
 			} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
 				last, err := log.At(at.Pos)
-				if err != nil || last.Kind == history.Check || time.Since(timeOf(last)).Abs() < holeGrace {
+				_, isLive := r.src.(source.Follower) // no recorder's clock can say how long ago it closed
+				if err != nil || isLive || last.Kind == history.Check || time.Since(timeOf(last)).Abs() < holeGrace {
 					return log, shown, err
 				}
 			}

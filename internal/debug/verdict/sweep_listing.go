@@ -43,6 +43,7 @@ type Listing struct {
 	Suspect      *Suspect   `json:",omitempty"` // what may explain that
 	Unsettled    []*Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
+	Crowded      []*Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
 }
 
 func (l Listing) empty() bool {
@@ -58,13 +59,15 @@ type listed struct {
 	Gauges int `json:",omitempty"`
 
 	at, visited    time.Time
-	took, waited   time.Duration // the second for a roll call, which is no work
+	took, waited   time.Duration // the second for recorders, which is no work
 	tookBefore     time.Duration
 	oldest         []history.Place // the steps that had waited longest at the last visit
 	lanes          []history.Place // where the pass stood then
 	owed           bool
 	reducerDoubted bool      // the reducer had failed on most records, so it was tried
 	holeDue        time.Time // as Swept.Due
+	vouchDue       time.Time // when to see whether a silent recorder is back, which no feed tells
+	overdue        time.Time // as Swept.Overdue
 	savedPending   int
 	named          map[identity]*Culprit
 	called         map[identity]bool // the findings for which the roll has been called
@@ -97,12 +100,16 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	onlyAnEndWouldTell := suspense && stuck
 	due := news || showsSomething || onlyAnEndWouldTell
 	l.oldest, l.owed = oldest, due || suspense && grew
+	l.overdue = time.Time{}
 	switch since := time.Since(l.at); {
 	case !due:
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
 	case since < r.restAfterListing(grew, news):
+		if since > relistAfter {
+			l.overdue = l.at.Add(relistAfter)
+		}
 		return false, nil
 	case grew && since < relistAfter && stir == l.Stir && !l.holeIsDue():
 		return false, nil
@@ -138,11 +145,8 @@ func (r *sweptRoom) restAfterListing(grew, news bool) time.Duration {
 	if !grew && (news || l.took <= quickListing) {
 		return 0
 	}
-	rest := 10 * l.took
-	if news { // one slow listing may be a stall
-		rest = min(rest, 10*l.tookBefore)
-	}
-	if l.holeIsDue() { // a skip is never news, since time and not a record proves it
+	rest := 10 * min(l.took, l.tookBefore) // one slow listing may be a stall
+	if l.holeIsDue() {                     // a skip is never news, since time and not a record proves it
 		return min(rest, relistAfter)
 	}
 	return rest

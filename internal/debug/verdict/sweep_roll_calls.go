@@ -105,7 +105,7 @@ func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refus
 	if source.SilenceOf(silent) >= refusing {
 		silent = r.roll.call(r.ctx, caller, r.Room)
 	}
-	r.listed.waited = time.Since(began)
+	r.listed.waited += time.Since(began)
 	return silent
 }
 

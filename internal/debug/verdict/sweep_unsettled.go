@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/source"
@@ -12,6 +13,9 @@ import (
 // Only a proof ends a split that was listed and hadn't healed: the replicas are seen equal, its records expire, or whole
 // records no longer hold it. One that merely can't be named any more, as after a gap, stays in the listing as unsettled.
 
+// mostCrowded bounds the splits that a listing follows though it has no place for them. Those that have healed go first.
+const mostCrowded = 4 * ListedSplits
+
 // followUp says what has become of the splits that the last listing had and this one lacks.
 func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 	l := &r.listed
@@ -19,11 +23,17 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *Culprit) bool { return mayRestate(now, was) })
 	}
 	l.Withdrawn = slices.DeleteFunc(slices.Clone(last.Withdrawn), isOver)
-	for _, was := range slices.Concat(last.Unsettled, last.Splits) {
-		mayBeHidden := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) || f.stillSuspects(was) }
+	l.Crowded = slices.DeleteFunc(slices.Clone(last.Crowded), func(was *Culprit) bool { return was.Healed != Healed || isOver(was) })
+	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f) })
+	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
+		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
 		case was.Healed == Healed, isOver(was):
-		case mayBeHidden():
+		case f.hasArrived(was) && !slices.ContainsFunc(f.all, was.mayBe):
+			l.Withdrawn = append(l.Withdrawn, was.outline())
+		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, was.mayBe):
+			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
+		case isBlind() || f.stillSuspects(was):
 			if !f.checkedEqualAfter(was) {
 				l.Unsettled = append(l.Unsettled, was.outline())
 			}
@@ -31,6 +41,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 			l.Withdrawn = append(l.Withdrawn, was.outline())
 		}
 	}
+	l.Crowded = l.Crowded[max(len(l.Crowded)-mostCrowded, 0):]
 	newest := func(splits []*Culprit) []*Culprit { return splits[max(len(splits)-ListedSplits, 0):] }
 	l.Unsettled, l.Withdrawn = newest(l.Unsettled), newest(l.Withdrawn)
 	if len(l.Unsettled) > 0 && !slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
@@ -39,9 +50,36 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 	}
 }
 
+// followCrowded returns a split that the judge still finds, with its healing as of now.
+func (r *sweptRoom) followCrowded(f *analysis, was *Culprit, allAreHeard func() bool) *Culprit {
+	now := was.outline()
+	now.Healed = Healed
+	for _, found := range f.all {
+		if was.mayBe(found) {
+			now.Healed = now.Healed.And(r.listedHealing(f, found, was, allAreHeard))
+		}
+	}
+	return now
+}
+
+// hasArrived reports whether a replica's own records, with no gap or restore between, go on to apply the event that it had skipped.
+// No other log's gap and no reducer can put that in doubt.
+func (a *analysis) hasArrived(c *Culprit) bool {
+	log, err := a.extent.Log(c.Replica)
+	if c.Kind != Skipped || err != nil {
+		return false
+	}
+	life := a.extent.At(history.Place{Replica: c.Replica, Pos: c.Positions[c.Replica]})
+	if life == nil || len(log.Lacks(c.Positions[c.Replica], life.End)) > 0 {
+		return false
+	}
+	events, err := a.extent.cutAt(c.Replica, life.End)
+	return err == nil && events.Has(a.origins.Dot(*c.ID))
+}
+
 // outline has no key or value, so it may outlast its records.
 func (c *Culprit) outline() *Culprit {
-	return &Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Time: c.Time, Healed: HealingUnknown}
+	return &Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Time: c.Time, Healed: HealingUnknown}
 }
 
 // mayRestate reports whether a listed split may be an earlier one. A skip is one replica's own.

@@ -3,6 +3,7 @@ package keepsakes
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,8 @@ func (k *Keeper) copyBucket(ctx context.Context, peer *wire.Peer, bucket uint8, 
 	if err != nil {
 		return err
 	}
-	for _, keepsake := range listed.Keepsakes {
-		if !k.Store.WantsKeepsake(keepsake.KeepsakeLabel) || k.hasLapsed(keepsake.KeepsakeLabel) {
+	for _, keepsake := range k.worthCopying(listed.Keepsakes) {
+		if !k.Store.WantsKeepsake(keepsake.KeepsakeLabel) { // another peer has just given it
 			continue
 		}
 		if keepsake.IsCase {
@@ -70,4 +71,25 @@ func (k *Keeper) copyBucket(ctx context.Context, peer *wire.Peer, bucket uint8, 
 		copied.Store(true)
 	}
 	return nil
+}
+
+// worthCopying returns those of a peer's keepsakes that the node lacks, and that its limits would let it keep.
+// One that it would drop again would take others along, which every round would then bring back.
+func (k *Keeper) worthCopying(offered []protocol.Keepsake) []protocol.Keepsake {
+	offered = slices.DeleteFunc(offered, func(o protocol.Keepsake) bool { return !k.Store.WantsKeepsake(o.KeepsakeLabel) })
+	if len(offered) == 0 {
+		return nil
+	}
+	var all []protocol.KeepsakeLabel
+	wanted := map[protocol.KeepsakeID]bool{}
+	for _, o := range offered {
+		all, wanted[o.KeepsakeID] = append(all, o.KeepsakeLabel), true
+	}
+	for bucket := range k.Store.KeepsakeDigests() {
+		all = append(all, slices.DeleteFunc(k.Store.KeepsakeLabels(uint8(bucket)), func(held protocol.KeepsakeLabel) bool { return wanted[held.KeepsakeID] })...)
+	}
+	for _, past := range k.pastLimits(all) {
+		delete(wanted, past.KeepsakeID)
+	}
+	return slices.DeleteFunc(offered, func(o protocol.Keepsake) bool { return !wanted[o.KeepsakeID] })
 }
