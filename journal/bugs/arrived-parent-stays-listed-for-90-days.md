@@ -12,4 +12,6 @@
 
 **Cost.** The facts gain an optional field. An earlier release ignores it, and shows the incident as it did.
 
-**Not done.** Incidents that were crowded out of a full list still stay as past ones of unknown healing. Skips that an earlier release withdrew stay too.
+**Crowded out.** A listing also follows up to 256 splits that made way for others, and their kept facts take their healing: `TestASplitThatIsCrowdedOutIsFollowedUntilItHeals`, `TestAKeptSplitThatWasCrowdedOutTakesItsHealing`.
+
+**Not done.** Past those 256, the healing stays unknown. Skips that an earlier release withdrew stay as past incidents.

@@ -74,3 +74,14 @@ func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
 		}
 	})
 }
+
+func TestAWrongReducerHidesNoContentSplit(t *testing.T) {
+	logs, _, err := sim.Generate(sim.Config{Seed: 7, Events: 500, Rate: 100, Keys: 100, Faults: []sim.Fault{{Kind: sim.Content, Event: 100, Replicas: []int{1}, Key: "x", Add: true}}})
+	Check(err)
+	var src memory.Source
+	for i, log := range logs {
+		Check(src.Append("r", string(rune('a'+i)), log...))
+	}
+	junk := wrongReducer(func(keys []history.Change) error { keys[0].After = []byte("1"); return nil })
+	Equal(t, "splits", len(Must(NewLocal(&src, map[string]reducer.Reducer{"": junk}).Survey(t.Context())).Splits), 1)
+}

@@ -151,7 +151,7 @@ func TestASweeperThatReturnsWithdrawsWhatAnotherListedMeanwhile(t *testing.T) {
 				r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
 			})
 		}
-		time.Sleep(promise)
+		time.Sleep(behindAfter + promise)
 		Equal(t, "listed by the other", other.Status().Behind, len(its))
 		w.mu.Lock()
 		for _, r := range w.rooms {
@@ -250,7 +250,7 @@ func TestASweeperThatReturnsAloneWithdrawsWhatAnotherListed(t *testing.T) {
 		w.change("r", func(r *counters) {
 			r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
 		})
-		time.Sleep(promise)
+		time.Sleep(behindAfter + promise)
 		stop()
 		Equal(t, "listed by the other", len(w.survey().Behind), 1)
 		w.change("r", func(r *counters) { r.found.Lagging = nil })
@@ -321,5 +321,43 @@ func TestASweeperThatKeepsCrashingHoldsUpNoPost(t *testing.T) {
 			time.Sleep(5 * time.Second / 2)
 		}
 		w.wantPosted(want...)
+	})
+}
+
+func TestADriftWithAKeyIsAnOlderOneOnlyIfItsWindowHoldsThat(t *testing.T) {
+	for _, blamed := range []string{"", "m"} {
+		for since, posts := range map[history.Pos]int{2: 1, 30: 2} {
+			withWorld(t, func(w *world) {
+				hashes, key := driftIn("m", blamed), driftIn("m", "m")
+				hashes.Time, hashes.Between[1], hashes.Positions["m"] = time.Unix(1, 0), 4, 4
+				key.Time, *key.Between, key.Keys, key.PathShapes = time.Unix(2, 0), [2]history.Pos{since, 40}, []string{"x"}, []string{"x"}
+				for _, c := range []*verdict.Culprit{hashes, key} {
+					w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+					_, _, stop := w.startStoppable()
+					time.Sleep(promise)
+					stop()
+				}
+				Equal(t, "posts", len(w.posts), posts)
+				Equal(t, "splits in the first alert's group", len(Filter{Group: w.posts[0][0].Group}.Apply(w.survey()).Splits), 2-posts)
+			})
+		}
+	}
+}
+
+func TestAnAlertsNameFitsItsDriftOnceTheKeyShows(t *testing.T) {
+	posted, key := findingOf("r", drift("", 4)), drift("m", 6)
+	Equal(t, "within its window", posted.Name().Fits(key), true)
+	key.Between[0] = 5
+	Equal(t, "before it", posted.Name().Fits(key), false)
+}
+
+func TestAListSaysWhenTooFewNodesAnswerForNewSplits(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		for caveats, stop := range w.stop[:2] {
+			stop()
+			time.Sleep(promise)
+			Equal(t, "caveats", len(w.survey().Caveats()), caveats)
+		}
 	})
 }

@@ -332,3 +332,39 @@ func TestOnlyAReplicaThatStaysBehindIsListed(t *testing.T) {
 		Equal(t, "still listed", len(w.survey().Behind), 1)
 	})
 }
+
+func TestASlowClockListsNoReplicaAsBehind(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		w.change("r", func(r *counters) {
+			r.found.Lagging = []verdict.Behind{{Replica: "b", Since: time.Now().Add(-time.Hour)}}
+		})
+		time.Sleep(promise)
+		Equal(t, "listed at first", len(w.survey().Behind), 0)
+		time.Sleep(behindAfter)
+		Equal(t, "listed in the end", len(w.survey().Behind), 1)
+	})
+}
+
+func TestRecordsMoveSplitsInTimeWhereTheReducerFails(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		w.change("r", func(r *counters) { r.found.Unaided, r.failure = true, errors.New("it crashed") })
+		w.list(verdict.Unhealed)
+		time.Sleep(time.Hour)
+		for _, healing := range []verdict.Healing{verdict.Healed, verdict.Unhealed, verdict.Healed} {
+			w.list(healing)
+			time.Sleep(promise / 2)
+			Equal(t, "its healing", w.survey().Splits[0].Healed, healing)
+		}
+	})
+}
+
+func TestAListingThatIsPutOffCountsAsLag(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		w.change("r", func(r *counters) { r.found.Again, r.found.Overdue = true, time.Now() })
+		time.Sleep(2 * promise)
+		Equal(t, "it lags", s.Status().Lag > promise, true)
+	})
+}

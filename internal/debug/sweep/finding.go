@@ -226,7 +226,8 @@ func (f Finding) explains(old *entry) bool {
 	if old.Keyless == nil && old.Replica == "" { // an earlier release noted one position
 		shown, isKeyless = old.Pos, true
 	}
-	return isKeyless && f.Replica != "" && f.sharesLog(old.Incident) && f.since <= shown && shown <= f.Pos
+	saysMore := f.Replica != "" && (old.Replica == "" || len(f.Keys) > 0)
+	return isKeyless && saysMore && f.sharesLog(old.Incident) && f.since <= shown && shown <= f.Pos
 }
 
 func (f Finding) sharesLog(old Incident) bool {

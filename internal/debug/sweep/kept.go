@@ -17,13 +17,14 @@ import (
 
 // Kept says what the nodes keep of a proved incident.
 type Kept struct {
-	// Past says that no sweeper lists it, as when its records have expired. Its keys, paths and payload's shape are then gone.
+	// Past says that sweepers have ceased to list it, as when its records have expired. Its keys, paths and payload's shape are then gone.
 	Past      bool      `json:"past"`
 	Replicas  []string  `json:"replicas"` // those that its proof involves
 	Until     time.Time `json:"until"`
 	CaseUntil time.Time `json:"case_until,omitzero"`
 
-	label protocol.KeepsakeLabel // of its facts
+	unfollowed bool                   // its room has no sweeper, and its records may well be there
+	label      protocol.KeepsakeLabel // of its facts
 }
 
 // IsPast reports whether only the nodes remember a finding.
@@ -154,9 +155,7 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	// A new incident may be kept before its sweeper's report has reached the boards, and must not pass for a past one.
-	newSince := time.Now().Add(-min(time.Minute, a.nodes.Map().Retention/2))
-	past := slices.DeleteFunc(markKept(summary.Splits, kept), func(f Finding) bool { return f.Found.After(newSince) })
+	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
 	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
 	if room == "" {
@@ -167,6 +166,20 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 		summary.Splits = slices.Insert(summary.Splits, 0, past...)
 	}
 	return summary, nil
+}
+
+// sortOutUnlisted takes the kept findings that no sweeper lists. Where none is at work, that says nothing of their records.
+func (summary Summary) sortOutUnlisted(unlisted []Finding, retention time.Duration) (shown []Finding) {
+	for _, f := range unlisted {
+		age := time.Since(f.Found)
+		if age < retention && len(summary.sweepersOf(f.Room)) == 0 {
+			f.Kept.Past, f.Kept.unfollowed = false, true
+		} else if age < min(time.Minute, retention/2) { // its sweeper's report may be on its way to the boards
+			continue
+		}
+		shown = append(shown, f)
+	}
+	return shown
 }
 
 // markKept sets Kept in the listed findings that are kept, and returns the kept ones that are neither listed nor withdrawn.

@@ -41,3 +41,26 @@ func TestARestatedIncidentIsListedOnceAndARepeatedOneTwice(t *testing.T) {
 	markKept(both, []Finding{kept})
 	Equal(t, "which split of one event is the kept one", []bool{both[0].Kept != nil, both[1].Kept != nil}, []bool{false, true})
 }
+
+func TestAKeptSplitThatWasCrowdedOutTakesItsHealing(t *testing.T) {
+	crowded := drift("b", 7)
+	kept := findingOf("r", crowded)
+	for _, crowded.Healed = range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
+		kept.takeEnd(delistedOf("r", verdict.Listing{Crowded: []*verdict.Culprit{crowded}}))
+		Equal(t, "healing, and withdrawn", []any{kept.Healed, kept.withdrawn}, []any{crowded.Healed, false})
+	}
+}
+
+func TestWithNoSweeperOnlyExpiryMakesAnIncidentPast(t *testing.T) {
+	for age, past := range map[time.Duration]bool{time.Second: false, 2 * time.Hour: true} {
+		shown := Summary{}.sortOutUnlisted(markKept(nil, []Finding{{Found: time.Now().Add(-age), Kept: new(Kept)}}), time.Hour)
+		Equal(t, "shown", len(shown), 1)
+		Equal(t, "past", shown[0].IsPast(), past)
+	}
+}
+
+func TestAKeptReportCallsNoOtherSplitLasting(t *testing.T) {
+	report := &verdict.Report{Culprit: drift("a", 1), Lasting: drift("b", 7)}
+	bringUpToDate(report, &Finding{Healed: verdict.Healed})
+	Equal(t, "the later split's healing", report.Lasting.Healed, verdict.HealingUnknown)
+}

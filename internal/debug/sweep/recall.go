@@ -65,10 +65,7 @@ func (a *Annals) Recall(ctx context.Context, name verdict.IncidentName, kept *Fi
 	if err != nil {
 		return nil, err
 	}
-	v.Incident = v.Culprit
-	if v.Culprit != nil {
-		v.Culprit.Healed, v.Culprit.Unfollowed = kept.Healed, kept.Healed == verdict.HealingUnknown
-	}
+	bringUpToDate(v.Report, kept)
 	v.Notes = append(v.Notes, fmt.Sprintf("This report is from the case that the nodes keep until %s UTC.", kept.Kept.CaseUntil.UTC().Format(time.DateTime)))
 	return v, nil
 }
@@ -82,3 +79,13 @@ func (a *Annals) Proved(ctx context.Context, room string) ([]Finding, error) {
 
 // NoteExport has the nodes log that a case leaves as a file.
 func (a *Annals) NoteExport(ctx context.Context, room string) { a.nodes.NoteExport(ctx, room) }
+
+// bringUpToDate takes from a case's report what was true only when it was written. The facts follow its incident alone.
+func bringUpToDate(report *verdict.Report, kept *Finding) {
+	if report.Incident = report.Culprit; report.Culprit != nil {
+		report.Culprit.Healed, report.Culprit.Unfollowed = kept.Healed, kept.Healed == verdict.HealingUnknown
+	}
+	if report.Lasting != nil {
+		report.Lasting.Healed, report.Lasting.Unfollowed = verdict.HealingUnknown, true
+	}
+}

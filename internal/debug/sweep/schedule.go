@@ -50,6 +50,7 @@ type room struct {
 	unswept  time.Time // since when it has needed a visit; zero if it doesn't
 	visited  time.Time // when the last good visit began; zero if none since it became ours
 	hastened time.Time // when its turn was last brought forward
+	overdue  time.Time // as in verdict.Swept
 	isAsked  bool      // someone has asked about it since it was last swept to its end
 	rate     float64   // events a second
 	laggards []Laggard // as of the last good visit, however briefly they have lagged
@@ -269,6 +270,9 @@ func (s *Sweeper) takeStock() {
 	for name, r := range s.rooms {
 		if now.Sub(r.changed) < maxPace {
 			active++
+		}
+		if s.owned[r.partition] && r.failures == 0 && !r.overdue.IsZero() {
+			status.Lag = max(status.Lag, now.Sub(r.overdue))
 		}
 		switch {
 		case s.owned[r.partition] && !r.began.IsZero() && now.Sub(r.began) > hungAfter:

@@ -56,6 +56,7 @@ type Summary struct {
 	PastIncomplete bool `json:"past_incomplete,omitempty"`
 
 	all      map[string]narrowSweeper // by name; those in Sweepers have no prefix here
+	cutOff   bool                     // no sweeper reaches a quorum of the nodes
 	erasures int                      // the rooms that were known to be erased when Annals began it
 }
 
@@ -80,7 +81,10 @@ func Survey(ctx context.Context, client *wire.Client, room string) (Summary, err
 			return Summary{}, source.ErrErased
 		}
 		maps.DeleteFunc(notices, func(of subject, _ notice) bool { return m.Erased.Has(of.room) }) // a node may lack the map
-		return summarize(notices, sweepers, room == "")
+		summary, err := summarize(notices, sweepers, room == "")
+		hasQuorum := func(s Status) bool { return m.IsQuorum(cluster.Without(m.Nodes, s.Unreached...)) }
+		summary.cutOff = len(summary.Sweepers) > 0 && !slices.ContainsFunc(summary.Sweepers, hasQuorum)
+		return summary, err
 	}
 }
 
@@ -110,11 +114,11 @@ func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, ne
 }
 
 // sweepersOf returns those that cover all the surveyed rooms with some prefix, by name.
-func (s Summary) sweepersOf(prefix string) []Status {
+func (summary Summary) sweepersOf(prefix string) []Status {
 	covering := []Status{}
-	for _, name := range slices.Sorted(maps.Keys(s.all)) {
-		if s.all[name].Prefix.Covers(prefix) {
-			covering = append(covering, s.all[name].Status)
+	for _, name := range slices.Sorted(maps.Keys(summary.all)) {
+		if summary.all[name].Prefix.Covers(prefix) {
+			covering = append(covering, summary.all[name].Status)
 		}
 	}
 	return covering

@@ -17,6 +17,9 @@ func (f *Finding) KeysText() string {
 	if f.ShownBy == verdict.ByOwnHash {
 		return "(only own hashes differ)"
 	}
+	if f.Kept != nil && f.Kept.unfollowed {
+		return "(ask bisect)"
+	}
 	if f.IsPast() && f.Kept.HasCase() {
 		return "(in its case)"
 	} else if f.IsPast() {
@@ -82,6 +85,9 @@ func (summary Summary) Caveats() (caveats []string) {
 	}
 	if all.Starting {
 		add("The list may be incomplete: a sweeper has taken rooms over, and is still going through them.")
+	}
+	if summary.cutOff {
+		add("The list may lack new splits: too few nodes answer for rooms to be saved and swept.")
 	}
 	if summary.PastIncomplete {
 		add("The list may lack past incidents: too many nodes are down, or still catching up.")

@@ -128,6 +128,9 @@ func (r *Room) load(claimed []*chunk) {
 		ranges[i] = source.Range{Replica: c.log.Replica, From: c.from, To: c.to}
 	}
 	spans, err := r.src.Read(r.ctx, r.Name, ranges)
+	if err == nil {
+		err = r.meter(spans)
+	}
 	slices.SortFunc(spans, func(x, y history.Span) int { return cmp.Compare(x.First(), y.First()) })
 	for i, c := range claimed {
 		if c.err = err; err != nil {

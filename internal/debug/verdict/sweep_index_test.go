@@ -26,3 +26,16 @@ func TestALongRoomIsListedInFullOnlyOnceItsIndexIsStored(t *testing.T) {
 	}
 	expect.Equal(t, "the indexes before the last visit", indexes, len(logs))
 }
+
+func TestAJumpInPositionsIsOneStep(t *testing.T) {
+	w := newWorld("").count(1, 200, only(0))
+	w.now["b"].pos += 1 << 40
+	w.play("b", "from a:200")
+	sweeper := w.count(201, 400, only(300)).sweeper(w)
+	var swept verdict.Swept
+	for range 4 {
+		swept = expect.Must(sweeper.Sweep(t.Context(), room))
+	}
+	expect.Equal(t, "behind", swept.Behind, false)
+	expect.Equal(t, "splits", len(swept.Splits), 1)
+}

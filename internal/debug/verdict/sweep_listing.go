@@ -114,6 +114,9 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	case grew && since < relistAfter && stir == l.Stir && !l.holeIsDue():
 		return false, nil
 	}
+	if err := r.work.addKeys(r.ctx, r.Weight()); err != nil { // a listing copies the pass, and analyzes all that it has found
+		return false, err
+	}
 	began, before := time.Now(), r.book.Listing
 	l.waited = 0
 	if err := r.listAgain(reducerDoubted, behind); errors.Is(err, pass.ErrWrongGuess) {
@@ -145,8 +148,11 @@ func (r *sweptRoom) restAfterListing(grew, news bool) time.Duration {
 	if !grew && (news || l.took <= quickListing) {
 		return 0
 	}
-	rest := 10 * min(l.took, l.tookBefore) // one slow listing may be a stall
-	if l.holeIsDue() {                     // a skip is never news, since time and not a record proves it
+	rest := 10 * l.took
+	if news { // one slow listing may be a stall
+		rest = min(rest, 10*l.tookBefore)
+	}
+	if l.holeIsDue() { // a skip is never news, since time and not a record proves it
 		return min(rest, relistAfter)
 	}
 	return rest

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -29,7 +30,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
 		case was.Healed == Healed, isOver(was):
-		case f.hasArrived(was) && !slices.ContainsFunc(f.all, was.mayBe):
+		case !behind && !slices.ContainsFunc(f.all, was.mayBe) && f.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, was.outline())
 		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, was.mayBe):
 			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
@@ -62,19 +63,16 @@ func (r *sweptRoom) followCrowded(f *analysis, was *Culprit, allAreHeard func() 
 	return now
 }
 
-// hasArrived reports whether a replica's own records, with no gap or restore between, go on to apply the event that it had skipped.
+// hasArrived reports whether a replica's own log is whole, and applies the event that it had skipped.
 // No other log's gap and no reducer can put that in doubt.
 func (a *analysis) hasArrived(c *Culprit) bool {
-	log, err := a.extent.Log(c.Replica)
-	if c.Kind != Skipped || err != nil {
-		return false
-	}
-	life := a.extent.At(history.Place{Replica: c.Replica, Pos: c.Positions[c.Replica]})
-	if life == nil || len(log.Lacks(c.Positions[c.Replica], life.End)) > 0 {
-		return false
-	}
-	events, err := a.extent.cutAt(c.Replica, life.End)
-	return err == nil && events.Has(a.origins.Dot(*c.ID))
+	return c.Kind == Skipped && slices.ContainsFunc(a.extent.Lives, func(life *lineage.Life) bool {
+		if life.Log.Replica != c.Replica || len(life.Log.Missing) > 0 {
+			return false
+		}
+		pos, has, err := life.Locate(*c.ID, life.End, false)
+		return err == nil && has && pos > life.Base
+	})
 }
 
 // outline has no key or value, so it may outlast its records.

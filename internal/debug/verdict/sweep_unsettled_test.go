@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -72,4 +73,35 @@ func TestAWrongReducerEndsNoListedSplit(t *testing.T) {
 		Equal(t, "the reducer is wrong", listing.WrongReducer, true)
 		Equal(t, "the room is still listed", len(listing.Splits) > 0 || listing.Unexplained != "", true)
 	})
+}
+
+func TestAThirdReplicasGapKeepsNoArrivedSkipUnsettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("c: p:1 x+1, p:2 x+1, p:3 y+1, check x lost in, check")
+		Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x+1, p:2 x+1, p:3 y+1", "p:1 x+1, p:3 y+1").Splits), 1)
+		listing := w.listedAfter(t, "", "p:2 x+1")
+		Equal(t, "unsettled and withdrawn", [2]int{len(listing.Unsettled), len(listing.Withdrawn)}, [2]int{0, 1})
+	})
+}
+
+func TestASplitThatIsCrowdedOutIsFollowedUntilItHeals(t *testing.T) {
+	w := newWorld("")
+	each := func(origin string, from, to int, op, wrong string) verdict.Listing {
+		for n := from; n <= to; n++ {
+			key := fmt.Sprintf("%c%c", 'a'+n/26, 'a'+n%26)
+			w.play("a", fmt.Sprintf("%s:%d %s%s", origin, n, key, op))
+			w.play("b", fmt.Sprintf("%s:%d %s%s as %[3]s%[5]s", origin, n, key, op, wrong))
+		}
+		return sweep(t, w.sweeper(w)).Listing
+	}
+	healings := func(l verdict.Listing) (all []verdict.Healing) {
+		for _, c := range l.Crowded {
+			all = append(all, c.Healed)
+		}
+		return all
+	}
+	each("p", 1, verdict.ListedSplits, "+1", "+2")
+	const all = verdict.ListedSplits + 2
+	Equal(t, "once two have made way", healings(each("p", all-1, all, "+1", "+2")), []verdict.Healing{verdict.Unhealed, verdict.Unhealed})
+	Equal(t, "once all keys are overwritten", healings(each("q", 1, all, "=0", "=0")), []verdict.Healing{verdict.Healed, verdict.Healed})
 }

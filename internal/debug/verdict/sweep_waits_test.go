@@ -1,0 +1,94 @@
+package verdict_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// distant is a live source that takes its time over a head.
+type distant struct {
+	*world
+	head, fresh time.Duration
+}
+
+func (d distant) Head(ctx context.Context, room string) (source.Head, error) {
+	time.Sleep(d.head)
+	return d.world.Head(ctx, room)
+}
+
+func (d distant) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	time.Sleep(d.fresh)
+	return d.world.Head(ctx, room)
+}
+
+func (distant) Follow(context.Context, string, []source.Sequel) (func(), error) {
+	return nil, source.ErrNotPlain
+}
+
+const skipOnB = "a: p:1 x+1, p:2 x+1, p:3 y+1\nb: p:1 x+1, p:3 y+1"
+
+func TestARoomThatOpensSlowlyIsSwept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("").count(1, 20, only(3))
+		Equal(t, "splits", len(Must(w.sweeper(distant{world: w, head: time.Minute}).Sweep(t.Context(), room)).Splits), 1)
+	})
+}
+
+func TestAHoleAtACloseGetsItsGraceHoweverOldItsRecordsSeem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(skipOnB)
+		s := w.sweeper(distant{world: w})
+		for _, want := range []int{0, 0, 0, 1} {
+			Equal(t, "splits", len(Must(s.Sweep(t.Context(), room)).Splits), want)
+			time.Sleep(4 * time.Second)
+		}
+	})
+}
+
+func TestASkipThatWaitsForASilentRecorderHasADueTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(skipOnB)
+		w.SetTail(room, "b", source.Silent)
+		s := w.sweeper(w)
+		for range 3 {
+			Must(s.Sweep(t.Context(), room))
+			time.Sleep(time.Minute)
+		}
+		Equal(t, "due in", time.Until(Must(s.Sweep(t.Context(), room)).Due), 10*time.Second)
+	})
+}
+
+func TestAWaitForARecorderPutsOffNoLaterSkip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, seq := newWorld(skipOnB), 3
+		w.SetTail(room, "b", source.Live)
+		s := w.sweeper(distant{world: w, fresh: 6 * time.Second})
+		for want := 1; want <= 2; want++ {
+			for began := time.Now(); len(Must(s.Sweep(t.Context(), room)).Splits) < want; time.Sleep(time.Second) {
+				if time.Since(began) > 30*time.Second {
+					t.Fatalf("skip %d isn't listed", want)
+				}
+				seq++
+				w.count(seq, seq, only(0))
+			}
+			w.play("a", fmt.Sprintf("p:%d z+1", seq+1))
+			seq += 2
+			w.count(seq, seq, only(0))
+		}
+	})
+}
+
+func TestAListedSkipStaysWhenItsLogOpensAgainUnderANewSweeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(skipOnB)
+		Equal(t, "splits while it is closed", len(sweep(t, w.sweeper(distant{world: w})).Splits), 1)
+		w.count(4, 4, only(0)).SetTail(room, "b", source.Live)
+		Equal(t, "splits once it is open", len(Must(w.sweeper(distant{world: w}).Sweep(t.Context(), room)).Splits), 1)
+	})
+}

@@ -1,0 +1,82 @@
+package verdict
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+const (
+	// keyWorkBytes is about what it takes to judge and list a key of a state, if it differs.
+	keyWorkBytes = 1 << 10
+	// A visit that has booked less than lightWorkBytes never waits, so heavy rooms hold up only each other.
+	lightWorkBytes = 2 << 20
+)
+
+// workspace is the memory that visits work in, besides what their rooms keep.
+// Of those that need much, the first to say so never waits, and so all get their turn.
+type workspace struct {
+	mu     sync.Mutex
+	booked uint64
+	heavy  []*booking    // in the order in which they came
+	freed  chan struct{} // is closed when one of those ends
+}
+
+// booking is one visit's part of a workspace.
+type booking struct {
+	space          *workspace
+	limit          uint64 // of all bookings
+	wanted, booked uint64
+}
+
+// add waits until there is room for some more bytes.
+func (b *booking) add(ctx context.Context, bytes uint64) error {
+	for freed := b.try(bytes); freed != nil; freed = b.try(0) {
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// try returns what to wait for if there is no room.
+func (b *booking) try(bytes uint64) <-chan struct{} {
+	w := b.space
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// States are let go as a backlog is read, so no visit holds all the space.
+	if b.wanted = min(b.wanted+bytes, b.limit/2); b.wanted < lightWorkBytes || b.wanted == b.booked {
+		return nil
+	}
+	if !slices.Contains(w.heavy, b) {
+		w.heavy = append(w.heavy, b)
+	}
+	if total := w.booked + b.wanted - b.booked; total <= b.limit || w.heavy[0] == b {
+		w.booked, b.booked = total, b.wanted
+		return nil
+	}
+	if w.freed == nil {
+		w.freed = make(chan struct{})
+	}
+	return w.freed
+}
+
+func (b *booking) addKeys(ctx context.Context, keys int) error {
+	return b.add(ctx, keyWorkBytes*uint64(keys))
+}
+
+// end also turns away any read that outlives the visit.
+func (b *booking) end() {
+	w := b.space
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.booked, b.booked, b.limit = w.booked-b.booked, 0, 0
+	if i := slices.Index(w.heavy, b); i >= 0 {
+		if w.heavy = slices.Delete(w.heavy, i, i+1); w.freed != nil {
+			close(w.freed)
+			w.freed = nil
+		}
+	}
+}

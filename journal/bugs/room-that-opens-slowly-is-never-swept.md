@@ -1,0 +1,13 @@
+# A room that opened slowly was never swept
+
+**Found by** a model tester of stalls (A21).
+
+**How it showed.** Visit followed visit, and none examined an event.
+
+**Cause.** A visit's 4 s began before the room was opened.
+
+**Fix.** They begin after it, and last at least as long as it took.
+
+**Test.** `TestARoomThatOpensSlowlyIsSwept`
+
+**Cost.** Longer visits. The opening is no quicker, and takes over the script's 70 s on a loaded machine.
