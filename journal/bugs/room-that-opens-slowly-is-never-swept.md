@@ -6,7 +6,7 @@
 
 **Cause.** A visit's 4 s began before the room was opened.
 
-**Fix.** They begin after it, and last at least as long as it took.
+**Fix.** They begin after it, and from the second visit on last at least as long as it took.
 
 **Test.** `TestARoomThatOpensSlowlyIsSwept`
 

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"crypto/sha256"
+	"runtime"
+	"slices"
+	"sync"
+	"unsafe"
+	"weak"
+
+	"example.com/splitpoint/history"
+)
+
+// sharedFrom is the number of spans from which a block is decoded once for all its readers. Any record that
+// is held keeps all of its block alive, so with a copy for each log's reader, memory would go by the square of the logs.
+const sharedFrom = 16
+
+// sharedBlocks finds the records of such blocks for as long as anyone holds one. The zero value is ready.
+type sharedBlocks struct {
+	byDigest sync.Map // of *sharedBlock
+}
+
+type sharedBlock struct {
+	mu    sync.Mutex
+	spans []history.Span // without their records
+	first []weak.Pointer[history.Record]
+}
+
+func (s *sharedBlocks) spans(b fetched) ([]history.Span, error) {
+	if len(b.Extents) < sharedFrom {
+		return b.Spans()
+	}
+	digest := sha256.Sum256(b.encoded)
+	entry, _ := s.byDigest.LoadOrStore(digest, new(sharedBlock))
+	shared := entry.(*sharedBlock)
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	if spans := shared.revive(b); spans != nil {
+		return spans, nil
+	}
+	spans, err := b.Spans()
+	if err != nil {
+		s.byDigest.Delete(digest)
+		return nil, err
+	}
+	shared.spans, shared.first = slices.Clone(spans), nil
+	for i := range spans {
+		shared.spans[i].Records, shared.first = nil, append(shared.first, weak.Make(&spans[i].Records[0]))
+	}
+	runtime.AddCleanup(&spans[0].Records[0], s.byDigest.Delete, any(digest))
+	return spans, nil
+}
+
+// revive returns nil if the records are gone.
+func (s *sharedBlock) revive(b fetched) []history.Span {
+	spans := slices.Clone(s.spans)
+	for i := range spans {
+		first := s.first[i].Value()
+		if first == nil {
+			return nil
+		}
+		spans[i].Records = unsafe.Slice(first, b.Extents[i].Len())
+	}
+	return spans
+}
