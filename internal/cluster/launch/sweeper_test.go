@@ -144,9 +144,14 @@ func TestAReplicaThatNeverGotAnEventIsListed(t *testing.T) {
 	t.Parallel()
 	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1})
 	lost, _, _ := strings.Cut(addTo("r", 2, 1), "\n")
+	began := time.Now().Truncate(time.Second)
 	run(t, 0, addTo("r", 1, 1)+lost+"\n", "record", "--complete", "--cluster", c.File)
+	time.Sleep(100 * time.Second)
+	Equal(t, "listed within two minutes, by its records' old times", len(survey(t, c).Behind) > 0 && time.Since(began) < 2*time.Minute, false)
 	eventually(t, "it is listed", func() bool { return len(survey(t, c).Behind) == 1 })
-	if table := run(t, 0, "", "splits", "--cluster", c.File); !regexp.MustCompile(`\nr +b +1 +a:2 +2020-01-01T00:00:00Z`).MatchString(table) {
+	since := survey(t, c).Behind[0].Since
+	Equal(t, "it is behind since before its records came", since.Before(began), false)
+	if table := run(t, 0, "", "splits", "--cluster", c.File); !regexp.MustCompile(`\nr +b +1 +a:2 +` + since.UTC().Format(time.RFC3339)).MatchString(table) {
 		t.Errorf("splits printed\n%s", table)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -83,28 +84,40 @@ func (l *ledger) fireAlert(e *entry, listed Finding) {
 
 // repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no other receiver.
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {
-	for wait.For(ctx, repeatEvery) == nil {
-		for alerts := range slices.Chunk(s.alertsToRepeat(), maxPosted) {
+	var owed []*file
+	for next := time.Now().Add(repeatEvery); wait.For(ctx, checkInEvery) == nil; {
+		var due []Finding
+		s.mu.Lock()
+		if !time.Now().Before(next) {
+			owed, next = slices.Collect(maps.Values(s.files)), time.Now().Add(repeatEvery)
+		}
+		due, owed = s.alertsToRepeat(owed)
+		s.mu.Unlock()
+		for alerts := range slices.Chunk(due, maxPosted) {
 			s.postInParts(ctx, receiver, alerts)
 		}
 	}
 }
 
-// alertsToRepeat leaves out those that another sweeper may have resolved. Their leases outlast an outage of the nodes.
-func (s *Sweeper) alertsToRepeat() (alerts []Finding) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// alertsToRepeat holds back the files whose alerts another sweeper may have resolved. Their leases outlast an outage of the nodes. It needs s.mu.
+func (s *Sweeper) alertsToRepeat(files []*file) (alerts []Finding, held []*file) {
 	if !s.isAssured() {
-		return nil
+		return nil, files
 	}
-	for _, f := range s.files {
+	for _, f := range files {
+		if s.files[f.notice.Room] != f {
+			continue
+		} else if f.stale {
+			held = append(held, f)
+			continue
+		}
 		for _, alert := range f.alerts {
-			if alert.needsRepeats() && !f.stale {
+			if alert.needsRepeats() {
 				alerts = append(alerts, *alert)
 			}
 		}
 	}
-	return alerts
+	return alerts, held
 }
 
 // postInParts halves a post until it is small enough. Any other failure is left to the next repeat.
