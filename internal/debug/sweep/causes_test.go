@@ -30,7 +30,10 @@ func TestEachFormExplainsADriftAndRepeatsItsPathsOnlyWhileItIsListed(t *testing.
 		w.addAlertmanager()
 		sweeper, _ := w.startSweeper()
 		posted := func(form Form, text string) bool {
-			return strings.Contains(string(Must(json.Marshal(Must(form.body(sweeper.alertsToRepeat(), Pointers{}))))), text)
+			sweeper.mu.Lock()
+			defer sweeper.mu.Unlock()
+			alerts, _ := sweeper.alertsToRepeat([]*file{sweeper.files["r"]})
+			return strings.Contains(string(Must(json.Marshal(Must(form.body(alerts, Pointers{}))))), text)
 		}
 		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{driftOnB("cards", "v1", "v2")} })
 		time.Sleep(promise)
