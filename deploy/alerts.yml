@@ -92,6 +92,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node {{ $labels.instance }} takes no records. A second failure would stop capture."
+      - alert: SplitpointNodeMissing
+        # A pod that can't start is no target, and so has no `up`.
+        expr: min by (namespace) (splitpoint_node_silent_peers) > 0 unless on (namespace) up{job="splitpoint-node"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A node that Prometheus doesn't know of is down. A second failure would stop capture. See `splitpoint status`.
       - alert: SplitpointDiskFilling
         expr: splitpoint_node_disk_free_bytes / splitpoint_node_disk_size_bytes < 0.15
         for: 15m

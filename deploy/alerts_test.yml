@@ -58,3 +58,14 @@ tests:
           - {labels: '{alertname="SplitpointWebhookStuck"}', value: 1}
           - {labels: '{alertname="SplitpointWebhookFailing"}', value: 1}
           - {labels: '{alertname="SplitpointDiskFilling"}', value: 1}
+
+  - name: a node that is no target pages by its peers' word
+    interval: 1m
+    input_series:
+      - {series: 'splitpoint_node_silent_peers{instance="a"}', values: 1x10}
+      - {series: 'splitpoint_node_silent_peers{instance="b"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SplitpointNodeMissing"}', value: 1}

@@ -142,7 +142,7 @@ func (a *admin) node(name string) (cluster.Node, error) {
 // lostNode guards against a slip of the name, which would throw good copies away.
 func (a *admin) lostNode(name string) (cluster.Node, error) {
 	node, err := a.node(name)
-	if err == nil && membership.Answers(a.ctx, a.nodes, name) {
+	if err == nil && membership.IsOfUse(a.ctx, a.nodes, name) {
 		err = fmt.Errorf("node %s answers, so it isn't lost: 'splitpoint admin remove %[1]s' hands its rooms off first", name)
 	}
 	return node, err
@@ -156,7 +156,7 @@ func newAdminDrain(app *App) *cobra.Command {
 		Example: "  splitpoint admin drain a --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}), func(a *admin, args []string) error {
-		if err := a.move(membership.SetState(args[0], cluster.Draining)); err != nil {
+		if err := a.move(membership.Drain(args[0])); err != nil {
 			return err
 		}
 		if err := membership.AwaitDrained(a.ctx, a.nodes, args[0], a.waiting); err != nil {
@@ -212,7 +212,7 @@ func (a *admin) removeLost(name string) error {
 	if err != nil {
 		return err
 	}
-	return a.change(a.unlessOverflow(membership.RemoveLost(node)))
+	return a.change(a.unlessOverflow(a.changes.PlanLoss(a.ctx, node)))
 }
 
 func (a *admin) removeDrained(name string) error {
@@ -220,8 +220,8 @@ func (a *admin) removeDrained(name string) error {
 	if err != nil {
 		return err
 	}
-	if !membership.Answers(a.ctx, a.nodes, name) {
-		return fmt.Errorf("node %s doesn't answer, so it can't hand its rooms off: start it, or give --lost", name)
+	if !membership.IsOfUse(a.ctx, a.nodes, name) {
+		return fmt.Errorf("node %s doesn't answer, or its disk is broken, so it can't hand its rooms off: start it, or give --lost", name)
 	}
 	if err := a.move(membership.SetState(name, cluster.Draining)); err != nil {
 		return err

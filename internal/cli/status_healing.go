@@ -21,7 +21,8 @@ const fewHealings = 3
 type healing struct {
 	HealAfter    time.Duration `json:"heal_after_ns,omitempty"` // zero if it is off, or there is no node to spare
 	HealingsLeft int           `json:"healings_left,omitempty"`
-	Absent       string        `json:"absent,omitempty"`      // the node whose rooms they have taken over
+	Absent       string        `json:"absent,omitempty"`      // the node whose rooms they take over
+	TakenOver    bool          `json:"taken_over,omitempty"`  // all others that answer have fetched them
 	NotHealing   string        `json:"not_healing,omitempty"` // why, though a node has been silent for so long
 }
 
@@ -39,7 +40,11 @@ func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
 		return
 	}
 	absent, _ := m.AbsentNode()
-	s.healing = healing{HealAfter: m.HealAfter, HealingsLeft: membership.HealingsLeft(ctx, c.Wire(), up), Absent: absent.Name}
+	if m.Heals() {
+		s.HealAfter, s.HealingsLeft = m.HealAfter, membership.HealingsLeft(ctx, c.Wire(), up)
+	}
+	s.Absent = absent.Name
+	s.TakenOver = s.Absent != "" && statuses.HaveSettled(m)
 	if _, err := membership.PlanHealing(m, statuses); err != nil {
 		s.NotHealing = err.Error()
 	}
@@ -49,7 +54,9 @@ func (s clusterStatus) printHealing(w io.Writer) {
 	if len(s.Undecided) > 0 {
 		fmt.Fprintf(w, "a change is undecided: %s. No rooms are taken over until its command is run again, or `admin set` decides it.\n", render.Line(strings.Join(s.Undecided, "; ")))
 	}
-	if s.Absent != "" {
+	if s.Absent != "" && !s.TakenOver {
+		fmt.Fprintf(w, "%s: fell silent, and the others have yet to finish taking over its rooms.\n", render.Name(s.Absent))
+	} else if s.Absent != "" {
 		fmt.Fprintf(w, "%s: fell silent, so the others have its rooms until it returns. If it won't, run `admin replace` or `admin remove --lost`.\n", render.Name(s.Absent))
 	}
 	if s.NotHealing != "" {

@@ -6,22 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/folder"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/audit"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/source"
 )
-
-// verifyTimeout is longer than reading any disk takes. A node that dies or
-// pauses meanwhile is noticed by its connection.
-const verifyTimeout = 7 * 24 * time.Hour
 
 // answerTimeout is for a call that takes a node no work.
 const answerTimeout = 10 * time.Second
@@ -69,7 +68,14 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 	m := c.Wire().View().UnderNewest(func(m *cluster.Map) {
 		// The statuses come first, since a node reads only what it holds when it is asked.
 		if statuses = client.AskEach(ctx, c, m, answerTimeout, protocol.Status, protocol.None{}); c.Map() == m {
-			answers = client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
+			answers = make([]client.Answer[protocol.Verified], len(m.Nodes))
+			var reading sync.WaitGroup
+			for i, node := range m.Nodes {
+				if statuses[i].Err == nil {
+					reading.Go(func() { answers[i].Reply, answers[i].Err = verifyNode(ctx, c.Wire().Peer(node.Name)) })
+				}
+			}
+			reading.Wait()
 		}
 	})
 	if ctx.Err() != nil {
@@ -92,6 +98,28 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 		sound = sound && answer.Err == nil && len(damage) == 0 && filled
 	}
 	return sound, nil
+}
+
+// verifyNode takes as long as the node's disk does, unless the node stops giving its status, as when that disk hangs.
+func verifyNode(ctx context.Context, node *wire.Peer) (protocol.Verified, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for wait.For(ctx, answerTimeout) == nil {
+			brief, cancel := context.WithTimeout(ctx, 3*answerTimeout)
+			if status, err := protocol.Status.Call(brief, node, protocol.None{}); err != nil {
+				giveUp(fmt.Errorf("it has stopped answering: %w", err))
+			} else if status.Broken {
+				giveUp(errors.New(status.Failure))
+			}
+			cancel()
+		}
+	}()
+	verified, err := protocol.Verify.Call(ctx, node, protocol.None{})
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return verified, err
 }
 
 func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []string) (sound bool, err error) {

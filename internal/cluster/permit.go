@@ -22,6 +22,8 @@ type Permit struct {
 const (
 	// permitTurns is how many healings a permit allows.
 	permitTurns = 32
+	// absentLeavesLevel is the level from which an absent node may be Leaving. Admins and nodes must agree on a permit's maps.
+	absentLeavesLevel Level = 2
 	// mostSignedBytes keeps a change of a very large map quick. Its permit has fewer turns.
 	mostSignedBytes = 64 << 20
 )
@@ -31,9 +33,12 @@ var ErrNotPermitted = errors.New("the nodes' permit to heal is missing or used u
 
 func (m *Map) wheel() uint64 { return uint64(len(m.Nodes)) + 1 }
 
+// Heals reports whether the nodes may take over a silent one's rooms. They give rooms back whatever it says.
+func (m *Map) Heals() bool { return m.HealAfter > 0 && len(m.Nodes) > m.Copies }
+
 // Reserved counts the versions after this one that a permit may have signed. It is zero if the map has no permit.
 func (m *Map) Reserved() uint64 {
-	if m.HealAfter == 0 || len(m.Nodes) <= m.Copies {
+	if _, hasAbsent := m.AbsentNode(); !m.Heals() && !hasAbsent {
 		return 0
 	}
 	return (permitTurns + 1) * m.wheel()
@@ -78,8 +83,13 @@ func (m *Map) permitted(version uint64) (*Map, error) {
 	healed.Version = version
 	node := &healed.Nodes[place]
 	node.State, node.Absent = Draining, true
+	if m.Level >= absentLeavesLevel {
+		node.State = healed.DrainedState()
+	}
 	keepsZone := slices.ContainsFunc(healed.Nodes, func(n Node) bool { return n.State == Active && n.Zone == node.Zone })
 	switch {
+	case !m.Heals():
+		return nil, errors.New("there is no node to spare, or healing is off")
 	case whole.Count(Active) < len(whole.Nodes):
 		return nil, errors.New("an admin has drained a node, and has yet to remove or activate it")
 	case healed.HomeCount() < m.Copies:
@@ -97,6 +107,9 @@ func (a *Authority) Permit(m *Map) (*Permit, error) {
 	}
 	turns := min(max(mostSignedBytes/uint64(len(m.signed))/m.wheel(), 1), permitTurns)
 	last := (m.Version/m.wheel()+turns+1)*m.wheel() - 1 // in which no node is absent
+	if returned, _ := m.WithAbsent(""); !m.Heals() {    // that map reserves no version
+		last = returned.Version
+	}
 	p := &Permit{After: m.Version, Signatures: make([][]byte, last-m.Version)}
 	for i := range p.Signatures {
 		next, unspared := m.permitted(p.After + 1 + uint64(i))

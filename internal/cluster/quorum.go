@@ -84,6 +84,16 @@ func (m *Map) NoteLoss(n Node) {
 	m.Lost = m.Version
 }
 
+// AreEnoughHomes reports whether some nodes are homes enough to save every room's facts.
+func (m *Map) AreEnoughHomes(names []string) bool {
+	for p := range Partition(Partitions) {
+		if !m.MaySave(Among(m.Homes(p), names...)) {
+			return false
+		}
+	}
+	return true
+}
+
 // MayBeAllHomes reports whether a room may have no home but among some nodes.
 func (m *Map) MayBeAllHomes(nodes []Node) bool {
 	if m.Zoned() && countZones(nodes) < 3 {
@@ -113,6 +123,17 @@ func (m *Map) MayHandOff(from Node, p Partition, shown []string) bool {
 	}
 	succeeded := slices.ContainsFunc(Among(m.Homes(p), shown...), func(home Node) bool { return zoneOf(home) == zoneOf(from) })
 	return from.State != Active && succeeded && m.MayMoveWithout(unheard)
+}
+
+// MayEmpty reports whether a node can hand all its rooms off while some others are down.
+func (m *Map) MayEmpty(from Node, down []Node) bool {
+	up := Names(Without(m.Nodes, Names(down)...))
+	for p := range Partition(Partitions) {
+		if !m.MayHandOff(from, p, up) {
+			return false
+		}
+	}
+	return true
 }
 
 // IsQuorum reports whether some of the map's nodes speak for the cluster. Any two sets that do share a node.

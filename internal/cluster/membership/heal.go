@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -84,7 +85,7 @@ func (h *Healer) look(ctx context.Context, m *cluster.Map) error {
 func callsForALook(m *cluster.Map, silences map[string]time.Duration) bool {
 	if absent, is := m.AbsentNode(); is {
 		silence, isPeer := silences[absent.Name]
-		return isPeer && silence < m.HealAfter
+		return isPeer && silence < cmp.Or(m.HealAfter, protocol.MaxLag)
 	}
 	return slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return silences[n.Name] >= m.HealAfter })
 }
@@ -101,14 +102,17 @@ func (h *Healer) fetchPermit(ctx context.Context, m *cluster.Map) {
 
 // PlanHealing returns the map that is due by the statuses of the nodes that answer, or nil. An error says why a silent node's rooms have to stay.
 func PlanHealing(m *cluster.Map, statuses Statuses) (*cluster.Map, error) {
+	statuses = statuses.ofUse()
+	down := statuses.lacking(m)
+	if absent, is := m.AbsentNode(); is && isBack(m, absent, statuses) {
+		if len(down) > 0 { // if it failed again, no node could settle
+			return nil, fmt.Errorf("node %s gets its rooms back by `admin activate`, or once these are up: %s", absent.Name, strings.Join(cluster.Names(down), ", "))
+		}
+		return m.WithAbsent("")
+	}
 	if m.HealAfter == 0 {
 		return nil, nil
 	}
-	absent, hasAbsent := m.AbsentNode()
-	if hasAbsent && isBack(m, absent, statuses) {
-		return m.WithAbsent("")
-	}
-	down := statuses.lacking(m)
 	i := slices.IndexFunc(down, func(n cluster.Node) bool { return n.State == cluster.Active && isLongSilent(m, n, statuses) })
 	if i < 0 {
 		return nil, nil
@@ -152,7 +156,9 @@ func isBack(m *cluster.Map, node cluster.Node, statuses Statuses) bool {
 	if own == nil || !own.Votes || own.Failure != "" {
 		return false
 	}
-	return statuses.quorumSays(m, func(s *protocol.NodeStatus) bool { return s.Silences[node.Name] < min(m.HealAfter, protocol.MaxLag) })
+	return statuses.quorumSays(m, func(s *protocol.NodeStatus) bool {
+		return s.Silences[node.Name] < min(cmp.Or(m.HealAfter, protocol.MaxLag), protocol.MaxLag)
+	})
 }
 
 // HealingsLeft returns the most that the permit of any of some nodes allows.

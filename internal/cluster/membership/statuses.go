@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/internal/cluster"
@@ -39,4 +40,30 @@ func (s Statuses) lacking(m *cluster.Map) []cluster.Node {
 
 func (s Statuses) quorumSays(m *cluster.Map, says func(*protocol.NodeStatus) bool) bool {
 	return m.IsQuorum(slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return s[n.Name] == nil || !says(s[n.Name]) }))
+}
+
+// HaveSettled reports whether the active nodes that are of use have fetched their rooms under a map, and are homes enough for every room.
+// No fact of an earlier map then rests on any other node.
+func (s Statuses) HaveSettled(m *cluster.Map) bool {
+	s = s.ofUse()
+	isFetching := func(n cluster.Node) bool {
+		status := s[n.Name]
+		return status != nil && n.State == cluster.Active && (status.Map != m.Version || !status.Ready || !status.Settled || status.Failure != "")
+	}
+	return !slices.ContainsFunc(m.Nodes, isFetching) && m.AreEnoughHomes(slices.Collect(maps.Keys(s)))
+}
+
+// ofUse leaves out the nodes whose disks are broken.
+func (s Statuses) ofUse() Statuses {
+	s = maps.Clone(s)
+	maps.DeleteFunc(s, func(_ string, status *protocol.NodeStatus) bool { return status.Broken })
+	return s
+}
+
+// IsOfUse reports whether the named node gives its status, and its disk isn't broken.
+func IsOfUse(ctx context.Context, client *wire.Client, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	status, err := protocol.Status.Call(ctx, client.Peer(name), protocol.None{})
+	return err == nil && !status.Broken
 }

@@ -3,6 +3,7 @@ package diskid
 import (
 	"context"
 	"errors"
+	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
@@ -21,13 +22,13 @@ func (w *Wear) shown(peer string) protocol.Wear {
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
-// Exchange shows a peer this node's wear, and takes in what the peer knows. It reports whether the peer has caught up.
-func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, _ error) {
+// Exchange shows a peer this node's wear, and takes in what the peer knows. It reports whether the peer has caught up, and for how long its disk has been broken.
+func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broken time.Duration, _ error) {
 	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
 	if err != nil {
-		return false, err
+		return false, 0, err
 	} else if reply.Unproven {
-		return false, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
+		return false, 0, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -42,9 +43,9 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, _ err
 		w.proven.Store(true)
 	}
 	if reply.Votes == nil {
-		return !reply.Unfilled, err
+		return !reply.Unfilled, 0, err
 	}
-	return *reply.Votes, err
+	return *reply.Votes, reply.Broken, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

@@ -35,7 +35,7 @@ type Standing interface {
 	// Update changes the progress with a peer.
 	Update(peer string, change func(*Progress))
 	// HeardFrom notes that a peer has witnessed the node's disk, and whether it had caught up. The time is by the store's clock.
-	HeardFrom(peer string, asked time.Time, ready bool)
+	HeardFrom(peer string, asked time.Time, ready bool, broken time.Duration)
 	// HasHeard reports whether it has, since the node started.
 	HasHeard(peer string) bool
 

@@ -38,7 +38,7 @@ import (
 // Wear is the part of diskid.Wear that repair needs.
 type Wear interface {
 	Behind() bool
-	Exchange(context.Context, *wire.Peer) (ready bool, _ error)
+	Exchange(context.Context, *wire.Peer) (ready bool, broken time.Duration, _ error)
 }
 
 // Options are all required, but for Dial.

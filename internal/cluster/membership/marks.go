@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// dropMarks takes out of a map its word that some facts may have too few copies, if none has. It reports whether the map has changed.
+func (a Admin) dropMarks(ctx context.Context, m *cluster.Map) (bool, error) {
+	if m.Lost == 0 && !m.Unspread {
+		return false, nil
+	}
+	if statuses, _ := askStatuses(ctx, a.Nodes, m); !statuses.HaveSettled(m) {
+		return false, nil
+	}
+	now, err := a.Change(ctx, func(next *cluster.Map) error {
+		if next.Version == m.Version+1 {
+			next.Lost, next.LostZone, next.LostElsewhere, next.Unspread = 0, "", 0, false
+		}
+		return nil
+	})
+	return err == nil && now.Version != m.Version, err
+}
+
+// PlanLoss returns RemoveLost, or an edit that notes no loss if the node is seen to hold no copy that counts.
+// Either fails if it would leave a map that nobody can change.
+func (a Admin) PlanLoss(ctx context.Context, node cluster.Node) Edit {
+	_, _ = a.dropMarks(ctx, a.Nodes.View().Map()) // the removal is safe without that, and may be what lets other changes through
+	m := a.Nodes.View().Map()
+	now, _ := m.Node(node.Name)
+	drainedAreSpares := slices.ContainsFunc(protocol.Candidates(m, 0), func(n cluster.Node) bool { return n.State != cluster.Active })
+	takesNothing := now.State == cluster.Leaving || now.State == cluster.Draining && !drainedAreSpares
+	statuses, _ := askStatuses(ctx, a.Nodes, m)
+	return func(next *cluster.Map) (err error) {
+		if takesNothing && next.Version == m.Version+1 && statuses.HaveSettled(m) {
+			err = drop(next, node)
+		} else {
+			err = RemoveLost(node)(next)
+		}
+		if down := cluster.Names(statuses.lacking(next)); err == nil && !next.Next().IsQuorum(cluster.Without(next.Nodes, down...)) {
+			err = fmt.Errorf("too few of the other nodes would be up to change the map again: first start, replace or remove %s", strings.Join(down, ", "))
+		}
+		return err
+	}
+}
