@@ -34,7 +34,7 @@ const (
 	Unknown    Fate = "unknown"   // it may lie in a missing range, before the log, or past the end of what is saved
 )
 
-// Outcome is an event on one replica. A replica that was rolled back may have several.
+// Outcome is an event on one replica. A replica that was rolled back, or applied it twice, may have several.
 type Outcome struct {
 	Replica string `json:"replica"`
 	Fate    Fate   `json:"fate"`
@@ -53,6 +53,8 @@ type Application struct {
 	// Replayed says that the reducer gave an outcome, and Reproduced that it is the recorded one.
 	Replayed   bool `json:"replayed"`
 	Reproduced bool `json:"reproduced"`
+	// Repeat says that the replica already had the event.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
 // Key is one key around an event. Replayed is what the reducer makes of Before.
@@ -85,7 +87,11 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 			return nil, err
 		}
 	}
-	return findEvent(room, id, r)
+	event, err := findEvent(room, id, r)
+	if err != nil {
+		return nil, err
+	}
+	return event, event.addRepeats(room, r)
 }
 
 func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, error) {

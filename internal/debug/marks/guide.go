@@ -89,3 +89,43 @@ func NewestPrelude(l *timeline.Log) *timeline.Prelude {
 	}
 	return book.Prelude(ctx, l.Replica)
 }
+
+// MayRepeat tells where a log, from a position on, may have applied an event again to some effect: where the sweeper saw that, or hasn't read.
+func (g *Guide) MayRepeat(id history.ID) func(l *timeline.Log, from history.Pos) history.Positions {
+	book, err := Load(g.ctx, g.src, g.room, nil)
+	var cleared map[string]history.Positions
+	if err == nil && book.Head != nil {
+		cleared = book.clearOfRepeats(g.ctx, id)
+	}
+	return func(l *timeline.Log, from history.Pos) history.Positions {
+		all := history.Between(from, l.End)
+		if cleared == nil || !book.Anchors[l.Replica].holds(l) {
+			return all
+		}
+		return all.Without(cleared[l.Replica])
+	}
+}
+
+// clearOfRepeats is nil if some of the marks are lost.
+func (b *Book) clearOfRepeats(ctx context.Context, id history.ID) map[string]history.Positions {
+	state, err := b.Head.State.Load(new(history.Origins))
+	if err != nil {
+		return nil
+	}
+	paged, err := b.Incidents(ctx, b.Head.Pages)
+	if err != nil {
+		return nil
+	}
+	read := state.Passed()
+	for _, incident := range append(paged, b.Head.State.Incidents()...) {
+		for _, split := range incident.Splits {
+			if split.ID != id {
+				continue
+			}
+			for _, at := range split.At {
+				read[at.Replica] = read[at.Replica].Without(history.Between(at.Pos, at.Pos))
+			}
+		}
+	}
+	return read
+}

@@ -89,11 +89,20 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 	return span.To, done
 }
 
-// Compared returns a test for the records that have been compared with every other lane's.
-func (s *State) Compared() func(history.Place) bool {
-	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
+// Passed returns the records that lanes have read, by replica.
+func (s *State) Passed() map[string]history.Positions {
+	read := map[string]history.Positions{}
+	maps.Copy(read, s.Done)
 	for _, l := range s.lanes {
 		read[l.At.Replica] = slices.Clone(read[l.At.Replica]).Add(l.Begun, l.At.Pos)
+	}
+	return read
+}
+
+// Compared returns a test for the records that have been compared with every other lane's.
+func (s *State) Compared() func(history.Place) bool {
+	read, waiting := s.Passed(), map[history.Place]bool{}
+	for _, l := range s.lanes {
 		for _, step := range l.Steps {
 			waiting[step.At] = true
 		}

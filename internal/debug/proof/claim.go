@@ -40,11 +40,12 @@ type Claim struct {
 	From []Witness       `json:",omitzero"`
 	Left []history.Place `json:",omitzero"`
 
-	Faint    bool `json:",omitzero"` // it shows only with other faults, so only its records can be checked
-	Own      bool `json:",omitzero"` // a drift in the product's own hash
-	Unstated bool `json:",omitzero"` // From has only keys
-	Recorded bool `json:",omitzero"` // the reducer is not to be asked
-	Restored bool `json:",omitzero"` // a side of an order split may hold an event in a restore, as in version 1
+	Faint     bool `json:",omitzero"` // it shows only with other faults, so only its records can be checked
+	Own       bool `json:",omitzero"` // a drift in the product's own hash
+	Unstated  bool `json:",omitzero"` // From has only keys
+	Recorded  bool `json:",omitzero"` // the reducer is not to be asked
+	Confirmed bool `json:",omitzero"` // later records found the values of From in the keys that a misapplied event missed
+	Restored  bool `json:",omitzero"` // a side of an order split may hold an event in a restore, as in version 1
 }
 
 // Witness is one key of the state in which a split shows.

@@ -49,7 +49,7 @@ type Value struct {
 	Actual   json.RawMessage `json:"actual"`
 	// Paths says where Expected and Actual differ, in a report whose values are masked.
 	Paths []string `json:"paths,omitempty"`
-	// Assumed says that a misapplied event's record doesn't list the key, so Before and Actual are what an earlier one left.
+	// Assumed says that a misapplied event's record doesn't list the key, so Before and Actual are what an earlier one left, and no later one bears out.
 	Assumed bool `json:"assumed,omitempty"`
 }
 

@@ -23,7 +23,7 @@ func (k *Checker) misapplied() ([]Value, error) {
 	}
 	values, err := k.contrast(from, expected, recorded(from, e), "the reducer gives what the replica recorded")
 	for i := range values {
-		values[i].Assumed = e.Change(values[i].Key) == nil
+		values[i].Assumed = !k.Confirmed && e.Change(values[i].Key) == nil
 	}
 	return values, err
 }

@@ -34,7 +34,11 @@ func Event(w io.Writer, event *inspect.Event) error {
 			fmt.Fprintf(out, "\n%s %s\n", Name(o.Replica), Absence(o.Fate))
 			continue
 		}
-		fmt.Fprintf(out, "\n%s applied it at position %d, %s, with build %s\n", Name(o.Replica), o.Pos, o.Time.Format(time.RFC3339Nano), Name(o.Build))
+		verb := "applied it"
+		if o.Repeat {
+			verb += " AGAIN"
+		}
+		fmt.Fprintf(out, "\n%s %s at position %d, %s, with build %s\n", Name(o.Replica), verb, o.Pos, o.Time.Format(time.RFC3339Nano), Name(o.Build))
 		if !slices.Equal(o.Parents, first.Parents) {
 			fmt.Fprintf(out, "  OTHER PARENTS\t%s\n", EventNames(o.Parents))
 		}

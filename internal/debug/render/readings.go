@@ -37,7 +37,7 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Headline += ", or had drifted before it"
 			s.Actual.Means += ", or is assumed to have held"
 			s.Doubts = append(s.Doubts, fmt.Sprintf("The record of %s doesn't list %s, so the value that was last recorded there is assumed. "+
-				"A drift that took a key out of the event's reach leaves the same records, and then the event is innocent. A check that lists the state decides it.", Name(c.Replica), Names(c.AssumedKeys())))
+				"A drift that took a key out of the event's reach leaves the same records, and then the event is innocent. A check that lists the state soon after the event decides it.", Name(c.Replica), Names(c.AssumedKeys())))
 			s.Meaning = fmt.Sprintf("If it held what its records had left, %s got another outcome than the reducer gives.", Name(c.Replica))
 		case verdict.OrReducer:
 			s.Headline += ", or the reducer is wrong on it"

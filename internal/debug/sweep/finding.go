@@ -156,7 +156,7 @@ func causeOf(c *verdict.Culprit) Cause {
 	cause := Cause{Payload: c.Evidence.Shape, Paths: c.PathShapes[:min(len(c.PathShapes), maxFindingPaths)], Readings: c.Readings}
 	for replica, ran := range c.BuildsByReplica() {
 		cause.Builds = append(cause.Builds, ran...)
-		if replica == c.Replica && len(ran) == 1 { // of two that it ran in turn, either may be innocent
+		if replica == c.Replica && len(ran) == 1 && !c.BuildsUnread { // of two that it ran in turn, either may be innocent
 			cause.Build = ran[0]
 		}
 	}

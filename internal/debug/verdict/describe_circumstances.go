@@ -20,13 +20,17 @@ const (
 	buildSearch = 32
 	// driftSearch is how many records before a drift a sound check is sought, and after it the values that a hash stood for.
 	driftSearch = 4096
-	mostPaths   = 16
+	// longestWindow is the most records of a drift's window that are read for their builds.
+	longestWindow = 1 << 16
+	mostPaths     = 16
 )
 
 // Circumstances point to the cause of a drift or a skip.
 type Circumstances struct {
-	// Builds has what the replicas ran at the time. One that changed its build within a drift's window has both, the older first.
+	// Builds has what the replicas ran at the time. One that changed its build within a drift's window has each, the oldest first.
 	Builds map[string][]string `json:"builds,omitempty"`
+	// BuildsUnread says that a drift's window is too long to read, so its replica may have run other builds too.
+	BuildsUnread bool `json:"builds_unread,omitempty"`
 	// Paths says where a drift changed its keys' values, and PathShapes the same without indexes and ids. Each has the first few.
 	Paths      []string `json:"paths,omitempty"`
 	PathShapes []string `json:"path_shapes,omitempty"`
@@ -100,11 +104,32 @@ func (d *describer) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 		sound.Pos = max(sound.Pos, c.LastSoundCheck.Pos)
 	}
 	c.noteBuild(shown.Replica, d.buildAt(sound))
+	c.BuildsUnread = !d.noteBuildsBetween(c, sound.Pos, shown)
 	c.noteBuild(shown.Replica, build)
 	if peer.Replica == "" {
 		peer = d.sameEventOn(c.Evidence.Pair[0], shown)
 	}
 	c.noteBuild(peer.Replica, d.buildAt(peer))
+}
+
+// noteBuildsBetween notes the build of each event in a drift's window, and reports whether it has read them all.
+func (d *describer) noteBuildsBetween(c *Culprit, sound history.Pos, shown history.Place) bool {
+	life := d.extent.At(shown)
+	if life == nil || shown.Pos <= sound+1 {
+		return true
+	}
+	if shown.Pos-sound > longestWindow {
+		return false
+	}
+	for e, err := range life.Log.Scan(sound+1, shown.Pos-1) {
+		if err != nil {
+			return false
+		}
+		if isEvent(e) {
+			c.noteBuild(shown.Replica, e.Build())
+		}
+	}
+	return true
 }
 
 // buildAt returns the build that a replica ran at a record, or "". A check or a restore need not name one.

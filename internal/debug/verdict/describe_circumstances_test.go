@@ -25,6 +25,9 @@ func TestADriftAndASkipHaveTheirCircumstances(t *testing.T) {
 		"two builds ran, and no check": {
 			"p:1 x=1 build v1, secretly x=9, p:2 y=1 build v3, p:3 x=2 build v3", "map[a:[v1] b:[v1 v3]] [x] 0",
 		},
+		"a canary ran, and was rolled back": {
+			"p:1 x=1 build v1, p:2 y=1 build v3, secretly x=9, p:3 x=2 build v1", "map[a:[v1] b:[v1 v3]] [x] 0",
+		},
 		"a sound check clears the older build": {
 			"p:1 x=1 build v1, p:2 y=1 build v3, checksum, secretly x=9, p:3 x=2 build v3", "map[a:[v1] b:[v3]] [x] 3",
 		},

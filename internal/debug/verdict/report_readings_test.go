@@ -168,3 +168,18 @@ func TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts(t *testing.T) {
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
+
+func TestALaterCheckRulesOutTheDriftOfAnAssumedKey(t *testing.T) {
+	p, a, b := newPlay()
+	p.rule = sweepList
+	run(1, "list=1 card=1", a, b)
+	b.apply(a.make("sweep"))
+	b.secretly("card=1") // the cascade stopped short
+	for _, side := range []string{"before", "after"} {
+		delete(b.records[1][side].(object), "card")
+	}
+	b.log("check", "state")
+	for _, c := range []*verdict.Culprit{ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit, p.sweep(t, p.capture()).Splits[0]} {
+		Equal(t, "the culprit", fmt.Sprintln(c.Kind, c.Replica, c.Readings, c.Assumed), "misapplied b [] false\n")
+	}
+}
