@@ -22,7 +22,8 @@ var ErrOutOfStep = pump.ErrOutOfStep
 type Report func(steps uint64, s *State) error
 
 // Watch has the recorder ask for checks of the replica's whole state: once the log has its first event or restore,
-// and then at least every interval, until the log ends. They expose a change that no event shows, and let a log that
+// and then at least every interval, until the log ends. A verdict that may be `agree` asks too, and waits
+// up to two seconds for the report. They expose a change that no event shows, and let a log that
 // began in a running room get a verdict. The log must have automatic positions.
 //
 // The recorder calls ask on a goroutine of its own, and never twice at once for one log. Ask calls report where the

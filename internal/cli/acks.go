@@ -27,6 +27,7 @@ type ackPrinter struct {
 	order   []*recorder.Log
 	pending map[*recorder.Log]ack
 	notices [][]byte          // lines that tell of snapshots' places, and of losses
+	checks  map[logName]bool  // that the host is to be asked for
 	newest  map[string]uint64 // lines of one number, which says all that the earlier ones did
 }
 
@@ -39,7 +40,7 @@ type ack struct {
 const mostNotices = 1 << 16
 
 func startAcks(out io.Writer) *ackPrinter {
-	a := &ackPrinter{wake: make(chan struct{}, 1), done: make(chan error), pending: map[*recorder.Log]ack{}, newest: map[string]uint64{}}
+	a := &ackPrinter{wake: make(chan struct{}, 1), done: make(chan error), pending: map[*recorder.Log]ack{}, newest: map[string]uint64{}, checks: map[logName]bool{}}
 	go func() {
 		buffered := bufio.NewWriter(out)
 		for range a.wake {
@@ -77,6 +78,13 @@ func (a *ackPrinter) addNotice(line []byte) {
 	}
 }
 
+// askForCheck is printed with the next question, and before it.
+func (a *ackPrinter) askForCheck(room, replica string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.checks[logName{room, replica}] = true
+}
+
 func (a *ackPrinter) setNewest(field string, n uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -103,6 +111,10 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 	a.mu.Lock()
 	order, pending, notices := a.order, a.pending, a.notices
 	a.order, a.pending, a.notices = nil, map[*recorder.Log]ack{}, nil
+	for name := range a.checks {
+		notices = append(notices, append(appendLogName(nil, name), `,"check":true}`+"\n"...))
+	}
+	clear(a.checks)
 	for field, n := range a.newest {
 		notices = append(notices, fmt.Appendf(nil, "{%q:%d}\n", field, n))
 	}

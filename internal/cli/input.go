@@ -30,12 +30,15 @@ type input struct {
 	source io.Reader
 	file   *os.File // nil if the source is none
 	size   int      // of the last read
+	alone  bool     // that wasn't the rest of a large write
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
 	done    uint64    // the lines that were dealt with when it last waited
 	begun   uint64    // those, and the one that had begun then
 	filled  time.Time // when it last came back from a large read
+	fed     time.Time // when it last had something to read
+	prompt  bool      // its writer has shown that it flushes
 }
 
 func newInput(source io.Reader) *input {
@@ -60,13 +63,16 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	}
 	if in.Begun() {
 		in.begun++
+	} else if in.alone && in.size < largeRead {
+		in.prompt = true
 	}
 	in.mu.Unlock()
 	in.readable(-1)
 	in.mu.Lock()
-	in.waiting = false
+	in.waiting, in.fed = false, time.Now()
 	in.mu.Unlock()
 	in.size, err = in.source.Read(b)
+	in.alone = time.Since(in.filled) >= refillTime
 	return in.size, err
 }
 
@@ -79,6 +85,17 @@ func (in *input) readable(timeoutMillis int) bool {
 		}
 	}
 	return true
+}
+
+// idleTime is how long lines may wait in a writer's buffer before a vouch has to say so.
+const idleTime = 2 * time.Second
+
+// buffered reports whether the writer may have held lines for that long. It shows that it
+// flushes by a short write that ends a line, which a full buffer doesn't give.
+func (in *input) buffered() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return !in.prompt && time.Since(in.fed) > idleTime
 }
 
 // drained waits until every line that had begun before the call is dealt with.

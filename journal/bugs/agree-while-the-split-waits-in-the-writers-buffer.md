@@ -13,3 +13,13 @@ Status: a stated limit
 **Two pasts:** `TestRecordCannotTellWhatItsWriterBuffers` in `internal/cli`.
 
 **The ruling.** An answer covers the logs to the ends that it names. `TestAnAgreementEndsWhereAWritersBufferBegins` in `internal/cli` plays both pasts through a live `record`. The heading "late, or a message was lost" was untrue in one of them, so it has a third cause: "not logged yet".
+
+## The later fix
+
+**Cause.** `record` vouched for any empty pipe.
+
+**Fix.** A vouch says if its writer is idle and has never flushed a short line. Such a log is `unflushed` while it lacks a peer's event. Withholding the whole vouch failed two acceptance tests, which write one batch.
+
+**Test.** `TestALogThatIsBehindItsPeersMayBeInItsWritersBuffer`.
+
+**Cost.** Refusals for idle batch writers that are behind. A writer that flushes once and then buffers is still believed.

@@ -1,6 +1,7 @@
 // Only the server knows what it still holds, and when it applied that.
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { folder, newRoom, program, readers, signalRecord, sourceOf, until } from "./rig.js";
 
@@ -15,6 +16,18 @@ test("a room doesn't agree while its server's turn holds lines back", async () =
   const meanwhile = room.verdict();
   await room.recorder.close();
   assert.equal(meanwhile, "refused unflushed");
+});
+
+test("a verdict has each open log check its state", async () => {
+  const room = newRoom("asked");
+  const [a, b] = [room.open("a"), room.open("b")];
+  a.play(1);
+  b.play(1);
+  await room.allSaved();
+  b.state.k = { count: 9 };
+  const report = await text(spawn(program, ["bisect", "asked", "--reducer-cmd", "node counter.js", ...sourceOf("asked")], { cwd: new URL(".", import.meta.url) }).stdout);
+  await room.recorder.close();
+  assert.match(report, /split: .*drift/);
 });
 
 test("a backlog goes out while the server's thread is busy", async () => {

@@ -132,7 +132,7 @@ func (w *Writer) vouch(ctx context.Context, request protocol.VouchRequest) (prot
 	defer w.writing.Unlock()
 	w.serial++
 	w.issued[w.serial] = time.Now()
-	return protocol.VouchReply{Token: protocol.Token{Life: 1, Serial: w.serial}, Map: mapVersion}, nil
+	return protocol.VouchReply{Token: protocol.Token{Life: 1, Serial: w.serial}, Map: mapVersion, Checks: roomsToCheck(w.dir)}, nil
 }
 
 func (w *Writer) publish(request protocol.VouchRequest) error {
@@ -143,6 +143,9 @@ func (w *Writer) publish(request protocol.VouchRequest) error {
 		return err
 	}
 	delete(w.issued, request.Echo.Serial)
+	if err := setBuffered(w.dir, request.Buffered); err != nil {
+		return err
+	}
 	w.status.Session, w.status.Vouched, w.status.Issued = request.Session, request.Echo.Serial, issued.UnixNano()
 	return w.status.write(w.statusFile)
 }

@@ -109,6 +109,9 @@ func (f *Folder) Head(ctx context.Context, room string) (source.Head, error) {
 
 // FreshHead implements source.Source.
 func (f *Folder) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	if source.WantsChecks(ctx) && hasWriter(f.dir) {
+		defer askForChecks(f.dir, room)()
+	}
 	began, err := f.refresh()
 	if err != nil {
 		return source.Head{}, err
@@ -154,7 +157,9 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 	}
 	live := map[protocol.Session]bool{st.Session: alive && vouched(st)}
 	for _, l := range v.logs {
-		head.Logs = append(head.Logs, l.Describe(true, live))
+		log := l.Describe(true, live)
+		log.Buffered = log.Tail == source.Live && isBuffered(f.dir)
+		head.Logs = append(head.Logs, log)
 	}
 	head.Members = succession.Members(v.logs)
 	return head, nil

@@ -33,3 +33,6 @@ func Backdate(r *recorder.Recorder, age time.Duration) { inner(r).Backdate(age) 
 
 // Bereave is pump.Recorder's.
 func Bereave(r *recorder.Recorder) { inner(r).Bereave() }
+
+// SetRelay is pump.Recorder's.
+func SetRelay(r *recorder.Recorder, relay pump.Relay) { inner(r).SetRelay(relay) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
@@ -27,16 +28,16 @@ type awaited struct {
 
 // newBarrier marks all that was accepted before the call. Its cost grows with
 // the logs that have work left, not with idle ones.
-func (p *pump) newBarrier(ctx context.Context, flush bool, before func()) *barrier {
+func (p *pump) newBarrier(ctx context.Context, flush bool, before func(), checks ...protocol.RoomDigest) *barrier {
 	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{})}
 	raise := func() {
 		if flush || !p.recorder.missed.Load() {
 			p.raise(b)
 		}
 	}
-	if catchUp := p.recorder.options.CatchUp; catchUp != nil && !flush {
+	if catchUp := p.recorder.options.CatchUp; catchUp != nil && !flush || len(checks) > 0 {
 		p.running.Go(func() {
-			if catchUp(ctx) == nil {
+			if p.recorder.checkRooms(ctx, checks); catchUp == nil || catchUp(ctx) == nil {
 				p.post(raise)
 			}
 		})
@@ -51,12 +52,12 @@ func (p *pump) newBarrier(ctx context.Context, flush bool, before func()) *barri
 }
 
 // vouchBarrier is an uplink.Barrier. The context must end when the pump's does.
-func (p *pump) vouchBarrier(ctx context.Context, awaited bool) uplink.Wait {
+func (p *pump) vouchBarrier(ctx context.Context, awaited bool, checks []protocol.RoomDigest) uplink.Wait {
 	b := p.newBarrier(ctx, false, func() {
 		if awaited {
 			p.awaitedUntil = time.Now().Add(awaitedFor)
 		}
-	})
+	}, checks...)
 	return func(patience time.Duration) ([]cluster.Partition, error) {
 		answer := make(chan []cluster.Partition, 1)
 		for impatient := time.After(patience); ; {

@@ -165,12 +165,14 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 
 // overtakenBy reports whether another run began while this one's opening was on its
 // way. One from the future only shows a wrong clock. A host that goes on counting
-// records is the log's latest writer in any case.
+// records is the log's latest writer in any case, once we have caught up with what it did at that time.
 func (w *writer) overtakenBy(epoch uint64, clock *uplink.Clock) bool {
 	w.log.mu.Lock()
 	defer w.log.mu.Unlock()
 	counting := w.log.ending == going && (w.log.counted || w.log.last == 0)
-	present := protocol.EpochAt(clock.Now())
+	now := clock.Now()
+	counting = counting && epoch < protocol.EpochAt(now.Add(-w.log.recorder.hostAge()))
+	present := protocol.EpochAt(now)
 	if !w.recovered { // the clock may have been corrected meanwhile
 		present = min(present, protocol.EpochPlus(w.epoch, time.Since(w.began)+time.Microsecond))
 	}

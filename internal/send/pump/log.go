@@ -41,6 +41,7 @@ type Log struct {
 	passed         uint64        // the highest number whose entry is saved, or was not kept
 	succeeded      bool          // a later run is known to have records
 	succeededAfter time.Duration // by when it had them, after writer.began
+	askableAfter   time.Duration // likewise when a reader may next have it checked
 	watch          *watch        // nil without Watch
 	prior          uint64        // the tag of the run before it, until that has finished
 	offset         uint64        // what Offset returns

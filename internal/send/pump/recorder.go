@@ -55,6 +55,8 @@ type Recorder struct {
 
 	age      atomic.Int64 // see Backdate
 	bereaved atomic.Bool  // see Bereave
+	relay    atomic.Pointer[Relay]
+	watches  atomic.Bool // some log has been watched
 
 	askers       chan struct{} // has a place for each function of Log.Watch that is running
 	warnedOfSeam atomic.Bool
@@ -81,6 +83,7 @@ func Open(options Options) (*Recorder, error) {
 	place := r.spool.Place()
 	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano(), Mounts: place.Mounts, Folder: place.Folder, Name: options.Name}
 	r.pump.link.Embedded = options.Input == Host
+	r.pump.link.Buffered = r.buffered
 	r.pump.start()
 	return r, nil
 }

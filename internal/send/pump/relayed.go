@@ -12,3 +12,19 @@ func (r *Recorder) hostAge() time.Duration { return time.Duration(r.age.Load()) 
 
 // Bereave says that the host has gone, perhaps with records of any log. The recorder then ends without leaving the roll, and so counts as silent.
 func (r *Recorder) Bereave() { r.bereaved.Store(true) }
+
+// Relay is what stands between a recorder and such a host. Its functions must not wait, and may be nil.
+type Relay struct {
+	// AskForCheck has the host log a check, which Options.CatchUp then waits for.
+	AskForCheck func(room, replica string)
+	// Buffered is as in protocol.VouchRequest.
+	Buffered func() bool
+}
+
+// SetRelay is called before the first log is opened.
+func (r *Recorder) SetRelay(relay Relay) { r.relay.Store(&relay) }
+
+func (r *Recorder) buffered() bool {
+	relay := r.relay.Load()
+	return relay != nil && relay.Buffered != nil && relay.Buffered()
+}

@@ -30,6 +30,7 @@ func (l *Log) Watch(interval time.Duration, ask func(context.Context)) error {
 		return errWatchNumbers
 	}
 	l.watch = &watch{log: l, interval: interval, ask: ask}
+	l.recorder.watches.Store(true)
 	if l.steps > 0 {
 		l.watch.schedule(0)
 	}
@@ -41,7 +42,11 @@ type watch struct {
 	log      *Log
 	interval time.Duration
 	ask      func(context.Context)
-	timer    *time.Timer // nil until the log's first step; guarded by log.mu
+	timer    *time.Timer // nil until the log's first step; guarded by log.mu, like the rest
+
+	reported   <-chan struct{} // closed once the check that a reader last asked for has come, or is overdue
+	noteReport func()          // closes that
+	again      bool            // it asked during a turn, which may have read the state already
 }
 
 // schedule needs log.mu.
@@ -76,7 +81,10 @@ func (w *watch) turn() {
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.err == nil {
+		if l.err == nil && w.again {
+			w.again = false
+			w.schedule(0)
+		} else if l.err == nil {
 			w.schedule(w.interval - rand.N(w.interval/4+1)) // so that logs which were opened together drift apart
 		}
 	}()
@@ -118,6 +126,9 @@ func (l *Log) Report(steps uint64, r *history.Record) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if w := l.watch; w != nil && w.noteReport != nil {
+		defer w.noteReport()
+	}
 	switch {
 	case l.err != nil:
 		return l.err

@@ -46,8 +46,10 @@ type session struct {
 	issued     moment // its last token
 	touched    moment
 	backlog    time.Duration
-	connection context.Context // nil if it has never called
-	changed    chan struct{}   // closed when a proof or poked moves
+	buffered   bool
+	checks     []protocol.RoomDigest // the room of each poke that waits for checks
+	connection context.Context       // nil if it has never called
+	changed    chan struct{}         // closed when a proof or poked moves
 	attendance
 }
 
@@ -128,6 +130,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 		s.met = max(s.met, s.touched-time.Since(from.Began), 1)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
+	s.buffered = request.Buffered
 	issued := moment(request.Echo.Serial)
 	echoes := request.Echo.Life == r.life && issued > 0 && issued < s.touched
 	if echoes {
@@ -153,6 +156,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s.issued = r.now()
 	token := protocol.Token{Life: r.life, Serial: uint64(s.issued)}
 	reply := protocol.VouchReply{Received: received, Answered: r.wall().UnixNano(), Token: token, Recorders: r.connected, Backlog: r.backlog, Awaited: awaited}
+	reply.Checks = slices.Compact(slices.Sorted(slices.Values(s.checks)))
 	return reply, ctx.Err()
 }
 
@@ -162,6 +166,13 @@ func (r *Roll) poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 	s := r.session(request.Session)
 	poked := s.touched
 	s.poked = poked
+	if request.Check != 0 {
+		s.checks = append(s.checks, request.Check)
+		defer func() {
+			i := slices.Index(s.checks, request.Check)
+			s.checks = slices.Delete(s.checks, i, i+1)
+		}()
+	}
 	s.announce()
 	patience := pokeConnected
 	if request.Partition != nil {
