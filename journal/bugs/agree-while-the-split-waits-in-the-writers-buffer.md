@@ -1,6 +1,6 @@
 # `bisect` agrees while a split waits in the buffer of the program that writes to `record`
 
-Status: a stated limit
+Status: fixed for a writer that never flushes; see the later fix
 
 **Found by:** a model tester who reproduced the project's known limits
 

@@ -85,7 +85,7 @@ func (w *Writer) recover() error {
 		return fmt.Errorf("%w: record to a new folder", ErrDamaged)
 	}
 	// The vouches go on counting, so that a reader never sees an old one as new.
-	w.status, w.serial = status{ID: old.ID, Catalog: w.catalogEnd, Vouched: old.Vouched}, old.Vouched+1
+	w.status, w.serial = status{ID: old.ID, Catalog: w.catalogEnd, Vouched: old.Vouched}, old.Vouched
 	if info, err := w.blocks.Stat(); err != nil {
 		return err
 	} else if info.Size() > w.catalog.blocksEnd {
