@@ -62,7 +62,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	}
 	if len(request.Rooms) == 1 {
 		reply.Live = n.roll.Live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
-		reply.Buffered = n.roll.Buffered(reply.Live)
+		reply.Buffered = n.roll.Buffered(reply.Rooms[0].Logs)
 	}
 	return reply, nil
 }

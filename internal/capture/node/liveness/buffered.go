@@ -2,13 +2,16 @@ package liveness
 
 import "example.com/splitpoint/internal/cluster/protocol"
 
-// Buffered lists those of some live sessions whose last call said so.
-func (r *Roll) Buffered(live []protocol.Live) (buffered []protocol.Session) {
+// Buffered lists the open logs' sessions whose last call said so. They needn't be live here: a reader may have another node's vouch.
+func (r *Roll) Buffered(logs []protocol.Log) (buffered []protocol.Session) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, l := range live {
-		if s := r.sessions[l.Session]; s != nil && s.buffered {
-			buffered = append(buffered, l.Session)
+	for _, log := range logs {
+		for i := range log.Runs {
+			claim := &log.Runs[i].Claim
+			if s := r.sessions[claim.Session]; s != nil && s.buffered && !claim.Closed {
+				buffered = append(buffered, claim.Session)
+			}
 		}
 	}
 	return buffered
