@@ -53,6 +53,7 @@ func TestARunThatIsReadLateKeepsItsHostsPlace(t *testing.T) {
 		time.Sleep(time.Minute)
 		count(second, false, 2, "y")
 		Check(second.Close(r.soon()))
+		time.Sleep(time.Second) // calls take no time here, and a run of this very instant may pass for one from the future
 		hook.Backdate(first, 30*time.Second)
 		for range 2 {
 			count(first, false, 2, "x")
