@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/reducer"
 )
 
-// eventsPerRequest keeps a long replay's requests well inside the timeout.
+// eventsPerRequest keeps a long replay's requests well inside the timeout, as a rule. But each event may take that long.
+// So after one request for several has timed out, all hold a single event.
 const eventsPerRequest = 512
 
 var dropMember = []byte(`"drop":true`)
@@ -103,7 +105,11 @@ func (r *Reducer) await(k *keeper) bool {
 
 func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 	h.own = nil
-	for some := range slices.Chunk(events, eventsPerRequest) {
+	size := eventsPerRequest
+	if h.reducer.singly.Load() {
+		size = 1
+	}
+	for some := range slices.Chunk(events, size) {
 		list := []byte(`"events":[`)
 		for _, event := range some {
 			list = append(appendEvent(list, event), "},"...)
@@ -117,7 +123,12 @@ func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 			given += fmt.Sprintf(" and the next %d", len(some)-1)
 		}
 		answer := []history.Change{{Key: "hashes"}, {Key: "own_hashes"}}
+		began := time.Now()
 		if err := h.ask(given, list, answer); err != nil {
+			if len(some) > 1 && time.Since(began) >= h.reducer.options.Timeout {
+				h.reducer.singly.Store(true)
+				return nil, reducer.ErrUnloaded
+			}
 			return nil, err
 		}
 		each, own := elements(answer[0].After), elements(answer[1].After)

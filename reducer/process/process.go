@@ -67,6 +67,7 @@ type Reducer struct {
 	slots   chan struct{} // one is held for each request in flight
 
 	holds   atomic.Bool
+	singly  atomic.Bool // see eventsPerRequest
 	handles atomic.Uint64
 
 	mu       sync.Mutex

@@ -66,6 +66,22 @@ func TestACommandThatDoesNotFlushIsToldOf(t *testing.T) {
 	}
 }
 
+func TestEachEventOfAHeldStateHasTheWholeTimeout(t *testing.T) {
+	t.Parallel()
+	r := New(t.Context(), Options{Timeout: 10 * time.Second, Command: `while read -r l; do case $l in
+		*'"payload"'*'"payload"'*) sleep 600;;
+		*'"events"'*) echo '{"after":{"hashes":["h"]}}';;
+		*) echo '{"after":{},"holds":true}';;
+	esac; done`})
+	defer r.Close()
+	expect.Must(apply(r, "1"))
+	events := []reducer.Event{{Payload: []byte("1")}, {Payload: []byte("2")}}
+	_, err := expect.Must(r.Load("", []byte("1"))).Apply(events...)
+	expect.Equal(t, "the caller is to load it again", errors.Is(err, reducer.ErrUnloaded), true)
+	hashes := expect.Must(expect.Must(r.Load("", []byte("1"))).Apply(events...))
+	expect.Equal(t, "the hashes then", len(hashes), 2)
+}
+
 func TestHungStatesDoNotHoldUpOthers(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
