@@ -43,7 +43,7 @@ func TestAHoleThatMakesNoSenseIsNeverDroppedFromItsCut(t *testing.T) {
 			rec := w.start(recorder.Options{TrackCuts: true})
 			log := w.open(rec, "r")
 			provenance, err := log.Snapshot(state)
-			Equal(w.T, "the snapshot has no cut", provenance == "" && errors.Is(err, recorder.ErrNoCut), true)
+			Equal(w.T, "the snapshot has no cut", hasNoCut("r", provenance) && errors.Is(err, recorder.ErrNoCut), true)
 			Equal(w.T, "the restore is invalid", errors.Is(log.Restore(state), recorder.ErrInvalid), true)
 			w.must(errors.Join(log.Append(bare("u", 10)), rec.Close(w.soon())))
 			w.expect("r", "1-1 3-3 closed")

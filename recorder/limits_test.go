@@ -153,7 +153,7 @@ func TestASnapshotOfAReopenedLogNeverHasAWrongCut(t *testing.T) {
 			w.must(errors.Join(w.open(rec, room).Append(bare("kim", 1)), w.open(rec, room).Close(), w.open(rec, room).Append(next)))
 			return w.open(rec, room).Snapshot(&recorder.State{})
 		}
-		if p, err := reopen("it shows", bare("kim", 2)); p != "" || !errors.Is(err, recorder.ErrNoCut) {
+		if p, err := reopen("it shows", bare("kim", 2)); !hasNoCut("it shows", p) || !errors.Is(err, recorder.ErrNoCut) {
 			w.Errorf("got %q, %v", p, err)
 		}
 		Must(reopen("only the nodes know", bare("lee", 1)))

@@ -61,6 +61,25 @@ func TestASnapshotSuppliesTheCheckTheCutAndTheSource(t *testing.T) {
 	})
 }
 
+// hasNoCut reports whether a restore learns from a provenance that its cut is unknown.
+func hasNoCut(room string, p recorder.Provenance) bool {
+	return errors.Is(p.Read(room), recorder.ErrNoCut)
+}
+
+func TestTheRestoreOfASnapshotWithNoCutIsAGap(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{TrackCuts: true})
+		log := w.open(rec, "r")
+		w.must(errors.Join(log.Append(counted(1)), log.Skip(0)))
+		state := &recorder.State{Values: map[string][]byte{}}
+		state.Provenance, _ = log.Snapshot(state)
+		Equal(w.T, "the host is told", errors.Is(log.Restore(state), recorder.ErrNoCut), true)
+		state.Cut = map[string]uint64{"a": 2}
+		w.must(errors.Join(log.Restore(state), rec.Close(w.soon())))
+		w.expect("r", "1-1 3-3 5-5 closed")
+	})
+}
+
 func TestASnapshotNeverGuessesItsCut(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec := w.start(recorder.Options{TrackCuts: true})
@@ -71,7 +90,7 @@ func TestASnapshotNeverGuessesItsCut(t *testing.T) {
 			9: {w.write(rec, "jumped", 7, 8), w.write(rec, "jumps", 1, 7)},
 		} {
 			for _, l := range log {
-				if p, err := l.Snapshot(&recorder.State{Pos: pos}); p != "" || !errors.Is(err, recorder.ErrNoCut) {
+				if p, err := l.Snapshot(&recorder.State{Pos: pos}); !hasNoCut(l.Room(), p) || !errors.Is(err, recorder.ErrNoCut) {
 					w.Errorf("%s: got %q, %v", l.Room(), p, err)
 				}
 			}
