@@ -89,6 +89,22 @@ func TestARunThatNoNodeHasHeardOutlastsAPowerCut(t *testing.T) {
 	})
 }
 
+func TestARecorderThatWaitsToAdoptASpoolSyncsItsOwn(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		dead := w.start(recorder.Options{})
+		w.write(dead, "other", 1, 5)
+		crash(dead)
+		var synced atomic.Bool
+		rec := w.start(recorder.Options{})
+		rec.OnSync(func() { synced.Store(true) })
+		w.write(rec, "r", 1, 5)
+		time.Sleep(time.Second)
+		crash(rec)
+		Equal(w.T, "a sync while no node answers", synced.Load(), true)
+	})
+}
+
 // fate is how far the nodes had got with a run whose heads a power cut takes.
 type fate int
 

@@ -76,3 +76,34 @@ func TestACheckMakesNoSecondWriter(t *testing.T) {
 		Check(first.Close(r.soon()))
 	})
 }
+
+func TestRunsOfRecordersThatShareAFolderKeepTheOrderOfTheirOpenings(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			folder := t.TempDir()
+			start := func() *recorder.Recorder {
+				defer time.Sleep(2 * time.Second)
+				return r.recorderOn("host", folder)
+			}
+			r.cut("host", "*")
+			older := start()
+			if restarted {
+				dead := start()
+				addOne(Must(dead.Log("other", "a")), 1, 1)
+				hook.Kill(dead)
+			}
+			younger := start()
+			Check(count(younger, true, 1, "x").Close())
+			time.Sleep(2 * time.Second)
+			Check(count(older, true, 1, "y").Close())
+			time.Sleep(2 * time.Second)
+			if hook.Kill(older); !restarted {
+				hook.Kill(younger)
+				younger = start()
+			}
+			r.heal()
+			Check(younger.Close(r.soon()))
+			r.expect("r", "restore1-1 x2-2 restore3-3 y4-4 closed")
+		})
+	}
+}

@@ -63,7 +63,7 @@ func (p *pump) standIn(w *writer, prior uint64) {
 	queue.SetWord(wordEpoch, protocol.EpochPlus(w.epoch, -time.Microsecond))
 	queue.SetWord(wordFlags, bit(w.hostTime)*flagHostTime|uint64(stopped)<<endingShift)
 	lost := &restoreLog(p.recorder, w.log.id, queue, nil, nil).writer
-	lost.late, lost.standsIn = w.late, true
+	lost.lane, lost.standsIn = w.lane, true
 	p.recovery.left++
 	p.admit(lost, time.Now())
 }

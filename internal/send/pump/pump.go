@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -28,7 +29,7 @@ type pump struct {
 	adopted  chan struct{}    // closed once it has what dead recorders had left at its start
 	wakeups  chan struct{}
 
-	syncSpool func() // the spool's Sync, but for SyncWith
+	sync atomic.Pointer[func()] // the spool's Sync, but for SyncWith
 
 	first     map[line]*writer   // the run whose turn it is
 	suspects  map[*writer]*Error // see suspect
@@ -53,13 +54,15 @@ type pump struct {
 
 func newPump(r *Recorder) *pump {
 	p := &pump{
-		recorder: r, syncSpool: r.spool.Sync, link: uplink.New(r.options.Destination, r.options.Now()),
+		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
 		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), jobs: jobs{results: make(chan func(), 64)},
 		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch,
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.sync.Store(new(r.spool.Sync))
 	p.sender = newSender(&p.jobs, p.link, p)
 	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}
+	p.recovery.lanes = lanes{began: protocol.EpochAt(p.link.Clock.Host()), latest: map[protocol.LogID]uint64{}}
 	return p
 }
 

@@ -27,6 +27,7 @@ const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
 type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
+	lanes   lanes
 	left    int // logs
 	// heritage sorts the other spools that the folder had at our start, or lately before. Its lists are only ever replaced.
 	heritage uplink.Heritage
@@ -138,10 +139,12 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 		if orphan.Damage() != nil {
 			p.report(&Error{Recovered: true, Err: orphan.Damage()})
 		}
+		lane := p.laneOf(orphan, late)
 		for _, queue := range orphan.Queues {
-			p.revive(queue, late)
+			p.revive(queue, lane)
 		}
 	}
+	r.lanes.latest = nil // all further orphans are late
 	p.endRecovery()
 }
 

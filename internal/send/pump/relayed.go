@@ -11,7 +11,11 @@ func (r *Recorder) Backdate(age time.Duration) { r.age.Store(int64(age)) }
 func (r *Recorder) hostAge() time.Duration { return time.Duration(r.age.Load()) }
 
 // Bereave says that the host has gone, perhaps with records of any log. The recorder then ends without leaving the roll, and so counts as silent.
-func (r *Recorder) Bereave() { r.bereaved.Store(true) }
+// Nor does a later one on its folder answer for it.
+func (r *Recorder) Bereave() {
+	r.bereaved.Store(true)
+	r.spool.MarkPartial()
+}
 
 // Relay is what stands between a recorder and such a host. Its functions must not wait, and may be nil.
 type Relay struct {

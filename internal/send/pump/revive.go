@@ -14,7 +14,7 @@ import (
 const lastRoster = math.MaxUint32
 
 // revive puts a dead recorder's run in line, unless another has sent it.
-func (p *pump) revive(q spool.Leftover, late bool) {
+func (p *pump) revive(q spool.Leftover, lane lane) {
 	id, members, prior := readLabel(q.Label)
 	report := func(err error) { p.report(&Error{Room: id.Room, Replica: id.Replica, Recovered: true, Err: err}) }
 	if q.Removed() || prior != 0 && prior == q.Word(wordTag) { // or it is a stand-in
@@ -51,7 +51,7 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 	if w := &l.writer; w.hostTime && !w.based() && !q.Void {
 		w.ask(protocol.EpochPlus(w.epoch, q.ClockStep(p.link.Clock.Host)))
 	}
-	l.writer.late = late
+	l.writer.lane = lane
 	if q.Cut {
 		report(fmt.Errorf("%w, and its last records of this log are lost", ErrSpoolDamaged))
 		p.recorder.lost.Add(l.last - max(l.passed, numberOf(q.Newest)))

@@ -92,7 +92,7 @@ func (r *round) act(w *writer, n *news) bool {
 
 func (r *round) write(w *writer, bytes uint64) bool {
 	var result uptake
-	if w.late { // our host's run of the log may be in the batch, which takes only one of each log
+	if w.lane != 0 { // another lane's run of the log may be in the batch, which takes only one of each log
 		result = r.sender.offerAlone(w)
 	} else {
 		result = r.sender.offer(w, bytes, r.reader, r.now)

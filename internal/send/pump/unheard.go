@@ -24,6 +24,10 @@ func (p *pump) keepUnheard() {
 		r.newRuns = nil
 		r.mu.Unlock()
 		_ = wait.For(p.ctx, unheardPatience)
+		if _, _, accepted := p.link.Clock.Read(); !accepted { // the pump may be waiting for that, and take nothing
+			p.syncSpool()
+			continue
+		}
 		p.post(func() {
 			if slices.ContainsFunc(runs, func(w *writer) bool { return w.state.unplaced() && !w.claimed }) {
 				p.syncSpool()
@@ -41,4 +45,6 @@ func (r *Recorder) noteNewRun(w *writer) {
 }
 
 // SyncWith has f called in place of syncing the spool, so that a test can see what a power cut would leave.
-func (r *Recorder) SyncWith(f func()) { r.pump.post(func() { r.pump.syncSpool = f }) }
+func (r *Recorder) SyncWith(f func()) { r.pump.sync.Store(&f) }
+
+func (p *pump) syncSpool() { (*p.sync.Load())() }

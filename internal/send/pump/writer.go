@@ -34,18 +34,18 @@ type turn struct {
 	busy      bool    // it waits for a call, or for its turn
 	listed    bool    // it is on the pump's list for the next round
 	recovered bool    // its recorder is dead
-	late      bool    // and was found so after our start, so our host's runs may be under way beside it
-	standsIn  bool    // see standIn
-	inherited bool    // it is all sent, and only waits to be closed
+	lane      lane
+	standsIn  bool // see standIn
+	inherited bool // it is all sent, and only waits to be closed
 }
 
 // line names the runs that take turns.
 type line struct {
 	log  protocol.LogID
-	late bool
+	lane lane
 }
 
-func (w *writer) line() line { return line{w.log.id, w.late} }
+func (w *writer) line() line { return line{w.log.id, w.lane} }
 
 // told is what the nodes have heard of a run, apart from its records and its end.
 type told struct {

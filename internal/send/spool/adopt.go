@@ -80,7 +80,7 @@ func (s *Spool) ID() uint64 {
 
 // Others lists the IDs of the other spools in the folder, with an owner or without.
 func (s *Spool) Others() (ids []uint64) {
-	for _, path := range s.Neighbours() {
+	for _, path := range append(s.Neighbours(), partialIn(filepath.Dir(s.path))...) {
 		ids = append(ids, tokenOf(path).id())
 	}
 	return ids

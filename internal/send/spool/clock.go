@@ -20,5 +20,8 @@ func (q Leftover) ClockStep(now func() time.Time) time.Duration {
 	return 0
 }
 
+// KnowsClock reports whether the owner's clock can be compared with ours.
+func (q Leftover) KnowsClock() bool { return q.offset != 0 }
+
 // offsetError bounds the error of clockOffset.
 const offsetError = 500 * time.Microsecond

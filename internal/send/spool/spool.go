@@ -117,6 +117,7 @@ type Spool struct {
 	limit, usual, most int
 	// damaged says that an orphan has entries that no Leftover shows.
 	damaged bool
+	partial atomic.Bool // see MarkPartial
 	trouble atomic.Pointer[error]
 	folder  atomic.Uint64 // as in Place
 
@@ -294,6 +295,8 @@ func (s *Spool) Close() error {
 	switch s.scribe.finish(); {
 	case needless && s.damaged:
 		err = os.Rename(s.path, withSuffix(s.path, damagedSuffix))
+	case needless && s.file != nil && s.partial.Load():
+		err = keepAsPartial(s.path)
 	case needless && s.file != nil:
 		noteSpent(filepath.Dir(s.path), s.ID())
 		err = os.Remove(s.path)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -84,7 +85,7 @@ func askFor[Request, Answer any](l *Link, logs []Request, call func([]Request) (
 		if err != nil {
 			outcome(&results[i].Answer).Retry = err.Error()
 		} else if refused := outcome(&answers[i]).Refused; refused != "" {
-			results[i].Err = errors.New(refused)
+			results[i].Err = refusalError(refused)
 		} else {
 			results[i].Answer = answers[i]
 		}
@@ -216,4 +217,12 @@ func (l *Link) coordinators(room string) []string {
 		}
 	}
 	return append(good, doubtful...)
+}
+
+// refusalError is wire.ErrDenied if that was the nodes' reason, of which an outcome has only the text.
+func refusalError(refused string) error {
+	if strings.HasPrefix(refused, wire.ErrDenied.Message) {
+		return &wire.Error{Code: wire.ErrDenied.Code, Message: refused}
+	}
+	return errors.New(refused)
 }
