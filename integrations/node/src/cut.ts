@@ -60,7 +60,7 @@ export class Cut {
   }
 }
 
-function parseId(id: string): { origin: string; seq: number } {
+export function parseId(id: string): { origin: string; seq: number } {
   const colon = id.lastIndexOf(":");
   const seq = Number(id.slice(colon + 1));
   if (colon < 1 || !isName(id.slice(0, colon)) || !Number.isSafeInteger(seq) || seq < 1) throw new Error(`the id ${JSON.stringify(id)} isn't "origin:seq", with seq from 1`);

@@ -1,7 +1,7 @@
 /** A history line takes 1,000 levels, of which its own fields use up to three. */
 const maxDepth = 997;
 
-/** Gives a value as JSON, and throws for one that would come back as another. `undefined` is absent, except in a list. */
+/** Gives a value as JSON, and throws if that would lose a part of it. `undefined` is absent, except in a list. */
 export function toJSON(value: unknown): string {
   if (value === undefined) return "null";
   demandJSON(value, 0);
@@ -12,13 +12,31 @@ function demandJSON(value: unknown, depth: number): void {
   if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return;
   if (typeof value !== "object") throw new Error(`it holds ${typeof value === "number" ? value : `a value of type ${typeof value}`}`);
   if (depth === maxDepth) throw new Error(`it holds itself, or has over ${maxDepth} levels`);
-  if (!Array.isArray(value) && !isPlain(value)) throw new Error(`it holds an instance of ${value.constructor.name}`);
+  if ("toJSON" in value && typeof value.toJSON === "function") {
+    const form = (value as { toJSON(): unknown }).toJSON();
+    if (form === null || form === undefined) throw new Error("it holds an object whose toJSON gives nothing");
+    demandJSON(form, depth + 1);
+    return;
+  }
+  if (!Array.isArray(value) && !isOnlyFields(value)) throw new Error(`it holds an instance of ${value.constructor.name}`);
   if (Array.isArray(value)) for (const element of value) demandJSON(element, depth + 1);
   else for (const field of Object.values(value)) if (field !== undefined) demandJSON(field, depth + 1);
 }
 
-/** It may come from another context, with an `Object` of its own. */
-function isPlain(value: object): boolean {
-  const prototype = Object.getPrototypeOf(value) as object | null;
-  return prototype === null || Object.getPrototypeOf(prototype) === null;
+/** Reports whether an object shows all that it holds. A `Set` doesn't, nor does a class with private fields. */
+function isOnlyFields(value: object): boolean {
+  return Object.prototype.toString.call(value) === "[object Object]" && !hasPrivateFields(Object.getPrototypeOf(value) as object | null);
+}
+
+const privacy = new WeakMap<object, boolean>();
+
+/** Only a class's source tells of them. */
+function hasPrivateFields(prototype: object | null): boolean {
+  if (prototype === null || prototype === Object.prototype) return false;
+  let has = privacy.get(prototype);
+  if (has === undefined) {
+    has = String(prototype.constructor).includes(".#") || hasPrivateFields(Object.getPrototypeOf(prototype) as object | null);
+    privacy.set(prototype, has);
+  }
+  return has;
 }

@@ -24,6 +24,8 @@ Promise.all([import("node:fs"), import("node:worker_threads")]).then(([{ writeSy
   });
 });`;
 
+type Socket = Writable & { _handle: { fd: number } };
+
 /** How long an exit waits for a program that reads nothing. */
 const exitPatienceMs = 2000;
 
@@ -34,18 +36,34 @@ const exitPatienceMs = 2000;
 export class Outlet {
   readonly #socket: Writable;
   readonly #fd: number;
+  /** A socket beside the input, which takes a byte even while that is full. */
+  readonly #signs: Socket;
   readonly #onFailure: (error: Error) => void;
   readonly #waiting = new BigInt64Array(new SharedArrayBuffer(8));
   #thread: Worker | undefined;
   #ended = false;
   #abandoned = false;
+  /** What the program believes, also before it is told anything. */
+  #holdsOpening = true;
 
   constructor(child: ChildProcess, onFailure: (error: Error) => void) {
-    const socket = child.stdin as Writable & { _handle: { fd: number } };
+    const socket = child.stdin as Socket;
     child.stdin = null; // or Node would close it at the program's end, and the thread might write to the next file with its number
     this.#socket = socket;
     this.#fd = socket._handle.fd;
     this.#onFailure = onFailure;
+    this.#signs = (child.stdio[3] as Socket).on("error", () => undefined);
+  }
+
+  /** Tells the program whether a log's first line waits here. If we die then, it can't know which log has lost a run. */
+  sayHoldsOpening(holds: boolean): void {
+    if (this.#ended || holds === this.#holdsOpening) return;
+    this.#holdsOpening = holds;
+    try {
+      writeSync(this.#signs._handle.fd, holds ? "+" : "-");
+    } catch {
+      // The program has ended, or never got the socket and assumes the worst.
+    }
   }
 
   get waitingBytes(): number {

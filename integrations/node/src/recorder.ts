@@ -114,6 +114,8 @@ export class Recorder implements Sink {
   #lastHistoryLine = 0;
   #dropped = 0;
   #firstFailure: Error | undefined;
+  /** The next line is a log's first. */
+  #opening = false;
   #closing = false;
   #closed = false;
   #exiting = false;
@@ -153,6 +155,7 @@ export class Recorder implements Sink {
     if (this.#closing) return false;
     this.#add(stamp(line));
     this.#lastHistoryLine = this.#lines;
+    if (this.#opening) this.#sendOpening();
     if (this.#exiting) this.#handOver();
     return true;
   }
@@ -160,6 +163,7 @@ export class Recorder implements Sink {
   enlist(log: OpenLog): void {
     this.find(log)?.replace?.();
     this.#open.set(nameOf(log), log);
+    this.#opening = true;
   }
 
   retire(log: OpenLog): void {
@@ -245,6 +249,19 @@ export class Recorder implements Sink {
     this.#program?.input.drain();
   };
 
+  /** Once the program knows of a log, our death leaves that one unclosed, and bears on no other. */
+  #sendOpening(): void {
+    this.#opening = false;
+    this.#flush();
+    if (this.waitingBytes > 0) this.#program?.input.sayHoldsOpening(true);
+  }
+
+  /** It is called only as the program starts or speaks, so that signs can't pile up unread. */
+  #sayIfCaughtUp(): void {
+    this.#flush();
+    if (this.waitingBytes === 0) this.#program?.input.sayHoldsOpening(false);
+  }
+
   #owe(...lines: string[]): void {
     this.#debts.add({ line: this.#lines, lines: lines.map(stamp) });
   }
@@ -282,8 +299,8 @@ export class Recorder implements Sink {
   }
 
   async #runProgram(): Promise<void> {
-    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock() };
-    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
+    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_OPENINGS: "3" };
+    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit", "pipe"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {
       const kill = () => child.kill("SIGKILL");
@@ -293,10 +310,12 @@ export class Recorder implements Sink {
       });
       this.#program = { input, kill, talks: false };
       const output = new LineSplitter();
-      child.stdout.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
+      child.stdout?.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
+        this.#sayIfCaughtUp();
         output.add(chunk).forEach(this.#hear);
       });
       for (const bytes of this.#held.splice(0)) input.write(bytes);
+      this.#sayIfCaughtUp();
     }
     const [status, signal] = await ended;
     if (status !== 0 || !this.#closing) throw new Error(`splitpoint record ended with ${String(status ?? signal)}`);

@@ -4,16 +4,47 @@ import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Log, serveLines } from "../src/index.js";
+import { Log, Rejected, serveLines } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { lobby } from "./lobby.js";
 import { newRoom } from "./rig.js";
 
 const cutOf = (provenance: string) => (JSON.parse(provenance) as { cut?: object }).cut;
 
+class Player {
+  constructor(readonly joined: unknown) {}
+}
+
+class Purse {
+  #coins = 0;
+  add = () => ++this.#coins;
+}
+
+test("an instance that shows all its fields, and a date, are recorded as their JSON", async () => {
+  const room = newRoom("instances");
+  const [a, b] = ["a", "b"].map((name) => room.open(name, { k: Object.assign(new Player(new Date(0)), { count: 1 }) }));
+  a?.play(1);
+  b?.play(1, (event, state) => { add({ ...event, payload: { key: "k", n: 2 } }, state); });
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["split misapplied b x:1", []]);
+});
+
+test("an event that was rejected and changed nothing is no event", async () => {
+  const room = newRoom("rejected");
+  const [a, b] = [room.open("a"), room.open("b")];
+  assert.throws(() => {
+    b.play(1, (_, state) => { throw new Rejected(String(state.get("other")?.count)); }, "other");
+  }, Rejected);
+  const cut = cutOf(await b.log.snapshot());
+  a.play(1);
+  b.play(1);
+  await room.recorder.close();
+  assert.deepEqual([cut, room.verdict(), room.errors], [{}, "agree", []]);
+});
+
 test("a value that JSON would change leaves a gap, and its key is named", async () => {
   const room = newRoom("changed");
-  const values = [new Set([1]), new Map(), Infinity, NaN, new Date(0), [undefined], () => 1, Buffer.from("a")];
+  const values = [new Set([1]), new Map(), Infinity, NaN, new Date(NaN), [undefined], () => 1, Uint8Array.of(1), /a/, new Purse(), new Player(new Set())];
   for (const [i, value] of values.entries()) {
     room.open(`r${i}`).play(1, (_, state) => {
       state.set("k", { count: 1, text: value as unknown as string });

@@ -12,9 +12,10 @@ import { add, type Counter } from "./counter.js";
 export const folder = mkdtempSync(join(tmpdir(), "splitpoint-node-"));
 export const program = join(folder, "splitpoint");
 execFileSync("go", ["build", "-o", program, "./cmd/splitpoint"], { cwd: new URL("../../../..", import.meta.url) });
-const withPid = join(folder, "with-pid");
+export const withPid = join(folder, "with-pid");
 writeFileSync(withPid, '#!/bin/sh\necho $$ > "$0.pid"\nexec "$(dirname "$0")/splitpoint" "$@"\n', { mode: 0o700 });
-export const signalRecord = (signal: string) => process.kill(Number(readFileSync(`${withPid}.pid`, "utf8")), signal);
+export const pidOfRecord = () => Number(readFileSync(`${withPid}.pid`, "utf8"));
+export const signalRecord = (signal: string) => process.kill(pidOfRecord(), signal);
 after(() => {
   rmSync(folder, { recursive: true });
 });
@@ -42,13 +43,20 @@ export function readers(room: string) {
 
 export function newRoom(room: string, options: RecorderOptions = {}) {
   const errors: string[] = [];
-  let savedLine = 0;
-  const recorder = new Recorder(sourceOf(room), { program: withPid, onError: (error) => errors.push(error.message), onSaved: ({ line = 0 }) => (savedLine = Math.max(savedLine, line)), ...options });
+  // By log: the last line that takes a position, and the last that was acknowledged.
+  const [written, saved] = [new Map<string, number>(), new Map<string, number | undefined>()];
+  const recorder = new Recorder(sourceOf(room), { program: withPid, onError: (error) => errors.push(error.message), onSaved: ({ replica, line }) => saved.set(replica, line), ...options });
+  const write = recorder.write.bind(recorder);
+  recorder.write = (line, vital) => {
+    const taken = write(line, vital);
+    if (taken && !vital) written.set(/"replica":"(.*?)"/.exec(line)?.[1] ?? "", recorder.lines);
+    return taken;
+  };
   return {
     recorder,
     errors,
     ...readers(room),
-    allSaved: () => until(() => savedLine === recorder.lines),
+    allSaved: () => until(() => [...written].every(([replica, line]) => saved.get(replica) === line)),
     open(replica: string, state: Record<string, Counter> = {}, more: Partial<LogOptions<Counter>> = {}) {
       const log = new Log(recorder, { room, replica, state: () => state, ...more });
       const play = (seq: number, reducer = add, key = "k") => {

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect, isDeepStrictEqual } from "node:util";
 import type * as Y from "yjs";
-import { Recorder, Reducer, yjs } from "../src/index.js";
+import { Recorder, Reducer, Replica, yjs } from "../src/index.js";
 import { add, termOf } from "../src/terms.js";
 import { assertReplays, Lines } from "./lines.js";
 import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
@@ -128,4 +128,17 @@ test("terms of similar elements differ, and so do their sums when two characters
     }
   }
   assert.equal(seen.size, 200_000);
+});
+
+test("a snapshot that finds a change logs it", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let [real, known] = ["sound", "sound"];
+  const save = () => Buffer.from((known = real));
+  const apply = (_: Uint8Array, applied: () => void) => { applied(); };
+  const document = { build: "", hash: () => known, save, apply, onLocalUpdate: () => undefined, onUnrecorded: () => undefined };
+  const recorder = new Lines();
+  new Replica(document, { room: "r", name: "a", recorder, send: () => undefined }).receive({ origin: "b", seq: 1, parents: [], update: "" });
+  real = "drifted";
+  t.mock.timers.tick(2 * 60 * 60 * 1000);
+  assert.match(JSON.stringify(recorder.all.at(-1)), /"check":.*"drifted"/);
 });

@@ -1,0 +1,42 @@
+// A server that is killed bears on a closed room only if it may have loaded that.
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { folder, program, until, withPid } from "./rig.js";
+
+const idles = `load("other"); await new Promise((resolve) => (onSaved = resolve));`;
+const holdsARun = `${idles} signalRecord("SIGSTOP"); load("large", { k: "x".repeat(4 << 20) }); load("r");`;
+
+for (const [name, life, want] of [["idle", idles, "agree"], ["holding", holdsARun, "refused"]] as const) {
+  test(`a closed room's answer, after the kill of a server that is ${name}`, async (t) => {
+    const dir = join(folder, name);
+    const up = spawn(program, ["up", "--dir", dir, "--no-sweeper"], { stdio: ["ignore", "pipe", "ignore"] });
+    t.after(async () => up.kill() && (await once(up, "close")));
+    let printed = "";
+    up.stdout.on("data", (chunk) => (printed += String(chunk)));
+    await until(() => /^ready/m.test(printed));
+    const source = ["--cluster", join(dir, "cluster.json")];
+    // It returns once record, which shares the server's standard error, has ended too.
+    const serve = (code: string) => spawnSync("sh", ["-c", `"$0" --input-type=module -e "$1"; kill -CONT $(cat "$2")`, process.execPath, `
+      import { readFileSync } from "node:fs";
+      import { Log, Recorder } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+      let onSaved;
+      const program = ${JSON.stringify(withPid)};
+      const signalRecord = (signal) => process.kill(Number(readFileSync(program + ".pid")), signal);
+      const recorder = new Recorder(${JSON.stringify([...source, "--spool", join(dir, "spool")])}, { program, onSaved: () => onSaved?.() });
+      const load = (room, state = {}, replica = "a") => new Log(recorder, { room, replica, state: () => state });
+      ${code}`, `${withPid}.pid`]);
+    const outcome = () => (JSON.parse(spawnSync(program, ["bisect", "r", "--json", ...source], { encoding: "utf8" }).stdout) as { outcome: string }).outcome;
+
+    serve(`for (const name of "ab") load("r", {}, name).apply({ id: "x:1", payload: null }, () => {}); await recorder.close();`);
+    const before = outcome();
+    serve(`${life} process.kill(process.pid, "SIGTERM"); await new Promise(() => {});`);
+    const killed = outcome();
+    serve(`${idles} await new Promise((resolve) => setTimeout(resolve, 12_000)); await recorder.close();`);
+    await setTimeout(1000);
+    assert.deepEqual([before, killed, outcome()], ["agree", want, want]);
+  });
+}

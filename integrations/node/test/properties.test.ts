@@ -1,0 +1,98 @@
+// Seeded histories. A failure names its seed.
+import assert from "node:assert/strict";
+import { PassThrough, Readable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Log, serveReducer, type Recorder, type Reducer } from "../src/index.js";
+import { newRoom, pidOfRecord } from "./rig.js";
+
+/** Gives numbers below a bound. */
+const randomFrom = (seed: number) => (bound: number) => Math.floor(((seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0) / 2 ** 32) * bound);
+
+const kept = [0, 1.5, -7, 1e21, "", "a\u2028", "58", true];
+const lost = [NaN, Infinity, 1n, new Set([1]), new Map([[1, 2]]), [undefined], Uint8Array.of(1), /a/];
+
+function randomValue(random: (bound: number) => number, depth = 0): unknown {
+  const some = () => Array.from({ length: random(3) }, () => randomValue(random, depth + 1));
+  const kind = random(depth < 3 ? 4 : 2);
+  if (kind === 2) return some();
+  if (kind === 3) return Object.fromEntries(some().map((value) => [["a", "7", "__proto__"][random(3)] ?? "", value]));
+  return random(12) === 0 ? lost[random(lost.length)] : kept[random(kept.length)];
+}
+
+interface Step { op: number; key: string; from: string; value: unknown }
+
+const interpret: Reducer<Step[]> = ({ payload }, state) => {
+  for (const { op, key, from, value } of payload) {
+    const old = state.get(key);
+    if (op === 0) state.delete(key);
+    else if (op === 1) state.set(key, structuredClone(state.get(from)) ?? 0);
+    else if (op === 2 && Array.isArray(old)) old.push(structuredClone(value));
+    else state.set(key, structuredClone(value));
+  }
+};
+
+test("any event is recorded and replays as it ran, or leaves a gap", async () => {
+  const seen = { events: 0, gaps: 0 };
+  for (let seed = 1; seed <= 200; seed++) {
+    const [random, state, nothing] = [randomFrom(seed), {} as Record<string, unknown>, () => undefined];
+    let last = "";
+    const recorder = { write: (line: string) => Boolean((last = line)), enlist: nothing, retire: nothing, report: nothing, lossListeners: new Set() };
+    const log = new Log(recorder as unknown as Recorder, { room: "r", replica: "a", state: () => state });
+    for (let seq = 1; seq <= 20; seq++) {
+      const key = () => ["k", "58", 58][random(3)] as string;
+      const payload = Array.from({ length: 1 + random(3) }, () => ({ op: random(4), key: key(), from: key(), value: randomValue(random) }));
+      log.apply({ id: `x:${seq}`, payload }, interpret);
+      const { id, gap, after } = JSON.parse(last) as { id: string; gap?: true; after: Record<string, unknown> };
+      seen[gap ? "gaps" : "events"]++;
+      if (gap) continue;
+      const output = new PassThrough();
+      const [answer] = await Promise.all([text(output), serveReducer(interpret, Readable.from([last]), output)]);
+      assert.deepEqual([id, JSON.parse(answer)], [`x:${seq}`, { after, beyond: false }], `seed ${seed}`);
+      for (const step of payload) assert.deepEqual(after[step.key], state[step.key] ?? null, `seed ${seed}`);
+    }
+    log.close();
+  }
+  assert.ok(seen.events > 1000 && seen.gaps > 100, JSON.stringify(seen));
+});
+
+test("while record is killed, paused and overloaded, each event is saved or lies in a refused range", async () => {
+  for (let seed = 1; seed <= 4; seed++) {
+    const [random, room] = [randomFrom(seed), newRoom(`faults ${seed}`, { maxWaitingBytes: 64 << 10 })];
+    const replicas = ["a", "b", "c"].map((name) => ({ name, applied: 0, ...room.open(name) }));
+    await room.allSaved();
+    let killed = 0;
+    const signal = (name: string) => {
+      const pid = pidOfRecord();
+      if (pid === 0 || pid === killed) return; // the next has yet to start
+      process.kill(pid, name);
+      if (name === "SIGKILL") killed = pid;
+    };
+    for (let step = 0; step < 60; step++) {
+      const [action, r] = [random(20), replicas[random(3)] ?? assert.fail()];
+      if (action < 6) signal(["SIGKILL", "SIGSTOP", "SIGSTOP"][action] ?? "SIGCONT");
+      else if (action < 10) await setTimeout(random(400));
+      else if (action < 12) {
+        r.log.close();
+        Object.assign(r, room.open(r.name, r.state, { start: { cut: r.applied > 0 ? { x: r.applied } : {} } }));
+      } else for (let n = action < 14 ? 3000 : 3; n > 0; n--) r.play(++r.applied);
+    }
+    signal("SIGCONT");
+    await room.recorder.close().catch(() => undefined);
+    for (const { name, applied } of replicas) {
+      const { stdout, status } = room.run("cat", name);
+      let [lastPos, lastSeq, afterGap] = [0, 0, false];
+      for (const line of stdout.split("\n").filter(Boolean)) {
+        const { pos, id } = JSON.parse(line) as { pos: number; id?: string };
+        [afterGap, lastPos] = [afterGap || pos > lastPos + 1, pos];
+        if (!id) continue;
+        const seq = Number(id.slice(2));
+        assert.ok(seq === lastSeq + 1 || (seq > lastSeq && afterGap && status === 3), `seed ${seed}: ${name} has ${id} after x:${lastSeq}`);
+        [lastSeq, afterGap] = [seq, false];
+      }
+      const unclosed = () => !new RegExp(`^${name}\\b.*closed`, "m").test(room.run("replicas").stdout);
+      assert.ok(lastSeq === applied || status === 3 || unclosed(), `seed ${seed}: ${name} ends at x:${lastSeq} of ${applied}`);
+    }
+  }
+});
