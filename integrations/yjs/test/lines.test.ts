@@ -74,8 +74,9 @@ test("an object changed in place shows between two events, at the next snapshot"
   a.doc.getMap("map").set("shape", shape);
   shape.x = 2;
   for (let i = 0; i < 200; i++) a.doc.getText("text").insert(0, "x");
-  const jumps = lines.all.filter((line, i) => i > 0 && line.whole.before !== lines.all[i - 1]?.whole.after);
-  assert.equal(jumps.length, 1);
+  const events = lines.all.filter((line) => "payload" in line);
+  const jumps = events.filter((line, i) => i > 0 && line.whole.before !== events[i - 1]?.whole.after);
+  assert.deepEqual([jumps.length, lines.all.length - events.length], [1, 1]);
   assert.ok(jumps[0]?.whole.state);
 });
 
