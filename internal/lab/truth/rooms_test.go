@@ -121,6 +121,8 @@ func TestPinnedNewRooms(t *testing.T) {
 		{"late_with_none", "healthy_in_any_order_at_all", 86000011},
 		{"listed", "a_fault_among_restarts", 95000012},
 		{"late_with_restores", "two_builds", 82000022},
+		{"whole", "one_bug_many_times", 730000049},
+		{"whole", "one_bug_many_times", 730000057},
 	} {
 		failed := onAFakeClock(t, func(ctx context.Context) *failure {
 			return aspects[pin.aspect](newRoom(scenarioNamed(pin.scenario), pin.seed), ctx)
