@@ -8,6 +8,6 @@
 
 **Fix.** Such a life has no part in a verdict once it is out of use.
 
-**Test.** `TestASplitThatHasExpiredWholeIsSettledByRestores`. It fails without the change.
+**Test.** `TestASplitThatHasExpiredWholeIsSettledByRestores`. It fails without the change. The tester's script passes.
 
 **Cost and what is left.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** A log that has ended and expired whole is never listed.
 
-**Test.** `TestAClosedLogThatHasExpiredIsNotListedAsBehind`. It fails without the change.
+**Test.** `TestAClosedLogThatHasExpiredIsNotListedAsBehind`. It fails without the change. The tester's script passes.
 
 **Cost and what is left.** None known.

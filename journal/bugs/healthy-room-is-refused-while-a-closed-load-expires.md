@@ -8,6 +8,6 @@
 
 **Fix.** A closed log with only checks left needs none, unless it is named or fewer than two others remain.
 
-**Test.** `TestAClosedLogWithNoRetainedEventNeedsNoMatch`. It fails without the change.
+**Test.** `TestAClosedLogWithNoRetainedEventNeedsNoMatch`. It fails without the change. The tester's script passes.
 
 **Cost and what is left.** None known.

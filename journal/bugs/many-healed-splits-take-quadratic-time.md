@@ -8,6 +8,6 @@
 
 **Fix.** Drifts are indexed by their place, and what concerns a root or a lineage is worked out once.
 
-**Test.** `TestManyHealedSplitsTakeLinearTime`. Without the change, eight times the splits took 84 times the CPU, and with it 7.
+**Test.** `TestManyHealedSplitsTakeLinearTime`. Without the change, eight times the splits took 84 times the CPU, and with it 7. The tester's script passes.
 
 **Cost and what is left.** Proofs for unhealed drifts that only hashes show still go through all splits.

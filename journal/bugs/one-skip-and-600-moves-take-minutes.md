@@ -8,6 +8,6 @@
 
 **Fix.** Both answers are kept.
 
-**Test.** `TestMovesAfterASkipDoNotTakeTimeByTheirCube`. It fails without the change.
+**Test.** `TestMovesAfterASkipDoNotTakeTimeByTheirCube`. It fails without the change. The tester's script passes.
 
 **Cost and what is left.** The work can still grow by the square of the moves.

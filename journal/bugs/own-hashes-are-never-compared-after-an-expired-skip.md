@@ -8,6 +8,6 @@
 
 **Fix.** A lane that begins past retention counts its first holes in its own hashes, as a late log counts its first cut.
 
-**Test.** `TestOwnHashesAreComparedOnceASkipHasExpired`. It fails with the backstop alone.
+**Test.** `TestOwnHashesAreComparedOnceASkipHasExpired`. It fails with the backstop alone. The tester's script passes.
 
 **Cost and what is left.** None known.

@@ -8,6 +8,6 @@
 
 **Fix.** The listing compares no values until each side has heard of all the events from before the other's log.
 
-**Test.** `TestALateLogThatIsOnlyBehindShowsNoDifference`. It fails without the change.
+**Test.** `TestALateLogThatIsOnlyBehindShowsNoDifference`. It fails without the change. The tester's script passes.
 
 **Cost and what is left.** A real difference in such a room is listed only from then on. A check with a cut brings that about.

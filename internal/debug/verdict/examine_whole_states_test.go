@@ -17,7 +17,7 @@ func TestASecondFaultIsNamedFromTheOtherSidesWholeState(t *testing.T) {
 	p.want(t, "drift on b [*] between [5 6] healed; lasting misapplied a:1 on b [*]")
 }
 
-func TestASplitOfWholeStatesWithNoSnapshotIsProvedByItsRecords(t *testing.T) {
+func TestTwoPayloadsOnAWholeStateWithNoSnapshotAreRefused(t *testing.T) {
 	p, a, b := newPlay()
 	a.whole, b.whole = true, true
 	run(5, "n+1", a, b)
@@ -27,7 +27,7 @@ func TestASplitOfWholeStatesWithNoSnapshotIsProvedByItsRecords(t *testing.T) {
 	for _, replica := range p.actors {
 		delete(replica.records[0]["whole"].(object), "state")
 	}
-	p.want(t, "content a:1 [*]")
+	p.want(t, "undecided")
 }
 
 func TestAnEventThatNoSnapshotPrecedesMayBeTheEarlierSplit(t *testing.T) {
