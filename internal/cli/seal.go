@@ -28,9 +28,9 @@ func newSeal(app *App) *cobra.Command {
 "unflushed". Seal ends it at its last saved position, which leaves a gap that
 narrower questions avoid. It needs an operator's credential, and refuses if the recorder is alive.
 
-If the server may come back, wait instead: its recorder sends what is left in its
-spool when it starts again. Records that come after a seal are still saved, and undo
-it. A sealed log can be continued.
+If the server is only cut off, or will start again with its spool, wait first: its
+recorder sends what is left. A server that crashed behind "record" needs a seal even then.
+A later record or vouch of the sealed recorder undoes the seal. A sealed log can be continued.
 
 A silent recorder may also hold a log that no node has heard of, so some answers about
 other rooms wait for it. Sealing one of its logs ends that, and so does --silent-for if it has none.
@@ -77,8 +77,8 @@ type sealer struct {
 	output sync.Mutex
 }
 
-func (s *sealer) seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) error {
-	end, err := s.client.Seal(ctx, id, only...)
+func (s *sealer) seal(ctx context.Context, id protocol.LogID) error {
+	end, err := s.client.Seal(ctx, id)
 	return s.tellSealed(id, end, err)
 }
 
@@ -110,7 +110,7 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 		_, err := fmt.Fprintf(s.app.Stdout, "no log has been silent for over %v\n", longerThan)
 		return err
 	}
-	if err := printSilent(s.app.Stdout, silentRecorders(gone.Logs, gone.Recorders...)); err != nil {
+	if err := printSilent(s.app.Stdout, silentRecorders(gone.Logs, s.client.Names(ctx, gone.Logs), gone.Recorders...)); err != nil {
 		return err
 	}
 	outcome := "are no longer"
@@ -145,6 +145,8 @@ func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
 	case session == protocol.Session{}: // all that came open from a spool have this one
 		return s.seal(ctx, named)
 	}
+	var others client.Gone
+	var listing sync.Mutex
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(client.SealWorkers)
 	for room, err := range s.client.Rooms(working) {
@@ -153,15 +155,20 @@ func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
 		}
 		workers.Go(func() error {
 			replicas, err := s.client.OpenLogs(working, room, session)
+			listing.Lock()
+			defer listing.Unlock()
 			for _, replica := range replicas {
 				if id := (protocol.LogID{Room: room, Replica: replica}); id != named {
-					err = errors.Join(err, s.seal(working, id, session))
+					others.Logs = append(others.Logs, protocol.SilentLog{Log: id, Session: session})
 				}
 			}
 			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
+		return err
+	}
+	if err := s.client.SealGone(ctx, &others, s.tellSealed); err != nil {
 		return err
 	}
 	return s.seal(ctx, named)

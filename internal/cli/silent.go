@@ -18,19 +18,19 @@ type silentRecorder struct {
 	Name     string        `json:"name,omitempty"`
 	For      time.Duration `json:"silent_ns"`
 	Logs     int           `json:"logs"`
-	Killed   bool          `json:"killed"` // the nodes saw it end, so it holds up only answers with a hint of its runs
+	Killed   bool          `json:"killed"` // the nodes saw its connections end
 	// The first of its logs.
 	Room    string `json:"room"`
 	Replica string `json:"replica"`
 }
 
 // silentRecorders lists those of some logs, and others that may have none, with the longest silent first.
-func silentRecorders(logs []protocol.SilentLog, others ...protocol.Enrolled) []*silentRecorder {
+func silentRecorders(logs []protocol.SilentLog, names map[protocol.Session]string, others ...protocol.Enrolled) []*silentRecorder {
 	recorders, bySession := []*silentRecorder{}, map[protocol.Session]*silentRecorder{}
 	for _, log := range logs {
 		r := bySession[log.Session]
 		if r == nil {
-			r = &silentRecorder{Recorder: hex.EncodeToString(log.Session[:4]), Room: log.Log.Room, Replica: log.Log.Replica}
+			r = &silentRecorder{Recorder: hex.EncodeToString(log.Session[:4]), Name: names[log.Session], Room: log.Log.Room, Replica: log.Log.Replica}
 			recorders, bySession[log.Session] = append(recorders, r), r
 		}
 		r.For, r.Logs = max(r.For, log.For), r.Logs+1

@@ -108,7 +108,7 @@ func (s *clusterStatus) addSilent(ctx context.Context, c *client.Client) error {
 			s.NotSealing = gone.Outage.Error()
 		}
 	}
-	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs, absent...)
+	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs, c.Names(ctx, logs), absent...)
 	return ctx.Err()
 }
 

@@ -9,11 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// SealWorkers is how many logs are sealed at a time. It is large, since each mostly waits to see that a recorder doesn't answer.
+// SealWorkers is how many logs are sealed at a time.
 const SealWorkers = 512
 
 // Gone is what has been silent for longer than some time.
@@ -72,17 +73,18 @@ func (r roll) outage(m *cluster.Map, unreached []cluster.Node) error {
 }
 
 // SealGone seals the logs, and then excuses the recorders. It tells of each log as Seal would, from several
-// goroutines, and stops if that returns an error. A recorder that has come back meanwhile gives ErrAlive.
+// goroutines, and stops if that returns an error. Each recorder is asked once, and one that has come back gives ErrAlive.
 func (c *Client) SealGone(ctx context.Context, gone *Gone, tell func(log protocol.LogID, end history.Pos, outcome error) error) error {
 	holders := map[protocol.LogID][]protocol.Session{}
 	for _, log := range gone.Logs {
 		holders[log.Log] = append(holders[log.Log], log.Session)
 	}
+	var alive wait.Memo[protocol.Session, bool]
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(SealWorkers)
 	for _, id := range gone.LogIDs() {
 		workers.Go(func() error {
-			end, err := c.Seal(working, id, holders[id]...)
+			end, err := c.seal(working, id, holders[id], &alive)
 			return tell(id, end, err)
 		})
 	}

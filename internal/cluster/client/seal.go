@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
@@ -19,9 +21,14 @@ var (
 )
 
 // Seal ends those of a log's runs whose recorders are gone for good, each at its last
-// position known, and returns where the last of them ends in the log. It stops no recorder: a run that brings more is open again.
+// position known, and returns where the last of them ends in the log. It stops no recorder: a run that brings more, or is vouched for, is open again.
 // If any sessions are given it ends only their runs.
 func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) (history.Pos, error) {
+	return c.seal(ctx, id, only, new(wait.Memo[protocol.Session, bool]))
+}
+
+// seal pokes only the recorders of which it isn't known yet whether they are alive.
+func (c *Client) seal(ctx context.Context, id protocol.LogID, only []protocol.Session, alive *wait.Memo[protocol.Session, bool]) (history.Pos, error) {
 	log, err := c.wholeLog(ctx, id, everyone)
 	if err != nil {
 		return 0, err
@@ -30,23 +37,30 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.S
 	if len(open) == 0 {
 		return log.End, ErrClosed
 	}
+	gone := make([]bool, len(open))
+	var pokes sync.WaitGroup
+	for i, run := range open {
+		if len(only) > 0 && !slices.Contains(only, run.Session) {
+			continue
+		} else if gone[i] = run.Abandoned; !gone[i] {
+			pokes.Go(func() {
+				answers, err := alive.Get(run.Session, func() (bool, error) { return c.alive(ctx, id.Room, run.Session), ctx.Err() })
+				gone[i] = !answers && err == nil
+			})
+		}
+	}
+	pokes.Wait()
 	var claims []protocol.LogClaim
-	for _, run := range open {
-		if (len(only) == 0 || slices.Contains(only, run.Session)) && c.isGone(ctx, id.Room, run) {
-			claims = append(claims, protocol.LogClaim{Log: id, Claim: protocol.Seal(run.Epoch, run.Last.To)})
+	for i, run := range open {
+		if gone[i] {
+			claims = append(claims, protocol.LogClaim{Log: id, Claim: run.NextSeal(run.Last.To)})
 		}
 	}
 	if len(claims) == 0 {
 		return 0, ErrAlive
 	}
-	results, err := c.putClaims(ctx, claims, stored, stored)
-	if err != nil {
+	if err := c.PutSeals(ctx, claims); err != nil {
 		return 0, err
-	}
-	for _, r := range results {
-		if !r.Done() {
-			return 0, fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
-		}
 	}
 	if log, err = c.wholeLog(ctx, id, whole); err != nil {
 		return 0, err
@@ -60,8 +74,18 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.S
 	return log.End, nil
 }
 
-func (c *Client) isGone(ctx context.Context, room string, run *succession.Run) bool {
-	return run.Abandoned || !c.alive(ctx, room, run.Session)
+// PutSeals saves claims that make or lift seals.
+func (c *Client) PutSeals(ctx context.Context, claims []protocol.LogClaim) error {
+	results, err := c.putClaims(ctx, claims, stored, stored)
+	if err != nil {
+		return err
+	}
+	for _, r := range results {
+		if !r.Done() {
+			return fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
+		}
+	}
+	return nil
 }
 
 // LastGone returns the latest of the recorders that have left a log open, and don't answer for it.
@@ -73,7 +97,7 @@ func (c *Client) LastGone(ctx context.Context, id protocol.LogID) (protocol.Sess
 		return protocol.Session{}, ErrClosed
 	}
 	for _, run := range slices.Backward(log.Unsealed()) {
-		if c.isGone(ctx, id.Room, run) {
+		if run.Abandoned || !c.alive(ctx, id.Room, run.Session) {
 			return run.Session, nil
 		}
 	}

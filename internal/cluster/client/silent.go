@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -38,13 +40,45 @@ func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err
 			unheard = cluster.Without(unheard, r.node)
 		}
 	}
-	if m.MayBeAllHomes(unheard) {
+	if ctx.Err() == nil && c.Map().Version != m.Version {
+		return c.SilentLogs(ctx)
+	} else if m.MayBeAllHomes(unheard) {
 		err = fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
 	}
 	logs = c.withoutHeard(ctx, m, logs)
 	// A node that has restarted may know of only a part of a silence.
 	slices.SortFunc(logs, func(a, b protocol.SilentLog) int { return cmp.Or(a.Compare(b), cmp.Compare(b.For, a.For)) })
-	return slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Compare(b) == 0 }), cmp.Or(ctx.Err(), err)
+	return c.withoutClosed(ctx, m, unheard, logs), cmp.Or(ctx.Err(), err)
+}
+
+// withoutClosed keeps the first of the nodes' entries for each log, which are in order. If a home that has answered
+// doesn't list one, then the others may lack its close, and the room's head decides.
+func (c *Client) withoutClosed(ctx context.Context, m *cluster.Map, unheard []cluster.Node, entries []protocol.SilentLog) []protocol.SilentLog {
+	answered := cluster.Without(m.Nodes, cluster.Names(unheard)...)
+	logs := make([]protocol.SilentLog, len(entries))
+	var looks errgroup.Group
+	looks.SetLimit(SealWorkers)
+	for i, next := 0, 0; i < len(entries); i = next {
+		log, homes := entries[i], 0
+		for next < len(entries) && entries[next].Compare(log) == 0 {
+			next++
+		}
+		for _, node := range answered {
+			if m.IsHome(cluster.PartitionOf(log.Log.Room), node.Name) {
+				homes++
+			}
+		}
+		if logs[i] = log; next-i < homes {
+			looks.Go(func() error {
+				if open, err := c.OpenLogs(ctx, log.Log.Room, log.Session); err == nil && !slices.Contains(open, log.Log.Replica) {
+					logs[i] = protocol.SilentLog{}
+				}
+				return nil
+			})
+		}
+	}
+	_ = looks.Wait() // none fails
+	return slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return log.For == 0 })
 }
 
 // withoutHeard drops the logs whose recorders some node hears, and counts the others' silence from

@@ -93,8 +93,11 @@ func (r *Run) begun() bool {
 
 // Ended reports whether the run is known to bring no more. One that no node knows of won't.
 func (r *Run) Ended() bool {
-	return r.Closed || (r.Sealed && r.Last.To <= r.SealedAt()) || len(r.Copies) == 0
+	return r.Closed || r.SealCovers(r.Last.To) || len(r.Copies) == 0
 }
+
+// EndsAtSeal reports whether only a seal has ended the run.
+func (r *Run) EndsAtSeal() bool { return r.Sealed && !r.Closed && r.Ended() }
 
 // counts reports whether the run's positions are automatic. One with no Tag is from before runs could move.
 func (r *Run) counts() bool { return (r.Tag != 0 && !r.Numbered) || r.pushed }

@@ -99,6 +99,9 @@ func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err 
 			return nil, err
 		}
 	}
+	if s.untold && !s.overlaps && !l.hasUndatedRun() { // a lost tail explains any value, and readers take the seam for a gap
+		return nil, nil
+	}
 	var concurrent Set // from the first change that came after the later run's first record
 	joined := false
 	changes := func(w write) bool { return concurrent.Has(w.pos) && !bytes.Equal(w.before, w.after) }

@@ -20,7 +20,7 @@ func TestAnOpeningInFlightAtTheUpgradeIsTheTwinOfALostRun(t *testing.T) {
 		opening := with(run(2, 0, 0), func(r *protocol.Run) { r.Claim.Session = session })
 		gap := source.Missing{Range: source.Range{Replica: "a", From: 11, To: 11}, Reason: source.Gap}
 		Equal(t, opener, fmt.Sprint(resolve([][]protocol.Run{{closed, opening, spooled}})[0].Missing(true)), fmt.Sprint([]source.Missing{gap}))
-		opening.Claim = opening.Claim.Merge(protocol.Seal(2, 0))
+		opening.Claim = opening.Claim.Merge(protocol.Seal(2, 0, 0))
 		Equal(t, opener+", once it is sealed", resolve([][]protocol.Run{{closed, opening, spooled}})[0].End, history.Pos(20))
 	}
 }

@@ -50,7 +50,7 @@ func (l *Log) pauses(room []*Log) (pauses []pause) {
 		lastUse = p.Run.lastRecord()
 	}
 	switch newest := l.Newest(); {
-	case newest.Sealed && !newest.Closed && newest.Ended(): // its own seal says that its end is unknown
+	case newest.EndsAtSeal(): // its own seal says that its end is unknown
 	case !newest.written():
 		pauses = append(pauses, pause{l.End + 1, newest.lastRecord(), math.MaxInt64})
 	case newest.reach() == 0:

@@ -34,6 +34,8 @@ type attendance struct {
 	met      moment         // the last in this life at which it is known to have heard the node, or zero
 	closed   moment         // when its end closed the connection soon after that, or zero
 
+	listed moment // when it was last found to have silent logs, which are shown with its name
+
 	// As in its last protocol.VouchRequest.
 	inherited                bool
 	sent, unsent, unreadable []uint64
@@ -139,9 +141,16 @@ func (s *session) succeededBy(heir *session) bool {
 func (r *Roll) ExcuseSealed(run *protocol.Run) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.awaited() && run.Claim.Sealed && s.gone(now) {
+	if s, now := r.sessions[run.Claim.Session], r.now(); s != nil && s.awaited() && run.Claim.SealCovers(0) && s.gone(now) {
 		r.writeOff(s)
 	}
+}
+
+// keepListed keeps a session that has silent logs from being struck off.
+func (r *Roll) keepListed(id protocol.Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.session(id).listed = r.now()
 }
 
 // prune strikes off those that have been excused for long, given for how long all nodes have been in touch, and how
@@ -173,7 +182,7 @@ func (r *Roll) prune(inTouch, away, retention time.Duration) (absent, mayReturn 
 	}
 	slices.SortFunc(excused, func(a, b *session) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(b.turned, a.turned)) })
 	for i, s := range excused {
-		if i >= mostExcused || min(now-s.turned, inTouch) > excusedFor {
+		if i >= mostExcused || min(now-max(s.turned, s.listed), inTouch) > excusedFor {
 			s.attendance = attendance{}
 			r.noteChange()
 		}

@@ -32,9 +32,11 @@ type Silence struct {
 	mu      sync.Mutex
 	claimed map[string]bool // rooms whose claims have changed since they were reviewed
 
-	holders map[protocol.Session]*holder // only Watch uses these
-	// sealed has the rooms of sealed runs, by recorder. One that comes back can undo a seal with no change of a claim.
-	sealed map[protocol.Session]map[string]bool
+	// Only Watch uses the rest, apart from found.
+	holders map[protocol.Session]*holder
+	open    map[string][]protocol.SilentLog // by room, as of its last review
+	sealed  map[string][]standingSeal       // likewise
+	changes protocol.Cursor                 // as of the last look
 	// unowned has when each log was noticed that came open from a dead recorder's spool. Those share the zero session.
 	unowned map[protocol.LogID]time.Time
 	found   atomic.Pointer[silent]
@@ -61,7 +63,7 @@ type SilenceOptions struct {
 func NewSilence(options SilenceOptions) *Silence {
 	s := &Silence{
 		SilenceOptions: options, claimed: map[string]bool{}, holders: map[protocol.Session]*holder{},
-		sealed: map[protocol.Session]map[string]bool{}, unowned: map[protocol.LogID]time.Time{},
+		open: map[string][]protocol.SilentLog{}, sealed: map[string][]standingSeal{}, unowned: map[protocol.LogID]time.Time{},
 	}
 	s.found.Store(new(silent))
 	return s
@@ -69,14 +71,16 @@ func NewSilence(options SilenceOptions) *Silence {
 
 // holder is a recorder that has left logs open.
 type holder struct {
-	noticed time.Time // its silence counts from here, if no node remembers a vouch
-	rooms   map[string]bool
+	noticed time.Time           // its silence counts from here, if no node remembers a vouch
+	rooms   map[string][]string // the replicas in each
+	silent  bool                // at the last look
 }
 
 // silent is the outcome of one look.
 type silent struct {
 	at        time.Time
-	logs      []protocol.SilentLog // in order
+	logs      []protocol.SilentLog
+	sorted    sync.Once // by the first call of List
 	recorders int
 	longest   time.Duration
 }
@@ -110,8 +114,9 @@ func (s *Silence) Watch(ctx context.Context) {
 	for rest := time.Duration(0); wait.For(ctx, rest) == nil; {
 		began, m := time.Now(), s.Nodes.Map()
 		err := s.reviewRooms(ctx, m, !m.PlacesAs(version))
+		newMap := m.Version != version // which may have erased rooms
 		if version = 0; err == nil {
-			version, err = m.Version, s.findSilent(ctx, m)
+			version, err = m.Version, cmp.Or(s.findSilent(ctx, m, newMap), s.liftSeals(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Warn("can't look for silent logs", "error", err)
@@ -122,10 +127,7 @@ func (s *Silence) Watch(ctx context.Context) {
 
 // reviewRooms reviews those whose claims have changed, or all.
 func (s *Silence) reviewRooms(ctx context.Context, m *cluster.Map, all bool) error {
-	review := func(room string) error {
-		_, err := s.review(m, room)
-		return err
-	}
+	review := func(room string) error { return s.review(m, room) }
 	for cursor := (protocol.Cursor{}); all; all = cursor.From != "" {
 		rooms, next, err := s.Rooms.Changed(cursor)
 		if cursor = next; err != nil {
@@ -138,97 +140,113 @@ func (s *Silence) reviewRooms(ctx context.Context, m *cluster.Map, all bool) err
 	return leisure.InSteps(ctx, s.Gate, s.takeClaimed(), review)
 }
 
-// review notes who holds a room's logs open, and lists those.
-func (s *Silence) review(m *cluster.Map, room string) (open []protocol.SilentLog, err error) {
-	if !m.IsHome(cluster.PartitionOf(room), s.Name) {
-		return nil, nil
-	}
-	held, err := s.Rooms.Holding(room, nil)
-	holders := s.holders
-	for _, log := range succession.Resolve([]succession.Answer{{Holding: held}}) {
-		for _, run := range log.Runs {
-			if h := holders[run.Session]; h != nil {
-				delete(h.rooms, room)
-			}
-			if sealed := s.sealed; run.Sealed && !run.Closed && run.Ended() {
-				if sealed[run.Session] == nil {
-					sealed[run.Session] = map[string]bool{}
-				}
-				sealed[run.Session][room] = true
-			}
+// review notes who holds a room's logs open, and which of its runs are sealed.
+func (s *Silence) review(m *cluster.Map, room string) error {
+	var logs []*succession.Log
+	if m.IsHome(cluster.PartitionOf(room), s.Name) {
+		held, err := s.Rooms.Holding(room, nil)
+		if err != nil {
+			s.NoteClaim(room)
+			return err
 		}
-		if id := (protocol.LogID{Room: room, Replica: log.Replica}); !slices.ContainsFunc(log.Unsealed(), isUnowned) {
+		logs = succession.Resolve([]succession.Answer{{Holding: held}})
+	}
+	for _, log := range s.open[room] {
+		delete(s.holders[log.Session].rooms, room)
+	}
+	delete(s.open, room)
+	for _, log := range logs {
+		id := protocol.LogID{Room: room, Replica: log.Replica}
+		if !slices.ContainsFunc(log.Unsealed(), isUnowned) {
 			delete(s.unowned, id)
 		} else if _, noticed := s.unowned[id]; !noticed {
 			s.unowned[id] = time.Now()
 		}
-		others := len(open)
 		for _, run := range log.Unsealed() {
-			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); !slices.Contains(open[others:], silent) {
-				open = append(open, silent)
+			if h := s.holderOf(run.Session); !slices.Contains(h.rooms[room], log.Replica) {
+				h.rooms[room] = append(h.rooms[room], log.Replica)
+				s.open[room] = append(s.open[room], protocol.SilentLog{Log: id, Session: run.Session})
 			}
 		}
 	}
-	for _, log := range open {
-		s.holderOf(log.Session).rooms[room] = true
-	}
-	return open, err
+	s.noteSeals(room, logs)
+	return nil
 }
 
 func (s *Silence) holderOf(session protocol.Session) *holder {
 	if s.holders[session] == nil {
-		s.holders[session] = &holder{noticed: time.Now(), rooms: map[string]bool{}}
+		s.holders[session] = &holder{noticed: time.Now(), rooms: map[string][]string{}}
 	}
 	return s.holders[session]
 }
 
-// watchReturned has the sealed rooms of recorders that are back reviewed when those next go silent.
-func (s *Silence) watchReturned() {
-	sessions := slices.Collect(maps.Keys(s.sealed))
-	for i, age := range s.Roll.ages(sessions) {
-		if age > 0 && age <= protocol.MaxLag {
-			maps.Copy(s.holderOf(sessions[i]).rooms, s.sealed[sessions[i]])
-			delete(s.sealed, sessions[i])
+// reviewStale reviews, once each, the rooms of silent or sealed runs that may have got records since their last review.
+// Those can end a run, or undo a seal, with no change of a claim.
+func (s *Silence) reviewStale(ctx context.Context, m *cluster.Map, silences map[protocol.Session]time.Duration, all bool) (err error) {
+	var changed []string
+	var next protocol.Cursor
+	if len(silences)+len(s.sealed) > 0 {
+		if changed, next, err = s.Rooms.Changed(s.changes); err != nil {
+			return err
 		}
 	}
+	if all || next.From != "" { // any room may have changed
+		changed = slices.AppendSeq(slices.Collect(maps.Keys(s.open)), maps.Keys(s.sealed))
+	}
+	stale := map[string]bool{}
+	isSilent := func(log protocol.SilentLog) bool { return silences[log.Session] > 0 }
+	for _, room := range changed {
+		if s.sealed[room] != nil || slices.ContainsFunc(s.open[room], isSilent) {
+			stale[room] = true
+		}
+	}
+	for session := range silences {
+		if h := s.holders[session]; !h.silent {
+			for room := range h.rooms {
+				stale[room] = true
+			}
+		}
+	}
+	if err := leisure.InSteps(ctx, s.Gate, slices.Collect(maps.Keys(stale)), func(room string) error { return s.review(m, room) }); err != nil {
+		return err
+	}
+	for session, h := range s.holders {
+		h.silent = silences[session] > 0
+	}
+	s.changes = protocol.Cursor{Life: next.Life, Serial: next.Serial}
+	return nil
 }
 
 func isUnowned(run *succession.Run) bool { return run.Session == protocol.Session{} }
 
-func (s *Silence) findSilent(ctx context.Context, m *cluster.Map) error {
+func (s *Silence) findSilent(ctx context.Context, m *cluster.Map, newMap bool) error {
 	found := &silent{at: time.Now()}
 	if s.RefusesWrites() { // it can't have stored the latest closes, so it leaves this to the other homes
 		s.found.Store(found)
 		return nil
 	}
-	s.watchReturned()
-	for session, silence := range s.silentHolders(ctx, m) {
-		h, before := s.holders[session], len(found.logs)
-		// Records too can end a run, so the rooms are reviewed again.
-		err := leisure.InSteps(ctx, s.Gate, slices.Collect(maps.Keys(h.rooms)), func(room string) error {
-			delete(h.rooms, room)
-			open, err := s.review(m, room)
-			if err != nil {
-				s.NoteClaim(room)
-			}
-			for _, log := range open {
-				if log.For = silence; session == (protocol.Session{}) {
+	silences := s.silentHolders(ctx, m)
+	if err := s.reviewStale(ctx, m, silences, newMap); err != nil {
+		return err
+	}
+	for session, silence := range silences {
+		before := len(found.logs)
+		for room, replicas := range s.holders[session].rooms {
+			for _, replica := range replicas {
+				log := protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: replica}, Session: session, For: silence}
+				if session == (protocol.Session{}) {
 					log.For = time.Since(s.unowned[log.Log])
 				}
-				if log.Session == session && log.For > protocol.MaxLag {
+				if log.For > protocol.MaxLag {
 					found.logs = append(found.logs, log)
 				}
 			}
-			return err
-		})
-		if err != nil {
-			return err
 		}
 		if len(found.logs) > before {
+			s.Roll.keepListed(session)
 			found.recorders, found.longest = found.recorders+1, max(found.longest, silence)
 		}
 	}
-	slices.SortFunc(found.logs, protocol.SilentLog.Compare)
 	s.found.Store(found)
 	return nil
 }
@@ -266,6 +284,7 @@ func (s *Silence) silentHolders(ctx context.Context, m *cluster.Map) map[protoco
 // List answers protocol.SilentLogs.
 func (s *Silence) List(_ context.Context, _ *wire.Session, after protocol.SilentLog) ([]protocol.SilentLog, error) {
 	found := s.found.Load()
+	found.sorted.Do(func() { slices.SortFunc(found.logs, protocol.SilentLog.Compare) })
 	rest := found.logs[sort.Search(len(found.logs), func(i int) bool { return found.logs[i].Compare(after) > 0 }):]
 	page := slices.Clone(rest[:min(len(rest), silentPerPage)])
 	for i := range page {
