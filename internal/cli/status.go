@@ -172,7 +172,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 	const mostShown = 20
 	fmt.Fprintf(w, "\nsilent recorders that are waited for: %d. Answers that may lie with one are refused until it returns, or `seal --silent-for` excuses it.\n", len(health.Silent))
 	if health.SilentLogs > 0 {
-		fmt.Fprintf(w, "open logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs.\n", health.SilentLogs)
+		fmt.Fprintf(w, "open logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs. A server that crashed behind `record` needs that even after a restart.\n", health.SilentLogs)
 	}
 	if health.NotSealing != "" {
 		fmt.Fprintf(w, "the nodes seal none by themselves while %s.\n", health.NotSealing)

@@ -97,7 +97,7 @@ func TestAnEmptiedNodeAloneEndsNoRollCall(t *testing.T) {
 	})
 }
 
-func TestASweptSplitWaitsForTheFlushOfALogThatLacksItsAncestors(t *testing.T) {
+func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		home, away := r.recorder("home"), r.recorder("away")
 		addOne(Must(away.Log("r", "c")), 1, 1)
