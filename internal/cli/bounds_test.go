@@ -265,7 +265,8 @@ func TestBounds(t *testing.T) {
 			bisect r --since a:15 => 0 Sealed.*Replica b has left
 			bisect r --json => 3 "to":10,"sealed":true
 			bisect r a b => 3 b"? lacks positions from 11 on \(gap\)
-			bisect r a b --until a:10 => 0
+			bisect r a b --until a:10 => 3 from 11 on \(gap\)
+			bisect r a b --until b:10 => 0
 			cat r b --until a:20 => 3 from 11 on \(gap\)`},
 		"a seal with one replica left": {"a: x1-20 \n b: x1-10 sealed", `
 			bisect r => 3 b"? lacks positions from 11 on \(gap\)`},
@@ -299,6 +300,10 @@ func TestBounds(t *testing.T) {
 			replay r a --since b:7 => 3 b"? lacks positions 6-7
 			cat r b --until b:7 => 3 b"? lacks positions 6-7.*\[1 2 3 4 5\]
 			cat r b => 0 never closed`},
+		"logs that are silent from the cut on": {"a: x1-10 silent \n b: x1-10 silent", `
+			bisect r --until a:10 => 3 b"? lacks positions from 11 on \(unflushed\)
+			bisect r => 3 newest whole range\n[^\n]*--until [ab]:9\n
+			bisect r --until a:9 => 0`},
 		"a position past a closed log": {"a: x1-5 \n b: x1-5", `
 			bisect r --until a:9 => 3 6-9
 			cat r a --until a:9 => 3 6-9

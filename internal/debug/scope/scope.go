@@ -332,7 +332,8 @@ func (r *Range) On(l *timeline.Log) (*Part, error) {
 	if n := len(l.Missing); !vouched && (n == 0 || l.Missing[n-1].To != 0) {
 		missing = append(missing, Tail(l, 0))
 	}
-	if n := len(l.Missing); part.AtCut && l.Tail == source.Unreachable && (n == 0 || l.Missing[n-1].To != 0) {
+	endIsUnknown := l.Tail == source.Silent || l.Tail == source.Sealed || l.Tail == source.Unreachable
+	if n := len(l.Missing); part.AtCut && endIsUnknown && (n == 0 || l.Missing[n-1].To != 0) {
 		part.Edge = append(part.Edge, Tail(l, 0))
 	}
 	part.Missing = Sort(missing)

@@ -117,14 +117,7 @@ func (d *decision) refuseInherited() error {
 }
 
 // requireWholeEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
-// A log that is silent from that cut on gets only the note, since a bound answers for what a dead recorder had saved.
 func (in *inquiry) requireWholeEdges() error {
-	for _, l := range in.extent.logs {
-		if l.part != nil && l.part.AtCut && l.Tail == source.Silent {
-			in.report.Notes = append(in.report.Notes, fmt.Sprintf(
-				"replica %q is compared through position %d, at the cut of --until. Its recorder is silent, so a later repeat or restore at that cut would not show", l.Replica, l.End))
-		}
-	}
 	edges := in.extent.edges
 	if len(edges) == 0 {
 		return nil

@@ -25,7 +25,7 @@ import (
 // A gap or an open end lies inside the range unless a record, a close or a vouch proves it outside. By time
 // that takes a record on the far side of the bound. By another replica's position it takes a check with a cut
 // after the gap, or a restore of a snapshot taken there. A gap that begins at the very cut of `--until` rules
-// out `agree`, but not a split. A log that is silent from that cut on ends at its last saved record.
+// out `agree`, but not a split. So does a log that is silent or sealed from that cut on.
 //
 // A sealed log ends at an unknown point, and the report names it. If it lacks events that another has, and it
 // was named or fewer than two others remain, there is no `agree`: the refusal is `gap`, from its end on. The
@@ -280,7 +280,7 @@ func (x *extent) await(l *timeline.Log, through history.Pos, ifEnded source.Reas
 
 // silent lists the logs that the range reaches past, and whose recorders have not been heard from.
 func (x *extent) silent() (replicas []string) {
-	for _, m := range x.missing {
+	for _, m := range slices.Concat(x.missing, x.edges) {
 		if l, err := x.Log(m.Replica); err == nil && l.Tail == source.Silent && m.Reason == source.Unflushed {
 			replicas = append(replicas, l.Replica)
 		}
