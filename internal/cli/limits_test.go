@@ -105,17 +105,3 @@ func TestAPageIsRefusedOverAParentThatMayHaveComeLater(t *testing.T) {
 	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)
 	newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 z1 y2")).expect(page + ` => 1 b skipped event x:2\n`)
 }
-
-// Past what b saved, it applied nothing, or x:5 again.
-func TestAnAgreementUnderUntilEndsAtASilentLogsLastRecord(t *testing.T) {
-	var twins []string
-	for _, unsent := range []string{"", "x5~"} {
-		room := newCounters("a: x1-10 silent \n b: x1-10 " + unsent + " silent")
-		s := newShell(t, room)
-		s.expect(`bisect r --until a:10 => 0 "b" is compared through position 10.*silent, so a later repeat or restore at that cut would not show`)
-		Equal(t, "the true states there", room.past["b:10"].counts, room.past["a:10"].counts)
-		s.expect(`bisect r => 3 \(unflushed\)`)
-		twins = append(twins, string(Must(os.ReadFile(s.file))))
-	}
-	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)
-}

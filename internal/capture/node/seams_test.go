@@ -166,13 +166,18 @@ func TestWritersThatOverlapOnOtherKeysForkTheLog(t *testing.T) {
 func TestFollowNoticesASeamThatTurnsIntoAFork(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		first, second := r.recorder("first"), r.recorder("second")
-		step(first, 1, 10, "x")
+		step(first, 1, 9, "x")
 		r.flush(first)
-		crash(first)
-		r.seal()
+		r.cut("second", "*")
 		Check(Must(second.Log("r", "a")).Append(&recorder.Event{
 			ID: history.ID{Origin: "v", Seq: 1}, Payload: []byte(`"y"`), Changes: []history.Change{{Key: "other", After: []byte("1")}},
 		}))
+		time.Sleep(50 * time.Millisecond) // too short an overlap to show without a value
+		step(first, 10, 10, "x")
+		r.flush(first)
+		crash(first)
+		r.seal()
+		r.heal()
 		r.flush(second)
 		known := Must(r.reader.Head(r.soon(), "r")).Logs[0]
 		Equal(r.T, "missing at first", len(known.Missing), 0)
