@@ -8,6 +8,6 @@
 
 **Fix.** Nodes keep no time of arrival for each record, so the writer's times still count, but without their longest pause. One step can then never age a hole. A sweeper's word counts as before.
 
-**Test.** `TestAClockThatStepsForwardLeavesAParentItsGrace`. It fails without the change. The tester's script passes. Two older tests aged their holes by just such a step, and now log an event each second.
+**Test.** `TestAClockThatStepsForwardLeavesAParentItsGrace`. It fails without the change. The tester's script passes. Two older tests aged their holes by just such a step, and now log an event each second. The change first had an export refused over an event that a snapshot had since brought, which `TestASealLeavesATraceOfTheRunsThatNoNodeHeard` caught.
 
 **Cost and what is left.** A skip in a nearly idle room that no sweeper has seen may wait 10 s, and its export is refused as `unflushed`. Two large steps within one grace would still age a hole. The rules for sealed logs still subtract two times.

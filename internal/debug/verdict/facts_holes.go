@@ -105,11 +105,25 @@ func (f *facts) pastExport(e *end, l lack) (missing []source.Missing, _ error) {
 	if left, err := f.youth(l); left <= 0 || err != nil {
 		return nil, err
 	}
+	if loaded, err := f.hasSinceLoaded(e, l.dot); loaded || err != nil {
+		return nil, err
+	}
 	logs, err := f.goesOnIn(e, source.Excerpt)
 	for _, log := range logs {
 		missing = append(missing, unflushedFrom(log.Replica, log.End+1))
 	}
 	return missing, err
+}
+
+// hasSinceLoaded reports whether a snapshot has brought an event to a lineage's replica, so that it is no longer on its way.
+func (f *facts) hasSinceLoaded(e *end, dot history.Dot) (bool, error) {
+	lives := f.extent.Of(e.life.Begins.Replica)
+	last := lives[len(lives)-1]
+	if last == e.life || last.Restarts() {
+		return false, nil
+	}
+	first, err := last.First()
+	return err == nil && first.Cut.Has(dot), err
 }
 
 // goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.

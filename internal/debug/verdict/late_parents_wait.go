@@ -130,13 +130,10 @@ func (x *lateParents) lacking(l lack, incident *judge.Incident) (logs []*timelin
 		return nil, err
 	}
 	for _, e := range x.holders(incident, l.side) {
-		lives := x.extent.Of(e.life.Begins.Replica)
-		if last := lives[len(lives)-1]; last != e.life && !last.Restarts() {
-			if first, err := last.First(); err != nil {
-				return nil, err
-			} else if first.Cut.Has(l.dot) { // a snapshot has brought it
-				continue
-			}
+		if loaded, err := x.hasSinceLoaded(e, l.dot); err != nil {
+			return nil, err
+		} else if loaded {
+			continue
 		}
 		live, err := x.goesOnIn(e, source.Live)
 		if err != nil {
