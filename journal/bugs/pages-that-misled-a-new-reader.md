@@ -6,7 +6,7 @@
 
 **Cause.** Each page was tried only with small, well-typed input.
 
-**Fix.** An answer to two hashes leads to the address that names their places, or links to it where it lists other places. A case holds the split that the report leads with. A page leaves out sound keys first. The rest are in the templates, the style sheets and the messages.
+**Fix.** An answer to two hashes leads to the address that names their time, unless it lists other places. A first try named their positions, and a model tester of that fix showed that a late run moves those. A case holds the split that the report leads with. A page leaves out sound keys first. The rest are in the templates, the style sheets and the messages.
 
 **Test.** `pages_test.go` and `browser_test.go` in package serve. Those for spaces, slips, forms, large events, the address and the case failed without the fix. The counts, the 410, the links to kept incidents and the columns have no test that was seen to fail.
 

@@ -120,5 +120,5 @@ func TestFromAnAlertsLinkToTheEventByKeyboard(t *testing.T) {
 	k.follow(`a[href="./ask"]`, "Ask about a room")
 	k.press("doc-42\t" + hashOfA + " \tb=" + hashOfB + "\r")
 	k.await("Replica b misapplied event a:4")
-	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash=a%3A10%3D"+hashOfA+"&hash=b%3A10%3D"+hashOfB)
+	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB+"&around=2026-03-01T02%3A54%3A50Z")
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -47,11 +48,8 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if pinned := found.pinned(); !wantsJSON(r) && !slices.Equal(pinned.Hashes, q.Hashes) {
-		if len(found.Alert.Others) == 0 { // which that address wouldn't show
-			return elsewhere(pinned.Call().Address()), nil
-		}
-		found.links = append(found.links, render.Step{Why: "an address that always means these places", Address: pinned.Call().Address()})
+	if pinned := found.pinned(); !wantsJSON(r) && !pinned.Around.Equal(q.Around) {
+		return elsewhere(pinned.Call().Address()), nil
 	}
 	if s.Annals != nil && (found.Reason == source.Expired || len(found.Begins) > 0) {
 		found.links = append(found.links, s.linksToKept(r.Context(), q)...)
@@ -65,11 +63,12 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 // elsewhere is an answer that has another address.
 type elsewhere string
 
-// pinned returns the question with the places at which its hashes were found, since they may recur.
+// pinned returns the question with the time at which its hashes were first found, since they may recur.
+// Positions wouldn't do, which a late run moves. Where other places lead to another event, the report lists them instead.
 func (found report) pinned() ask.Question {
 	q := found.question
-	if found.Alert != nil && found.Outcome != verdict.Refused {
-		q.Hashes = []string{found.Alert.Hashes[0].Argument(), found.Alert.Hashes[1].Argument()}
+	if found.Alert != nil && found.Outcome != verdict.Refused && len(found.Alert.Others) == 0 && q.Around.IsZero() {
+		q.Around = slices.MinFunc(found.Alert.Hashes[:], func(x, y inspect.Sighting) int { return x.Time.Compare(y.Time) }).Time
 	}
 	return q
 }
