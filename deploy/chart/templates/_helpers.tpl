@@ -54,3 +54,8 @@ command: {{ toJson .Values.reducer.command }}
 {{- define "splitpoint.serveIsExposed" -}}
 {{- if or .Values.serve.tlsSecret .Values.serve.proxies }}true{{ end -}}
 {{- end }}
+
+{{- /* A Secret holds 1 MiB, and each node's file grows with the number of nodes. */}}
+{{- define "splitpoint.secretPerNode" -}}
+{{- if gt (mul (len .Values.zones) .Values.node.perZone) 15 }}true{{ end -}}
+{{- end }}

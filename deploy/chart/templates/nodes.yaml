@@ -83,7 +83,16 @@ spec:
           {{- include "splitpoint.container" $node | nindent 10 }}
       volumes:
         - name: credentials
+          {{- if include "splitpoint.secretPerNode" $ }}
+          projected:
+            defaultMode: 0440
+            sources:
+              {{- range until (int $.Values.node.perZone) }}
+              - secret: {name: {{ $name }}-{{ . }}}
+              {{- end }}
+          {{- else }}
           secret: {secretName: {{ $.Release.Name }}-node, defaultMode: 0440}
+          {{- end }}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +105,24 @@ func TestSixNodesAndPagesOverTLS(t *testing.T) {
 	}
 	s.startAll(t)
 	s.wantIncident(t, lender.Client(), "https")
+}
+
+func TestEachOfManyNodesGetsItsFileFromASecretThatKubernetesTakes(t *testing.T) {
+	s := install(t, "node.perZone=6")
+	for _, secret := range Must(filepath.Glob(s.path("secrets/*"))) {
+		size := 0
+		for _, key := range Must(filepath.Glob(secret + "/*")) {
+			size += len(Must(os.ReadFile(key)))
+		}
+		Equal(t, filepath.Base(secret)+" fits", size <= 1<<20, true)
+	}
+	for _, name := range []string{"sp-east-0", "sp-east-5"} {
+		found := 0
+		for _, source := range s.pods[name].spec.Volumes[0].Projected.Sources {
+			found += len(Must(filepath.Glob(s.path("secrets", source.Secret.Name, name))))
+		}
+		Equal(t, "the files that "+name+" has", found, 1)
+	}
 }
 
 // keepRecording feeds the room "load". Its stop returns once all is saved, with the number of events.

@@ -55,6 +55,9 @@ type podSpec struct {
 		Secret struct {
 			Name string `yaml:"secretName"`
 		}
+		Projected struct {
+			Sources []struct{ Secret struct{ Name string } }
+		}
 	}
 }
 
