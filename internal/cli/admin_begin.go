@@ -19,13 +19,19 @@ of reach. So they begin one by themselves only within a day of "init", and later
 for this command. Don't run it if any node may still hold records.`,
 		Example: "  splitpoint admin begin --cluster ./prod/admin.json",
 		Args:    cobra.NoArgs,
-	}, func(a *admin, _ []string) (err error) {
-		for _, answer := range client.AskEach(a.ctx, a.reader, a.newest(), answerTimeout, protocol.Begin, protocol.None{}) {
-			err = errors.Join(err, answer.Err)
-		}
+	}, func(a *admin, _ []string) error {
+		err := tellAll(a, protocol.Begin, protocol.None{})
 		if err == nil {
 			fmt.Fprintln(a.Stdout, "The nodes may begin a new cluster.")
 		}
 		return err
 	})
+}
+
+// tellAll fails unless every node of the newest map has taken an admin's word.
+func tellAll[Q any](a *admin, method protocol.Method[Q, protocol.None], word Q) (err error) {
+	for _, answer := range client.AskEach(a.ctx, a.reader, a.newest(), answerTimeout, method, word) {
+		err = errors.Join(err, answer.Err)
+	}
+	return err
 }

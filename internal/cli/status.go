@@ -114,7 +114,7 @@ func (s *clusterStatus) addSilent(ctx context.Context, c *client.Client) error {
 
 func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.Duration) (client.Health, error) {
 	if !wait {
-		return c.Health(ctx, statusMaxLag)
+		return c.HealthNow(ctx, statusMaxLag)
 	}
 	began, waiting := time.Now(), ctx
 	if timeout > 0 {
@@ -155,6 +155,9 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		}
 		if node.Status != nil && node.Status.Stalled > 0 {
 			fmt.Fprintf(w, "%s: recorders that are connected, but over 10 s behind: %d. One that is so on every node counts as cut off.\n", render.Name(node.Name), node.Status.Stalled)
+		}
+		if node.Status != nil && node.Status.Ready && node.Status.MapInDoubt {
+			fmt.Fprintf(w, "%s: expires nothing until `admin confirm`, since all nodes were put back from copies\n", render.Name(node.Name))
 		}
 		if node.Status != nil && node.Status.Erasing {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))

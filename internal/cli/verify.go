@@ -81,6 +81,11 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
+	for _, status := range statuses {
+		if errors.Is(status.Err, wire.ErrDenied) {
+			return false, status.Err
+		}
+	}
 	sound = true
 	for i, answer := range answers {
 		name, damage := render.Name(m.Nodes[i].Name), answer.Reply.Damage

@@ -8,6 +8,6 @@
 
 **Fix.** A node that isn't ready and settled is named, and the exit code is 3.
 
-**Test.** None in the project yet. The tester's script no longer shows the bug.
+**Test.** `TestVerifyPassesNoNodeThatHasYetToRefill`, which fails without the fix. The tester's script no longer shows the bug.
 
 **Cost, and what is left.** It exits 3 while rooms move.

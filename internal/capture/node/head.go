@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/liveness"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -19,7 +21,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	isOfOneRoom := len(request.Rooms) == 1 && len(request.Replicas) == 0
 	if isOfOneRoom { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
-		reply.WriteOffs, reply.Arrivals = n.roll.WriteOffs(), n.arrivals(request.Rooms[0])
+		reply.WriteOffs, reply.Arrivals = n.writeOffs(), n.arrivals(request.Rooms[0])
 	}
 	defer n.screening.Enter(len(request.Replicas))()
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
@@ -72,4 +74,13 @@ func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.Ro
 	reply.Settled = n.standing.IsSettled(n.view.Map())
 	reply.Rooms, reply.More, err = holdings.Names(n.store, request.From)
 	return reply, err
+}
+
+// writeOffs adds to the roll's the time that a restore of all nodes may have lost.
+func (n *Node) writeOffs() []protocol.WriteOff {
+	all, restore := n.roll.WriteOffs(), n.wear.Restore()
+	if restore.Stands() && (n.wear.MapInDoubt() || liveness.MayBearOnRecords(restore.Lapse, n.now(), n.view.Map().Retention)) {
+		all = append(slices.Clip(all), protocol.WriteOff{Lapse: restore.Lapse, Restored: true})
+	}
+	return all
 }

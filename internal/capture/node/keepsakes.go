@@ -7,7 +7,7 @@ import (
 )
 
 func (n *Node) startKeepsakes(ctx context.Context) {
-	n.keepsakes = &keepsakes.Keeper{Store: n.store, View: n.view, Now: n.now, Ready: n.hasItsKeepsakes}
+	n.keepsakes = &keepsakes.Keeper{Store: n.store, View: n.view, Now: n.now, Ready: n.hasItsKeepsakes, MapInDoubt: n.wear.MapInDoubt}
 	n.workers.Go(func() { n.keepsakes.Run(ctx, n.log) })
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -36,6 +37,8 @@ func TestARunThatARestoreOfAllNodesHasLostBlamesNobody(t *testing.T) {
 			run("b", 11, 20)
 			putBack()
 			run("b", 21, 30)
+			Equal(r.T, "while the nodes know of the restore", []string{r.watch()(), r.answer(r.exported())}, []string{"refused gap []", "refused gap"})
+			r.confirm(protocol.Confirmation{NothingLost: true}) // which is wrong
 			Equal(r.T, "the answers", r.watch()(), map[bool]string{false: "refused gap []", true: "agree  []"}[restores])
 			Equal(r.T, "an export", r.answer(r.exported()), map[bool]string{false: "refused gap", true: "agree "}[restores])
 		})
@@ -58,7 +61,16 @@ func TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone(t *testing.T) {
 			}
 			putBack()
 			known[i] = r.allKnown()
-			r.agreesUpToTheClose()
+			Equal(r.T, "after the restore", r.answer(r.reader), "refused gap")
+			for _, name := range r.names() { // each learns of it again from its peers
+				r.wipe(name)
+				r.awaitWhole()
+			}
+			Equal(r.T, "on new disks", r.answer(r.reader), "refused gap")
+			if i == 0 {
+				r.confirm(protocol.Confirmation{NothingLost: true})
+				r.agreesUpToTheClose()
+			}
 		})
 	}
 	Equal(t, "what the nodes know", known[1], known[0])

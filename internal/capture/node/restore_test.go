@@ -47,7 +47,7 @@ func TestANodeRefusesDataThatIsNotItsOwn(t *testing.T) {
 
 // startUnnamed starts a node on data as an earlier release would have left it, and stops it.
 func (r *rig) startUnnamed(name string, fs *vfs.MemFS) (refusal string) {
-	Check(fs.RemoveAll("data/owner"))
+	unname(fs)
 	n, err := node.Open(node.Options{View: cluster.NewView(r.hosts[name].config), Dir: "data", FS: fs, Dial: r.dialer(name), Memory: 8 << 20})
 	if err != nil {
 		return err.Error()
@@ -91,7 +91,7 @@ func TestAPeersBackupFromBeforeANodeJoinedIsNotTakenForUpToDate(t *testing.T) {
 			r.awaitWhole()
 		}
 		backup := r.snapshot("n1")
-		Check(backup.Remove("data/owner"))
+		unname(backup)
 		r.join(membership.Add, false)
 		r.awaitWhole()
 		r.kill("n1")

@@ -242,6 +242,7 @@ func TestWhatARestoreHasLostStaysAGapAsItsRunBeginsToExpire(t *testing.T) {
 		r.save(rec, "r", n+1, n+3, "y")
 		n += 3
 		restore()
+		r.confirm(protocol.Confirmation{})
 		for Must(r.reader.Head(r.soon(), "r")).Logs[0].Expired == 0 {
 			write(retention / 50)
 		}

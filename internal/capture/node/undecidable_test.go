@@ -66,7 +66,7 @@ func TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown(t *testing.T
 				backup = r.snapshot("n0")
 			}
 			r.hosts["n0"].fs = backup.CrashClone(vfs.CrashCloneCfg{})
-			Check(r.hosts["n0"].fs.RemoveAll("data/owner"))
+			unname(r.hosts["n0"].fs)
 			r.start("n0")
 			time.Sleep(10 * time.Second)
 			answers[i] = r.describe(r.reader, "r")

@@ -1,20 +1,56 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 )
+
+// unname makes a stopped node's data like an earlier release's, which doesn't say whose it is.
+func unname(fs *vfs.MemFS) {
+	Check(fs.RemoveAll("data/owner"))
+	if _, err := fs.Stat("data/index"); err != nil {
+		return
+	}
+	index := Must(pebble.Open("data/index", &pebble.Options{FS: fs, DisableWAL: true}))
+	keys := Must(index.NewIter(nil))
+	for keys.First(); keys.Valid(); keys.Next() {
+		if strings.Contains(string(keys.Key()), meta.Owner) {
+			Check(index.Delete(keys.Key(), pebble.NoSync))
+		}
+	}
+	Check(errors.Join(keys.Close(), index.Flush(), index.Close()))
+}
+
+func TestANodeThatHasLostItsOwnerFileKnowsItsDataAfterALongStop(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(shortRetention)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n0")
+		for first := 11; first < 40; first += 10 { // so that its peers forget the run that it has
+			time.Sleep(2 * shortRetention)
+			r.record("r", first, first+9, "x")
+		}
+		time.Sleep(2 * time.Second)
+		Check(r.hosts["n0"].fs.Remove("data/owner"))
+		r.start("n0")
+		r.awaitReady("n0")
+	})
+}
 
 // startInTurn starts stopped nodes far apart, on data as an earlier release would have left it.
 func (r *rig) startInTurn(names ...string) {
 	for _, name := range names {
-		Check(r.hosts[name].fs.RemoveAll("data/owner"))
+		unname(r.hosts[name].fs)
 		r.start(name)
 		time.Sleep(time.Minute)
 	}
@@ -103,7 +139,7 @@ func TestAnEarlierReleasesDataIsProvedThoughAPeerHasMissedMuch(t *testing.T) {
 					r.hosts["n2"].fs, started = vfs.NewCrashableMem(), append(started, "n2")
 				}
 				for _, name := range started {
-					Check(r.hosts[name].fs.RemoveAll("data/owner"))
+					unname(r.hosts[name].fs)
 				}
 				r.start(started...)
 				r.awaitReady(started...)

@@ -15,6 +15,7 @@ import (
 // time between two runs has to come from the wall clock, and little of it counts.
 type clock struct {
 	began, steady time.Time // at the start: the monotonic clock, and this one
+	lastUsed      time.Time // see Store.LastUsed
 	saved         atomic.Int64
 }
 
@@ -26,6 +27,9 @@ const mostLost = 64
 
 // Now returns the time by the clock of Block.Arrived.
 func (s *Store) Now() time.Time { return s.clock.now() }
+
+// LastUsed returns the wall clock's last reading in the store as it was found, or the zero Time.
+func (s *Store) LastUsed() time.Time { return s.clock.lastUsed }
 
 func (c *clock) now() time.Time { return c.steady.Add(c.uptime()) }
 
@@ -46,12 +50,15 @@ func (s *Store) startClock() error {
 	wall := s.options.Now().Round(0)
 	s.clock.began, s.clock.steady = time.Now(), wall
 	saved, err := s.index.Get([]byte(index.ClockKey))
+	var steady time.Time
+	if saved != nil {
+		in := field.NewReader(saved)
+		steady, s.clock.lastUsed = time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
+	}
 	if s.options.Clock != nil {
 		s.clock.steady = s.options.Clock()
 	} else if saved != nil {
-		in := field.NewReader(saved)
-		steady, then := time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
-		s.clock.steady = steady.Add(min(max(wall.Sub(then), 0), s.options.Retention/mostDowntime))
+		s.clock.steady = steady.Add(min(max(wall.Sub(s.clock.lastUsed), 0), s.options.Retention/mostDowntime))
 	} else if err == nil {
 		err = s.resumeFromBlocks()
 	}

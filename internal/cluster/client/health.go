@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // Health is the state of the whole cluster.
@@ -74,7 +76,9 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration, d
 	asked := cluster.Without(m.Nodes, slices.Collect(maps.Keys(down))...)
 	statuses := map[string]*protocol.NodeStatus{}
 	for i, answer := range AskEach(ctx, c, &cluster.Map{Nodes: asked}, 2*patience, protocol.Hurry, maxLag) {
-		if answer.Err != nil {
+		if errors.Is(answer.Err, wire.ErrDenied) {
+			return Health{}, answer.Err
+		} else if answer.Err != nil {
 			down[asked[i].Name] = answer.Err
 		} else {
 			statuses[asked[i].Name] = &answer.Reply
@@ -148,4 +152,22 @@ func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
 		}
 	}
 	return last, err
+}
+
+// comparisonTimeout allows for one round of repair that gives way to capture.
+const comparisonTimeout = time.Minute
+
+// HealthNow is Health, but calls the cluster whole only on comparisons that began after the call:
+// a node knows what it lacks only as of its last one.
+func (c *Client) HealthNow(ctx context.Context, maxLag time.Duration) (Health, error) {
+	began := time.Now()
+	if health, err := c.Health(ctx, maxLag); err != nil || !health.Whole {
+		return health, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	if health, err := c.AwaitWhole(waiting); err == nil {
+		return health, nil
+	}
+	return c.Health(ctx, time.Since(began))
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // SilentLogs lists, in order, the open logs whose recorders no node has heard for protocol.MaxLag.
@@ -43,7 +41,7 @@ func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err
 	if ctx.Err() == nil && c.Map().Version != m.Version {
 		return c.SilentLogs(ctx)
 	} else if m.MayBeAllHomes(unheard) {
-		err = fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
+		err = unavailable(failure)
 	}
 	logs = c.withoutHeard(ctx, m, logs)
 	// A node that has restarted may know of only a part of a silence.

@@ -176,8 +176,13 @@ func (t *tally) err() error {
 	if t.failure == nil {
 		return fmt.Errorf("%w: some are still catching up", source.ErrUnavailable)
 	}
-	if errors.Is(t.failure, wire.ErrDenied) || errors.Is(t.failure, wire.ErrTooLarge) {
-		return t.failure
+	return unavailable(t.failure)
+}
+
+// unavailable takes a node's failure for an outage, unless the call itself was at fault.
+func unavailable(failure error) error {
+	if errors.Is(failure, wire.ErrDenied) || errors.Is(failure, wire.ErrTooLarge) {
+		return failure
 	}
-	return fmt.Errorf("%w: %w", source.ErrUnavailable, t.failure)
+	return fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
 }

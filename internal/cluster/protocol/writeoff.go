@@ -22,6 +22,7 @@ type WriteOff struct {
 	Lapse
 	Killed   bool
 	Recorder Recorder // zero for several
+	Restored bool     `cbor:",omitempty"` // it is that of a Restore, and so of any recorder
 }
 
 // MaxNameBytes limits a recorder's name. Any host's name fits.

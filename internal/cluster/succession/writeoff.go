@@ -27,6 +27,7 @@ func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []s
 				continue
 			}
 			met, place.CutOff = true, place.CutOff || !w.Killed
+			place.Restored = place.Restored || w.Restored
 			if w.Recorder != (protocol.Recorder{}) {
 				place.Recorders = append(place.Recorders, w.Recorder.Label())
 			}

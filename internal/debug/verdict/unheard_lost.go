@@ -1,6 +1,9 @@
 package verdict
 
 import (
+	"fmt"
+	"slices"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -27,6 +30,9 @@ func (in *input) lostRunAt(place source.Missing) *lostRun {
 
 // weighWriteOffs refuses a culprit that a lost run may explain, and otherwise lists those of some places at which one may lie.
 func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
+	if err := in.missRestored(runs); err != nil {
+		return err
+	}
 	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
 		if lost := in.lostRunBehind(c); lost != nil {
 			refused := undecided("replica %q may have had a run at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
@@ -41,6 +47,24 @@ func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
 		}
 	}
 	return nil
+}
+
+// missRestored refuses an answer that a run could change which a restore of all nodes may have lost.
+func (in *inquiry) missRestored(runs []unheardRun) error {
+	places := refusedBy(source.SomeSilent, slices.DeleteFunc(slices.Clone(runs), func(run unheardRun) bool {
+		lost := in.lostRunAt(run.Missing)
+		return lost == nil || !lost.Restored
+	}))
+	if len(places) == 0 {
+		return nil
+	}
+	for i := range places {
+		places[i].Reason = source.Gap
+	}
+	return &refusal{
+		reason: source.Gap, missing: places, suspect: in.report.Culprit,
+		detail: fmt.Sprintf("replica %q may have had a run at position %d: %v. If they lack none, `admin confirm --nothing-lost` says so", places[0].Replica, places[0].From, source.ErrRestored),
+	}
 }
 
 // lostRunBehind returns one that may have made the snapshot that a culprit blames, or applied its skipped event, or else nil.

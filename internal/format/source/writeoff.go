@@ -16,16 +16,26 @@ type WriteOff struct {
 	Pos       history.Pos `json:"pos"`
 	CutOff    bool        `json:"cut_off,omitempty"` // one such recorder wasn't seen to be killed
 	Recorders []string    `json:"recorders,omitempty"`
+	// Restored says that all nodes were put back from copies, which may lack a run that was saved there.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Err says what is known of its recorders.
-func (w WriteOff) Err() error { return NameRecorders(errWrittenOff, w.Recorders) }
+func (w WriteOff) Err() error {
+	if w.Restored {
+		return ErrRestored
+	}
+	return NameRecorders(errWrittenOff, w.Recorders)
+}
+
+// ErrRestored is the Err of a place that is Restored.
+var ErrRestored = errors.New("all nodes were put back from copies, which may lack records that were saved since")
 
 var errWrittenOff = errors.New("a recorder is sealed or has lost its spool, and may have held records that no node has heard of")
 
 // SameWriteOffs reports whether two lists have the same places.
 func SameWriteOffs(x, y []WriteOff) bool {
-	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.CutOff == b.CutOff })
+	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.CutOff == b.CutOff && a.Restored == b.Restored })
 }
 
 // RecordersError is an error about some recorders, with their names.

@@ -16,28 +16,31 @@ type session struct {
 	earlier      []protocol.Session
 	ctx          context.Context // it ends with the session
 	end          context.CancelFunc
-	began, known protocol.Incarnations // nil until a node has answered
-	lost         uint64                // the map's Lost, when it began
-	disks        map[string]disk       // by node
+	began, known protocol.Incarnations        // nil until a node has answered
+	lost         uint64                       // the map's Lost, when it began
+	disks        map[string]protocol.DiskLife // the most that each node has said of its own, in its latest life
+	rolledBack   bool                         // one has started with less than it had, which is taken for all
 }
 
-// disk is what a node last said of its own.
-type disk struct {
-	life uint64
-	wear protocol.Wear
-}
-
-// noteDisk reports whether a node has started with less than it had, and takes that for all.
-func (s *session) noteDisk(node string, reply *protocol.VouchReply) (rolledBack bool) {
-	if reply.Wear == (protocol.Wear{}) {
-		return false
+func (s *session) noteDisk(node string, now protocol.DiskLife) {
+	if now.Wear == (protocol.Wear{}) {
+		return
 	}
 	if s.disks == nil {
-		s.disks = map[string]disk{}
+		s.disks = map[string]protocol.DiskLife{}
 	}
 	last := s.disks[node]
-	s.disks[node] = disk{reply.Token.Life, reply.Wear}
-	return last.life != reply.Token.Life && reply.Began.Less(last.wear)
+	if last.Life != now.Life || last.Wear.Less(now.Wear) {
+		s.disks[node] = now
+	}
+	s.rolledBack = s.rolledBack || (last.Life != now.Life && now.Began.Less(last.Wear))
+}
+
+// noteAcknowledgement remembers the disk that it rests on. The next vouch ends the session if that has gone back.
+func (l *Link) noteAcknowledgement(node string, reply *protocol.AppendReply) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.session.noteDisk(node, reply.Disk)
 }
 
 // name has a request give the session, and those that it stands for.
@@ -49,7 +52,7 @@ func (s *session) begin() {
 	if s.replaced != (protocol.Session{}) {
 		s.earlier = append(s.earlier[max(len(s.earlier)+1-protocol.MaxEarlier, 0):], s.replaced)
 	}
-	s.replaced = s.id
+	s.replaced, s.rolledBack = s.id, false
 	if s.end != nil {
 		s.end()
 	}
@@ -97,7 +100,8 @@ func (l *Link) noteLosses(from string, reply *protocol.VouchReply) (ended bool) 
 			lost++
 		}
 	}
-	ended = s.noteDisk(from, reply) || lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost)
+	s.noteDisk(from, protocol.DiskLife{Life: reply.Token.Life, Began: reply.Began, Wear: reply.Wear})
+	ended = s.rolledBack || lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost)
 	if ended {
 		s.begin()
 	}

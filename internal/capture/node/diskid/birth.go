@@ -32,12 +32,12 @@ func findBirth(fs disk.FS, dir string) (b birth, overwritten bool, err error) {
 }
 
 // checkBirth has the node fall behind if its files have been put back from a copy, since nothing says how old that is.
-func (w *Wear) checkBirth(fs disk.FS, dir string) error {
+func (w *Wear) checkBirth(fs disk.FS, dir string, overwritten bool) error {
 	known, err := meta.Load[birth](w.store, meta.Birth)
 	if err != nil {
 		return err
 	}
-	found, overwritten, err := findBirth(fs, dir)
+	found, _, err := findBirth(fs, dir)
 	if err == nil && known != (birth{}) && (found != known || overwritten) {
 		err = w.fallBehind()
 	}

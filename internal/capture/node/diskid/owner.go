@@ -52,7 +52,7 @@ func NewFolder(fs disk.FS, dir string, peers *wire.Client, log *slog.Logger) *Fo
 // no part in repair, saves nothing and answers no reader.
 func (f *Folder) Unproven() bool { return f.unproven.Load() }
 
-// ownerFile says whose a data folder is. It is no key of the index, which a rebuild would lose.
+// ownerFile says whose a data folder is. The index has only a hash of it, which a rebuild loses.
 const ownerFile = "owner"
 
 type owner struct{ cluster, node string }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -20,6 +21,10 @@ import (
 
 // ClaimUnnamed is for an open store that doesn't say whose it is, as no earlier release's does. It goes by what is in it, before anyone can read that.
 func (f *Folder) ClaimUnnamed(s *store.Store) error {
+	if f.isNamedInIndex(s) {
+		f.nameData()
+		return nil
+	}
 	doubtful := false
 	for _, node := range f.view.Map().Nodes { // a node notes the wear of all but itself
 		wear, err := s.Meta(meta.Witness + node.Name)
@@ -63,7 +68,7 @@ func (f *Folder) Prove(ctx context.Context, w *Wear) bool {
 			return false
 		} else if own {
 			f.nameData()
-			_ = w.checkBirth(f.fs, f.dir) // or else the next start notes the new file
+			_ = w.checkBirth(f.fs, f.dir, false) // or else the next start notes the new file
 			f.unproven.Store(false)
 			return true
 		}
@@ -165,4 +170,18 @@ func shareARun(mine store.Room, theirs protocol.Holding) bool {
 		}
 	}
 	return false
+}
+
+func (f *Folder) ownerSum() uint64 { return xxh3.HashString(ownerOf(f.view.Config()).line()) }
+
+func (f *Folder) isNamedInIndex(s *store.Store) bool {
+	sum, err := meta.Load[uint64](s, meta.Owner)
+	return err == nil && sum == f.ownerSum()
+}
+
+// nameIndex repeats there what the owner file says.
+func (f *Folder) nameIndex(s *store.Store) {
+	if named, _ := readOwner(f.fs, f.dir); named == ownerOf(f.view.Config()) && !f.isNamedInIndex(s) {
+		_ = s.NoteMeta(meta.Owner, protocol.Encode(f.ownerSum())) // or else the next start does
+	}
 }

@@ -40,6 +40,9 @@ type Wear struct {
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
+	doubting sync.Mutex
+	doubt    atomic.Pointer[doubt] // replaced whole, under doubting
+
 	mu          sync.Mutex
 	file        disk.File
 	stamp       stamp
@@ -79,7 +82,11 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 			return nil, err
 		}
 	}
-	var err error
+	stored, err := meta.Load[doubt](s, meta.Doubt)
+	if err != nil {
+		return nil, err
+	}
+	w.doubt.Store(&stored)
 	if w.generation, err = meta.Load[uint64](s, meta.Generation); err != nil {
 		return nil, err
 	}
@@ -88,6 +95,10 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	// An operator deletes the file to say that the volume was rolled back. A new one may get the old one's inode.
 	_, err = fs.Stat(wearPath(dir))
 	deleted := errors.Is(err, os.ErrNotExist) && w.generation > 0
+	_, overwritten, err := findBirth(fs, dir) // first, since opening the file may set its mode back
+	if err != nil {
+		return nil, err
+	}
 	if w.file, err = fs.OpenReadWrite(wearPath(dir), ""); err != nil {
 		return nil, err
 	}
@@ -107,13 +118,17 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 		err = w.learn(w.name, most)
 	}
 	if err == nil {
-		err = w.checkBirth(fs, dir)
+		err = w.checkBirth(fs, dir, overwritten)
 	}
 	if err == nil && s.Err() == nil {
+		f.nameIndex(s)
 		err = disk.SyncDir(fs, fs.PathDir(filepath.Clean(dir)))
 	}
 	if err == nil && (deleted || s.LostCommits()) {
 		err = w.fallBehind()
+	}
+	if err == nil && !overwritten {
+		_, _ = w.file.WriteAt(content[:size], 0) // so that its last change is a write again
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.file.Close())
@@ -163,7 +178,8 @@ func (w *Wear) fallBehind() error {
 	// With no generation the node is found behind again, should it restart meanwhile.
 	w.generation = 0
 	w.unpurged.Store(true) // its blocks may be older than its count of erasures
-	if err := errors.Join(w.store.BreakFeed(), meta.Save(w.store, meta.Purged, 0), meta.Save(w.store, meta.Generation, 0), meta.Save(w.store, meta.Settled, 0)); w.store.Err() == nil {
+	if err := errors.Join(w.store.BreakFeed(), w.beginDoubt(),
+		meta.Save(w.store, meta.Purged, 0), meta.Save(w.store, meta.Generation, 0), meta.Save(w.store, meta.Settled, 0)); w.store.Err() == nil {
 		return err
 	}
 	return nil // the disk stays as it is, and so is found behind again too

@@ -42,10 +42,14 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broke
 	if err == nil && reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation {
 		w.proven.Store(true)
 	}
-	if reply.Votes == nil {
-		return !reply.Unfilled, 0, err
+	if ready = !reply.Unfilled; reply.Votes != nil {
+		ready = *reply.Votes
 	}
-	return *reply.Votes, reply.Broken, err
+	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
+		vouches := (ready || !reply.Unfilled) && !reply.MapInDoubt
+		d.Open, d.Restore = d.Open && !vouches, d.Restore.Merge(reply.Restore)
+	})
+	return ready, reply.Broken, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

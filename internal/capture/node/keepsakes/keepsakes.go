@@ -29,6 +29,8 @@ type Keeper struct {
 	View  *cluster.View
 	Now   func() time.Time // the wall clock
 	Ready func() bool      // whether repair has brought all that the node may have lost
+	// MapInDoubt, unless it is nil, reports whether the cluster may have had a later map.
+	MapInDoubt func() bool
 
 	grown atomic.Bool // since the limits were last applied
 

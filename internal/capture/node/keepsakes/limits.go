@@ -55,6 +55,9 @@ func (k *Keeper) noteClock(peer string, now time.Time) {
 // agreedTime returns the latest that both the node's clock and a peer's have reached, so one that leaps drops nothing.
 // It stands still while the node is cut off, and may not know of a longer KeepCases.
 func (k *Keeper) agreedTime() time.Time {
+	if k.MapInDoubt != nil && k.MapInDoubt() {
+		return time.Time{}
+	}
 	own, nodes := k.Now(), k.View.Map().Nodes
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -186,3 +186,6 @@ func (r *Roll) poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 	}
 	return s.proofFor(request.Partition).vouched > poked, ctx.Err()
 }
+
+// Life is that of the roll's tokens.
+func (r *Roll) Life() uint64 { return r.life }

@@ -38,7 +38,12 @@ func (s *session) writtenOff() bool { return s.lapse != protocol.Lapse{} }
 
 // mayBearOnRecords reports whether a session is written off, and records from before that may be retained.
 func (s *session) mayBearOnRecords(now time.Time, retention time.Duration) bool {
-	return s.writtenOff() && now.Sub(time.UnixMicro(s.lapse.Through))-keptPastRetention <= retention
+	return s.writtenOff() && MayBearOnRecords(s.lapse, now, retention)
+}
+
+// MayBearOnRecords reports whether records from before the end of a lapse may be retained.
+func MayBearOnRecords(lapse protocol.Lapse, now time.Time, retention time.Duration) bool {
+	return now.Sub(time.UnixMicro(lapse.Through))-keptPastRetention <= retention
 }
 
 // WriteOffs returns lapses that cover those of all the recorders that are written off. The caller must not change them.

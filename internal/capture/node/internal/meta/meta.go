@@ -11,6 +11,8 @@ const (
 	Generation = "generation" // uint64: grows each time that the node has caught up; zero while it is behind
 	Settled    = "settled"    // uint64: the map under which it last had all its rooms
 	Purged     = "purged"     // int64: how many tombstones the disk is known to be clear of. An old disk has an older count.
+	Doubt      = "doubt"      // whether all nodes may have been put back from copies, and when
+	Owner      = "owner"      // uint64: a hash of the file of that name, for when that is lost
 	Birth      = "birth"      // the inodes that tell its files from copies
 	Absent     = "absent"     // the absent recorders, as stored by releases that had no file for the roll
 	Witness    = "witness/"   // and a peer's name; protocol.Wear: the most that the peer has shown

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -22,4 +23,11 @@ func (n *Node) begin(context.Context, *wire.Session, protocol.None) (protocol.No
 	n.standing.mayBegin.Store(true)
 	n.standing.reconsider()
 	return protocol.None{}, nil
+}
+
+func (n *Node) confirm(_ context.Context, _ *wire.Session, word protocol.Confirmation) (protocol.None, error) {
+	if !n.standing.IsReady() {
+		return protocol.None{}, errors.New("the node has yet to catch up")
+	}
+	return protocol.None{}, n.wear.Confirm(word)
 }

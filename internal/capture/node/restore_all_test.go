@@ -1,0 +1,63 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+func (r *rig) confirm(word protocol.Confirmation) {
+	admin := r.client(r.admin)
+	for _, name := range r.names() {
+		Must(protocol.Confirm.Call(r.soon(), admin.Wire().Peer(name), word))
+	}
+}
+
+func TestNodesThatWereAllRestoredExpireNothingByTheBackupsRetention(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		withCluster(t, size, func(r *rig) {
+			r.record("r", 1, 10, "x")
+			r.awaitWhole()
+			var putBack []func()
+			for name, h := range r.hosts {
+				image, config := r.snapshot(name), h.config
+				Check(image.Remove("data.wear"))
+				putBack = append(putBack, func() { h.fs, h.config = image, config })
+			}
+			r.edit(func(m *cluster.Map) error { m.Retention = 100 * retention; return nil })
+			Check(r.reader.Close()) // which has the newer map
+			r.reboot(r.names()...)
+			for _, put := range putBack {
+				put()
+			}
+			for range 2 { // a restart doesn't end the doubt
+				r.kill(r.names()...)
+				r.start(r.names()...)
+				r.awaitReady(r.names()...)
+				time.Sleep(retention * 3 / 4)
+			}
+			Equal(t, "what is kept", r.holds("n0", "r"), 10)
+
+			r.confirm(protocol.Confirmation{})
+			time.Sleep(retention / 4)
+			Equal(t, "what is kept once the retention is confirmed", r.holds("n0", "r"), 0)
+		})
+	}
+}
+
+func TestARecorderNoticesARollbackOfItsLastAcknowledgement(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole()
+		time.Sleep(5 * time.Second)
+		restore := r.putAllBack(false)
+		r.save(rec, "r", 11, 20, "y")
+		r.reboot(r.names()...)
+		restore()
+		r.expect("r", "x1-10 gap11-20 live")
+	})
+}

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+func newAdminConfirm(app *App) *cobra.Command {
+	var word protocol.Confirmation
+	cmd := adminCommand(app, &cobra.Command{
+		Use:   "confirm",
+		Short: "Let records expire again, after a restore of all nodes",
+		Long: `Nodes that were all put back from copies can't tell whether the retention has been
+lengthened since. So nothing expires until this command. Run it with the newest
+admin.json, or else first repeat the changes that were made since the backup.
+
+Nor can they tell what was saved since, so answers that it could change are refused as
+"gap". If the copies were made after the nodes' last stop, --nothing-lost ends that.`,
+		Example: "  splitpoint admin confirm --cluster ./prod/admin.json",
+		Args:    cobra.NoArgs,
+	}, func(a *admin, _ []string) error {
+		err := tellAll(a, protocol.Confirm, word)
+		if err == nil {
+			fmt.Fprintf(a.Stdout, "Records expire after %v.\n", a.reader.Map().Retention)
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&word.NothingLost, "nothing-lost", false, "say that nothing was saved after the copies were made")
+	return cmd
+}

@@ -1,0 +1,58 @@
+package launch_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/launch"
+)
+
+func TestADeniedCredentialIsNoOutage(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	start(t, launch.Options{Dir: dir, Nodes: 1})
+	for _, args := range [][]string{{"status"}, {"status", "--wait"}, {"verify"}, {"seal", "--silent-for", "1h", "--dry-run"}} {
+		wantText(t, run(t, 2, "", append(args, "--cluster", filepath.Join(dir, "recorder.json"))...), "permission denied")
+	}
+}
+
+func TestVerifyPassesNoNodeThatHasYetToRefill(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir()})
+	run(t, 0, events("r", "a", 3), "record", "--cluster", c.File)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	Check(os.RemoveAll(filepath.Join(c.Nodes[0].Dir, clusterdir.DataDir)))
+	Check(c.Nodes[0].Start())
+	eventually(t, "verify names what it lacks", func() bool {
+		out, _ := command(t, "verify", "--cluster", c.File).Output()
+		return bytes.Contains(out, []byte("the copies that it has yet to fetch"))
+	})
+}
+
+func TestANodeWhoseModesHaveChangedDoesWithoutAPeer(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir()})
+	run(t, 0, events("r", "a", 3), "record", "--cluster", c.File)
+	node := c.Nodes[0]
+	c.Nodes[2].Stop()
+	node.Stop()
+	for took := time.Hour; took > time.Second/2; { // on a busy machine, until the files are changed together
+		began := time.Now()
+		Check(exec.Command("chmod", "-R", "g+rwX", node.Dir).Run())
+		took = time.Since(began)
+	}
+	time.Sleep(2 * time.Second)
+	Check(node.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	Equal(t, "the wait for the node", node.WaitReady(ctx), nil)
+	wantSaved(t, c.File, "r", 3)
+}
