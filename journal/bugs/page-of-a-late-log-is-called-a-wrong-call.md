@@ -4,7 +4,7 @@
 
 **Cause.** A log counted as late only if a value proved it.
 
-**Fix.** A hash that isn't found is refused if the log lacks an origin's first events.
+**Fix.** A hash that isn't found is refused if the log lacks an origin's first events, unless they descend from its own records. A first try without that exception took a plain skip for a late start.
 
 **Test.** `TestTheHashOfALogThatMayHaveBegunLateIsNoWrongCall`, seen to fail without the fix.
 

@@ -228,11 +228,9 @@ func (d *driftSearch) read() error {
 			}
 			h := &trueHash{terms: map[string]term{}, complete: !root.Blind() && first.State == history.StateHash{}, running: first.State, blind: first.Blind}
 			h.late = root.Attached || root.Start == timeline.AfterExpiry && first.Cut.HasHoles()
-			lacked, err := root.LackedFirsts()
-			if err != nil {
+			if h.mayBeLate, err = d.mayHaveBegunLate(root); err != nil {
 				return err
 			}
-			h.mayBeLate = root.Start == timeline.Born && lacked.Size() > 0
 			if d.firsts != nil && d.firsts[first.State] == nil {
 				d.firsts[first.State] = firstValues{}
 			}
@@ -243,6 +241,16 @@ func (d *driftSearch) read() error {
 		}
 	}
 	return nil
+}
+
+// mayHaveBegunLate reports whether a root lacks an event that changed some key, and that may precede all its records.
+func (d *driftSearch) mayHaveBegunLate(root *lineage.Life) (bool, error) {
+	lacked, err := root.LackedFirsts()
+	if err != nil || root.Start != timeline.Born {
+		return false, err
+	}
+	keys, err := d.forest.KeysChangedBy(lacked, root)
+	return len(keys) > 0, err
 }
 
 // look notes the hashes that a lineage has after a record, also by drifts that later records show.

@@ -151,4 +151,8 @@ func TestTheHashOfALogThatMayHaveBegunLateIsNoWrongCall(t *testing.T) {
 	}
 	_, err := FindHashes(t.Context(), src, AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash("1"), "b=" + hash("2")}})
 	wantRefusal(t, "the search", err)
+
+	src = script.NewRoom("a: p:1 x+1, q:1 y+1 after p:1, q:2 z+1\nb: p:1 x+1, q:2 z+1").Source()
+	_, err = FindHashes(t.Context(), src, AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash("1"), "b=" + hash("2")}})
+	Equal(t, "a wrong call, if what it lacks follows its first record", err != nil && !IsRefusal(err), true)
 }
