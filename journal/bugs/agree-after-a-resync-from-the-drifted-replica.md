@@ -6,8 +6,8 @@
 
 **Cause.** Only the loader's own two lives showed the difference, and a pair of one replica is dropped.
 
-**Fix.** The backstop refuses `agree` as `undecided` over unequal hashes at one cut.
+**Fix.** The backstop refuses `agree` as `undecided` over unequal hashes at one cut. That reads only the last 2,048 records. `agree` is also refused if a life differs from the peer's snapshot that replaced it, unless another load makes the same change.
 
-**Test.** `TestAResyncFromTheDriftedReplicaBringsNoAgreement`. It fails on eaa506e6. The tester's script passes.
+**Test.** `TestAResyncFromTheDriftedReplicaBringsNoAgreement`. It fails on eaa506e6, and with the backstop alone. The tester's script passes.
 
-**Cost and what is left.** The cause is not mended, so the split is not named, and a sign of it that lies before the last 2,048 records is missed.
+**Cost and what is left.** The split is not named.

@@ -6,8 +6,8 @@
 
 **Cause.** Its first life had no match with the other log, and only lineages in use need one.
 
-**Fix.** The backstop refuses `agree` as `undecided` over a repeat on one replica.
+**Fix.** The backstop refuses `agree` as `undecided` over a repeat on one replica. That reads only the last 2,048 records. A late log's replaced life now needs a match too, or the refusal is `earlier`.
 
-**Test.** `TestAResyncOfALateLogBringsNoAgreementOverItsRepeat`. It fails on eaa506e6. The tester's script passes.
+**Test.** `TestAResyncOfALateLogBringsNoAgreementOverItsRepeat`. It fails on eaa506e6, and with the backstop alone. The tester's script passes.
 
-**Cost and what is left.** The cause is not mended, so the split is not named, and a sign of it that lies before the last 2,048 records is missed. The tester saw the same with other kinds of split, which weren't tried again.
+**Cost and what is left.** The split is not named, and a healthy room of that shape needs `--since`. The tester saw the same with other kinds of split, which weren't tried again.

@@ -6,8 +6,8 @@
 
 **Cause.** A hole passes for a late parent if its replica ever applies the event.
 
-**Fix.** The backstop refuses `agree` over a check that claims the event with another hash, and names no loader for a skip.
+**Fix.** The backstop refuses `agree` over a check that claims the event with another hash, and names no loader for a skip. That reads only the last 2,048 records. `agree` is also refused if a replaced life went without an event for 10 s or more.
 
-**Test.** `TestAResyncFromBeforeASkipBringsNoAgreement`. It fails on eaa506e6. The tester's script passes.
+**Test.** `TestAResyncFromBeforeASkipBringsNoAgreement`. It fails on eaa506e6, and with the backstop alone. The tester's script passes.
 
-**Cost and what is left.** The cause is not mended, so the split is not named, and a sign of it that lies before the last 2,048 records is missed.
+**Cost and what is left.** The split is not named.

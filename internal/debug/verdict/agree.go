@@ -21,7 +21,7 @@ func (d *decision) agree(older []*finding) error {
 		}
 	}
 	d.report.Outcome = Agree
-	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents()); err != nil {
+	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents(), d.requireAbandonedEqual()); err != nil {
 		return err
 	}
 	return d.requireEqualLastWords()

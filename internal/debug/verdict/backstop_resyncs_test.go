@@ -28,6 +28,8 @@ func TestAResyncFromTheDriftedReplicaBringsNoAgreement(t *testing.T) {
 	a.log("check", "state")
 	b.log("check", "state")
 	p.want(t, "undecided")
+	run(2100, "n+1", a, b) // out of the backstop's reach
+	p.want(t, "undecided")
 }
 
 func TestAMergeOfEventsThatCancelNamesNoSkip(t *testing.T) {
@@ -68,8 +70,8 @@ func TestAResyncOfALateLogBringsNoAgreementOverItsRepeat(t *testing.T) {
 	run(3, "k+1", a, b)
 	a.log("check", "state")
 	b.restores(a, "", "state", true)
-	run(1, "n+1", a, b)
-	p.want(t, "undecided")
+	run(2100, "n+1", a, b) // out of the backstop's reach
+	p.want(t, "earlier")
 }
 
 func TestAResyncFromBeforeASkipBringsNoAgreement(t *testing.T) {
@@ -86,6 +88,8 @@ func TestAResyncFromBeforeASkipBringsNoAgreement(t *testing.T) {
 	for i, line := range b.records {
 		line["time"] = time.Unix(int64(600*(i+1)), 0)
 	}
+	p.want(t, "undecided")
+	run(2100, "n+1", a, b) // out of the backstop's reach
 	p.want(t, "undecided")
 }
 
