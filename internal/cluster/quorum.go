@@ -39,7 +39,7 @@ func (m *Map) MaySave(nodes []Node) bool {
 // MayHoldAlone reports whether a fact that was saved under this map or an earlier one may lie on none but some nodes.
 // The copies that were lost with nodes up to the version mended have been made again.
 func (m *Map) MayHoldAlone(nodes []Node, mended uint64) bool {
-	switch {
+	switch mended = max(mended, m.Mended); {
 	case mended < m.Lost && !m.lostOnlyBeside(nodes, mended):
 		return len(nodes) > 0
 	case m.Unspread:

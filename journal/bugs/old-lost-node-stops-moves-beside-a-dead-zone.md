@@ -6,8 +6,8 @@
 
 **Cause.** `Lost` never left the map, so a new node waited for every other.
 
-**Fix.** [The next move clears it](third-zone-is-never-counted-until-the-next-move.md).
+**Fix.** [The next move marks it as mended](third-zone-is-never-counted-until-the-next-move.md).
 
 **Test.** `TestAChangeDropsTheMarksThatTheNodesHaveMadeUpFor`. It failed without the fix, and the script now passes.
 
-**Cost.** None.
+**Cost.** It takes level 2.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a move with all nodes up cleared `Unspread`.
 
-**Fix.** Any move or `remove --lost` first clears it and `Lost`, if the nodes that answer have settled and are homes enough for every room.
+**Fix.** Any move or `remove --lost` first clears it, and marks any loss as mended, if the nodes that answer have settled and are homes enough for every room.
 
 **Test.** `TestAChangeDropsTheMarksThatTheNodesHaveMadeUpFor`. It failed without the fix. The script drains a last node with no `--give-up-zones`, so it passes only with that flag added.
 

@@ -10,9 +10,16 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
+// mendedLevel is the level from which every node keeps cluster.Map.Mended in the maps of its permit.
+const mendedLevel cluster.Level = 2
+
 // dropMarks takes out of a map its word that some facts may have too few copies, if none has. It reports whether the map has changed.
 func (a Admin) dropMarks(ctx context.Context, m *cluster.Map) (bool, error) {
-	if m.Lost == 0 && !m.Unspread {
+	mended := m.Mended
+	if m.Level >= mendedLevel {
+		mended = m.Lost
+	}
+	if mended == m.Mended && !m.Unspread {
 		return false, nil
 	}
 	if statuses, _ := askStatuses(ctx, a.Nodes, m); !statuses.HaveSettled(m) {
@@ -20,7 +27,7 @@ func (a Admin) dropMarks(ctx context.Context, m *cluster.Map) (bool, error) {
 	}
 	now, err := a.Change(ctx, func(next *cluster.Map) error {
 		if next.Version == m.Version+1 {
-			next.Lost, next.LostZone, next.LostElsewhere, next.Unspread = 0, "", 0, false
+			next.Mended, next.Unspread = mended, false
 		}
 		return nil
 	})

@@ -57,6 +57,14 @@ func TestReadersDoWithoutAnotherNodeBesideOneThatIsAbsentOrDrained(t *testing.T)
 	}
 }
 
+func TestADrainedNodeIsASpareAgainWhenTwoAreLeftActive(t *testing.T) {
+	withStandIns(t, 4, hearingAll, func(s *standIns) {
+		Check(s.move(Drain("n0")))
+		s.stop["n1"]()
+		Equal(t, "the nodes that may save", len(protocol.Candidates(Must(s.removeLost("n1")), 0)), 3)
+	})
+}
+
 func TestALossIsNotedUnlessTheNodesRoomsAreSeenElsewhere(t *testing.T) {
 	for _, c := range []struct{ absent, settled, noted bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
 		withStandIns(t, 6, func(self cluster.Node, status *protocol.NodeStatus) { status.Settled = c.settled || self.Name != "n4" }, func(s *standIns) {
@@ -77,7 +85,9 @@ func TestAChangeDropsTheMarksThatTheNodesHaveMadeUpFor(t *testing.T) {
 		s.stop["n0"]()
 		s.stop["n1"]()
 		Equal(t, "a drain beside a dead zone", s.move(Drain("n6")), nil)
-		Equal(t, "the loss", s.admin.View().Map().Lost, uint64(0))
+		m := s.admin.View().Map()
+		Equal(t, "the loss that recorders are shown", m.Lost, uint64(2))
+		Equal(t, "a new node needs the dead zone", m.MayHoldAlone(m.Nodes[:2], 1), false)
 	})
 }
 
