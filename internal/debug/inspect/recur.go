@@ -42,6 +42,33 @@ func openFrom(log *timeline.Log, pos history.Pos, reason source.Reason) source.M
 	return source.Missing{Range: source.Range{Replica: log.Replica, From: pos}, Reason: reason}
 }
 
+// nearerAnywhere is nearer, for all the logs that the hash may be on.
+func (s *search) nearerAnywhere(hash int, seen sighting, rangesOf func(*timeline.Log) []source.Missing) (nearer []source.Missing) {
+	for _, log := range s.room.Logs {
+		if log.Replica == seen.Replica {
+			nearer = append(nearer, s.nearer(hash, seen, log, rangesOf(log))...)
+		} else if w := s.hashes[hash]; w.pos == 0 && w.mayBeOn(log.Replica) && slices.Contains(s.logs, log) {
+			nearer = append(nearer, slices.DeleteFunc(rangesOf(log), func(m source.Missing) bool { return s.distanceTo(log, m) >= seen.distance })...)
+		}
+	}
+	return nearer
+}
+
+// distanceTo is the least that a state in a missing range can have, by the records around it.
+func (s *search) distanceTo(log *timeline.Log, m source.Missing) uint64 {
+	if m.From-1 > log.Expired {
+		if before, err := log.At(m.From - 1); err == nil && before.Time > s.moment {
+			return uint64(before.Time - s.moment)
+		}
+	}
+	if next := max(m.To+1, m.From); next <= log.End {
+		if after, err := log.At(next); err == nil && after.Time < s.moment {
+			return uint64(s.moment - after.Time)
+		}
+	}
+	return 0
+}
+
 // nearer keeps those of a log's ranges in which one of the hashes may have a place that is nearer than where it was seen.
 func (s *search) nearer(hash int, seen sighting, log *timeline.Log, ranges []source.Missing) []source.Missing {
 	at := seen.Time.UnixNano()

@@ -77,8 +77,10 @@ func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
 func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Silence, error) {
 	refusing, err := in.refusingBefore(log, pos)
 	switch {
-	case err != nil || refusing == source.SomeSilent || pos == 1 && (refusing == onlyListed || in.report.Outcome != Agree):
+	case err != nil || refusing == source.SomeSilent || pos == 1 && in.report.Outcome != Agree:
 		return refusing, err
+	case pos == 1 && refusing == onlyListed && in.extent.At(history.Place{Replica: log.Replica, Pos: 1}).Size == 0: // a new room
+		return refusing, nil
 	case in.report.Outcome == Agree:
 		return source.SomeSilent, nil
 	}

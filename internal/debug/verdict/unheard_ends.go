@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -68,7 +69,7 @@ func (in *inquiry) runsOfTheStill() (runs []unheardRun) {
 	return runs
 }
 
-// standsStill reports whether the range takes in the end of a running log that lacks an event from before the question, and has had no record since.
+// standsStill reports whether the range takes in the end of a running log that lacks an event from before the question, and has not changed since.
 func (in *inquiry) standsStill(l *comparedLog) bool {
 	if len(in.States) > 0 || !l.Running || !l.part.Open {
 		return false
@@ -76,7 +77,19 @@ func (in *inquiry) standsStill(l *comparedLog) bool {
 	const skew = time.Second
 	behind := in.report.behindOf(l.Replica)
 	mayBeIdle := l.Idle >= scope.Grace || in.extent.Room.Window != nil // an export doesn't say
-	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && l.Time.Before(behind.Since.Add(skew)))
+	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && lastChange(l.Log).Before(behind.Since.Add(skew)))
+}
+
+// lastChange is the time of a log's last record but for checks, which a server goes on making of a state that it has left behind.
+func lastChange(l *timeline.Log) time.Time {
+	for pos := l.End; pos > l.Expired; pos-- {
+		if record, err := l.At(pos); err != nil {
+			break
+		} else if record.Kind != history.Check {
+			return timeOf(record)
+		}
+	}
+	return time.Time{}
 }
 
 // runsOfStrangers is for an agreement up to the present on a room whose replicas nothing lists. Any recorder may have another.

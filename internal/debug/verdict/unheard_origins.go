@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -24,7 +25,7 @@ func (in *inquiry) missOwnEvents() error {
 	newest := sync.OnceValues(x.newestEvents)
 	var places []source.Missing
 	for _, l := range x.logs {
-		stopped := in.mayGoOn(l) || l.sealed()
+		stopped := in.mayGoOn(l) || l.sealed() || l.Idle >= scope.Grace && in.standsStill(l) && in.asked.Sub(in.report.behindOf(l.Replica).Since) >= scope.Grace
 		if !stopped || renamed[l.Replica] || l.End <= l.Expired {
 			continue
 		}
@@ -35,7 +36,7 @@ func (in *inquiry) missOwnEvents() error {
 		wentOn, err := x.wentOnTo(l, byOrigin[l.Replica])
 		if err != nil {
 			return err
-		} else if !wentOn || !in.mayChangeAfter(l, l.End) || x.mayHaveHandedOver(l, byOrigin) {
+		} else if !wentOn || !in.mayChangeAfter(l, l.End) || x.mayHaveHandedOver(l, l.End, byOrigin) {
 			continue
 		}
 		if places = append(places, unflushedFrom(l.Replica, l.End+1)); l.sealed() {
@@ -46,17 +47,28 @@ func (in *inquiry) missOwnEvents() error {
 		return nil
 	}
 	return in.refuseOver(places, places[0].Reason, fmt.Sprintf(
-		"its peers hold events that replica %q made after its log ends, so it has gone on in a run that isn't saved; --until asks about the range before that", places[0].Replica))
+		"its peers hold events of replica %q that its log lacks: it went on in a run that isn't saved, or left before they came back to it; --until asks about the range before that", places[0].Replica))
 }
 
-// mayHaveHandedOver reports whether another log may have kept a log's origin: one that was loaded after its last record, and has no origin of its own.
-func (x *extent) mayHaveHandedOver(l *comparedLog, byOrigin map[string]heldEvent) bool {
+// mayHaveHandedOver reports whether another log may have kept a log's origin after a position: one that has
+// no origin of its own, and was loaded later, without the origin's next event.
+func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map[string]heldEvent) bool {
+	last, err := l.At(pos)
+	had, hadErr := x.cutAt(l.Replica, pos)
+	if err != nil || hadErr != nil {
+		return false
+	}
+	origin := byOrigin[l.Replica].Origin
 	return slices.ContainsFunc(x.Room.Logs, func(heir *timeline.Log) bool {
 		if byOrigin[heir.Replica].holder != nil || len(heir.Restores) == 0 && heir.Expired == 0 {
 			return false
 		}
 		first, err := heir.At(1)
-		return err != nil || !timeOf(first).Before(l.Time)
+		if err != nil {
+			return true
+		}
+		loaded, err := x.cutAt(heir.Replica, 1)
+		return err == nil && !timeOf(first).Before(timeOf(last)) && loaded.Top(origin) <= had.Top(origin)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 
 // missTraced refuses an answer that a run could change to which the room's own records point. That takes no roll call.
 func (in *inquiry) missTraced() error {
-	return cmp.Or(in.missSealed(), in.missMembers(), in.missOwnEvents())
+	return cmp.Or(in.missSealed(), in.missMembers(), in.missOwnEvents(), in.missBeforeLoads())
 }
 
 // mayChangeAfter reports whether a run just after a position could change the report: any agreement, or a split whose ancestors the log lacks there.
