@@ -86,3 +86,10 @@ func TestAHashOfAReplicaThatTheCallLeftOutIsAWrongCallWhoeverIsSilent(t *testing
 	_, err := inspect.AnswerPage(t.Context(), src, search, verdict.Query{Reducer: kv.Reducer{}})
 	Equal(t, fmt.Sprint(err, " is a wrong call"), scope.UnknownReplica(err) && !isRefusal(err), true)
 }
+
+func TestAHashWithNoReplicaMayRecurOnAThirdThatIsSilent(t *testing.T) {
+	hash := func(x int) string { return hashOfCounts(map[string]int{"x": x}).String() }
+	page := "bisect r --hash " + hash(4) + " --hash " + hash(3)
+	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2 silent")).expect(page + ` => 3 c"? lacks positions from 3 on`)
+	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2")).expect(page + " => 0")
+}

@@ -32,7 +32,7 @@ func (r *rig) knock(role cluster.Role) (stop func()) {
 	return func() { cancel(); running.Wait() }
 }
 
-func TestARecorderThatIsTurnedAwayIsSilentUntilItIsSealed(t *testing.T) {
+func TestARecorderThatIsTurnedAwayIsSilentUntilItIsSealedOrReplaced(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
 		r.unload("a", "b")
@@ -47,5 +47,13 @@ func TestARecorderThatIsTurnedAwayIsSilentUntilItIsSealed(t *testing.T) {
 		Equal(r.T, "once it is paused, or has stopped", r.answer(r.reader), "refused unflushed")
 		r.sealGone(r.reader)
 		Equal(r.T, "after a seal", r.answer(r.reader), "agree ")
+		stop = r.knock(cluster.RoleRecorder)
+		time.Sleep(3 * time.Second)
+		stop()
+		time.Sleep(time.Second)
+		r.recorder("elsewhere")
+		Equal(r.T, "once it has tried again", r.answer(r.reader), "refused unflushed")
+		r.recorder("old")
+		Equal(r.T, "once it has a successor", r.answer(r.reader), "agree ")
 	})
 }

@@ -18,6 +18,17 @@ func loadAt(server *recorder.Recorder, events int, members ...string) (logs []*r
 	return logs
 }
 
+// loadNew opens the logs of a new room, which apply its first event.
+func loadNew(server *recorder.Recorder, members ...string) (logs []*recorder.Log) {
+	for _, replica := range members {
+		log := Must(server.Log("r", replica, members...))
+		Check(log.Restore(&recorder.State{Cut: map[string]uint64{}, Values: map[string][]byte{}}))
+		addOne(log, 1, 1)
+		logs = append(logs, log)
+	}
+	return logs
+}
+
 // amongStrangers returns a server that is heard, once two others have long been cut off.
 func (r *rig) amongStrangers() *recorder.Recorder {
 	server := r.threeHeardOfFive()['x']
@@ -28,7 +39,7 @@ func (r *rig) amongStrangers() *recorder.Recorder {
 func TestALogWithNoRecordIsNoEarlierSession(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		server := r.amongStrangers()
-		for _, log := range loadAt(server, 1, "a", "b") {
+		for _, log := range loadNew(server, "a", "b") {
 			addOne(log, 2, 2)
 		}
 		Must(server.Log("r", "c"))
@@ -63,7 +74,7 @@ func TestAnIdleRoomThatIsLoadedUnderNewNamesHasLeftTheOld(t *testing.T) {
 	for want, listed := range map[string][]string{"c d": {"c", "d"}, "b c d": {"b", "c", "d"}} {
 		withCluster(t, 3, func(r *rig) {
 			server := r.amongStrangers()
-			for _, log := range loadAt(server, 1, "a", "b") {
+			for _, log := range loadNew(server, "a", "b") {
 				addOne(log, 2, 2)
 				Check(log.Close())
 			}

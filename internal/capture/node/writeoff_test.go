@@ -169,8 +169,7 @@ func TestASealLeavesATraceOfTheRunsThatNoNodeHeard(t *testing.T) {
 					r.flush(home)
 					Equal(r.T, "the sweeper lists no split", strings.HasSuffix(r.watch()(), "[]"), true)
 					Equal(r.T, "the answer", r.coverage(r.reader), c.want)
-					unnamed := strings.NewReplacer("suspect drift on b", "suspect drift on ").Replace // a file may prove less of a source
-					Equal(r.T, "an export's", unnamed(r.coverage(r.exported())), unnamed(c.want))
+					Equal(r.T, "an export's", r.coverage(r.exported()), c.want)
 					saved[went] = r.savedContent()
 				})
 			}

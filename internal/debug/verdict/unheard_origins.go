@@ -82,7 +82,7 @@ type heldEvent struct {
 func (x *extent) newestEvents() (map[string]heldEvent, error) {
 	tops := map[uint32]heldEvent{}
 	for _, e := range x.ends {
-		if e.continued || e.pos <= e.life.Base {
+		if e.continued && !e.inUse || e.pos <= e.life.Base {
 			continue
 		}
 		cut, err := x.cutAt(e.life.Log.Replica, e.pos)

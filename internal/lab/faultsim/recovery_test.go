@@ -152,13 +152,18 @@ func (w *world) checkEveryRoom(when string) {
 // writeOffTornSpools does what an operator must for a recorder whose spool a power cut has left unreadable.
 func (w *world) writeOffTornSpools(ctx context.Context, nodes *client.Client) {
 	w.mu.Lock()
-	torn := slices.ContainsFunc(w.servers, func(s *server) bool { return s.torn })
+	var torn []string
+	for _, s := range w.servers {
+		if s.torn {
+			torn = append(torn, s.name)
+		}
+	}
 	w.mu.Unlock()
-	if !torn {
+	if len(torn) == 0 {
 		return
 	}
 	absent, _ := nodes.Absent(ctx, 0) // a failure shows as a refusal
-	if dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }); len(dead) > 0 {
+	if dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp || !slices.Contains(torn, e.About.Name) }); len(dead) > 0 {
 		w.note("writing off %d recorders: %v", len(dead), nodes.Excuse(ctx, dead))
 	}
 }

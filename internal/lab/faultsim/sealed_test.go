@@ -3,11 +3,13 @@ package faultsim
 import (
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// checkSeals demands that no agreement rests on a sealed log, and reports whether a refusal is only for such logs' unknown ends.
+// checkSeals demands that no agreement rests on a sealed log, and reports whether a refusal is for just such logs' unknown ends.
+// One with a suspect may leave out those that have its ancestors, but none that lacks a parent of its event.
 func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -17,7 +19,22 @@ func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 	if len(sealed) > 0 && report.Outcome == verdict.Agree {
 		w.violate(promise4, "%s agrees, though the log of %s is sealed", r.name, sealed[0].Replica)
 	}
-	return report.Reason == source.Gap && !slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool {
-		return m.To != nil || !slices.ContainsFunc(sealed, func(log verdict.Log) bool { return m.Replica == log.Replica && m.From == log.To+1 })
+	named := func(log verdict.Log) bool {
+		return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
+	}
+	due := slices.DeleteFunc(sealed, func(log verdict.Log) bool { return !named(log) && r.hasParentsOf(report.Suspect, log) })
+	return report.Reason == source.Gap && len(due) > 0 && len(due) == len(report.Missing) && !slices.ContainsFunc(due, func(log verdict.Log) bool { return !named(log) })
+}
+
+// hasParentsOf reports whether there is a suspect, and a log holds the parents of its event, if it has one.
+func (r *room) hasParentsOf(suspect *verdict.Culprit, log verdict.Log) bool {
+	if suspect == nil || suspect.ID == nil {
+		return suspect != nil
+	}
+	own := r.logs[slices.Index(r.replicas, log.Replica)]
+	lacks := func(parent history.ID) bool { return own.places[parent] > log.To }
+	return !slices.ContainsFunc(r.logs, func(l *ledger) bool {
+		pos := l.places[*suspect.ID]
+		return pos > 0 && slices.ContainsFunc(l.entries[pos-1].record.Parents, lacks)
 	})
 }

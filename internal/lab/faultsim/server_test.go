@@ -63,7 +63,7 @@ func (s *server) start() {
 		}
 	}
 	s.recorder = Must(hook.Open(s.sabotage.destination(s.destination(p)), recorder.Options{
-		Spool: s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
+		Name: s.name, Spool: s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
 		OnSaved: func(log *recorder.Log, pos history.Pos) {
 			alive(func() {
 				p.noteSaved()

@@ -34,7 +34,9 @@ type attendance struct {
 	met      moment         // the last in this life at which it is known to have heard the node, or zero
 	closed   moment         // when its end closed the connection soon after that, or zero
 
-	listed moment // when it was last found to have silent logs, which are shown with its name
+	origin  protocol.Session // as originOf gives it
+	cleared moment           // when its folder last came to hold fewer unsent spools
+	listed  moment           // when it was last found to have silent logs, which are shown with its name
 
 	// As in its last protocol.VouchRequest.
 	inherited                bool
@@ -95,6 +97,9 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 	r.setHungUp(s, s.hungUp && !fresh)
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
+	if len(request.Unsent) < len(s.unsent) {
+		s.cleared = now
+	}
 	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable
 	if r.advance(s, turn, now); news {
 		r.excuseSucceeded(s)
@@ -111,6 +116,7 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 func (r *Roll) excuseSucceeded(heirs ...*session) {
 	now, sent := r.now(), map[uint64]bool{} // by protocol.Seat.File
 	for _, heir := range heirs {
+		r.excuseKnocker(heir)
 		for _, file := range heir.sent {
 			sent[file] = true
 		}

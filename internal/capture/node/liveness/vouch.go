@@ -127,7 +127,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s := r.session(request.Session)
 	if s.connection != from.Context() || s.connection.Err() != nil { // its end may have overtaken this call
 		context.AfterFunc(from.Context(), func() { r.noteClosed(s, from) })
-		s.met = max(s.met, s.touched-time.Since(from.Began), 1)
+		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
 	s.buffered = request.Buffered

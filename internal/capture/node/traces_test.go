@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
+)
+
+// madeByB applies an event of b's origin.
+func madeByB(seq uint64, logs ...*recorder.Log) {
+	for _, log := range logs {
+		applyOwnKey(log, history.ID{Origin: "b", Seq: seq})
+	}
+}
+
+// stateOfB is the state after b's first events.
+func stateOfB(events uint64) *recorder.State {
+	state := &recorder.State{Cut: map[string]uint64{"b": events}, Values: map[string][]byte{}}
+	for n := range events {
+		state.Values[fmt.Sprint("b:", n+1)] = []byte(`{"count":1}`)
+	}
+	return state
+}
+
+// Replica b goes on at a server that has reached no node.
+func TestARoomsRecordsPointToARunOnNoRoll(t *testing.T) {
+	for name, play := range map[string]func(r *rig, home *recorder.Recorder, a, b *recorder.Log){
+		"its events, once it is back": func(_ *rig, home *recorder.Recorder, a, b *recorder.Log) {
+			Check(b.Close())
+			madeByB(2, a)
+			time.Sleep(time.Second)
+			Check(Must(home.Log("r", "b")).Restore(stateOfB(2)))
+		},
+		"its events, which a viewer has loaded": func(_ *rig, home *recorder.Recorder, a, b *recorder.Log) {
+			Check(b.Close())
+			madeByB(2, a)
+			Check(Must(home.Log("r", "viewer")).Restore(stateOfB(2)))
+		},
+		"its events, while its old log is open": func(_ *rig, _ *recorder.Recorder, a, _ *recorder.Log) { madeByB(2, a) },
+		"the provenance of its snapshot": func(r *rig, home *recorder.Recorder, a, b *recorder.Log) {
+			Check(b.Close())
+			r.cut("new", "*")
+			away, state := Must(r.server("new", r.TempDir()).Log("r", "b")), stateOfB(1)
+			Check(away.Restore(state))
+			applyOwnKey(away, history.ID{Origin: "u", Seq: 1})
+			applyOwnKey(a, history.ID{Origin: "u", Seq: 1})
+			state.Cut["u"], state.Values["u:1"] = 1, []byte(`{"count":1}`)
+			state.Provenance = Must(away.Snapshot(state))
+			Check(Must(home.Log("r", "b")).Restore(state))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				home := r.recorder("home")
+				a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+				madeByB(1, a, b)
+				play(r, home, a, b)
+				time.Sleep(15 * time.Second)
+				Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+			})
+		})
+	}
+}
+
+func TestARoomsFirstSessionMayHaveRunOnASilentRecorder(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		for _, log := range loadAt(r.amongStrangers(), 1, "a", "b") {
+			addOne(log, 2, 2)
+		}
+		time.Sleep(time.Second)
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "a b")
+	})
+}
+
+func TestAReplicaStandsStillThoughItsOldServerChecksIt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recorder("away")
+		logs := loadNew(r.recorder("home"), "a", "b")
+		time.Sleep(15 * time.Second)
+		r.cut("away", "*")
+		addOne(logs[0], 2, 2)
+		time.Sleep(15 * time.Second)
+		Check(logs[1].Check(counterAt(1, 1)))
+		time.Sleep(time.Second)
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+	})
+}
