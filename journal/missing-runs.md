@@ -29,3 +29,12 @@ at eaa506e6:
 with these rules:
   pages                                  111: 111 right, 0 wrong, 0 refused with all records saved, 0 refused with records lost
 ```
+
+A second round, with `--seed 5521` and the same flags, also tried refusing a split at every pause whose log lacks its ancestors. These are the rooms that no sick server holds, in one run each.
+
+| | At eaa506e6 | With these rules | With every pause |
+| --- | --- | --- | --- |
+| Pages right | 109 of 109 | 102 of 102 | 79 of 98 |
+| Healthy rooms that agree | 58 of 58 | 29 of 51 | 30 of 52 |
+
+So that was not taken. `bench week --seed 5522` had 108 of 109 pages right at eaa506e6, and 109 with these rules. Deleting the guess at a kill was tried again, and again failed the week's 99%.
