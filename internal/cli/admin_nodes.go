@@ -70,7 +70,7 @@ its credential and its data.`,
 		}
 		there := a.redirected(old.Addr, node.Addr)
 		defer there.Close()
-		if membership.Answers(a.ctx, there, old.Name) {
+		if membership.IsOfUse(a.ctx, there, old.Name) {
 			a.changes.Nodes = there
 			if err := a.change(membership.SetAddr(old, node.Addr)); err != nil {
 				return err
