@@ -85,7 +85,8 @@ func TestRecordKeepsWhatCameBeforeABadLine(t *testing.T) {
 	// The replica applied more than was captured, so only a bounded question has an answer.
 	c.run(strings.ReplaceAll(likes(1, 3), `"replica":"a"`, `"replica":"b"`)+"{\n", 2, "logs stay unclosed", "record")
 	c.run("", 3, "unflushed", "bisect", "r", "--json")
-	c.run("", 0, "agree", "bisect", "r", "--json", "--until", "a:3")
+	c.run("", 3, "unflushed", "bisect", "r", "--json", "--until", "a:3") // b's bad line may be a repeat
+	c.run("", 0, "agree", "bisect", "r", "--json", "--until", "a:2")
 	c.run(likes(1, 5)+strings.ReplaceAll(likes(1, 5), `"replica":"a"`, `"replica":"b"`), 0, `"saved":5`, "record")
 	c.run("", 0, "agree", "bisect", "r", "--json")
 }

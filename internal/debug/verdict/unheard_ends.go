@@ -219,12 +219,12 @@ func (in *inquiry) unloadedTogether() bool {
 
 // withOpenEnds returns a head in which the logs with no writer read as silent, if a refusal misses what follows them.
 // A range that is whole in that head reaches past none of their closes, so no roll call refuses it for them.
-func withOpenEnds(head source.Head, missing []source.Missing) source.Head {
+func withOpenEnds(head source.Head, missing []source.Missing) (_ source.Head, opened []source.Missing) {
 	head.Logs = slices.Clone(head.Logs)
 	for i, l := range head.Logs {
 		if unwritten := l.Tail == source.Closed || l.Inherited; unwritten && slices.Contains(missing, unflushedFrom(l.Replica, l.End+1)) {
-			head.Logs[i].Tail = source.Silent
+			head.Logs[i].Tail, opened = source.Silent, append(opened, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
-	return head
+	return head, opened
 }
