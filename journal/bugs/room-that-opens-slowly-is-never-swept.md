@@ -10,4 +10,6 @@
 
 **Test.** `TestARoomThatOpensSlowlyIsSwept`
 
-**Cost.** Longer visits. The opening is no quicker, and takes over the script's 70 s on a loaded machine.
+**Cost.** Longer visits.
+
+**Not done.** The script still shows. Its 14,000 loads take a minute to open on a loaded machine, and the first listing hadn't ended four minutes later: `healer.seenToLast` reads back for each sighting. Putting that search last only moved the time to `mayHaveMoved`, so it was undone.

@@ -74,6 +74,11 @@ func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 	run(t, 0, `{"room":"`+room+`","replica":"b","pos":6,"restore":{"cut":{"a":5},"state":{"k":{"count":5}},"from":{"replica":"a","pos":5}}}`+"\n", "record", "--cluster", c.File)
 	eventually(t, "a post says when it resolves", nextPostHasItsEnd)
 	Equal(t, "it fires for its least time", alerts[0].EndsAt.Sub(began) >= leastTime-time.Second, true)
+	eventually(t, "Alertmanager has that repeat too, which would undo an earlier end", func() bool {
+		var held [1]struct{ EndsAt time.Time }
+		Check(json.Unmarshal([]byte(open(api)), &held))
+		return held[0].EndsAt.Equal(alerts[0].EndsAt)
+	})
 	alerts[0].EndsAt = time.Now() // as the repeats are once that time has passed
 	response, err := http.Post(api, "application/json", strings.NewReader(string(Must(json.Marshal(alerts)))))
 	Check(err)
