@@ -88,3 +88,17 @@ func TestARebootedNodeDoesWithoutAPeerIfAnotherHeardItStop(t *testing.T) {
 		r.expect("r", "x1-10 closed")
 	})
 }
+
+func TestANodeHearsAPeerStopThatHasYetToCallIt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.kill("n2")
+		time.Sleep(5 * time.Second)
+		for _, name := range []string{"n0", "n1", "n0", "n1"} {
+			r.reboot(name)
+			time.Sleep(4 * time.Second)
+			r.start(name)
+			r.awaitReady(name)
+		}
+	})
+}

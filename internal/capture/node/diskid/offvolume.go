@@ -59,21 +59,31 @@ func (w *Wear) Hear(connection context.Context, name string, shown protocol.Wear
 	if shown == (protocol.Wear{}) {
 		return h != nil && h.stopped && h.generation == w.peers[name].Generation
 	}
+	if h = w.hear(name, shown); h.connection != connection.Done() {
+		h.connection = connection.Done()
+		context.AfterFunc(connection, func() { w.hearHangUp(name, connection.Done()) })
+	}
+	return false
+}
+
+// hear notes a peer's call or answer. It needs w.mu.
+func (w *Wear) hear(name string, shown protocol.Wear) *hearing {
+	h := w.hearings[name]
 	if h == nil || h.generation != shown.Generation {
 		h = &hearing{generation: shown.Generation}
 		w.hearings[name] = h
 	} else if time.Since(h.last) > hearingGap {
 		h.resumed = time.Now()
 	}
-	if h.last = time.Now(); h.connection != connection.Done() {
-		h.connection, h.stopped = connection.Done(), false
-		context.AfterFunc(connection, func() {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			if h.connection == connection.Done() {
-				h.stopped = time.Since(h.last) < hearingGap && h.last.Sub(h.resumed) > hearingGap
-			}
-		})
+	h.last, h.stopped = time.Now(), false
+	return h
+}
+
+// hearHangUp notes the end of a peer's connection or, with nil, that it has refused a call.
+func (w *Wear) hearHangUp(name string, connection <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if h := w.hearings[name]; h != nil && (connection == nil || connection == h.connection) {
+		h.stopped = h.stopped || (time.Since(h.last) < hearingGap && h.last.Sub(h.resumed) > hearingGap)
 	}
-	return false
 }

@@ -11,9 +11,9 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
+// Shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
 // new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
-func (w *Wear) shown(peer string) protocol.Wear {
+func (w *Wear) Shown(peer string) protocol.Wear {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.caughtUp || !w.answered[peer] {
@@ -24,11 +24,21 @@ func (w *Wear) shown(peer string) protocol.Wear {
 
 // Exchange shows a peer this node's wear, and takes in what the peer knows. It reports whether the peer has caught up, and for how long its disk has been broken.
 func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broken time.Duration, _ error) {
-	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
+	asked := time.Now()
+	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.Shown(peer.Name()))
 	if err != nil {
+		if ctx.Err() == nil && time.Since(asked) < calls.Patience/2 { // refused, and not lost in a cut
+			w.hearHangUp(peer.Name(), nil)
+		}
 		return false, 0, err
 	} else if reply.Unproven {
 		return false, 0, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
+	}
+	if reply.Own != (protocol.Wear{}) {
+		_, err = w.Witness(peer.Name(), reply.Own)
+		w.mu.Lock()
+		w.hear(peer.Name(), reply.Own)
+		w.mu.Unlock()
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -39,7 +49,8 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broke
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
-	if err == nil && reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation {
+	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
+	if err == nil && (reply.HeardItStop || cannotSay) && reply.Most.Generation >= w.atStart.Generation {
 		w.proven.Store(true)
 	}
 	if ready = !reply.Unfilled; reply.Votes != nil {
