@@ -184,35 +184,43 @@ func newAdminActivate(app *App) *cobra.Command {
 
 func newAdminRemove(app *App) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "remove NAME [--lost]",
+		Use:   "remove NAME... [--lost]",
 		Short: "Drain a node, and take it out",
 		Long: `Remove drains a node, takes it out of the map and revokes its credential. The
 node's process then ends by itself.`,
 		Example: `  splitpoint admin remove a --cluster ./prod/admin.json
   splitpoint admin remove b --lost --cluster ./prod/admin.json`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	addMoveFlags(cmd)
 	lost := cmd.Flags().Bool("lost", false, "the node is down for good: don't wait for it to hand its rooms off")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
-		remove := a.removeDrained
+		err := usagef("only --lost takes several nodes")
 		if *lost {
-			remove = a.removeLost
+			err = a.removeLost(args)
+		} else if len(args) == 1 {
+			err = a.removeDrained(args[0])
 		}
-		if err := remove(args[0]); err != nil {
+		if err != nil {
 			return err
 		}
-		fmt.Fprintf(a.Stdout, "Node %s is removed.\n", args[0])
+		for _, name := range args {
+			fmt.Fprintf(a.Stdout, "Node %s is removed.\n", name)
+		}
 		return nil
 	})
 }
 
-func (a *admin) removeLost(name string) error {
-	node, err := a.lostNode(name)
-	if err != nil {
-		return err
+func (a *admin) removeLost(names []string) error {
+	var nodes []cluster.Node
+	for _, name := range names {
+		node, err := a.lostNode(name)
+		if err != nil {
+			return err
+		}
+		nodes = append(nodes, node)
 	}
-	return a.change(a.unlessOverflow(a.changes.PlanLoss(a.ctx, node)))
+	return a.change(a.unlessOverflow(a.changes.PlanLoss(a.ctx, nodes...)))
 }
 
 func (a *admin) removeDrained(name string) error {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,18 +37,20 @@ func (a Admin) dropMarks(ctx context.Context, m *cluster.Map) (bool, error) {
 
 // PlanLoss returns RemoveLost, or an edit that notes no loss if the node is seen to hold no copy that counts.
 // Either fails if it would leave a map that nobody can change.
-func (a Admin) PlanLoss(ctx context.Context, node cluster.Node) Edit {
+func (a Admin) PlanLoss(ctx context.Context, nodes ...cluster.Node) Edit {
 	_, _ = a.dropMarks(ctx, a.Nodes.View().Map()) // the removal is safe without that, and may be what lets other changes through
 	m := a.Nodes.View().Map()
-	now, _ := m.Node(node.Name)
 	drainedAreSpares := slices.ContainsFunc(protocol.Candidates(m, 0), func(n cluster.Node) bool { return n.State != cluster.Active })
-	takesNothing := now.State == cluster.Leaving || now.State == cluster.Draining && !drainedAreSpares
 	statuses, _ := askStatuses(ctx, a.Nodes, m)
 	return func(next *cluster.Map) (err error) {
-		if takesNothing && next.Version == m.Version+1 && statuses.HaveSettled(m) {
-			err = drop(next, node)
-		} else {
-			err = RemoveLost(node)(next)
+		for _, node := range nodes {
+			now, _ := m.Node(node.Name)
+			takesNothing := now.State == cluster.Leaving || now.State == cluster.Draining && !drainedAreSpares
+			if takesNothing && next.Version == m.Version+1 && statuses.HaveSettled(m) {
+				err = errors.Join(err, drop(next, node))
+			} else {
+				err = errors.Join(err, RemoveLost(node)(next))
+			}
 		}
 		if down := cluster.Names(statuses.lacking(next)); err == nil && !next.Next().IsQuorum(cluster.Without(next.Nodes, down...)) {
 			err = fmt.Errorf("too few of the other nodes would be up to change the map again: first start, replace or remove %s", strings.Join(down, ", "))

@@ -20,14 +20,14 @@ type tally struct {
 }
 
 // carries fails unless the tally is enough to go from one map to the next, which is nil for no change. A node
-// that isn't ready counts only for dropping one that doesn't answer, since it may never catch up otherwise.
+// that isn't ready counts only for dropping all that don't answer, since it may never catch up otherwise.
 func (t tally) carries(base, next *cluster.Map) error {
 	unheard := cluster.Without(base.Nodes, t.granted...)
-	if base.KnowNewest(t.granted, t.ready) || (next != nil && len(staying(unheard, next)) < len(unheard)) {
+	if base.KnowNewest(t.granted, t.ready) || (next != nil && len(staying(unheard, next)) == 0) {
 		return nil
 	}
 	unready := cluster.Without(cluster.Among(base.Nodes, t.granted...), t.ready...)
-	return fmt.Errorf("%w. Still catching up: %s. Down: %s. Start what is down, or else replace it or remove it as lost",
+	return fmt.Errorf("%w. Still catching up: %s. Down: %s. Start what is down, or else replace it, or remove it all as lost in one command",
 		errUnready, strings.Join(cluster.Names(unready), ", "), strings.Join(cluster.Names(unheard), ", "))
 }
 

@@ -21,3 +21,15 @@ func TestAnEmptiedNodeVotesOnlyBesideAllOthersOrToDropOneThatIsDown(t *testing.T
 		Equal(t, "nodes left", len(Must(Change(s.ctx, s.admin, RemoveLost(s.node("n0")))).Nodes), 2)
 	})
 }
+
+func TestAnEmptiedNodeOutvotesNoNodeThatStays(t *testing.T) {
+	emptied := func(self cluster.Node, status *protocol.NodeStatus) { status.Votes = self.Name != "n2" }
+	withStandIns(t, 5, emptied, func(s *standIns) {
+		s.stop["n0"]()
+		s.stop["n1"]()
+		_, err := Change(s.ctx, s.admin, RemoveLost(s.node("n0")))
+		Equal(t, "dropping only one is refused", errors.Is(err, ErrNoMajority), true)
+		both := Admin{Nodes: s.admin}.PlanLoss(s.ctx, s.node("n0"), s.node("n1"))
+		Equal(t, "nodes left", len(Must(Change(s.ctx, s.admin, both)).Nodes), 3)
+	})
+}

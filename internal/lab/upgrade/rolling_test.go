@@ -225,3 +225,12 @@ func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 	f.restart("n1", syscall.SIGKILL, f.now)
 	f.readBack()
 }
+
+func TestTheFirstNodeIsUpgradedBesideADeadOne(t *testing.T) {
+	f := startFleet(t, nil)
+	f.awaitWhole()
+	f.nodes["n3"].stop(syscall.SIGKILL)
+	f.nodes["n1"].stop(syscall.SIGTERM)
+	f.startNodes(f.now, "n1")
+	f.awaitSaving()
+}

@@ -50,7 +50,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broke
 		w.hasFilledWitness.Store(true)
 	}
 	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
-	if err == nil && (reply.HeardItStop || cannotSay) && reply.Most.Generation >= w.atStart.Generation {
+	if err == nil && (cannotSay || (reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation)) {
 		w.proven.Store(true)
 	}
 	if ready = !reply.Unfilled; reply.Votes != nil {
