@@ -1,6 +1,7 @@
 package launch_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/launch"
 )
 
@@ -74,15 +76,17 @@ func TestAnAlertLinksToItsPageAndGetsItsEndAfterAResync(t *testing.T) {
 	run(t, 0, `{"room":"`+room+`","replica":"b","pos":6,"restore":{"cut":{"a":5},"state":{"k":{"count":5}},"from":{"replica":"a","pos":5}}}`+"\n", "record", "--cluster", c.File)
 	eventually(t, "a post says when it resolves", nextPostHasItsEnd)
 	Equal(t, "it fires for its least time", alerts[0].EndsAt.Sub(began) >= leastTime-time.Second, true)
-	eventually(t, "Alertmanager has that repeat too, which would undo an earlier end", func() bool {
-		var held [1]struct{ EndsAt time.Time }
-		Check(json.Unmarshal([]byte(open(api)), &held))
-		return held[0].EndsAt.Equal(alerts[0].EndsAt)
-	})
-	alerts[0].EndsAt = time.Now() // as the repeats are once that time has passed
-	response, err := http.Post(api, "application/json", strings.NewReader(string(Must(json.Marshal(alerts)))))
-	Check(err)
-	Check(response.Body.Close())
+	// So are the repeats once that time has passed. It takes several, since the sweeper's last may reach Alertmanager after the first.
+	alerts[0].EndsAt = time.Now()
+	repeating, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func(end string) {
+		for wait.For(repeating, time.Second) == nil {
+			if response, err := http.Post(api, "application/json", strings.NewReader(end)); err == nil {
+				response.Body.Close()
+			}
+		}
+	}(string(Must(json.Marshal(alerts))))
 	_, body = notified()
 	Check(json.Unmarshal([]byte(body), &notification))
 	Equal(t, "the alert after the resync", notification.Status, "resolved")
