@@ -93,3 +93,19 @@ func TestAHashWithNoReplicaMayRecurOnAThirdThatIsSilent(t *testing.T) {
 	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2 silent")).expect(page + ` => 3 c"? lacks positions from 3 on`)
 	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2")).expect(page + " => 0")
 }
+
+func TestAKillLetsAPagesSkipStandOnlyIfItsReplicaWasUnloaded(t *testing.T) {
+	killed := &source.KilledError{Silent: source.ErrUnheard}
+	for name, c := range map[string]struct {
+		last   string
+		silent error
+		want   verdict.Outcome
+	}{
+		"unloaded, and a kill":             {"check", killed, verdict.Split},
+		"unloaded, and a cut":              {"check", source.ErrUnheard, verdict.Refused},
+		"closed with no check, and a kill": {"", killed, verdict.Refused},
+	} {
+		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + c.last), c.silent}
+		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, c.want)
+	}
+}
