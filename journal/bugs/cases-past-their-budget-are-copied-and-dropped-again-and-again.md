@@ -8,6 +8,6 @@
 
 **Fix.** A node copies only what all its limits would let it keep.
 
-**Test.** `TestANodeCopiesNoCaseThatItsBudgetWouldDrop`. It was not run on a cluster with a full budget.
+**Test.** `TestANodeCopiesNoCaseThatItsBudgetWouldDrop`. A model tester later showed it on a cluster, and that script passes.
 
 **Cost.** A bucket with something to copy goes through all labels. Nodes with full budgets may keep slightly different sets.
