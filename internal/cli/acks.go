@@ -65,6 +65,10 @@ func (a *ackPrinter) add(log *recorder.Log, pos history.Pos) {
 // addPlace tells how a restore can name the check that a log was just given.
 func (a *ackPrinter) addPlace(log *recorder.Log, number uint64) {
 	place := log.LastCounted()
+	if place.Number == 0 { // the replica has moved
+		a.addNotice(fmt.Appendf(appendLogName(nil, logName{log.Room(), log.Replica()}), `,"line":%d,"from":null}`+"\n", number))
+		return
+	}
 	a.addNotice(fmt.Appendf(appendLogName(nil, logName{log.Room(), log.Replica()}), `,"line":%d,"from":{"replica":%s,"run":"%x","number":%d}}`+"\n",
 		number, canon.AppendText(nil, place.Replica), place.Run, place.Number))
 }

@@ -107,3 +107,20 @@ func TestRunsOfRecordersThatShareAFolderKeepTheOrderOfTheirOpenings(t *testing.T
 		})
 	}
 }
+
+func TestAnOldServersChecksEndOnceItKnowsOfTheMove(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		first, second := r.recorder("first"), r.recorder("second")
+		old := count(first, false, 2, "x")
+		r.flush(first)
+		count(second, true, 2, "y")
+		r.flush(second)
+		for range 5 {
+			time.Sleep(time.Second)
+			Check(old.Check(new(recorder.State)))
+			r.flush(first)
+		}
+		Equal(t, "its end, at the check by which it learned", int(old.Saved()), 3)
+		Equal(t, "the place of its last check", int(old.LastCounted().Number), 0)
+	})
+}

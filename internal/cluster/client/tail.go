@@ -47,9 +47,9 @@ func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (pro
 
 // secureTail copies the records that only one domain has to a second one, since the run builds on them.
 func (c *Client) secureTail(ctx context.Context, v *view, last succession.Piece) error {
-	// Whatever lies before a record that two domains hold is saved already.
-	scarce := c.scarce(last, last.Positions())
-	if !scarce.Has(last.Stored(last.Positions())[0].To) {
+	// Whatever lies before a record that two domains hold is saved already. So is all of a run that its recorder has closed.
+	scarce, end := c.scarce(last, last.Positions()), last.Stored(last.Positions())[0].To
+	if !scarce.Has(end) || last.Run.Closed && end <= last.Run.End {
 		return nil
 	}
 	return c.secure(ctx, v, protocol.LogID{Room: v.room, Replica: v.logs[0].Replica}, last.Run, scarce[len(scarce)-1:])

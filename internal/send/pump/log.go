@@ -36,7 +36,7 @@ type Log struct {
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
 	steps          uint64        // the events, restores and skips that the host has given
-	lastGiven      uint64        // the number of the host's latest record, which a Report's is not
+	lastGiven      uint64        // the number of the host's latest record, which a Report's is not; zero if that was left out
 	queue          *spool.Queue  // removed once the pump has finished with the log
 	passed         uint64        // the highest number whose entry is saved, or was not kept
 	succeeded      bool          // a later run is known to have records
@@ -195,6 +195,9 @@ func (l *Log) accept(entry []byte, kind history.Kind, pos history.Pos, flaw erro
 		number, flaw = min(l.last+1, history.MaxPos), errMixed
 	}
 	switch {
+	case l.counted && kind == history.Check && l.hasMovedOn():
+		l.lastGiven = 0
+		return nil
 	case l.counted && kind == history.Check: // it changes no state, and so makes no second writer
 		number = l.last + 1
 	case l.counted:
@@ -219,6 +222,12 @@ func (l *Log) accept(entry []byte, kind history.Kind, pos history.Pos, flaw erro
 	}
 	l.touch()
 	return err
+}
+
+// hasMovedOn reports whether the replica is known to have gone on elsewhere, and not here. A check of what it has
+// left behind isn't its state, and would move the later run's positions and put off their expiry. It needs l.mu.
+func (l *Log) hasMovedOn() bool {
+	return l.succeeded && !l.rivalled && l.succeededAfter <= l.sinceOpening()
 }
 
 // count returns the next automatic number, and notes when it was given. It needs l.mu.

@@ -23,7 +23,9 @@ func (p *pump) keepUnheard() {
 		runs := r.newRuns
 		r.newRuns = nil
 		r.mu.Unlock()
-		_ = wait.For(p.ctx, unheardPatience)
+		if wait.For(p.ctx, unheardPatience) != nil {
+			return
+		}
 		if _, _, accepted := p.link.Clock.Read(); !accepted { // the pump may be waiting for that, and take nothing
 			p.syncSpool()
 			continue
