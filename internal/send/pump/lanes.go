@@ -15,7 +15,7 @@ type lane int
 
 // lanes gives them out, to spools that come in the order in which they were made.
 type lanes struct {
-	began  uint64                    // when we started, by the host's clock
+	began  time.Time                 // when we started, by the host's clock
 	latest map[protocol.LogID]uint64 // the opening of each log's last run in lane zero
 	last   lane
 }
@@ -36,7 +36,7 @@ func (p *pump) laneOf(orphan spool.Orphan, late bool) lane {
 		id, _, _ := readLabel(q.Label)
 		if late = late || opened < l.latest[id]; !placed { // or its epoch may have been moved past another's
 			latest[id] = max(latest[id], opened)
-			late = late || opened > protocol.EpochPlus(l.began, correction+clockGrain)
+			late = late || protocol.TimeOf(opened).After(l.began.Add(correction+clockGrain))
 		}
 	}
 	if late {
