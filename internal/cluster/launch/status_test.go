@@ -10,6 +10,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/launch"
 )
@@ -55,4 +56,18 @@ func TestANodeWhoseModesHaveChangedDoesWithoutAPeer(t *testing.T) {
 	defer cancel()
 	Equal(t, "the wait for the node", node.WaitReady(ctx), nil)
 	wantSaved(t, c.File, "r", 3)
+}
+
+func TestANodeWhoseFileGoesBackKeepsItsNewestMap(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	node := start(t, launch.Options{Dir: dir, Nodes: 1}).Nodes[0]
+	file := filepath.Join(node.Dir, clusterdir.NodeFile)
+	first := Must(os.ReadFile(file))
+	run(t, 0, "", "admin", "set", "--retention", "30d", "--cluster", filepath.Join(dir, "admin.json"))
+	node.Stop()
+	Check(os.WriteFile(file, first, 0o600))
+	Check(node.Start())
+	Check(node.WaitReady(t.Context()))
+	Equal(t, "its retention", Must(cluster.Load(file)).Map.Retention, 30*24*time.Hour)
 }

@@ -3,6 +3,7 @@ package faultsim
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +27,7 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 			s.note("the map is at version %d", m.Version)
 			return m
 		}
-		if errors.Is(err, membership.ErrGivesUpZones) {
+		if errors.Is(err, membership.ErrGivesUpZones) && s.zoned() && hasAZoneOfOne(admin.Map()) {
 			s.note("the change is refused: %v", err)
 			return admin.Map()
 		}
@@ -35,6 +36,17 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 			return admin.Map()
 		}
 	}
+}
+
+// hasAZoneOfOne reports whether some zone is down to its last active node.
+func hasAZoneOfOne(m *cluster.Map) bool {
+	active := map[string]int{}
+	for _, node := range m.Nodes {
+		if node.State == cluster.Active {
+			active[node.Zone]++
+		}
+	}
+	return slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return active[n.Zone] == 1 })
 }
 
 func (s *spell) move(edit membership.Edit) *cluster.Map {
