@@ -6,4 +6,4 @@ The fixes to membership need no level. Their fields are optional, and a node tha
 
 The plan had a field in the map to keep zones counted when only two are left. It wasn't added: such a change is refused unless the operator asks for it, which works at every level.
 
-The upgrade test starts from cfadaba. It has no case from eaa506e6 yet.
+The upgrade tests start from cfadaba and from eaa506e6.

@@ -32,8 +32,12 @@ type fleet struct {
 }
 
 func startFleet(t *testing.T, beforeNodes func(*fleet)) *fleet {
+	return startFleetOf(t, "cfadaba", beforeNodes)
+}
+
+func startFleetOf(t *testing.T, commit string, beforeNodes func(*fleet)) *fleet {
 	t.Parallel()
-	f := &fleet{site: site{t, t.TempDir()}, old: build(t, "cfadaba"), now: build(t, ""), nodes: map[string]*daemon{}}
+	f := &fleet{site: site{t, t.TempDir()}, old: build(t, commit), now: build(t, ""), nodes: map[string]*daemon{}}
 	args := []string{"init", "--dir", "c"}
 	for i, addr := range Must(launch.FreeAddrs(3)) {
 		args = append(args, fmt.Sprintf("n%d=%s@zone%[1]d", i+1, addr))
