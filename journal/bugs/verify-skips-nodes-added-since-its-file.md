@@ -8,6 +8,6 @@
 
 **Fix.** `View.UnderNewest` polls again under a newer map.
 
-**Test.** None in the project yet. The tester's script no longer shows the bug.
+**Test.** `TestVerifyChecksANodeThatIsNewerThanItsFile`, which fails without the fix. The tester's script no longer shows the bug.
 
 **Cost, and what is left.** One more call to each node.

@@ -71,3 +71,18 @@ func TestANodeWhoseFileGoesBackKeepsItsNewestMap(t *testing.T) {
 	Check(node.WaitReady(t.Context()))
 	Equal(t, "its retention", Must(cluster.Load(file)).Map.Retention, 30*24*time.Hour)
 }
+
+func TestVerifyChecksANodeThatIsNewerThanItsFile(t *testing.T) {
+	t.Parallel()
+	dir, stale := t.TempDir(), filepath.Join(t.TempDir(), "stale.json")
+	c := start(t, launch.Options{Dir: dir})
+	first := Must(os.ReadFile(c.File))
+	run(t, 0, "", "admin", "add", "node-4="+Must(launch.FreeAddrs(1))[0], "--cluster", filepath.Join(dir, "admin.json"))
+	c.Nodes = append(c.Nodes, c.Node("node-4"))
+	Check(c.Nodes[3].Restart(t.Context()))
+	run(t, 0, "", "status", "--wait", "--cluster", c.File)
+	Check(os.WriteFile(stale, first, 0o600))
+	wantText(t, run(t, 0, "", "verify", "--cluster", stale), "node-4: ")
+	c.Nodes[3].Stop()
+	run(t, 3, "", "verify", "--cluster", stale)
+}
