@@ -109,3 +109,10 @@ func TestAKillLetsAPagesSkipStandOnlyIfItsReplicaWasUnloaded(t *testing.T) {
 		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, c.want)
 	}
 }
+
+func TestAGuessedKillProvesNoSkipOfAnUnloadedReplica(t *testing.T) {
+	OpenBug(t, "guess-of-a-kill-still-convicts-on-a-page")
+	// Replica b may have gone on to apply x2 at a server that was restarted while it was cut off.
+	src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 check"), &source.KilledError{Silent: source.ErrUnheard}}
+	Equal(t, "the page", answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
+}

@@ -11,3 +11,5 @@
 **Test.** `TestAKillLetsAPagesSkipStandOnlyIfItsReplicaWasUnloaded`.
 
 **Cost.** No page in one run of that week. The wrong answer remains for an unloaded replica.
+
+**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/cli -run 'TestAGuessedKillProvesNoSkipOfAnUnloadedReplica'`. The first case of the test above pins today's answer to the same page, and must go with a fix.

@@ -61,12 +61,15 @@ func (r *rig) dialer(from string) wire.Dialer {
 		to := strings.TrimSuffix(addr, ":1")
 		r.mu.Lock()
 		h := cmp.Or(r.hosts[to], new(host)) // a node that joins is in the map first
-		conns, down := h.conns, h.down
+		conns, down, dialled := h.conns, h.down, h.dialled
 		r.mu.Unlock()
 		if conns == nil {
 			return nil, errors.New("connection refused")
 		}
 		near, far := net.Pipe()
+		if dialled != nil {
+			dialled(far)
+		}
 		select {
 		case conns <- far:
 			return &link{Conn: near, rig: r, from: from, to: to, closed: make(chan struct{})}, nil

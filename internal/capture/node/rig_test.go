@@ -54,6 +54,7 @@ type host struct {
 	wrap     func(vfs.FS) vfs.FS // if set, makes the disk faulty
 	memory   int64               // if set, less than is usual
 	noMuster bool                // it lacks that call, as a node of cfadaba does
+	dialled  func(net.Conn)      // if set, is given each connection to it
 	full     atomic.Bool
 	stalled  atomic.Bool
 	node     *node.Node // nil while down

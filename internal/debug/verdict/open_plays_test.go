@@ -1,0 +1,104 @@
+package verdict_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func TestOpenBugAHealthyRoomThatBeganStoredHasNoSkip(t *testing.T) {
+	OpenBug(t, "stored-start-passes-for-a-skip-or-a-drift")
+	p, a, b := newPlay()
+	first, stored := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
+	b.apply(stored)
+	beginCapture(b)
+	b.apply(first)
+	run(2, "n+1", a, b)
+	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "earlier")
+}
+
+func TestOpenBugALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
+	OpenBug(t, "stored-start-passes-for-a-skip-or-a-drift")
+	p, a, b := newPlay()
+	a.secretly("k=9")
+	b.secretly("k=9")
+	run(1, "n+1", a, b)
+	beginCapture(b)
+	b.log("restore", "state")["from"] = object{"replica": "a", "pos": 1, "hash": a.hash()}
+	run(2, "n+1", a, b)
+	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); report.Outcome == verdict.Split {
+		t.Errorf("a healthy room gets %s", gist(report))
+	}
+}
+
+func TestOpenBugAClockThatStepsTwiceLeavesAParentItsGrace(t *testing.T) {
+	OpenBug(t, "two-clock-steps-turn-a-late-parent-into-a-skip")
+	synctest.Test(t, func(t *testing.T) {
+		p, a, b := newPlay()
+		openEmpty(a, b)
+		parent := a.make("k+1")
+		run(3, "n+1", a, b)
+		for i, ahead := range []time.Duration{0, 0, 15 * time.Second, 30 * time.Second} {
+			b.records[i]["time"] = time.Now().Add(ahead)
+		}
+		src := p.capture()
+		src.SetTail(room, "b", source.Live)
+		time.AfterFunc(3*time.Second, func() {
+			b.apply(parent)
+			p.actors = []*actor{b}
+			p.captureMore(src, 4)
+			src.SetTail(room, "b", source.Live)
+		})
+		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+	})
+}
+
+func TestOpenBugReplicasThatGoOnMatchWithoutALogThatStaysClosed(t *testing.T) {
+	OpenBug(t, "closed-log-holds-back-its-rooms-sweep")
+	w := newWorld("c: p:1 l+1").count(1, 2, only(0))
+	s := verdict.NewSweeper(w, w, calculator)
+	s.MemoryBytes = 4 << 20 // which fails a room once 4,096 of its records wait
+	for n := 3; n <= 6000; n++ {
+		for _, replica := range []string{"a", "b"} {
+			w.play(replica, fmt.Sprintf("p:%d k+1", n))
+			w.SetTail(room, replica, source.Live)
+		}
+		if n%50 != 0 {
+			continue
+		} else if _, err := s.Sweep(t.Context(), room); err != nil {
+			t.Fatalf("after %d events: %v", n, err)
+		}
+	}
+}
+
+func TestOpenBugLoadsThatMigrateCostLessThanTheirSquare(t *testing.T) {
+	OpenBug(t, "loads-that-migrate-take-bisect-minutes")
+	cost := func(loads int) time.Duration {
+		p, host, _ := newPlay()
+		p.actors = p.actors[:1]
+		openEmpty(host)
+		past := []deed{host.make("title=1")}
+		for n := range loads {
+			guest := p.cast(fmt.Sprint("guest-", n))
+			guest.apply(past...)
+			beginCapture(guest)
+			host.log("check", "state")
+			guest.secretly("title=2")
+			guest.log("restore", "state")["from"] = object{"replica": "a", "pos": len(host.records), "hash": host.hash()}
+			past = append(past, host.make("n+1"), host.make("n+1"))
+			guest.apply(past[len(past)-2:]...)
+			guest.log("check", "state")
+		}
+		src, began := p.capture(), time.Now()
+		Equal(t, "the outcome", ask(t, src, verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+		return time.Since(began)
+	}
+	if few, many := cost(25), cost(100); many > 16*few {
+		t.Errorf("25 loads take %v, and 100 take %v", few, many)
+	}
+}

@@ -1,0 +1,9 @@
+# First folders begin a second cluster within a day of `init`
+
+**Status: open.** Found by the model that fixed [a wider bug](first-folder-answers-and-acknowledges-alone.md).
+
+**How it shows.** On the first day, the first nodes come back from their first folders on restarted machines. They say that a saved room doesn't exist.
+
+**Cause,** by reading. With no disk and no memory, they can't tell this from a first start, which needs no `admin begin` on that day.
+
+**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestFirstFoldersBeginNoSecondClusterOnTheFirstDay'`

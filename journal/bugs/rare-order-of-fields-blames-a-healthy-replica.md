@@ -1,0 +1,9 @@
+# An outcome that few orders of fields give gets a healthy replica blamed
+
+**Status: open.** Found by the model that fixed [a wider bug](sum-of-fields-still-blames-a-healthy-replica.md).
+
+**How it shows.** A reducer gives the recorded outcome in one of the 720 orders of an object's six fields. The replay calls that record wrong.
+
+**Cause,** by reading. Records sort fields, and a replay tries only a sample of the other orders.
+
+**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/replay -run 'TestAnOutcomeThatFewOrdersGiveConvictsNoRecord'`
