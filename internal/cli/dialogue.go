@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/recorder"
@@ -16,6 +18,12 @@ import (
 // envHostClock is set by a host that answers questions, to its steady clock's microseconds as it starts record.
 // It is no flag and no line, since an older record would refuse those.
 const envHostClock = "SPLITPOINT_HOST_CLOCK"
+
+// envHostClockKind is "monotonic" if that clock is the machine's CLOCK_MONOTONIC.
+const envHostClockKind = "SPLITPOINT_HOST_CLOCK_KIND"
+
+// longestStart bounds the time that record takes to start. A clock that says more is another machine's.
+const longestStart = time.Minute
 
 // dialogue is record's talk with such a host, whose empty pipe says nothing of what it still holds.
 type dialogue struct {
@@ -28,13 +36,24 @@ type dialogue struct {
 }
 
 // newDialogue returns nil unless it is given a host's clock.
-func newDialogue(clock string, out *ackPrinter) *dialogue {
+func newDialogue(clock, kind string, out *ackPrinter) *dialogue {
 	micros, err := strconv.ParseInt(clock, 10, 53)
 	if err != nil {
 		return nil
 	}
 	out.setNewest("taken", 0) // by which the host knows that this record talks
-	return &dialogue{out: out, zero: time.Now().Add(-time.Duration(micros) * time.Microsecond), heard: make(chan struct{})}
+	return &dialogue{out: out, zero: hostZero(time.Duration(micros)*time.Microsecond, kind), heard: make(chan struct{})}
+}
+
+// hostZero returns the latest moment at which a host's clock can have read zero, given its reading as it started record.
+func hostZero(reading time.Duration, kind string) time.Time {
+	var own unix.Timespec
+	if kind == "monotonic" && unix.ClockGettime(unix.CLOCK_MONOTONIC, &own) == nil {
+		if start := time.Duration(own.Nano()) - reading; start > 0 && start < longestStart {
+			reading += start
+		}
+	}
+	return time.Now().Add(-reading)
 }
 
 // age returns how long ago, at least, the host's clock had a reading. Zero stands for none.

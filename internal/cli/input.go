@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -31,6 +32,7 @@ type input struct {
 	file   *os.File // nil if the source is none
 	size   int      // of the last read
 	alone  bool     // that wasn't the rest of a large write
+	marked bool     // that ended in its only empty line
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
@@ -63,7 +65,7 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	}
 	if in.Begun() {
 		in.begun++
-	} else if in.alone && in.size < largeRead {
+	} else if in.marked || in.alone && in.size < largeRead {
 		in.prompt = true
 	}
 	in.mu.Unlock()
@@ -73,6 +75,7 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	in.mu.Unlock()
 	in.size, err = in.source.Read(b)
 	in.alone = time.Since(in.filled) >= refillTime
+	in.marked = in.size >= 2 && bytes.Index(b[:in.size], []byte("\n\n")) == in.size-2
 	return in.size, err
 }
 
@@ -91,7 +94,7 @@ func (in *input) readable(timeoutMillis int) bool {
 const idleTime = 2 * time.Second
 
 // buffered reports whether the writer may have held lines for that long. It shows that it
-// flushes by a short write that ends a line, which a full buffer doesn't give.
+// flushes by a short write that ends a line, or by an empty line after a batch, which a full buffer doesn't give.
 func (in *input) buffered() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()

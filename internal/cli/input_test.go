@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,4 +33,20 @@ func TestAWriterCountsAsBufferedUntilItFlushesAShortLine(t *testing.T) {
 			Equal(t, "buffered after "+step.what, in.buffered(), step.buffered)
 		}
 	})
+}
+
+func TestAnEmptyLineShowsAFlushAlsoAtTheEndOfALargeRead(t *testing.T) {
+	for text, buffered := range map[string]bool{
+		likes(1, 35) + "\n":                            false,
+		strings.ReplaceAll(likes(1, 35), "\n", "\n\n"): true,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in := newInput(strings.NewReader(text))
+			for err := error(nil); err == nil; {
+				_, err = in.Next()
+			}
+			time.Sleep(2 * idleTime)
+			Equal(t, "buffered", in.buffered(), buffered)
+		})
+	}
 }

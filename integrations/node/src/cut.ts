@@ -34,6 +34,10 @@ export class Cut {
     return this.#holes.length <= maxHolesInLine;
   }
 
+  has({ origin, seq }: { origin: string; seq: number }): boolean {
+    return seq <= (this.#tops.get(origin) ?? 0) && !this.#holeAt(origin, seq);
+  }
+
   /** If it throws, the cut is no longer known. */
   add(id: string): void {
     const { origin, seq } = parseId(id);
@@ -49,8 +53,12 @@ export class Cut {
     return { cut: Object.fromEntries(this.#tops), except };
   }
 
+  #holeAt(origin: string, seq: number): Hole | undefined {
+    return this.#holes.find((h) => h.origin === origin && h.first <= seq && seq <= h.last);
+  }
+
   #fill(origin: string, seq: number): void {
-    const hole = this.#holes.find((h) => h.origin === origin && h.first <= seq && seq <= h.last);
+    const hole = this.#holeAt(origin, seq);
     if (!hole) return;
     const rest = [
       { ...hole, last: seq - 1 },

@@ -35,8 +35,16 @@ function hasPrivateFields(prototype: object | null): boolean {
   if (prototype === null || prototype === Object.prototype) return false;
   let has = privacy.get(prototype);
   if (has === undefined) {
-    has = String(prototype.constructor).includes(".#") || hasPrivateFields(Object.getPrototypeOf(prototype) as object | null);
+    has = declaresPrivateField(String(prototype.constructor)) || hasPrivateFields(Object.getPrototypeOf(prototype) as object | null);
     privacy.set(prototype, has);
   }
   return has;
+}
+
+/** A private name that isn't static, and no method or accessor, where it is declared. */
+const privateField = /(?<!\.|\bstatic +)#[\p{ID_Continue}$]+(?![\p{ID_Continue}$]|\s*\()/gu;
+
+/** One that is never used is taken for a text, such as a color. */
+function declaresPrivateField(source: string): boolean {
+  return source.match(privateField)?.some((name) => source.includes(`.${name}`)) ?? false;
 }

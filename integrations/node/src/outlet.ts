@@ -29,6 +29,9 @@ type Socket = Writable & { _handle: { fd: number } };
 /** How long an exit waits for a program that reads nothing. */
 const exitPatienceMs = 2000;
 
+/** How soon a full input is tried again without a thread. */
+const retryMs = 2;
+
 /**
  * A program's standard input. What that doesn't take at once is written by a thread, since a stream writes only
  * one socket's worth in each turn of the event loop, and nothing at an exit.
@@ -41,6 +44,9 @@ export class Outlet {
   readonly #onFailure: (error: Error) => void;
   readonly #waiting = new BigInt64Array(new SharedArrayBuffer(8));
   #thread: Worker | undefined;
+  /** What waits where no thread can be started, as under Node's permission model. */
+  readonly #queue: Uint8Array[] = [];
+  #retry: NodeJS.Timeout | undefined;
   #ended = false;
   #abandoned = false;
   /** What the program believes, also before it is told anything. */
@@ -77,7 +83,9 @@ export class Outlet {
       const rest = this.waitingBytes > 0 ? bytes : bytes.subarray(this.#writeNow(bytes));
       if (rest.length === 0) return;
       Atomics.add(this.#waiting, 0, BigInt(rest.length));
-      (this.#thread ??= this.#startThread()).postMessage(rest, [rest.buffer]);
+      if (this.#queue.length === 0) this.#thread ??= this.#startThread();
+      if (this.#thread) this.#thread.postMessage(rest, [rest.buffer]);
+      else if (this.#queue.push(rest) === 1) this.#writeQueue();
     } catch (error) {
       this.#fail(error as NodeJS.ErrnoException);
     }
@@ -85,8 +93,11 @@ export class Outlet {
 
   /** Blocks until all is written, or the program has stopped reading. */
   drain(): void {
-    for (let left; !this.#abandoned && (left = Atomics.load(this.#waiting, 0)) > 0n; ) {
-      if (Atomics.wait(this.#waiting, 0, left, exitPatienceMs) === "timed-out") this.abandon();
+    for (let left, idleMs = 0; !this.#abandoned && (left = this.waitingBytes) > 0; ) {
+      Atomics.wait(this.#waiting, 0, BigInt(left), retryMs);
+      if (!this.#thread) this.#writeQueue();
+      idleMs = this.waitingBytes < left ? 0 : idleMs + retryMs;
+      if (idleMs >= exitPatienceMs) this.abandon();
     }
   }
 
@@ -94,12 +105,13 @@ export class Outlet {
   end(): void {
     this.#ended = true;
     if (this.#thread) this.#thread.postMessage(null);
-    else this.#socket.destroy();
+    else if (this.#queue.length === 0) this.#socket.destroy();
   }
 
   /** Ends the input, and drops what waits. */
   abandon(): void {
     this.#abandoned = true;
+    this.#queue.length = 0;
     this.end();
     void this.#thread?.terminate();
   }
@@ -113,10 +125,31 @@ export class Outlet {
     }
   }
 
-  #startThread(): Worker {
-    return new Worker(relay, { eval: true, execArgv: [], env: {}, workerData: { fd: this.#fd, waiting: this.#waiting } })
-      .on("error", this.#fail)
-      .on("exit", () => this.#socket.destroy());
+  readonly #writeQueue = (): void => {
+    clearTimeout(this.#retry);
+    try {
+      for (let bytes; (bytes = this.#queue.shift()); ) {
+        const written = this.#writeNow(bytes);
+        Atomics.sub(this.#waiting, 0, BigInt(written));
+        if (written === bytes.length) continue;
+        this.#queue.unshift(bytes.subarray(written));
+        this.#retry = setTimeout(this.#writeQueue, retryMs);
+        return;
+      }
+      if (this.#ended) this.#socket.destroy();
+    } catch (error) {
+      this.#fail(error as NodeJS.ErrnoException);
+    }
+  };
+
+  #startThread(): Worker | undefined {
+    try {
+      return new Worker(relay, { eval: true, execArgv: [], env: {}, workerData: { fd: this.#fd, waiting: this.#waiting } })
+        .on("error", this.#fail)
+        .on("exit", () => this.#socket.destroy());
+    } catch {
+      return undefined;
+    }
   }
 
   readonly #fail = (error: NodeJS.ErrnoException): void => {

@@ -16,6 +16,8 @@ export interface OpenLog {
   lose(cause: Error): void;
   /** Is told that another log of its name is being opened. */
   replace?(): void;
+  /** Writes what it has held back, since the sink is about to close. */
+  settle?(): void;
 }
 
 /** Takes history lines. */
@@ -83,6 +85,7 @@ const placeTimeoutMs = 1000;
 
 const encoder = new TextEncoder();
 const steadyNanos = process.hrtime.bigint.bind(process.hrtime);
+const clockKind = process.platform === "linux" ? "monotonic" : "";
 const clock = (): string => String(steadyNanos() / 1000n);
 
 /** The program may read a line long after it was written, and orders runs by this. */
@@ -212,6 +215,7 @@ export class Recorder implements Sink {
   }
 
   async #finish(): Promise<void> {
+    for (const log of this.#open.values()) log.settle?.();
     this.#closing = true;
     if (this.#restart) this.#running = this.#run();
     // Any open log may have lost its last lines, and must not pass for complete.
@@ -299,7 +303,7 @@ export class Recorder implements Sink {
   }
 
   async #runProgram(): Promise<void> {
-    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_OPENINGS: "3" };
+    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_OPENINGS: "3" };
     const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit", "pipe"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {

@@ -52,6 +52,20 @@ test("a server that crashes hands over all that it holds", () => {
   assert.match(readers("crash").run("cat", "a").stdout, /"id":"x:1"/);
 });
 
+test("a server that may start no thread still hands over a backlog", () => {
+  const permission = process.allowedNodeEnvironmentFlags.has("--permission") ? "--permission" : "--experimental-permission";
+  for (const [room, ending] of Object.entries({ closes: "await recorder.close()", exits: "process.exit()" })) {
+    const server = `
+      import { Log, Recorder } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+      const recorder = new Recorder(${JSON.stringify(sourceOf(room))}, ${JSON.stringify({ program })});
+      new Log(recorder, { room: "${room}", replica: "a", state: () => ({ k: "x".repeat(4 << 20) }) }).apply({ id: "x:1", payload: null }, () => {});
+      ${ending};`;
+    const { status, stderr } = spawnSync(process.execPath, [permission, "--allow-fs-read=*", "--allow-child-process", "--input-type=module", "-e", server], { cwd: folder, encoding: "utf8" });
+    assert.equal(status, 0, stderr);
+    assert.ok(readers(room).run("cat", "a").stdout.includes('"id":"x:1"'));
+  }
+});
+
 test("a closed log whose lines died with record has a gap", async () => {
   for (const when of ["running", "closing"]) {
     const room = newRoom(`died ${when}`);

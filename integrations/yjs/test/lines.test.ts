@@ -80,6 +80,19 @@ test("an object changed in place shows between two events, at the next snapshot"
   assert.ok(jumps[0]?.whole.state);
 });
 
+test("a check that the recorder asks for reads the document", () => {
+  const logs: { check(): void }[] = [];
+  const lines = Object.assign(new Lines(), { enlist: (log: { check(): void }) => logs.push(log) });
+  const [a] = join(lines, "room", [1]) as [Member];
+  const shape = { x: 1 };
+  a.doc.getMap("map").set("shape", shape);
+  const before = lines.lastHash("a");
+  shape.x = 2;
+  logs[0]?.check();
+  const last = JSON.stringify(lines.all.at(-1));
+  assert.deepEqual([last.includes('"check"'), last.includes(JSON.stringify(before))], [true, false]);
+});
+
 test("hashes differ exactly where a value arrives in another form", () => {
   const inMap = (doc: Y.Doc, value: unknown) => doc.getMap("map").set("k", { nested: [value] });
   const embedded = (doc: Y.Doc, value: unknown) => {

@@ -1,0 +1,69 @@
+import { parseId, type Cut } from "./cut.js";
+import type { TrackedState } from "./state.js";
+
+/** An event whose reducer has run. */
+export interface Attempt<Value> {
+  id: string;
+  /** For each origin, the last event that it directly follows. */
+  follows: Map<string, number>;
+  /** Its id, parents and payload, as in a line. */
+  fields: string;
+  state: TrackedState<Value>;
+}
+
+/** Bounds the memory of a replica that rejects all the time. */
+const maxHeld = 1000;
+
+/** Gives an attempt's `follows`. A malformed parent is left for `record` to turn down. */
+export function predecessors(id: string, parents: string[] | undefined): Map<string, number> {
+  const own = parseId(id);
+  const follows = new Map([[own.origin, own.seq - 1]]);
+  for (const parent of parents ?? []) {
+    try {
+      const { origin, seq } = parseId(parent);
+      follows.set(origin, Math.max(seq, follows.get(origin) ?? 0));
+    } catch {
+      continue;
+    }
+  }
+  return follows;
+}
+
+/** The events that were rejected and changed nothing. Only what the replica does next tells whether it has dropped them for good. */
+export class RejectedAttempts<Value> {
+  readonly #held = new Map<string, Attempt<Value> & { origin: string; seq: number }>();
+
+  /** Gives back the oldest, if there are too many. */
+  hold(attempt: Attempt<Value>): Attempt<Value>[] {
+    this.#held.set(attempt.id, { ...attempt, ...parseId(attempt.id) });
+    const [oldest] = this.#held.values();
+    return oldest && this.#held.size > maxHeld ? this.#take(oldest) : [];
+  }
+
+  forget(id: string): void {
+    this.#held.delete(id);
+  }
+
+  clear(): void {
+    this.#held.clear();
+  }
+
+  /** Takes those that an event descends from, parents first. */
+  takeBefore({ follows }: Attempt<Value>): Attempt<Value>[] {
+    const taken = [];
+    for (const held of this.#held.values()) if (held.seq <= (follows.get(held.origin) ?? 0)) taken.push(...this.#take(held));
+    return taken;
+  }
+
+  /** Takes those that wait for no parent. The caller adds each to the cut before it asks for the next. */
+  *takeReady(cut: Cut | undefined): Iterable<Attempt<Value>> {
+    for (const held of this.#held.values()) {
+      if ([...held.follows].every(([origin, seq]) => cut?.has({ origin, seq }) ?? true)) yield* this.#take(held);
+    }
+  }
+
+  #take(attempt: Attempt<Value>): Attempt<Value>[] {
+    this.forget(attempt.id);
+    return [...this.takeBefore(attempt), attempt];
+  }
+}

@@ -1,0 +1,83 @@
+// An event that was rejected and changed nothing is void if its id comes again, and is recorded if the replica goes on without it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Rejected, type Event, type Log } from "../src/index.js";
+import { add, type Counter } from "./counter.js";
+import { newRoom } from "./rig.js";
+
+const bump = (id: string, key = "other", parents: string[] = []) => ({ id, parents, payload: { key, n: 1 } });
+
+function reject(log: Log<Counter>, event: Event<{ key: string }>): void {
+  assert.throws(() => {
+    log.apply(event, (_, state) => { throw new Rejected(String(state.get(event.payload.key)?.count)); });
+  }, Rejected);
+}
+
+test("an event that one replica rejects for good is a split", async () => {
+  for (const closing of ["log", "recorder"]) {
+    const room = newRoom(`dropped ${closing}`);
+    const [a, b] = [room.open("a"), room.open("b")];
+    a.log.apply(bump("y:1"), add);
+    reject(b.log, bump("y:1"));
+    for (const { log, play } of [a, b]) {
+      for (let seq = 1; seq <= 50; seq++) play(seq);
+      if (closing === "log") log.close();
+    }
+    await room.recorder.close();
+    assert.deepEqual([room.verdict(), room.errors], ["split misapplied b y:1", []]);
+  }
+});
+
+test("events that all replicas reject leave no holes in a snapshot", async () => {
+  const room = newRoom("all");
+  for (const name of ["a", "b"]) {
+    const { log, play, state } = room.open(name);
+    for (let seq = 1; seq < 2004; seq += 2) {
+      play(seq);
+      reject(log, bump(`x:${seq + 1}`, "locked"));
+    }
+    const provenance = await log.snapshot();
+    log.close();
+    room.open(name, state, { start: { provenance } }).play(2005);
+  }
+  await room.recorder.close();
+  assert.deepEqual([room.run("bisect").status, room.errors], [0, []]);
+});
+
+test("a rejected event's id may be used for another", async () => {
+  const room = newRoom("reused");
+  const [a, b] = [room.open("a"), room.open("b")];
+  reject(b.log, bump("x:1"));
+  b.log.check();
+  a.play(1);
+  b.play(1);
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["agree", []]);
+});
+
+test("an event that came before its parent may be tried again, also after a snapshot", async () => {
+  const room = newRoom("early");
+  const [a, b] = [room.open("a"), room.open("b")];
+  const child = bump("y:1", "k", ["x:1"]);
+  reject(b.log, child);
+  await b.log.snapshot();
+  for (const { log, play } of [a, b]) {
+    play(1);
+    log.apply(child, add);
+  }
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["agree", []]);
+});
+
+test("a rejected event's record gives no value that has changed since", async () => {
+  const room = newRoom("stale");
+  const { log, play } = room.open("a");
+  reject(log, bump("y:1", "k"));
+  play(1);
+  reject(log, bump("y:2", "k"));
+  log.apply(bump("y:3", "k"), add);
+  await room.recorder.close();
+  const events = room.run("cat", "a").stdout.trim().split("\n").map((line) => JSON.parse(line) as { id?: string; before?: object }).filter(({ id }) => id);
+  const k = { count: 1 };
+  assert.deepEqual(events.slice(1).map(({ id, before = {} }) => [id, before]), [["y:1", {}], ["y:2", { k }], ["y:3", { k }]]);
+});
