@@ -1,6 +1,6 @@
 // Replicas through `splitpoint record` to `splitpoint bisect`.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
 import * as decoding from "lib0/decoding";
@@ -165,11 +165,15 @@ test("a huge document costs no other room, and a huge update only its own", asyn
 });
 
 test("lines that are dropped are a gap at once, and no log passes for complete", async () => {
-  const recorder = new Recorder(local("dropped"), { program, maxWaitingBytes: 0 });
+  // Nothing reads until the edits are made, or the thread might have written the backlog by the next line.
+  const gated = `${program}-gated`;
+  writeFileSync(gated, '#!/bin/sh\nwhile [ -e "$0" ] && [ ! -e "$0.open" ]; do sleep 0.05; done\nexec "${0%-gated}" "$@"\n', { mode: 0o700 });
+  const recorder = new Recorder(local("dropped"), { program: gated, maxWaitingBytes: 0 });
   const members = join(recorder, "dropped", [1, 2]);
   members[0]?.doc.getMap("map").set("more than the pipe holds", new Uint8Array(8 << 20));
   members[0]?.doc.getText("text").insert(0, "dropped");
   settle(members);
+  writeFileSync(`${gated}.open`, "");
   await assert.rejects(recorder.close(), /were dropped/);
   assert.equal(brief(bisect("dropped", local("dropped"))), "refused gap");
 });
