@@ -25,7 +25,7 @@ type Event struct {
 	// that order. So an outcome that isn't the recorded one is tried with other orders, and is unknown if it changes.
 	Ordered *bool `cbor:"-" json:"-"`
 	// Threw, if it isn't nil, is for Apply to set if the event broke off, as it may have on a replica that then went on.
-	// What it left counts only if that reproduces the record. Otherwise the outcome is unknown.
+	// What it left counts only if the reducer reproduces the event's record. Otherwise the outcome is unknown.
 	Threw *bool `cbor:"-" json:"-"`
 }
 

@@ -121,3 +121,15 @@ func TestAFixThatReadsAnotherKeyUnseenIsUnknown(t *testing.T) {
 	Equal(t, "a flag that is set", c.fixedUnder(t, unless("legacy")), "unknown")
 	Equal(t, "one that isn't", c.fixedUnder(t, unless("absent")), "true")
 }
+
+func TestAFixMayTakeItsKeysFromTheRequest(t *testing.T) {
+	c := caseOf(t, func(digit []byte, state reducer.State) {
+		state.Set(map[bool]string{true: "other", false: "k"}[digit[0] == '1'], digit)
+	}, "123", "132")
+	Equal(t, "the greatest wins in each key", c.fixedUnder(t, function(func(event reducer.Event, keys []history.Change) error {
+		for i, key := range keys {
+			keys[i].After = []byte(max(string(key.Before), string(event.Payload)))
+		}
+		return nil
+	})), "true")
+}

@@ -62,7 +62,21 @@ func (w *watched) differsBeside(event reducer.Event, gave []history.Change) bool
 	for _, key := range slices.Sorted(maps.Keys(before)) {
 		keys = append(keys, history.Change{Key: key, Before: before[key], After: before[key]})
 	}
-	return w.Reducer.Apply(event, keys) != nil || slices.ContainsFunc(keys, func(c history.Change) bool {
-		return !bytes.Equal(c.After, want[c.Key]) && !canon.RoundAlike(c.After, want[c.Key])
+	if w.Reducer.Apply(event, keys) != nil {
+		return true
+	}
+	departures := slices.DeleteFunc(keys, func(c history.Change) bool {
+		return bytes.Equal(c.After, want[c.Key]) || canon.RoundAlike(c.After, want[c.Key])
 	})
+	isOwn := func(c history.Change) bool {
+		return slices.ContainsFunc(gave, func(own history.Change) bool { return own.Key == c.Key })
+	}
+	return len(departures) > 0 && (slices.ContainsFunc(departures, isOwn) || !w.writesAnyKey(event))
+}
+
+// writesAnyKey reports whether the reducer takes each key that it is given for the event's own, as a request allows.
+// It then writes even one that is absent and that no event names, so its writing others says nothing of a replica.
+func (w *watched) writesAnyKey(event reducer.Event) bool {
+	keys := []history.Change{{Key: "a key that no event names"}}
+	return w.Reducer.Apply(event, keys) == nil && len(keys[0].After) > 0 && string(keys[0].After) != "null"
 }

@@ -82,6 +82,7 @@ func equalButForRounding(x, y []byte) bool {
 }
 
 // wholeDependsOnOrder is dependsOnOrder for an event on a whole state that has been resolved.
+// A hash may go by the order of fields where the event doesn't. That is no doubt if the replica's state is shown to be sorted.
 func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, error) {
 	text, known, err := r.text(s)
 	if !known {
@@ -92,6 +93,8 @@ func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, 
 	}
 	var tried []history.StateHash
 	var first Value
+	var firstLeft []byte
+	hashVaries := false
 	for i, order := range append([]fieldOrder{{keep, keep}}, otherOrders(0)...) {
 		record, state := *e.Record, reordered(text, order.values)
 		record.Payload = reordered(e.Payload, order.payload)
@@ -100,17 +103,92 @@ func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, 
 			continue
 		}
 		tried = append(tried, input)
-		apart := New(r.reducer) // or this state would stand in for others with its hash
-		after, err := apart.step(&timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot}, WholeValue(s.hash, state).whole, nil)
-		apart.Close()
-		if r.Count(apart.Calls()); i == 0 {
-			first = after
+		after, left, err := r.stepApart(&timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot}, WholeValue(s.hash, state))
+		if i == 0 {
+			first, firstLeft = after, left
 		}
-		if err != nil || after.Status != first.Status || !bytes.Equal(after.Seen, first.Seen) {
+		if err != nil || after.Status != first.Status {
 			return true, err
+		} else if bytes.Equal(after.Seen, first.Seen) {
+			continue
 		}
+		onlyHashDiffers := left != nil && bytes.Equal(left, firstLeft)
+		mayBeTheReplicas := s.stated || bytes.Equal(state, text) || bytes.Equal(after.Seen, e.Changes[0].After)
+		if !onlyHashDiffers || mayBeTheReplicas {
+			return true, nil
+		}
+		hashVaries = true
 	}
-	return false, nil
+	if !hashVaries {
+		return false, nil
+	}
+	sorted, err := r.foundSorted(e, text)
+	return !sorted, err
+}
+
+// foundSorted reports whether an event found its state, given in canonical form, with the fields in that order. The last event
+// that changed the state must give its hash from a sorted one, and have made no object with a new set of fields.
+func (r *Replayer) foundSorted(e *timeline.Entry, state []byte) (bool, error) {
+	var last *timeline.Entry
+	if err := r.walkBack(e, func(at *timeline.Entry) bool {
+		if at != e && at.Kind == history.Event && at.Whole() && at.Changed() {
+			last = at
+		}
+		return last == nil
+	}); err != nil || last == nil {
+		return false, err
+	}
+	s, err := r.resolve(BeforeKey(last, 0))
+	if s == nil {
+		return false, err
+	}
+	earlier, known, err := r.text(s)
+	if !known {
+		return false, err
+	} else if earlier, err = canonical(last.ID, earlier); err != nil {
+		return false, err
+	}
+	shapes := map[string]bool{}
+	if addShapes(shapes, earlier); addShapes(shapes, state) {
+		return false, nil
+	}
+	after, _, err := r.stepApart(last, WholeValue(s.hash, earlier))
+	return bytes.Equal(after.Seen, e.Changes[0].Before), err
+}
+
+// addShapes notes the list of fields of each object in canonical JSON, and reports whether one with several is new.
+func addShapes(shapes map[string]bool, value []byte) (added bool) {
+	switch {
+	case canon.IsArray(value):
+		for element := range canon.Elements(value) {
+			added = addShapes(shapes, element) || added
+		}
+	case canon.IsObject(value):
+		var names []byte
+		fields := 0
+		for name, field := range canon.Members(value) {
+			names, fields, added = canon.AppendText(names, string(name)), fields+1, addShapes(shapes, field) || added
+		}
+		added = added || fields > 1 && !shapes[string(names)]
+		shapes[string(names)] = true
+	}
+	return added
+}
+
+// stepApart replays an event where its state can't stand in for others with that hash. It also returns the canonical state that is left, or nil.
+func (r *Replayer) stepApart(e *timeline.Entry, before Value) (after Value, left []byte, err error) {
+	apart := New(r.reducer)
+	defer func() {
+		apart.Close()
+		r.Count(apart.Calls())
+	}()
+	if after, err = apart.step(e, before.whole, nil); err != nil {
+		return after, nil, err
+	}
+	if left, _, err = apart.State(after); err == nil {
+		left, err = canonical(e.ID, left)
+	}
+	return after, left, err
 }
 
 // varies reports whether a replay gives other keys than it did, in one of some orders.

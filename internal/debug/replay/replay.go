@@ -5,6 +5,7 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -209,7 +210,7 @@ func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
 	for i, key := range keys {
 		record.Changes[i].Key = key
 	}
-	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot}
+	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot, Original: cmp.Or(e.Original, e)}
 }
 
 func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
@@ -236,8 +237,10 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 			after[i].Seen = e.Changes[i].After
 		}
 	}
-	if reach.threw && !isAsRecorded(e, before, after) {
-		return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), nil
+	if reach.threw {
+		if counts, err := r.throwCounts(e, before, after); !counts {
+			return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), err
+		}
 	}
 	if reach.ordered && !slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
 		if depends, err := r.dependsOnOrder(e, keys); depends {
@@ -247,13 +250,19 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	return after, nil
 }
 
-func isAsRecorded(e *timeline.Entry, before, after []Value) bool {
-	for i, c := range e.Changes {
-		if !bytes.Equal(before[i].Seen, c.Before) || !bytes.Equal(after[i].Seen, c.After) {
-			return false
+// throwCounts reports whether what a replay left when it broke off is what a replica would have been left with. On the
+// record's own inputs it must be the recorded outcome. On others, the reducer must reproduce the record, so that the inputs are why it threw.
+func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value) (bool, error) {
+	record, asRecorded := cmp.Or(e.Original, e), true
+	for i, key := range e.Changes {
+		c := cmp.Or(record.Change(key.Key), &history.Change{Before: before[i].Seen, After: before[i].Seen})
+		if !bytes.Equal(before[i].Seen, c.Before) {
+			verdict, err := r.Verify(record)
+			return verdict == Right, err
 		}
+		asRecorded = asRecorded && bytes.Equal(after[i].Seen, c.After)
 	}
-	return true
+	return asRecorded, nil
 }
 
 // reach is what a reducer says of how far its answer holds.

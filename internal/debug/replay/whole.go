@@ -29,7 +29,8 @@ type wholeState struct {
 	text []byte
 
 	hashes
-	exact bool // it is evidence, so no other state may stand in for it
+	exact  bool // it is evidence, so no other state may stand in for it
+	stated bool // it is a snapshot, whose hash is a record's word and not the reducer's
 }
 
 // hashes tell states apart. Only a reducer.OwnHasher gives the second.
@@ -154,7 +155,7 @@ func (r *Replayer) foundBy(e *timeline.Entry, s *wholeState) *wholeState {
 		hash = e.Changes[0].Before
 	}
 	if s != nil && s.hash == nil && s.from == nil {
-		s = &wholeState{hashes: hashes{hash: bytes.Clone(hash)}, text: s.text}
+		s = &wholeState{hashes: hashes{hash: bytes.Clone(hash)}, text: s.text, stated: true}
 		r.shelf.remember(s, s.text)
 	}
 	if s == nil || !bytes.Equal(s.hash, hash) {

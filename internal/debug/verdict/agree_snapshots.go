@@ -3,49 +3,96 @@ package verdict
 import (
 	"bytes"
 
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 )
 
 // requireExplainedSnapshots refuses to agree if a replica's last word is a whole state with no hash, and replay gives another.
-// That is no proof of a drift, since one state may have many texts.
+// Where replay gives none, it is held against the other such states at its cut. That is no proof of a drift, since one state may have many texts.
 func (d *decision) requireExplainedSnapshots() error {
+	type word struct {
+		*timeline.Entry
+		explained bool
+	}
+	firsts := map[string]word{} // by cut
 	for _, end := range d.inUse {
-		if whole, err := end.life.Whole(); err != nil {
+		stated, hashed, err := lastHashlessState(end)
+		if err != nil {
 			return err
-		} else if !whole {
+		} else if stated == nil {
 			continue
 		}
-		var stated *timeline.Entry
-		for e, err := range end.life.Log.Backward(end.life.FirstRecord(), end.pos) {
-			if err != nil {
-				return err
-			} else if e.Whole() && len(e.Changes) == 0 {
-				if stated == nil && e.Extra.Snapshot != nil {
-					stated = e
-				}
-				continue
-			} else if e.Whole() && stated != nil {
-				if err := d.requireLeftBy(e, stated); err != nil {
-					return err
-				}
-			}
-			break
+		explained, err := d.requireLeftBy(hashed, stated)
+		if err != nil {
+			return err
+		}
+		cut, err := d.cutOf(end)
+		if err != nil {
+			return err
+		}
+		first, met := firsts[string(cut.Bytes())]
+		if !met {
+			firsts[string(cut.Bytes())] = word{stated, explained}
+		} else if both := explained && first.explained; !both && !bytes.Equal(first.Extra.Snapshot, stated.Extra.Snapshot) {
+			return undecided("the last states of replicas %q and %q differ with the same events: a hash on each of those records settles it", first.Log.Replica, stated.Log.Replica)
 		}
 	}
 	return nil
 }
 
-func (d *decision) requireLeftBy(hashed, stated *timeline.Entry) error {
+// lastHashlessState returns a lineage's last whole state if no hash follows that, and the last record that has a hash. Each may be nil.
+func lastHashlessState(end *end) (stated, hashed *timeline.Entry, _ error) {
+	for life, pos := end.life, end.pos; ; life, pos = life.Source, life.From.Pos {
+		if whole, err := life.Whole(); err != nil || !whole {
+			return stated, nil, err
+		}
+		for e, err := range life.Log.Backward(life.FirstRecord(), pos) {
+			switch {
+			case err != nil || !e.Whole():
+				return stated, nil, err
+			case len(e.Changes) > 0:
+				return stated, e, nil
+			case stated == nil && e.Extra.Snapshot != nil:
+				stated = e
+			}
+		}
+		if copies, err := copiesItsSource(life); !copies {
+			return stated, nil, err
+		}
+	}
+}
+
+// copiesItsSource reports whether a life's restore is kept, and has just the events of a record of its source that is kept too.
+func copiesItsSource(life *lineage.Life) (bool, error) {
+	if life.Source == nil || !life.Restored() || life.From.Pos > life.Source.Log.End {
+		return false, nil
+	}
+	if len(life.Log.Lacks(life.Base, life.Base)) > 0 || len(life.Source.Log.Lacks(life.From.Pos, life.From.Pos)) > 0 {
+		return false, nil
+	}
+	taken, err := life.Source.Log.ProgressAt(life.From.Pos)
+	if err != nil {
+		return false, err
+	}
+	first, err := life.First()
+	return err == nil && bytes.Equal(first.Cut.Bytes(), taken.Cut.Bytes()), err
+}
+
+// requireLeftBy fails if a record left another state than one that is stated. It reports whether that is known.
+func (d *decision) requireLeftBy(hashed, stated *timeline.Entry) (known bool, err error) {
+	if hashed == nil {
+		return false, nil
+	}
 	value, err := d.inquiry.replayer.AfterKey(hashed, 0)
 	if err != nil {
-		return err
+		return false, err
 	}
 	left, known, err := d.inquiry.replayer.State(value)
 	if !known {
-		return err
+		return false, err
 	} else if left, err = canon.Value(left); err != nil || bytes.Equal(left, stated.Extra.Snapshot) {
-		return err
+		return true, err
 	}
-	return undecided("the state at position %d of replica %q isn't the one that its events give: a hash on that record settles it", stated.Pos, stated.Log.Replica)
+	return true, undecided("the state at position %d of replica %q isn't the one that its events give: a hash on that record settles it", stated.Pos, stated.Log.Replica)
 }

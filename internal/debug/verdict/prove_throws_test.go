@@ -34,3 +34,27 @@ func TestAReplayThatThrowsBlamesNoReplica(t *testing.T) {
 		}
 	}
 }
+
+// A sale breaks off once its item is gone, and the server goes on.
+func TestAnEventThatThrowsInOneOrderIsAnOrderSplit(t *testing.T) {
+	for _, busy := range []bool{true, false} {
+		p, a, b := newPlay()
+		p.rule = func(event reducer.Event, state reducer.State) error {
+			if words(event)[0] != "sell" || string(state.Get("item")) != "0" {
+				return compute(event, state)
+			} else if event.Threw != nil {
+				*event.Threw = true
+			}
+			return nil
+		}
+		run(5, "item+1 sold+1", a, b)
+		removal, sale := a.make("item=0"), b.make("sell sold+1")
+		a.apply(sale)
+		b.apply(removal)
+		if busy {
+			a.make("sold+1")
+			b.make("sold+1")
+		}
+		p.want(t, "order a:1 with b:1 [sold]")
+	}
+}

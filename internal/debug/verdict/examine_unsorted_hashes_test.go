@@ -1,0 +1,86 @@
+package verdict_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/reducer"
+)
+
+// orderedState is a whole state that keeps its fields in the order in which they came, and is hashed in that.
+type orderedState struct {
+	actor
+	order []string
+}
+
+// work does one operation on a key of one letter, and returns the hash.
+func (s *orderedState) work(payload string) (hash string) {
+	s.play = &play{rule: compute}
+	if s.secretly(payload); payload != "" && !slices.Contains(s.order, payload[:1]) {
+		s.order = append(s.order, payload[:1])
+	}
+	for _, name := range s.order {
+		hash += name + string(s.state[name])
+	}
+	return hash
+}
+
+func replayOrdered(event reducer.Event, keys reducer.State) error {
+	if event.Ordered != nil {
+		*event.Ordered = true
+	}
+	s := &orderedState{actor: actor{state: reducer.Map{}}}
+	for name, value := range canon.Members(keys.Get(history.WholeKey)) {
+		s.work(fmt.Sprintf("%s=%s", name, value))
+	}
+	keys.Set("hash", fmt.Appendf(nil, "%q", s.work(words(event)[0])))
+	keys.Set(history.WholeKey, Must(json.Marshal(s.values())))
+	return nil
+}
+
+// askOfCrossingEvents has events always in flight. Event a:2 is second, and b does the work of third for a:3, whose record may have a snapshot.
+func askOfCrossingEvents(t *testing.T, second, third string, snapshot bool) string {
+	p, a, b := newPlay()
+	for replica, other := range map[*actor]string{a: "b", b: "a"} {
+		s := &orderedState{actor: actor{state: reducer.Map{}}}
+		for _, name := range "klmn" {
+			s.work(string(name) + "=0")
+		}
+		apply := func(origin string, seq int) {
+			id, whole := fmt.Sprint(origin, ":", seq), object{"before": s.work("")}
+			payload := cmp.Or(map[string]string{"a:2": second}[id], map[string]string{"a": "n+1", "b": "n+100"}[origin])
+			faulty := replica == b && id == "a:3"
+			if len(replica.records) == 0 || faulty && snapshot {
+				whole["state"] = s.values()
+			}
+			whole["after"] = s.work(map[bool]string{false: payload, true: third}[faulty])
+			replica.records = append(replica.records, object{"id": id, "parents": []string{}, "payload": payload, "whole": whole})
+		}
+		apply(replica.name, 1)
+		for seq := 1; seq < 20; seq++ {
+			apply(replica.name, seq+1)
+			apply(other, seq)
+		}
+	}
+	return gist(ask(t, p.capture(), verdict.Query{Reducer: reducer.Func("ordered", replayOrdered)}))
+}
+
+func TestAHashThatGoesByTheOrderOfFieldsHidesNoMisappliedEvent(t *testing.T) {
+	Equal(t, "healthy", askOfCrossingEvents(t, "n+1", "n+1", false), "agree")
+	Equal(t, "healthy, with a field out of order", askOfCrossingEvents(t, "a=1", "n+1", false), "agree")
+	Equal(t, "faulty", askOfCrossingEvents(t, "n+1", "n+7", false), "misapplied a:3 on b [*] unwitnessed")
+}
+
+func TestNoAgreementRestsOnAnUnknownOrderOfFields(t *testing.T) {
+	if askOfCrossingEvents(t, "n+1", "n+7", true) == "agree" || askOfCrossingEvents(t, "a=1", "n+7", false) == "agree" {
+		OpenBug(t, "unknown-order-of-fields-hides-a-misapplied-whole-state")
+		t.Error("it agrees, though b misapplied a:3")
+	}
+}
