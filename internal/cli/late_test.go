@@ -111,7 +111,8 @@ func TestALogThatIsSealedWithAYoungHoleHasSkippedNothing(t *testing.T) {
 			bisect r a b => 3 \(gap\)`},
 		"another split":       {"a: x1-9 \n c: x1-6 x7! x8-9 \n b: x1-2 x4 sealed", "bisect r => 3 (?s)\\(gap\\).*lead.*c misapplied event x:7\nbisect r a c => 1 c misapplied event x:7"},
 		"after a move":        {"a: x1-9 \n b: x1-2 x4 \n c: from=b:3 sealed", "bisect r => 3 c lacks positions from 2 on"},
-		"the hole has lasted": {"a: x1-9 \n b: x1-2 x4 x5@20 sealed", "bisect r => 1 b skipped event x:3"},
+		"the hole has lasted": {"a: x1-24 \n b: x1-2 x4-20 sealed", "bisect r => 1 b skipped event x:3"},
+		"its clock stepped":   {"a: x1-9 \n b: x1-2 x4 x5@20 sealed", "bisect r => 3 b lacks positions from 5 on \\(gap\\)"},
 		"a copy keeps it":     {"a: x1-9 \n b: x1-2 x4 sealed \n c: from=b:3 x5-9", "bisect r => 1 skipped event x:3"},
 	} {
 		t.Run(name, func(t *testing.T) { newShell(t, newCounters(c.room)).expect(c.commands) })

@@ -10,4 +10,4 @@
 
 **Test.** `TestAClockThatStepsForwardLeavesAParentItsGrace`. It fails without the change. The tester's script passes. Two older tests aged their holes by just such a step, and now log an event each second. The change first had an export refused over an event that a snapshot had since brought, which `TestASealLeavesATraceOfTheRunsThatNoNodeHeard` caught.
 
-**Cost and what is left.** A skip in a nearly idle room that no sweeper has seen may wait 10 s, and its export is refused as `unflushed`. Two large steps within one grace would still age a hole. The rules for sealed logs still subtract two times.
+**Cost and what is left.** A skip in a nearly idle room that no sweeper has seen may wait 10 s. Two large steps within one grace would still age a hole. [Exports](export-of-a-quiet-room-refuses-an-old-skip.md) and [seals](clock-step-before-a-seal-names-a-skip.md) were mended later.

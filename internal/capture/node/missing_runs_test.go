@@ -113,3 +113,19 @@ func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T
 		Equal(r.T, "just after the cut", r.answer(r.reader), "refused unflushed")
 	})
 }
+
+func TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt(t *testing.T) {
+	OpenBug(t, "last-edit-before-a-close-refuses-a-healthy-room")
+	b1, b2 := history.ID{Origin: "b", Seq: 1}, history.ID{Origin: "b", Seq: 2}
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+		applyOwnKey(a, b1)
+		applyOwnKey(b, b1)
+		applyOwnKey(a, b2, b1)
+		Check(b.Close())
+		Check(a.Close())
+		r.flush(home)
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "")
+	})
+}

@@ -15,14 +15,20 @@ import (
 // If events is set, only those count. The log's head was read by the given time. With a young hole in a log
 // whose recorder isn't heard, the error is a *source.MissingError.
 func AwaitParents(l *timeline.Log, events *history.Cut, seen time.Time) (*history.Cut, error) {
-	came := history.NewCut(l.Room.Origins)
+	came, _, err := SettleHoles(l, events, seen)
+	return came, err
+}
+
+// SettleHoles is AwaitParents, and also returns the holes that it saw a live log keep to the end of their Grace, or nil.
+func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, overdue *history.Cut, _ error) {
+	came = history.NewCut(l.Room.Origins)
 	madeLive := l.Tail == source.Excerpt && l.Room.Window != nil && l.Room.Window.Until.IsZero() && !l.Room.Window.Through.IsZero()
 	if l.Tail == source.Closed || l.Tail == source.Excerpt && !madeLive {
-		return came, nil
+		return came, nil, nil
 	}
 	holes, left, err := youngHoles(l, events)
 	if err != nil || left <= 0 {
-		return came, err
+		return came, nil, err
 	}
 	ctx, _ := l.Room.Source()
 	defer source.Await(ctx, "an event that seems skipped, and may only be late")()
@@ -30,11 +36,11 @@ func AwaitParents(l *timeline.Log, events *history.Cut, seen time.Time) (*histor
 		last := !time.Now().Before(due)
 		room, err := l.Room.Fresh([]string{l.Replica})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		now, err := room.Log(l.Replica)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		reached, err := now.ProgressAt(now.End)
 		if err == nil {
@@ -42,16 +48,28 @@ func AwaitParents(l *timeline.Log, events *history.Cut, seen time.Time) (*histor
 		}
 		switch {
 		case err != nil:
-			return nil, err
-		case came.Contains(holes) || now.Tail == source.Closed || now.Tail == source.Live && last:
-			return came.Intersect(holes), nil
+			return nil, nil, err
+		case came.Contains(holes) || now.Tail == source.Closed:
+			return came.Intersect(holes), nil, nil
+		case now.Tail == source.Live && last:
+			return came.Intersect(holes), holes.Without(came), nil
 		case now.Tail != source.Live:
-			return nil, &source.MissingError{Missing: []source.Missing{Tail(now, 0)}}
+			return nil, nil, &source.MissingError{Missing: []source.Missing{Tail(now, 0)}}
 		}
 		if err := wait.For(ctx, min(Poll, time.Until(due))); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
+}
+
+// Overdue returns the holes of an export's log that were seen to outlast their Grace while the file was made.
+func Overdue(l *timeline.Log) *history.Cut {
+	if w := l.Room.Window; w != nil && w.Overdue[l.Replica] != nil {
+		if holes, err := history.ReadCut(l.Room.Origins, w.Overdue[l.Replica]); err == nil { // nothing unread convicts
+			return holes
+		}
+	}
+	return history.NewCut(l.Room.Origins)
 }
 
 // youngHoles returns the holes that a log's last life has opened and not filled, and how much of Grace the newest isn't proved to have lasted.
@@ -69,7 +87,7 @@ func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left 
 	if err != nil {
 		return nil, 0, err
 	}
-	holes = last.Cut.Filled().Without(last.Cut)
+	holes = last.Cut.Filled().Without(last.Cut).Without(Overdue(l))
 	if holes = holes.Intersect(cmp.Or(events, holes)); first.Cut.Filled().Contains(holes) {
 		return nil, 0, nil
 	}
@@ -82,15 +100,15 @@ func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left 
 	if err = cmp.Or(err, failed); err != nil {
 		return nil, 0, err
 	}
-	lasted, err := ProvedAge(shown)
+	lasted, err := ProvedAge(shown, l.End)
 	return holes, Grace - lasted, err
 }
 
-// ProvedAge returns how long a log went on after a record, up to Grace.
+// ProvedAge returns how long a log went on from a record through a position, up to Grace.
 // Its clock may have stepped between any two records, so the longest pause doesn't count.
-func ProvedAge(shown *timeline.Entry) (time.Duration, error) {
+func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error) {
 	const fewRecords = 256
-	log, through, last := shown.Log, shown.Log.End, time.Unix(0, shown.Time)
+	log, last := shown.Log, time.Unix(0, shown.Time)
 	var total, longest time.Duration
 	for from := shown.Pos + 1; from <= through && log.Time.After(last) && total-longest < Grace; {
 		next := from

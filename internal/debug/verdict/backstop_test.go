@@ -57,3 +57,18 @@ func TestALateLogWhoseOwnHashWasNeverEqualIsRefused(t *testing.T) {
 	a.make("x+1")
 	p.want(t, "earlier")
 }
+
+func TestLateLogsThatBeganWithAnEventInFlightAgree(t *testing.T) {
+	p, a, b := newPlay()
+	b.apply(a.makeAs("u", "n+1"))
+	inFlight := b.make("k+1")
+	beginCapture(a)
+	beginCapture(b)
+	b.apply(a.makeAs("u", "n+1"))
+	a.own("%s", a.hash())
+	b.own("%s", b.hash())
+	a.apply(inFlight)
+	a.checkWithOwnHash("")
+	b.checkWithOwnHash("")
+	p.want(t, "agree")
+}

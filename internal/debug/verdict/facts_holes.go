@@ -57,7 +57,7 @@ func (f *facts) youth(l lack) (time.Duration, error) {
 	if shown == nil {
 		return 0, err
 	}
-	lasted, err := scope.ProvedAge(shown)
+	lasted, err := scope.ProvedAge(shown, shown.Log.End)
 	return holeGrace - lasted, err
 }
 
@@ -88,8 +88,12 @@ func (f *facts) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 		return nil, nil
 	}
 	shown, err := f.retained(l.shown)
+	if shown == nil {
+		return nil, err
+	}
+	lasted, err := scope.ProvedAge(shown, shown.Log.End)
 	for _, log := range logs {
-		if shown != nil && log.Time.Sub(timeOf(shown)) < holeGrace {
+		if log == shown.Log && lasted < holeGrace || log.Time.Sub(timeOf(shown)) < holeGrace {
 			missing = append(missing, scope.Tail(log, 0))
 		}
 	}
@@ -110,7 +114,9 @@ func (f *facts) pastExport(e *end, l lack) (missing []source.Missing, _ error) {
 	}
 	logs, err := f.goesOnIn(e, source.Excerpt)
 	for _, log := range logs {
-		missing = append(missing, unflushedFrom(log.Replica, log.End+1))
+		if !scope.Overdue(log).Has(l.dot) {
+			missing = append(missing, unflushedFrom(log.Replica, log.End+1))
+		}
 	}
 	return missing, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 )
 
 // A seal ends a run at an unknown place, so a parent that was on its way may have come in what is lost. If the log ends
@@ -51,8 +52,8 @@ func (g *gate) sealedYoung(life *lineage.Life, l lack) (bool, error) {
 			return false, err
 		}
 	}
-	last, err := life.Log.At(life.End)
-	return err == nil && timeOf(last).Sub(timeOf(shown)) < holeGrace, err
+	lasted, err := scope.ProvedAge(shown, life.End)
+	return err == nil && lasted < holeGrace, err
 }
 
 // sealedBetween reports whether a log was sealed between one record and a later one.

@@ -52,6 +52,7 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 	for name, c := range map[string]struct {
 		then     func(a, b *actor)
 		lasted   time.Duration
+		steadily bool // in more than one step
 		unsealed bool
 		query    verdict.Query
 		want     string
@@ -62,7 +63,8 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 		"quickly until then": {then: failOver, query: verdict.Query{Until: at("b:7"), Quick: true}, want: doubted},
 		"since before it":    {then: failOver, query: verdict.Query{Since: at("a:3")}, want: doubted + " healed"},
 		"a later skip":       {then: func(a, b *actor) { failOver(a, b); a.make("k+1") }, want: doubted + " healed"},
-		"the hole had aged":  {then: failOver, lasted: time.Minute, want: named + " healed"},
+		"the hole had aged":  {then: failOver, lasted: time.Minute, steadily: true, want: named + " healed"},
+		"its clock stepped":  {then: failOver, lasted: time.Minute, want: doubted + " healed"},
 		"not sealed":         {then: failOver, unsealed: true, want: named + " healed"},
 		"its own later snapshot": {then: func(a, b *actor) {
 			b.apply(a.make("j+1"))
@@ -72,6 +74,13 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, a, b := holeBeforeASeal(time.Second + c.lasted)
+			if c.steadily {
+				p, a, b = newPlay()
+				run(4, "k+1", a, b)
+				a.make("k+1")
+				b.apply(a.make("j+1"), a.make("j+1"), a.make("j+1"))
+				p.spaceOut(c.lasted / 2)
+			}
 			c.then(a, b)
 			run(5, "n+1", a, b)
 			src := sealedAfter{p.capture(), []history.Pos{7}}

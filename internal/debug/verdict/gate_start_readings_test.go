@@ -147,3 +147,24 @@ func TestLogsThatFindAValueAgreeOnlyAfterChecks(t *testing.T) {
 	checkAll(a, b)
 	equal.want(t, "agree")
 }
+
+func TestADriftAtAFirstCheckIsNamedWhateverItsKeysAreCalled(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "z+1", a, b)
+	a.secretly("a=1 b=1 c=1 d=1 e=1 f=1 g=1 h=1 z=5")
+	a.log("check", "state")
+	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+}
+
+func TestAJoinerThatOpensEmptyAndLoadsRulesOutNoStoredState(t *testing.T) {
+	p, a, b := newPlay()
+	a.secretly("k=9")
+	b.secretly("k=9")
+	run(1, "n+1", a, b)
+	a.log("check", "state")
+	c := p.cast("c")
+	openEmpty(c)
+	c.restores(a, "", "state", true)
+	run(1, "n+1", a, b, c)
+	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "earlier")
+}

@@ -37,7 +37,7 @@ func (g *gate) beganFromNoStoredState(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// triedKeys is how many of a drift's keys are sought in each peer's records.
+// triedKeys is how many of a drift's keys are looked up one by one in each peer's records. The rest share one scan.
 const triedKeys = 8
 
 // aPeerBeganOtherwise reports whether a lineage with another root is proved to have begun empty, or has a record of what a drift changed.
@@ -58,7 +58,7 @@ func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	for _, e := range s.extent.ends {
 		root := e.life.Root()
-		if root == s.root {
+		if root == s.root || awaitsASnapshot(e.life) {
 			continue
 		}
 		if cut, err := s.cutOf(e); err != nil || drift.ID.Seq != 0 && cut.Has(s.origins.Dot(drift.ID)) {
@@ -74,17 +74,41 @@ func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
 				return true, err
 			}
 		}
+		if listed, err := listsAny(e, keys[min(len(keys), triedKeys):]); listed || err != nil {
+			return true, err
+		}
 	}
 	return false, nil
 }
 
-// restoresNothing reports whether a life begins with a restore of the empty state.
+// listsAny reports whether a lineage has a record of one of some sorted keys.
+func listsAny(e *end, keys []string) (bool, error) {
+	isSought := func(c history.Change) bool {
+		_, found := slices.BinarySearch(keys, c.Key)
+		return found
+	}
+	for life, through := e.life, e.pos; life != nil && len(keys) > 0; life, through = life.Source, life.From.Pos {
+		for record, err := range life.Log.Scan(life.FirstRecord(), through) {
+			if err != nil || slices.ContainsFunc(record.Changes, isSought) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// restoresNothing reports whether a life begins with a restore of the empty state, and isn't just a joiner's wait for its snapshot.
 func restoresNothing(life *lineage.Life) bool {
-	if life.Size > 0 || life.Start != timeline.Restored {
+	if life.Size > 0 || life.Start != timeline.Restored || awaitsASnapshot(life) {
 		return false
 	}
 	first, err := life.First()
 	return err == nil && first.State == history.StateHash{} // nothing unread convicts
+}
+
+// awaitsASnapshot reports whether a life is only a restore with no events, which another replaces.
+func awaitsASnapshot(life *lineage.Life) bool {
+	return life.Size == 0 && life.End == life.Base && life.Replaced
 }
 
 // firstHashesDiffer reports whether no one start explains all of the root's first check and its snapshots before that.

@@ -54,3 +54,18 @@ func TestAClockThatStepsForwardLeavesAParentItsGrace(t *testing.T) {
 		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
 	})
 }
+
+func TestAnExportKeepsThatAQuietLogsHoleHadLasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, a, b := newPlay()
+		openEmpty(a, b)
+		a.make("k+1")
+		run(2, "n+1", a, b)
+		src := p.capture()
+		src.SetTail(room, "b", source.Live)
+		file := p.exported(t, src)
+		for _, src := range []source.Source{src, file, p.exported(t, file)} {
+			Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "skipped a:1 on b [k]")
+		}
+	})
+}

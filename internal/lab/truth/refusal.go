@@ -54,13 +54,28 @@ func (h *hearing) snapshotShowsADriftThatAllTook() bool {
 	return h.report.Suspect == nil && len(h.visible()) == 0 && len(h.faults(shownByARestore)) > 0
 }
 
-// gapMayHoldAParent reports whether a page is refused for real gaps past its states, while one of those lacks a parent that no record brings.
-func (h *hearing) gapMayHoldAParent(gaps []source.Range) bool {
-	isReal := func(m verdict.Missing) bool {
-		return m.To != nil && slices.Contains(gaps, source.Range{Replica: m.Replica, From: m.From, To: *m.To})
+// gapMayHoldAParent reports whether a page is refused only for real gaps, each on the way on from a state that lacks a parent which no record brings.
+func (h *hearing) gapMayHoldAParent(page View) bool {
+	var holders []source.Range
+	for i, l := range h.lineages {
+		for _, f := range l.faults {
+			if f.kind != verdict.Skipped || f.comes {
+				continue
+			}
+			onward := h.whole.onward(page.States[i], h.events[f.event].id)
+			for _, gap := range page.Gaps {
+				if slices.ContainsFunc(onward, func(m *sim.Moment) bool { // or leads into it, since a lost restore can't be seen
+					return m.Record != nil && m.Replica == gap.Replica && gap.From <= m.Record.Pos+1 && m.Record.Pos <= gap.To
+				}) || gap.Replica == page.States[i].Replica && gap.From == page.States[i].Pos+1 {
+					holders = append(holders, gap)
+				}
+			}
+		}
 	}
-	neverComes := func(f *fault) bool { return f.kind == verdict.Skipped && !f.comes }
-	return h.report.Reason == source.Gap && len(h.report.Missing) > 0 && all(h.report.Missing, isReal) && len(h.faults(neverComes)) > 0
+	mayHoldOne := func(m verdict.Missing) bool {
+		return m.To != nil && slices.Contains(holders, source.Range{Replica: m.Replica, From: m.From, To: *m.To})
+	}
+	return h.report.Reason == source.Gap && len(h.report.Missing) > 0 && all(h.report.Missing, mayHoldOne)
 }
 
 // mayHaveDifferedBefore reports whether a difference may go back to records that the view lacks.
