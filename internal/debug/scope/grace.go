@@ -110,7 +110,7 @@ func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error
 	const fewRecords = 256
 	log, last := shown.Log, time.Unix(0, shown.Time)
 	var total, longest time.Duration
-	for from := shown.Pos + 1; from <= through && log.Time.After(last) && total-longest < Grace; {
+	for from := shown.Pos + 1; from <= through && (through < log.End || log.Time.After(last)) && total-longest < Grace; {
 		next := from
 		if through-from > fewRecords { // many are taken together, which only makes the longest pause longer
 			later, err := log.SeekTime(last.Add(Grace / 4))
