@@ -105,3 +105,23 @@ func TestAPageIsRefusedOverAParentThatMayHaveComeLater(t *testing.T) {
 	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)
 	newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 z1 y2")).expect(page + ` => 1 b skipped event x:2\n`)
 }
+
+func TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement(t *testing.T) {
+	OpenBug(t, "agree-while-the-split-waits-in-the-writers-buffer")
+	c := capture{t, t.TempDir()}
+	c.run(likes(1, 2), 0, "saved", "record")
+	stdin, pipe, err := os.Pipe()
+	Check(err)
+	acks, stdout := io.Pipe()
+	app, done := App{Stdin: stdin, Stdout: stdout, Stderr: io.Discard}, make(chan int)
+	go func() { done <- app.Run(t.Context(), []string{"record", "--local", c.dir}) }()
+	defer func() { _, _ = pipe.Close(), acks.Close(); <-done }()
+	buffer := bufio.NewWriter(pipe)
+	Must(buffer.WriteString(asB.Replace(likes(1, 1))))
+	Check(buffer.Flush())
+	for acked, line := bufio.NewReader(acks), ""; !strings.Contains(line, `"saved":1`); {
+		line = Must(acked.ReadString('\n'))
+	}
+	Must(buffer.WriteString(strings.Replace(asB.Replace(likes(2, 2)), `"count":2`, `"count":99`, 1)))
+	c.run("", 3, "unflushed", "bisect", "r")
+}

@@ -25,3 +25,5 @@ Status: fixed for a writer that never flushes; see the later fix
 **Cost.** Refusals for idle batch writers that are behind. A writer that flushes once and then buffers is still believed.
 
 **On the way.** The test failed 2 times in 20: a node told of the buffer only if it had had an echo itself, while the reader's vouch could come from another node. Each node now tells what it last heard.
+
+**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/cli -run 'TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement'`. `TestAnAgreementEndsWhereAWritersBufferBegins` pins today's answer, and must go with a fix.

@@ -8,4 +8,4 @@
 
 **Not tried.** To give an echo to every drift that explains it, or to name `lasting` beside every `null`. Either changes many answers. [A narrower rule](healing-of-like-loads-hangs-on-where-cuts-meet.md) covers only a witness that has left.
 
-**To see it:** `go test ./internal/lab/truth -run '^TestSpecimens' -specimens testdata/open`
+**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/lab/truth -run 'TestOpenSpecimens'`

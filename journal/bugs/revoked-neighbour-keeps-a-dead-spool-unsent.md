@@ -13,3 +13,5 @@
 **Cost.** A dead spool's first records leave one round trip later.
 
 **Not done.** A recorder that is revoked while it sends a dead spool keeps the lock until it stops.
+
+**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo'`

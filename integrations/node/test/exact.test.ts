@@ -6,8 +6,9 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Log, Rejected, serveLines } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
+import { deadline } from "./deadline.js";
 import { lobby } from "./lobby.js";
-import { newRoom } from "./rig.js";
+import { newRoom, openBug } from "./rig.js";
 
 const cutOf = (provenance: string) => (JSON.parse(provenance) as { cut?: object }).cut;
 
@@ -84,6 +85,19 @@ test("a replay that depends on the order of fields names no replica", async () =
   }
   await room.recorder.close();
   assert.equal(room.verdict("lobby.js"), "split disputed o:4");
+});
+
+test("a replay that gets a date as its JSON blames no healthy replica", openBug("node-replay-of-a-date-blames-a-healthy-replica"), async () => {
+  const room = newRoom("deadline");
+  for (const replica of ["sound", "faulty"]) {
+    const state = { due: new Date(0) };
+    new Log(room.recorder, { room: "deadline", replica, state: (): Record<string, unknown> => state }).apply({ id: "o:1", payload: 1000 }, (event, state) => {
+      deadline(event, state);
+      if (replica === "faulty") state.set("late", false);
+    });
+  }
+  await room.recorder.close();
+  assert.match(room.verdict("deadline.js"), /^(split misapplied faulty|split disputed|refused)/);
 });
 
 test("a second log of a name ends the first, whose further events are gaps", async () => {

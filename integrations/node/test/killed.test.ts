@@ -5,13 +5,18 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { folder, program, until, withPid } from "./rig.js";
+import { folder, openBug, program, until, withPid } from "./rig.js";
 
 const idles = `load("other"); await new Promise((resolve) => (onSaved = resolve));`;
 const holdsARun = `${idles} signalRecord("SIGSTOP"); load("large", { k: "x".repeat(4 << 20) }); load("r");`;
+const diesWithRecord = `${idles} signalRecord("SIGSTOP"); load("r"); await new Promise((resolve) => setTimeout(resolve, 100)); signalRecord("SIGKILL");`;
 
-for (const [name, life, want] of [["idle", idles, "agree"], ["holding", holdsARun, "refused"]] as const) {
-  test(`a closed room's answer, after the kill of a server that is ${name}`, async (t) => {
+for (const [name, life, want, options] of [
+  ["idle", idles, "agree", {}],
+  ["holding", holdsARun, "refused", {}],
+  ["unread", diesWithRecord, "refused", openBug("killed-server-and-record-lose-an-unread-run")],
+] as const) {
+  test(`a closed room's answer, after the kill of a server that is ${name}`, options, async (t) => {
     const dir = join(folder, name);
     const up = spawn(program, ["up", "--dir", dir, "--no-sweeper"], { stdio: ["ignore", "pipe", "ignore"] });
     t.after(async () => up.kill() && (await once(up, "close")));

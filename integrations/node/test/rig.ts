@@ -28,6 +28,9 @@ export async function until(holds: () => boolean): Promise<void> {
   }
 }
 
+/** The options of a test that is expected to fail. It runs only with SPLITPOINT_OPEN_BUGS=1. */
+export const openBug = (name: string) => ({ todo: `journal/bugs/${name}.md`, skip: process.env.SPLITPOINT_OPEN_BUGS !== "1" });
+
 export const sourceOf = (room: string) => ["--local", join(folder, room)];
 
 export function readers(room: string) {

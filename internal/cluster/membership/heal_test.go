@@ -115,3 +115,16 @@ func TestANodeCanNeitherSlipAnAdminAChangeNorOutbidItForGood(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInterruptedChangeDoesNotStopHealing(t *testing.T) {
+	OpenBug(t, "undecided-change-stops-healing")
+	withStandIns(t, 6, missingN0, func(s *standIns) {
+		s.putInZones("aabbcc")
+		s.healAfter(time.Minute)
+		s.interrupt(Revoke("x"), "n1", "n2", "n3", "n4")
+		s.stop["n0"]()
+		if absent, err := s.look(); absent != "n0" {
+			t.Errorf("n0 keeps its rooms: %v", err)
+		}
+	})
+}

@@ -373,3 +373,18 @@ func TestNodesOpenTheBundlesOfALeadThatASweeperCannotReach(t *testing.T) {
 		w.wantSplits("hidden")
 	})
 }
+
+func TestAListNamesItsFailingRoomsWhileMostNodesAreDown(t *testing.T) {
+	OpenBug(t, "list-only-counts-failing-rooms-while-most-nodes-are-down")
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		w.change("cut off", func(r *counters) { r.failure = source.ErrUnavailable })
+		time.Sleep(hungAfter / 2)
+		w.stop[0]()
+		w.stop[1]()
+		time.Sleep(2 * hungAfter)
+		if counted, named := s.Status().Failing, len(w.survey().Failing); counted != 1 || named != 1 {
+			t.Errorf("it counts %d and names %d, want one of each", counted, named)
+		}
+	})
+}
