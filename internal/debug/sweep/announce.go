@@ -32,6 +32,8 @@ type posting struct {
 	due   time.Time
 	tries int
 	most  int // findings in a post that has it
+	// capped says that a post of more than most was refused again, so that its size is the likely reason.
+	capped bool
 }
 
 // queue brings a file's postings and alerts in line with its splits and its ledger. It needs the file's turn, and s.mu.
@@ -104,12 +106,24 @@ func (s *Sweeper) duePosts(postedLately map[string]time.Time) (posts [][]*postin
 	}
 	for group, members := range partition(due, func(p *posting) string { return p.Group }) {
 		if postedLately[group].IsZero() && slices.ContainsFunc(members, func(p *posting) bool { return now.Sub(p.due) >= gatherFor }) {
-			most := slices.MinFunc(members, func(a, b *posting) int { return a.most - b.most }).most
-			posts = slices.AppendSeq(posts, slices.Chunk(members, most))
+			posts = append(posts, divide(members)...)
 		}
 	}
 	slices.SortStableFunc(posts, func(a, b []*posting) int { return a[0].tries - b[0].tries })
 	return posts
+}
+
+// divide makes posts of a group. A receiver may have refused everything for a while,
+// so after one small post the rest is tried whole, until that is refused too. It needs Sweeper.mu.
+func divide(group []*posting) [][]*posting {
+	most := slices.MinFunc(group, func(a, b *posting) int { return a.most - b.most }).most
+	for _, p := range group {
+		p.most = most
+	}
+	if len(group) > most && !slices.ContainsFunc(group, func(p *posting) bool { return p.capped }) {
+		return [][]*posting{group[:most], group[most:]}
+	}
+	return slices.Collect(slices.Chunk(group, most))
 }
 
 // post makes one call of the webhook, and reports whether all went well.
@@ -139,7 +153,8 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		defer s.mu.Unlock()
 		if errors.Is(err, errTooLarge) {
 			for _, p := range post {
-				p.most = (len(post) + 1) / 2
+				p.capped = p.capped || len(post) > p.most
+				p.most = min(p.most, (len(post)+1)/2)
 			}
 		}
 		return false

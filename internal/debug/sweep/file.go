@@ -33,6 +33,7 @@ type file struct {
 	unposted []*posting
 	alerts   []*Finding // as they were posted; never changed
 	stale    bool       // another sweeper may have had the room since its last visit
+	answers  bool       // a narrower prefix has a report on the room, so the next whole visit's goes out even if it is empty
 	notice   notice
 	serial   uint64 // of notice
 }
@@ -56,10 +57,15 @@ func (s *Sweeper) publish(f *file) {
 		report = protocol.Encode(f.Report)
 	}
 	if !bytes.Equal(report, f.notice.Report) || report != nil && f.age() > refreshEvery/2 {
-		s.serial++
-		// It must pass for newer than the last owner's, whatever that one's clock said.
-		f.serial, f.notice = s.serial, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report}
+		s.issue(f, report)
 	}
+}
+
+// issue needs s.mu.
+func (s *Sweeper) issue(f *file, report []byte) {
+	s.serial++
+	// It must pass for newer than the last owner's, whatever that one's clock said.
+	f.serial, f.notice = s.serial, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report}
 }
 
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
@@ -161,19 +167,22 @@ func followRecords(listed []Finding, room string, listing verdict.Listing) (left
 // fileCondition takes in the rest of what a good visit found. It returns when
 // the room needs another even if nothing changes, or zero. It needs s.mu.
 func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
-	var lagging, listed []Laggard
+	var lagging []lag
+	var listed []Laggard
 	revisit = min(refreshEvery, s.shareOfRetention()) // a finding's keys must go with its records, also if a feed misses that
 	if f := s.files[r.name]; f != nil {               // which may be the last owner's
-		r.laggards = append(r.laggards, f.Behind...)
+		for _, l := range f.Behind {
+			r.laggards = append(r.laggards, lag{Laggard: l})
+		}
 	}
 	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
-		// No record's clock can say for how long.
-		l := Laggard{r.name, b.Replica, b.First.String(), b.Events, now.Truncate(time.Second)}
-		if i := slices.IndexFunc(r.laggards, func(old Laggard) bool { return old.Replica == l.Replica && old.First == l.First }); i >= 0 {
-			l.Since = r.laggards[i].Since
+		l := lag{Laggard: Laggard{Room: r.name, Replica: b.Replica}}
+		if i := slices.IndexFunc(r.laggards, func(old lag) bool { return old.Replica == b.Replica }); i >= 0 {
+			l = r.laggards[i]
 		}
+		l.advance(b, sighting{now.Truncate(time.Second), swept.Lacked})
 		if lagging = append(lagging, l); now.Sub(l.Since) >= behindAfter {
-			listed = append(listed, l)
+			listed = append(listed, l.Laggard)
 		} else {
 			revisit = min(revisit, behindAfter-now.Sub(l.Since))
 		}
@@ -186,7 +195,11 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 		}
 		f.stale = false
 		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
-		if s.publish(f); !f.empty() {
+		if s.publish(f); f.answers && !swept.Behind {
+			f.answers = false
+			s.issue(f, f.notice.Report)
+		}
+		if !f.empty() {
 			return revisit
 		}
 	}
@@ -226,7 +239,19 @@ func (s *Sweeper) inherit(notices []notice) {
 		}
 		s.mu.Unlock()
 	}
-	s.note(rooms, true)
+	s.note(append(rooms, s.answerNarrower(notices)...), true)
+}
+
+// answerNarrower returns our rooms on which a narrower prefix has a report. If its sweepers have stopped, only a newer notice ends that.
+func (s *Sweeper) answerNarrower(notices []notice) (rooms []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range notices {
+		if len(n.by) > len(s.options.Prefix) && len(n.Report) > 0 && s.owned[cluster.PartitionOf(n.Room)] {
+			s.open(n.Room).answers, rooms = true, append(rooms, n.Room)
+		}
+	}
+	return rooms
 }
 
 // noticesSince returns the news for one node, and the serial that it brings the node up to.

@@ -368,3 +368,39 @@ func TestAListingThatIsPutOffCountsAsLag(t *testing.T) {
 		Equal(t, "it lags", s.Status().Lag > promise, true)
 	})
 }
+
+func TestAReplicaThatFallsEverFurtherBehindIsListed(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		for step := range uint64(100) {
+			newest := 100 * (step + 6)
+			for room, first := range map[string]uint64{"slow": 500 + step, "a minute late": newest - 550} {
+				w.change(room, func(r *counters) {
+					r.found.Lagging = []verdict.Behind{{Replica: "b", First: history.ID{Origin: string("ac"[step%2]), Seq: first}}}
+					r.found.Lacked = map[string]uint64{"a": newest, "c": newest}
+				})
+			}
+			time.Sleep(10 * time.Second)
+			if behind := w.survey().Behind; step < 11 && len(behind) > 0 || step > 13 && (len(behind) != 1 || behind[0].Room != "slow") {
+				t.Fatalf("step %d: got %+v", step, behind)
+			}
+		}
+	})
+}
+
+func TestAGroupIsPostedWholeOnceItsReceiverStopsRefusingEverything(t *testing.T) {
+	withWorld(t, func(w *world) {
+		back := time.Now().Add(time.Minute)
+		w.groups, w.hook = true, func([]Finding) error { return map[bool]error{true: errTooLarge}[time.Now().Before(back)] }
+		w.startSweeper()
+		var want []string
+		for _, name := range roomNames(200) {
+			w.split(name)
+			want = append(want, name+" a:1")
+		}
+		time.Sleep(3 * time.Minute)
+		if w.wantPosted(want...); len(w.posts) > 4 {
+			t.Errorf("%d posts", len(w.posts))
+		}
+	})
+}

@@ -77,3 +77,31 @@ func TestAPrefixTakesOverTheLedgerThatAllShared(t *testing.T) {
 	Check(l.load(t.Context(), fakeMarks{w: &world{marks: map[string]source.Mark{"a/1/" + ledgerKey: {Version: 1, Value: shared}}}}))
 	Equal(t, "entries", len(l.entries), 1)
 }
+
+func TestAWiderSweeperWithdrawsTheReportOfOneThatHasStopped(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.split("a/1")
+		w.split("a/2")
+		_, _, stop := w.startOn(w.connectFor("a/"))
+		time.Sleep(promise)
+		stop()
+		w.change("a/1", func(r *counters) { r.splitsAt = nil })
+		w.wantSplits("a/1", "a/2")
+		w.startSweeper()
+		time.Sleep(promise)
+		w.wantSplits("a/2")
+	})
+}
+
+func TestARestartWithANarrowerCredentialPostsNothingAgain(t *testing.T) {
+	OpenBug(t, "narrower-credential-pages-all-again")
+	withWorld(t, func(w *world) {
+		w.split("a/1")
+		_, _, stop := w.startStoppable()
+		time.Sleep(promise)
+		stop()
+		w.startOn(w.connectFor("a/"))
+		time.Sleep(promise)
+		w.wantPosted("a/1 a:1")
+	})
+}

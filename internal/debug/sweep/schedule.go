@@ -53,7 +53,7 @@ type room struct {
 	overdue  time.Time // as in verdict.Swept
 	isAsked  bool      // someone has asked about it since it was last swept to its end
 	rate     float64   // events a second
-	laggards []Laggard // as of the last good visit, however briefly they have lagged
+	laggards []lag     // as of the last good visit, however briefly they have lagged
 
 	timer    *time.Timer // until it joins a lane
 	due      time.Time   // of timer, and so when it joined its lane

@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -15,15 +16,21 @@ const inFlight = time.Minute
 
 // behind lists the replicas in use that lack events which another has.
 func (f *findings) behind() ([]Behind, error) {
+	found, _, err := f.behindBy()
+	return found, err
+}
+
+// behindBy is behind, with the distinct sets of events that they lack.
+func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
 	placed := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return e.life.Root().FollowsGap() || unwritten(e.place()) })
 	if err := each(placed, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	all := history.NewCut(f.origins)
 	for _, e := range placed {
 		brought, err := f.brought(e)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		all = all.Union(e.cut).Union(brought)
 	}
@@ -38,11 +45,11 @@ func (f *findings) behind() ([]Behind, error) {
 		if len(f.States) > 0 && e.cut.HasHoles() { // a page may have just the parent that is on its way
 			late, err := f.sequel().Applies(e.life, heard.Without(e.cut))
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			arrived, err := f.lateParents.arrivedFor(e) // after the head was read, so no sequel has those
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			heard = heard.Without(late).Without(arrived.Without(e.cut))
 		}
@@ -56,7 +63,7 @@ func (f *findings) behind() ([]Behind, error) {
 		}
 	}
 	ladder := ladderOf(placed)
-	return found, each(lacks, func(lacking *history.Cut) error {
+	return found, lacks, each(lacks, func(lacking *history.Cut) error {
 		first, since, err := f.firstLacked(lacking, ladder.beyond(all.Without(lacking)), placed)
 		for _, i := range alike[string(lacking.Bytes())] {
 			found[i].First, found[i].Since = first, since
@@ -146,26 +153,36 @@ func (f *facts) brought(e *end) (*history.Cut, error) {
 }
 
 // lagging is behind, without the replicas that have left the room: each was sealed, or checked
-// its state and closed its log before it had lacked an event for long.
-func (f *findings) lagging() (lagging []Behind, err error) {
-	behind, err := f.behind()
+// its state and closed its log before it had lacked an event for long. It also returns Listing.Lacked.
+func (f *findings) lagging() (lagging []Behind, lacked map[string]uint64, err error) {
+	behind, lacks, err := f.behindBy()
+	if len(lacks) > 0 {
+		lacked = map[string]uint64{}
+	}
+	for _, lacking := range lacks {
+		for top := range lacking.Tops() {
+			if id := f.origins.ID(top); lacking.Has(top) && id.Seq > lacked[id.Origin] {
+				lacked[strings.Clone(id.Origin)] = id.Seq // its text may lie in a block
+			}
+		}
+	}
 	for _, b := range behind {
 		log, err := f.extent.Log(b.Replica)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if log.Tail == source.Sealed || hasDeparted(log) {
 			continue
 		} else if log.Tail == source.Closed && log.End > log.Expired {
 			if last, err := log.At(log.End); err != nil {
-				return nil, err
+				return nil, nil, err
 			} else if last.Kind == history.Check && timeOf(last).Before(b.Since.Add(inFlight)) {
 				continue
 			}
 		}
 		lagging = append(lagging, b)
 	}
-	return lagging, err
+	return lagging, lacked, err
 }
 
 // earliestOf goes back from a lineage's first record of a set, since an event may have been applied before its parents, or without them.

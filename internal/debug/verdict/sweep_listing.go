@@ -44,6 +44,8 @@ type Listing struct {
 	Unsettled    []*Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
 	Crowded      []*Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	// Lacked has, by origin, the newest event that some replica lacks.
+	Lacked map[string]uint64 `json:"-"`
 }
 
 func (l Listing) empty() bool {
@@ -216,7 +218,7 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 		r.listed.Suspect, err = gate.chooseSuspect(current, unheard)
 	}
 	if err == nil && !behind {
-		r.listed.Lagging, err = f.lagging()
+		r.listed.Lagging, r.listed.Lacked, err = f.lagging()
 	}
 	if err == nil {
 		r.followUp(f, last, behind)
