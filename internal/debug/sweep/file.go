@@ -34,6 +34,7 @@ type file struct {
 	alerts   []*Finding // as they were posted; never changed
 	stale    bool       // another sweeper may have had the room since its last visit
 	answers  bool       // a narrower prefix has a report on the room, so the next whole visit's goes out even if it is empty
+	unread   bool       // the last owner's ledger may hold the end of an alert
 	notice   notice
 	serial   uint64 // of notice
 }
@@ -68,6 +69,9 @@ func (s *Sweeper) issue(f *file, report []byte) {
 	f.serial, f.notice = s.serial, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report}
 }
 
+// isBlank reports whether there is no file, or only one that inherit has opened to have its room visited.
+func (f *file) isBlank() bool { return f == nil || f.notice.Issued == 0 && (f.answers || f.unread) }
+
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
 
 // coverage says which of a room's splits a visit can have seen.
@@ -88,8 +92,9 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 		f = s.open(room)
 	}
 	var listed, found, crowded []Finding
+	unread := false
 	if f != nil {
-		listed = f.Splits
+		listed, unread = f.Splits, f.unread
 	}
 	if !complete {
 		found = slices.Clone(listed)
@@ -118,7 +123,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	}
 	f.lock()
 	defer f.unlock()
-	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn) == 0 && listing.Unexplained == "" {
+	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn) == 0 && listing.Unexplained == "" && !unread {
 		return nil
 	}
 	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
@@ -136,7 +141,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if s.status.NewSplits += uint64(len(fresh)); err != nil {
 		return err
 	}
-	f.Splits, f.suspects = found[:proved:proved], found[proved:]
+	f.Splits, f.suspects, f.unread = found[:proved:proved], found[proved:], false
 	if reach != partly {
 		f.delisted = delistedOf(room, listing)
 	}
@@ -230,8 +235,13 @@ func (s *Sweeper) inherit(notices []notice) {
 		listed := protocol.Decode(n.Report, &report) == nil
 		s.mu.Lock()
 		switch f := s.files[n.Room]; {
-		case !s.owned[cluster.PartitionOf(n.Room)], n.by != s.options.Prefix:
-		case f == nil && listed:
+		case !s.owned[cluster.PartitionOf(n.Room)]:
+		case len(n.by) > len(s.options.Prefix) && listed: // if its sweepers have stopped, only a newer notice ends it
+			s.open(n.Room).answers, rooms = true, append(rooms, n.Room)
+		case n.by != s.options.Prefix:
+		case f.isBlank() && !listed && s.options.Delivery.Repeats:
+			s.open(n.Room).unread, rooms = true, append(rooms, n.Room)
+		case f.isBlank() && listed:
 			f = s.open(n.Room)
 			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
 		case f != nil && n.Issued > f.notice.Issued:
@@ -239,19 +249,7 @@ func (s *Sweeper) inherit(notices []notice) {
 		}
 		s.mu.Unlock()
 	}
-	s.note(append(rooms, s.answerNarrower(notices)...), true)
-}
-
-// answerNarrower returns our rooms on which a narrower prefix has a report. If its sweepers have stopped, only a newer notice ends that.
-func (s *Sweeper) answerNarrower(notices []notice) (rooms []string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, n := range notices {
-		if len(n.by) > len(s.options.Prefix) && len(n.Report) > 0 && s.owned[cluster.PartitionOf(n.Room)] {
-			s.open(n.Room).answers, rooms = true, append(rooms, n.Room)
-		}
-	}
-	return rooms
+	s.note(rooms, true)
 }
 
 // noticesSince returns the news for one node, and the serial that it brings the node up to.

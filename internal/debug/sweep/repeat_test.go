@@ -283,3 +283,19 @@ func TestTheNextSweeperSendsTheEndOfAWithdrawnAlert(t *testing.T) {
 		a.want(t, "after the restart", 0, 1)
 	})
 }
+
+func TestTheNextSweeperSendsTheEndOfAnAlertWhoseRoomListsNothing(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		_, _, stop := w.startStoppable()
+		w.list(verdict.Unhealed)
+		time.Sleep(2*leastAlertFor + time.Second)
+		w.change("r", func(r *counters) { r.found.Splits = nil })
+		time.Sleep(repeatEvery / 2)
+		stop()
+		a.want(t, "before its next repeat", 1, 0)
+		w.startSweeper()
+		time.Sleep(2 * repeatEvery)
+		a.want(t, "after the restart", 0, 1)
+	})
+}

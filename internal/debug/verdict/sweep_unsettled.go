@@ -115,23 +115,63 @@ func (x *extent) hasGapAfter(c *Culprit) bool {
 	})
 }
 
-// checkedEqualAfter reports whether all the replicas in use have last given one hash at the same events, past a split.
+// checksToSettle is how many of each replica's newest checks may settle a split.
+const checksToSettle = 16
+
+// checkRound is the checks that replicas made at the same events: the newest of each.
+type checkRound struct {
+	events  *history.Cut
+	rounded bool
+	hash    history.StateHash
+	unequal bool
+	logs    map[string]bool // those with such a check
+	ends    map[*end]bool   // the lineages through one
+}
+
+// checkedEqualAfter reports whether, past a split, all the replicas in use have given one hash at the same events, and none differ since.
+// One that had no part in the split may have been copied from such a state instead.
 func (a *analysis) checkedEqualAfter(c *Culprit) bool {
 	if len(a.inUse) < 2 {
 		return true
 	}
-	return !slices.ContainsFunc(a.inUse, func(e *end) bool {
-		check, _ := a.recentCheck(e)
-		replica := e.life.Log.Replica
-		if check == nil || check.Pos <= c.Positions[replica] {
+	for _, round := range a.checkRoundsAfter(c) {
+		if round.unequal {
+			return false
+		}
+		if len(round.logs) > 1 && len(round.ends) == len(a.inUse) {
 			return true
 		}
-		if c.ID != nil {
-			if events, err := a.extent.cutAt(replica, check.Pos); err != nil || !events.Filled().Has(a.origins.Dot(*c.ID)) {
-				return true
+	}
+	return false
+}
+
+// checkRoundsAfter returns the recent checks past a split, those at the most events first.
+func (a *analysis) checkRoundsAfter(c *Culprit) (rounds []*checkRound) {
+	for _, e := range a.inUse {
+		replica, rest := e.life.Log.Replica, &end{life: e.life, pos: e.pos}
+		for range checksToSettle {
+			check, events := a.recentCheck(rest)
+			if life := rest.life; check == nil && life.Source != nil && life.Sure && replica != c.Replica && c.Positions[replica] == 0 {
+				rest = &end{life: life.Source, pos: life.From.Pos}
+				continue
 			}
+			if check == nil || check.Pos <= c.Positions[check.Log.Replica] || c.ID != nil && !events.Filled().Has(a.origins.Dot(*c.ID)) {
+				break
+			}
+			i := slices.IndexFunc(rounds, func(r *checkRound) bool {
+				return r.rounded == check.Rounded && r.events.Contains(events) && events.Contains(r.events)
+			})
+			if i < 0 {
+				i = len(rounds)
+				rounds = append(rounds, &checkRound{events: events, rounded: check.Rounded, hash: check.Extra.State, logs: map[string]bool{}, ends: map[*end]bool{}})
+			}
+			if r := rounds[i]; !r.ends[e] {
+				r.ends[e], r.logs[check.Log.Replica] = true, true
+				r.unequal = r.unequal || r.hash != check.Extra.State
+			}
+			rest.pos = check.Pos - 1
 		}
-		equal, sameEvents := a.compareLastChecks(a.inUse[0], e)
-		return !equal || !sameEvents
-	})
+	}
+	slices.SortStableFunc(rounds, func(x, y *checkRound) int { return cmp.Compare(y.events.Size(), x.events.Size()) })
+	return rounds
 }

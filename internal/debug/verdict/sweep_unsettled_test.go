@@ -105,3 +105,29 @@ func TestASplitThatIsCrowdedOutIsFollowedUntilItHeals(t *testing.T) {
 	Equal(t, "once two have made way", healings(each("p", all-1, all, "+1", "+2")), []verdict.Healing{verdict.Unhealed, verdict.Unhealed})
 	Equal(t, "once all keys are overwritten", healings(each("q", 1, all, "=0", "=0")), []verdict.Healing{verdict.Healed, verdict.Healed})
 }
+
+func TestEqualChecksSettleASplitWhateverFollowsThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		a, b, joiner string
+		settled      bool
+	}{
+		"one more check":        {a: ", p:7 y+1, check", b: ", p:7 y+1", settled: true},
+		"a joiner":              {joiner: "from a:9", settled: true},
+		"a joiner from earlier": {joiner: "from b:6"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("")
+			w.listedAfter(t, "p:1 x+1, check, p:2 x+1, p:3 y+1", "p:1 x+1, check, p:3 y+1")
+			w.listedAfter(t, "p:4 y+1, check, p:5 y+1", "p:4 y+1 lost in capture, check, p:5 y+1")
+			for replica, steps := range map[string]string{"a": "p:6 y+1, check" + c.a, "b": "copy a:7, p:6 y+1, check" + c.b} {
+				for step := range strings.SplitSeq(steps, ", ") {
+					w.play(replica, step)
+				}
+			}
+			if c.joiner != "" {
+				w.play("d", c.joiner)
+			}
+			Equal(t, "settled after "+name, len(w.listedAfter(t, "", "").Unsettled) == 0, c.settled)
+		})
+	}
+}
