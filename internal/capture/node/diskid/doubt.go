@@ -43,7 +43,7 @@ func (w *Wear) NoteRestore(now time.Time) error {
 
 func (w *Wear) beginDoubt() error {
 	return w.changeDoubt(func(d *doubt) {
-		if !d.Open {
+		if !d.Open && !w.setBack {
 			d.Open, d.Since = true, max(w.store.LastUsed().UnixMicro(), 0)
 		}
 	})

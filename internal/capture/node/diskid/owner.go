@@ -33,6 +33,8 @@ import (
 
 // Folder is a node's data folder. Claim it before the store is opened there, and open its wear after.
 type Folder struct {
+	setBack bool // ClaimUnnamed has taken its generation, as a precaution
+
 	fs    disk.FS
 	dir   string
 	name  string // the node's

@@ -40,7 +40,7 @@ func (f *Folder) ClaimUnnamed(s *store.Store) error {
 		return err
 	}
 	// It may be that peer's, from before this node joined. With no generation, any witness finds it behind.
-	if doubtful {
+	if f.setBack = doubtful; doubtful {
 		if err := meta.Save(s, meta.Generation, 0); errors.Is(err, store.ErrFull) {
 			return nil // a full disk must stay readable, and the next start looks again
 		} else if err != nil {

@@ -40,6 +40,7 @@ type Wear struct {
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
+	setBack  bool // as in Folder: falling behind is then no sign of a copy
 	doubting sync.Mutex
 	doubt    atomic.Pointer[doubt] // replaced whole, under doubting
 
@@ -75,7 +76,7 @@ func decodeWear(b []byte) protocol.Wear {
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
 func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, store: s, log: f.log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}}
+	w := &Wear{name: f.name, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {

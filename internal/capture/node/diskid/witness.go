@@ -57,7 +57,7 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broke
 		ready = *reply.Votes
 	}
 	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
-		vouches := (ready || !reply.Unfilled) && !reply.MapInDoubt
+		vouches := (ready || !reply.Unfilled || reply.Own.Generation > 0) && !reply.MapInDoubt
 		d.Open, d.Restore = d.Open && !vouches, d.Restore.Merge(reply.Restore)
 	})
 	return ready, reply.Broken, err
