@@ -82,3 +82,29 @@ next one's opening hears none of the nodes that took it, the run is given a seco
 second. The first is greater if the run before was still open then, and has since closed with no more records. A recorder of an earlier
 release that shares the folder can also still send from a spool that it hasn't locked. Readers should refuse a run that holds records before its base.
 And `pump.fail` still drops the spool's entries of a run that the nodes refuse.
+
+## From the testers of the correctness fixes
+
+None of these was traced.
+
+- Fault schedule 1243210 failed once in 26 runs: a whole room was refused as `chain`, beside a twin writer.
+- `record --complete` exits 0 while a dying or paused process still locks an old spool, whose records stay there. 900 runs didn't show it.
+- Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
+- After a gap expires, `cat` exits 0 with hashes that aren't the replica's. It once exited 0 over a missing middle run, beside seals and drains.
+- Two hashes once agreed over a skip, perhaps one with no descendant.
+- `state` prints wrong hidden fields of a whole state after an ignored repeat. Replay of whole states ignores `threw`.
+- With `--until`, six generated rooms went from `healed: true` to `null`.
+- With replicas `a` and `a:3`, `a:3=HASH` picks the wrong one.
+- Bounded exports don't record overdue holes. Inherited holes at a seal, and `holeLasted`, still subtract two of a writer's times.
+- `judgeFresh` may skip a late opening during its second wait, and `roll.final` may be reused at a wider reach.
+- `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
+- Of two old recorders at one address, a paused one is excused by the other's successor.
+- A drained node that is off may block `status --wait`, refills and moves, and pages as `SplitpointNodeMissing`.
+- After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
+- `admin drain` twice passed 60 s while recorders were cut off. A node logged an unreadable block file with no disk fault.
+- A check that `record` turns down repeats every second or two. One that is asked for during an unfinished `begin` leaves neither check nor gap. A replaced Node `Log` loses its last check silently.
+- `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
+- An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
+- Masking goes by a value's type, and not by a list of what may be shown.
+
+Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; `checkSeals`, which flags no split whose ancestors a sealed log lacks; `checkSilence`, which never demands a refusal for a pause; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.

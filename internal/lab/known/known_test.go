@@ -26,6 +26,9 @@ func TestTheReadmeHasEachIssue(t *testing.T) {
 		if !strings.Contains(section, "\n- **"+issue.line+".** ") {
 			t.Errorf("the README's known issues lack %q", issue.line)
 		}
+		for _, name := range issue.tested {
+			Must(os.Stat(filepath.Join(project, "journal/bugs", name+".md")))
+		}
 	}
 	if lines := strings.Count(section, "\n- **"); lines != len(open) {
 		t.Errorf("the README has %d known issues, and the table %d", lines, len(open))
