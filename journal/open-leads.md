@@ -108,3 +108,5 @@ None of these was traced.
 - Masking goes by a value's type, and not by a list of what may be shown.
 
 Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; `checkSeals`, which flags no split whose ancestors a sealed log lacks; `checkSilence`, which never demands a refusal for a pause; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
+
+By reading, marks keep keys and values about an hour past their records, and their files an eighth of the retention more, which the manual's promise on expiry doesn't allow.

@@ -55,7 +55,10 @@ var open = []issue{
 		"closed-log-holds-back-its-rooms-sweep",
 		"wrong-reducer-costs-eight-times-the-calls",
 	}},
-	{"Needless refusals", nil, []string{
+	{"Needless refusals", []string{
+		"load/kill-just-after-a-cut-from-one-node-refuses-closed-rooms",
+		"stalls/replaced-server-refuses-every-closed-room",
+	}, []string{
 		"last-edit-before-a-close-refuses-a-healthy-room",
 		"two-payloads-with-no-snapshot-are-refused",
 		"end-line-behind-a-partition-leaves-its-log-open",
