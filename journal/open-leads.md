@@ -110,3 +110,5 @@ None of these was traced.
 Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; `checkSeals`, which flags no split whose ancestors a sealed log lacks; `checkSilence`, which never demands a refusal for a pause; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
 
 By reading, marks keep keys and values about an hour past their records, and their files an eighth of the retention more, which the manual's promise on expiry doesn't allow.
+
+Shown, with no test yet: two last checks with no hash that list one set in two orders refuse a healthy room (`agree_snapshots.go`). Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix, and a Node snapshot may miss a rejected child that came before its parent.

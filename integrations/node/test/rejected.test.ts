@@ -81,3 +81,14 @@ test("a rejected event's record gives no value that has changed since", async ()
   const k = { count: 1 };
   assert.deepEqual(events.slice(1).map(({ id, before = {} }) => [id, before]), [["y:1", {}], ["y:2", { k }], ["y:3", { k }]]);
 });
+
+test("a resync doesn't erase an event that one replica rejected", async () => {
+  const room = newRoom("resynced");
+  const [a, b] = [room.open("a"), room.open("b")];
+  a.log.apply(bump("y:1"), add);
+  reject(b.log, bump("y:1"));
+  b.log.restore({ cut: {} });
+  b.log.apply(bump("y:1"), add);
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["split misapplied b y:1", []]);
+});

@@ -41,6 +41,7 @@ var open = []issue{
 		"stored-start-passes-for-a-skip-or-a-drift",
 		"two-clock-steps-turn-a-late-parent-into-a-skip",
 		"guess-of-a-kill-still-convicts-on-a-page",
+		"moved-field-blames-a-healthy-whole-state",
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
