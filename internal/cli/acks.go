@@ -62,14 +62,13 @@ func (a *ackPrinter) add(log *recorder.Log, pos history.Pos) {
 	a.wakeUp()
 }
 
-// addPlace tells how a restore can name the check that a log was just given.
-func (a *ackPrinter) addPlace(log *recorder.Log, number uint64) {
-	place := log.LastCounted()
+// addPlace tells how a restore can name the check on a line.
+func (a *ackPrinter) addPlace(room string, place history.Counted, number uint64) {
 	if place.Number == 0 { // the replica has moved
-		a.addNotice(fmt.Appendf(appendLogName(nil, logName{log.Room(), log.Replica()}), `,"line":%d,"from":null}`+"\n", number))
+		a.addNotice(fmt.Appendf(appendLogName(nil, logName{room, place.Replica}), `,"line":%d,"from":null}`+"\n", number))
 		return
 	}
-	a.addNotice(fmt.Appendf(appendLogName(nil, logName{log.Room(), log.Replica()}), `,"line":%d,"from":{"replica":%s,"run":"%x","number":%d}}`+"\n",
+	a.addNotice(fmt.Appendf(appendLogName(nil, logName{room, place.Replica}), `,"line":%d,"from":{"replica":%s,"run":"%x","number":%d}}`+"\n",
 		number, canon.AppendText(nil, place.Replica), place.Run, place.Number))
 }
 

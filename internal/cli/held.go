@@ -2,12 +2,16 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"sync/atomic"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -19,16 +23,28 @@ type heldLines struct {
 	any   atomic.Bool // the file is open
 	file  *os.File
 	out   *bufio.Writer
-	count uint64              // the lines in the file
-	logs  map[logName]*fedLog // those whose lines are held, as they will stand after them
+	count uint64 // the lines in the file
+	logs  map[logName]*heldLog
+	seed  maphash.Seed
 }
+
+// heldLog is a log whose lines are held, as it will stand after them.
+type heldLog struct {
+	fedLog
+	run, records uint64 // its run's tag and length, which a snapshot's place is told by
+}
+
+// tagAt returns the tag of a run that a held line opens.
+func (h *heldLines) tagAt(number uint64) uint64 { return maphash.Comparable(h.seed, number) | 1 }
 
 // takeOrHold holds a log's lines from its first that has no position.
 func (f *feeder) takeOrHold(line *lines.Line, number uint64) error {
 	h, name := &f.held, logName{line.Room, line.Replica}
 	if line.End && line.Room == "" && h.any.Load() {
 		for _, l := range h.logs {
-			*l = fedLog{}
+			if l.hasRecords() {
+				*l = heldLog{}
+			}
 		}
 		h.add(f.in.Text(), number)
 	}
@@ -40,20 +56,27 @@ func (f *feeder) takeOrHold(line *lines.Line, number uint64) error {
 		return fmt.Errorf("can't keep the input until it is checked: %w", err)
 	}
 	if l == nil {
-		l = &fedLog{last: f.find(name).last}
+		fed := f.find(name)
+		if l = (&heldLog{fedLog: fedLog{last: fed.last}}); fed.log != nil {
+			l.run = fed.log.LastCounted().Run
+		}
 		h.logs[name.clone()] = l
 	}
+	l.run = cmp.Or(l.run, h.tagAt(number))
 	if err := l.rehearse(line); err != nil {
 		return &lines.Error{Line: number, Cause: err}
+	}
+	if line.Snapshot && line.Automatic() {
+		f.acks.addPlace(line.Room, history.Counted{Replica: line.Replica, Run: l.run, Number: l.records}, number)
 	}
 	h.add(f.in.Text(), number)
 	return nil
 }
 
 // rehearse returns the error that taking a line would.
-func (l *fedLog) rehearse(line *lines.Line) error {
+func (l *heldLog) rehearse(line *lines.Line) error {
 	if line.End {
-		*l = fedLog{}
+		*l = heldLog{}
 	}
 	if !line.TakesPosition() {
 		return nil
@@ -61,7 +84,7 @@ func (l *fedLog) rehearse(line *lines.Line) error {
 	if l.mixes(line) {
 		return errMixedPositions
 	}
-	l.automatic, l.last = line.Automatic(), line.Record.Pos
+	l.automatic, l.last, l.records = line.Automatic(), line.Record.Pos, l.records+1
 	if line.Gap {
 		return nil
 	}
@@ -76,7 +99,10 @@ func (f *feeder) release() error {
 	if _, err := f.held.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return f.each(lines.NewReader(f.held.file), f.take)
+	return f.each(lines.NewReader(f.held.file), func(line *lines.Line, number uint64) error {
+		hook.TagNextRun(f.rec, f.held.tagAt(number))
+		return f.take(line, number)
+	})
 }
 
 func (h *heldLines) open() error {
@@ -87,7 +113,7 @@ func (h *heldLines) open() error {
 	if err != nil {
 		return err
 	}
-	h.file, h.out, h.logs = file, bufio.NewWriter(file), map[logName]*fedLog{}
+	h.file, h.out, h.logs, h.seed = file, bufio.NewWriter(file), map[logName]*heldLog{}, maphash.MakeSeed()
 	h.any.Store(true)
 	return os.Remove(file.Name())
 }

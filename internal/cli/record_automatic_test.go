@@ -1,9 +1,15 @@
 package cli
 
 import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 )
@@ -79,4 +85,27 @@ func TestARestoreNamesASnapshotThatHasNoPosition(t *testing.T) {
 	from := regexp.MustCompile(`"from":{.*?}`).FindString(printed)
 	c.pipe(`{"room":"r","replica":"b","restore":{` + from + "," + state + endOfAllLogs)
 	c.run("", 0, `"from":{"replica":"a","pos":4}`, "cat", "r", "b")
+}
+
+func TestACompleteInputIsToldItsSnapshotsPlacesWhileItIsOpen(t *testing.T) {
+	const members, end = `{"room":"r","replica":"a","members":["a","b"]}` + "\n", `{"room":"r","replica":"a","end":true}` + "\n"
+	c := capture{t, t.TempDir()}
+	stdin, input := io.Pipe()
+	output, stdout, err := os.Pipe()
+	Check(errors.Join(err, output.SetReadDeadline(time.Now().Add(time.Minute))))
+	defer func() { _, _ = output.Close(), stdout.Close() }()
+	app, done := App{Stdin: stdin, Stdout: stdout, Stderr: io.Discard}, make(chan int)
+	go func() { done <- app.Run(t.Context(), []string{"record", "--complete", "--local", c.dir}) }()
+	printed := bufio.NewReader(output)
+	for i, before := range []string{members, "", end, endOfAllLogs, end + members + endOfAllLogs} {
+		state := fmt.Sprintf(`"cut":{"a":%d},"state":{"k":{"count":%[1]d}}}}`+"\n", i+1)
+		Must(io.WriteString(input, before+unplaced(i+1, i+1)+`{"room":"r","replica":"a","check":{"snapshot":true,`+state))
+		from := regexp.MustCompile(`"from":{.*?}`).FindString(Must(printed.ReadString('\n')))
+		Must(io.WriteString(input, `{"room":"r","replica":"b","restore":{`+from+","+state))
+	}
+	Check(input.Close())
+	Equal(t, "record's exit code", <-done, 0)
+	for pos := 2; pos <= 10; pos += 2 {
+		c.run("", 0, fmt.Sprintf(`"from":{"replica":"a","pos":%d}`, pos), "cat", "r", "b")
+	}
 }

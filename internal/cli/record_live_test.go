@@ -158,3 +158,25 @@ func TestRecordOutlivesItsHost(t *testing.T) {
 func TestRecordTellsOfLogsWithOnlyMembers(t *testing.T) {
 	capture{t, t.TempDir()}.run(likes(1, 1)+`{"room":"r","replica":"b","members":["a","b"]}`+"\n", 0, "logs with only a members line", "record")
 }
+
+func TestATornLineThatNamesOnlyItsRoomLeavesThatOpen(t *testing.T) {
+	for _, torn := range []string{`{"room":"r"`, `{"room":"r",`, `{"room":"r","replica":7}`, `{"room":"r","repl`} {
+		for _, rest := range []string{"", likes(6, 6)} {
+			c := capture{t, t.TempDir()}
+			both := likes(1, 5) + asB.Replace(likes(1, 5))
+			c.run(both+strings.ReplaceAll(both, `"r"`, `"other"`), 0, "saved", "record")
+			c.pipe(torn + "\n" + rest + endOfAllLogs)
+			c.run("", 3, "unflushed", "bisect", "r")
+			c.run("", 0, "agree", "bisect", "other")
+			c.pipe(`{"room":"r","replica":"(unnamed)","end":true}`)
+			c.run("", 0, "agree", "bisect", "r")
+		}
+	}
+}
+
+func TestATornLineThatALogShowsToBeItsOwnCostsOnlyAGap(t *testing.T) {
+	c := capture{t, t.TempDir()}
+	c.pipe(asB.Replace(likes(1, 5)) + likes(1, 3) + `{"room":"r",` + "\n" + likes(5, 5) + endOfAllLogs)
+	c.run("", 3, "gap", "bisect", "r")
+	c.run("", 2, "", "cat", "r", unnamedReplica)
+}

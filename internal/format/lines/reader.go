@@ -36,7 +36,8 @@ type Error struct {
 	// tell, and Pos is zero then, or if the input ended inside the line.
 	Room, Replica string
 	Pos           history.Pos
-	Stray         bool // it surely was for no log
+	Stray         bool   // it surely was for no log
+	OnlyRoom      string // the room of a line that doesn't tell its log, if it tells that
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
@@ -139,6 +140,10 @@ func (r *Reader) reject(text []byte, cause error) *Error {
 	if s.scan(text); s.balanced() || r.overlong == nil && !namesTwoLogs(text) {
 		failure.Room, failure.Replica, failure.Pos = s.place()
 		failure.Stray = s.stray()
+	}
+	if failure.Room == "" && !failure.Stray {
+		s.endMember() // the line may end with the name
+		failure.OnlyRoom = s.room()
 	}
 	if r.overlong = nil; r.cut {
 		failure.Pos = 0 // its writer may yet give it whole

@@ -68,6 +68,14 @@ func (s *salvage) stray() bool {
 	return room == "" && s.balanced() && !s.ambiguous && canon.IsText(s.found.room) && canon.IsText(s.found.replica)
 }
 
+// room returns the room's name, if the line gave that.
+func (s *salvage) room() string {
+	if room, err := parseName("", s.found.room); err == nil {
+		return room
+	}
+	return ""
+}
+
 // place returns no names unless the line gave both, and no position unless it gave one too.
 func (s *salvage) place() (room, replica string, pos history.Pos) {
 	room, roomErr := parseName("", s.found.room)

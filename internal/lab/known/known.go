@@ -21,7 +21,6 @@ var open = []issue{
 	}},
 	{"A false `agree` over missing records", []string{
 		"limits/power-cut-wipes-a-run-that-log-had-accepted",
-		"limits/torn-line-that-names-its-room-leaves-it-agreeing",
 	}, []string{
 		"members-trace-ends-when-the-peers-close",
 		"agree-while-the-split-waits-in-the-writers-buffer",
@@ -64,9 +63,7 @@ var open = []issue{
 		"two-payloads-with-no-snapshot-are-refused",
 		"end-line-behind-a-partition-leaves-its-log-open",
 	}},
-	{"Stops", []string{
-		"suspects/complete-input-never-tells-a-snapshots-place",
-	}, []string{
+	{"Stops", nil, []string{
 		"undecided-change-stops-healing",
 		"revoked-neighbour-keeps-a-dead-spool-unsent",
 	}},

@@ -36,3 +36,6 @@ func Bereave(r *recorder.Recorder) { inner(r).Bereave() }
 
 // SetRelay is pump.Recorder's.
 func SetRelay(r *recorder.Recorder, relay pump.Relay) { inner(r).SetRelay(relay) }
+
+// TagNextRun is pump.Recorder's.
+func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }

@@ -225,9 +225,10 @@ func (l *Log) accept(entry []byte, kind history.Kind, pos history.Pos, flaw erro
 }
 
 // hasMovedOn reports whether the replica is known to have gone on elsewhere, and not here. A check of what it has
-// left behind isn't its state, and would move the later run's positions and put off their expiry. It needs l.mu.
+// left behind isn't its state, and would move the later run's positions and put off their expiry.
+// A complete input has been told its checks' places already. It needs l.mu.
 func (l *Log) hasMovedOn() bool {
-	return l.succeeded && !l.rivalled && l.succeededAfter <= l.sinceOpening()
+	return l.succeeded && !l.rivalled && l.succeededAfter <= l.sinceOpening() && l.recorder.options.Input != Complete
 }
 
 // count returns the next automatic number, and notes when it was given. It needs l.mu.

@@ -53,8 +53,9 @@ type Recorder struct {
 	missed  atomic.Bool // the host has said that it has missed events
 	doubts  doubts
 
-	age      atomic.Int64 // see Backdate
-	bereaved atomic.Bool  // see Bereave
+	age      atomic.Int64  // see Backdate
+	nextTag  atomic.Uint64 // see TagNextRun
+	bereaved atomic.Bool   // see Bereave
 	relay    atomic.Pointer[Relay]
 	watches  atomic.Bool // some log has been watched
 
@@ -124,6 +125,9 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 		return nil, err
 	}
 	nameRunOfAge(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete, r.hostAge())
+	if tag := r.nextTag.Swap(0); tag != 0 {
+		queue.SetWord(wordTag, tag)
+	}
 	l := allot()
 	l.attach(r, id, queue)
 	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now().Add(-r.hostAge()), prior, l.writer.tag

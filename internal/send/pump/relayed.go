@@ -10,6 +10,9 @@ func (r *Recorder) Backdate(age time.Duration) { r.age.Store(int64(age)) }
 // hostAge is what Backdate was last given.
 func (r *Recorder) hostAge() time.Duration { return time.Duration(r.age.Load()) }
 
+// TagNextRun gives the tag for the next run that is opened, since the host has been told it already.
+func (r *Recorder) TagNextRun(tag uint64) { r.nextTag.Store(tag) }
+
 // Bereave says that the host has gone, perhaps with records of any log. The recorder then ends without leaving the roll, and so counts as silent.
 // Nor does a later one on its folder answer for it.
 func (r *Recorder) Bereave() {
