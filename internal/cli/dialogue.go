@@ -22,6 +22,9 @@ const envHostClock = "SPLITPOINT_HOST_CLOCK"
 // envHostClockKind is "monotonic" if that clock is the machine's CLOCK_MONOTONIC.
 const envHostClockKind = "SPLITPOINT_HOST_CLOCK_KIND"
 
+// envHostTally is the path of the host's spool.Tally.
+const envHostTally = "SPLITPOINT_HOST_TALLY"
+
 // longestStart bounds the time that record takes to start. A clock that says more is another machine's.
 const longestStart = time.Minute
 

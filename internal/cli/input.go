@@ -15,6 +15,7 @@ import (
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // A writer that a full pipe has held up needs a moment to fill it again. So after
@@ -29,10 +30,11 @@ const (
 type input struct {
 	*lines.Reader
 	source io.Reader
-	file   *os.File // nil if the source is none
-	size   int      // of the last read
-	alone  bool     // that wasn't the rest of a large write
-	marked bool     // that ended in its only empty line
+	file   *os.File     // nil if the source is none
+	tally  *spool.Tally // nil unless its writer keeps one
+	size   int          // of the last read
+	alone  bool         // that wasn't the rest of a large write
+	marked bool         // that ended in its only empty line
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
@@ -58,6 +60,7 @@ func (in *input) is(types ...fs.FileMode) bool {
 
 // Read is called by the lines.Reader, and so only when its caller has dealt with all earlier lines.
 func (in *input) Read(b []byte) (_ int, err error) {
+	in.tally.Take(in.Number() - 1)
 	in.mu.Lock()
 	in.waiting, in.done, in.begun = true, in.Number()-1, in.Number()-1
 	if in.size >= largeRead {

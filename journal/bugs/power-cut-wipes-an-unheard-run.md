@@ -1,6 +1,6 @@
 # A power cut wiped a run that no node had heard, and its log read as closed
 
-Status: fixed; the residue is a limit
+Status: fixed
 
 **Found by** a model that read the code, as a lead.
 
@@ -14,8 +14,4 @@ Status: fixed; the residue is a limit
 
 **Cost.** Up to two fsyncs a second while logs are opened and the nodes are slow or out of reach.
 
-**Residue.** A run that was opened in the last second before the power failed, or while the disk failed too. `Recorder.Log` could wait for the disk or a node, but either would let capture stall the product.
-
-**Rule.** An answer covers the logs that it names, up to the ends that it names. Nothing of the run was acknowledged, and a later run that doesn't join on by its values is a `gap`, never a culprit.
-
-**Two pasts.** `TestAPowerCutInARunsFirstMomentsLeavesItsLogAsItWas` in `recorder` plays that cut and a log that stayed closed, and the nodes get the same records. A verdict up to the close is true of both, and `TestAnAgreementEndsBeforeARunThatAPowerCutWiped` in `internal/capture/node` asks for it. `TestNothingDurableTellsOfARunInItsFirstMoments` shows that no disk was synced in between. A [later run's label](power-cut-drops-a-middle-run-with-no-gap.md) tells of the lost one, if that reaches the disk.
+A run that was opened in the last second was [mended later](power-cut-wipes-a-run-that-log-had-accepted.md).

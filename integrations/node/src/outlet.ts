@@ -39,8 +39,6 @@ const retryMs = 2;
 export class Outlet {
   readonly #socket: Writable;
   readonly #fd: number;
-  /** A socket beside the input, which takes a byte even while that is full. */
-  readonly #signs: Socket;
   readonly #onFailure: (error: Error) => void;
   readonly #waiting = new BigInt64Array(new SharedArrayBuffer(8));
   #thread: Worker | undefined;
@@ -49,8 +47,6 @@ export class Outlet {
   #retry: NodeJS.Timeout | undefined;
   #ended = false;
   #abandoned = false;
-  /** What the program believes, also before it is told anything. */
-  #holdsOpening = true;
 
   constructor(child: ChildProcess, onFailure: (error: Error) => void) {
     const socket = child.stdin as Socket;
@@ -58,18 +54,6 @@ export class Outlet {
     this.#socket = socket;
     this.#fd = socket._handle.fd;
     this.#onFailure = onFailure;
-    this.#signs = (child.stdio[3] as Socket).on("error", () => undefined);
-  }
-
-  /** Tells the program whether a log's first line waits here. If we die then, it can't know which log has lost a run. */
-  sayHoldsOpening(holds: boolean): void {
-    if (this.#ended || holds === this.#holdsOpening) return;
-    this.#holdsOpening = holds;
-    try {
-      writeSync(this.#signs._handle.fd, holds ? "+" : "-");
-    } catch {
-      // The program has ended, or never got the socket and assumes the worst.
-    }
   }
 
   get waitingBytes(): number {

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { toError } from "./errors.js";
 import { LineSplitter } from "./lines.js";
 import { Outlet } from "./outlet.js";
+import { Tally } from "./tally.js";
 
 /** What a sink may ask of a log that is open. */
 export interface OpenLog {
@@ -105,6 +106,8 @@ export class Recorder implements Sink {
   /** In the order of their lines. */
   readonly #debts = new Set<Debt>();
   #program: { input: Outlet; kill: () => void; talks: boolean } | undefined;
+  /** That of the last program, also while none runs. */
+  #tally: Tally | undefined;
   #running: Promise<void>;
   #finished: Promise<void> | undefined;
   #restart: NodeJS.Timeout | undefined;
@@ -231,6 +234,7 @@ export class Recorder implements Sink {
       this.#running = this.#run();
       await this.#endInput();
     }
+    this.#tally?.close();
     process.off("exit", this.#handOver);
   }
 
@@ -256,14 +260,8 @@ export class Recorder implements Sink {
   /** Once the program knows of a log, our death leaves that one unclosed, and bears on no other. */
   #sendOpening(): void {
     this.#opening = false;
+    this.#tally?.set(this.#program ? this.#lines : Number.MAX_SAFE_INTEGER);
     this.#flush();
-    if (this.waitingBytes > 0) this.#program?.input.sayHoldsOpening(true);
-  }
-
-  /** It is called only as the program starts or speaks, so that signs can't pile up unread. */
-  #sayIfCaughtUp(): void {
-    this.#flush();
-    if (this.waitingBytes === 0) this.#program?.input.sayHoldsOpening(false);
   }
 
   #owe(...lines: string[]): void {
@@ -303,8 +301,12 @@ export class Recorder implements Sink {
   }
 
   async #runProgram(): Promise<void> {
-    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_OPENINGS: "3" };
-    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit", "pipe"] });
+    const tally = new Tally(this.#lines);
+    this.#tally?.set(0); // those lines tell of all that the last program missed
+    this.#tally?.close();
+    this.#tally = tally;
+    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TALLY: tally.path };
+    const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {
       const kill = () => child.kill("SIGKILL");
@@ -315,11 +317,9 @@ export class Recorder implements Sink {
       this.#program = { input, kill, talks: false };
       const output = new LineSplitter();
       child.stdout?.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
-        this.#sayIfCaughtUp();
         output.add(chunk).forEach(this.#hear);
       });
       for (const bytes of this.#held.splice(0)) input.write(bytes);
-      this.#sayIfCaughtUp();
     }
     const [status, signal] = await ended;
     if (status !== 0 || !this.#closing) throw new Error(`splitpoint record ended with ${String(status ?? signal)}`);
@@ -364,6 +364,7 @@ export class Recorder implements Sink {
     // What still waits would follow the lost lines with no gap before it.
     this.#program?.input.abandon();
     this.#program = undefined;
+    this.#tally?.unname();
     this.#batch = "";
     this.#held = [];
     this.#heldBytes = this.#lines = this.#lastHistoryLine = 0;

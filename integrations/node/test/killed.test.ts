@@ -5,18 +5,20 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { folder, openBug, program, until, withPid } from "./rig.js";
+import { folder, program, until, withPid } from "./rig.js";
 
 const idles = `load("other"); await new Promise((resolve) => (onSaved = resolve));`;
 const holdsARun = `${idles} signalRecord("SIGSTOP"); load("large", { k: "x".repeat(4 << 20) }); load("r");`;
 const diesWithRecord = `${idles} signalRecord("SIGSTOP"); load("r"); await new Promise((resolve) => setTimeout(resolve, 100)); signalRecord("SIGKILL");`;
 
-for (const [name, life, want, options] of [
-  ["idle", idles, "agree", {}],
-  ["holding", holdsARun, "refused", {}],
-  ["unread", diesWithRecord, "refused", openBug("killed-server-and-record-lose-an-unread-run")],
+for (const [name, life, want] of [
+  ["idle", idles, "agree"],
+  ["holding", holdsARun, "refused"],
+  ["unread", diesWithRecord, "refused"],
+  ["idle with record", `${idles} signalRecord("SIGKILL");`, "agree"],
+  ["left without record", `${diesWithRecord.replace('"r"', '"unread"')} await new Promise((resolve) => (onSaved = resolve)); await recorder.close().catch(() => {});`, "agree"],
 ] as const) {
-  test(`a closed room's answer, after the kill of a server that is ${name}`, options, async (t) => {
+  test(`a closed room's answer, after the kill of a server that is ${name}`, async (t) => {
     const dir = join(folder, name);
     const up = spawn(program, ["up", "--dir", dir, "--no-sweeper"], { stdio: ["ignore", "pipe", "ignore"] });
     t.after(async () => up.kill() && (await once(up, "close")));
@@ -42,6 +44,6 @@ for (const [name, life, want, options] of [
     const killed = outcome();
     serve(`${idles} await new Promise((resolve) => setTimeout(resolve, 12_000)); await recorder.close();`);
     await setTimeout(1000);
-    assert.deepEqual([before, killed, outcome()], ["agree", want, want]);
+    assert.deepEqual([before, killed, outcome()], ["agree", name === "idle with record" ? "refused" : want, want]);
   });
 }

@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/pump"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -57,9 +58,9 @@ func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
 	Equal(t, "what the nodes know", known[0], known[1])
 }
 
-func TestAnAgreementEndsBeforeARunThatAPowerCutWiped(t *testing.T) {
+func TestASpoolThatAPowerCutMayHaveShortenedDoesNotAnswerForItsRecorder(t *testing.T) {
 	var known []string
-	for _, loaded := range []bool{false, true} {
+	for _, loaded := range []string{"other", "r"} {
 		withCluster(t, 3, func(r *rig) {
 			r.unload("a", "b")
 			spool := r.TempDir()
@@ -68,19 +69,39 @@ func TestAnAgreementEndsBeforeARunThatAPowerCutWiped(t *testing.T) {
 			path := Must(filepath.Glob(filepath.Join(spool, "*.spool")))[0]
 			onDisk := Must(os.ReadFile(path))
 			r.cut("next", "*")
-			if loaded {
-				log := Must(next.Log("r", "a"))
-				addOne(log, 2, 99)
-				Equal(r.T, "acknowledged", log.Saved(), history.Pos(0))
-			}
+			log := Must(next.Log(loaded, "a"))
+			addOne(log, 2, 99)
+			Equal(r.T, "acknowledged", log.Saved(), history.Pos(0))
 			crash(next)
 			Check(os.WriteFile(path, onDisk, 0o600))
 
 			Check(r.recorderOn("rebooted", spool).Close(r.soon()))
 			time.Sleep(time.Minute)
 			known = append(known, r.allKnown())
+			Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+			Check(r.recorderOn("later", spool).Close(r.soon()))
+			time.Sleep(time.Minute)
+			Equal(r.T, "the answer after another restart", r.answer(r.reader), "refused unflushed")
+			r.sealGone(r.reader)
 			r.agreesUpToTheClose()
 		})
 	}
 	Equal(t, "what the nodes know", known[0], known[1])
+}
+
+func TestASpoolWhoseHostDiedWithMoreDoesNotAnswerForItOnceItIsSent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		spool := r.TempDir()
+		next := r.recorderOn("next", spool)
+		time.Sleep(time.Second)
+		r.cut("next", "*")
+		addOne(Must(next.Log("other", "a")), 1, 1)
+		hook.Bereave(next)
+		crash(next)
+		heir := r.recorderOn("heir", spool)
+		time.Sleep(time.Minute)
+		Check(heir.Close(r.soon()))
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
 }

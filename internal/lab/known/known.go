@@ -19,9 +19,7 @@ var open = []issue{
 	{"Loss in storage", nil, []string{
 		"returning-node-expires-fresh-records",
 	}},
-	{"A false `agree` over missing records", []string{
-		"limits/power-cut-wipes-a-run-that-log-had-accepted",
-	}, []string{
+	{"A false `agree` over missing records", nil, []string{
 		"members-trace-ends-when-the-peers-close",
 		"agree-while-the-split-waits-in-the-writers-buffer",
 		"live-pair-agrees-while-a-resyncs-source-is-unsent",

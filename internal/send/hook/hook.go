@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/internal/send/hook/slot"
 	"example.com/splitpoint/internal/send/pump"
+	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -39,3 +40,6 @@ func SetRelay(r *recorder.Recorder, relay pump.Relay) { inner(r).SetRelay(relay)
 
 // TagNextRun is pump.Recorder's.
 func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }
+
+// TakeTally is pump.Recorder's.
+func TakeTally(r *recorder.Recorder, path string) *spool.Tally { return inner(r).TakeTally(path) }

@@ -162,7 +162,9 @@ func (p *pump) endRecovery() {
 	if len(r.orphans) > 0 {
 		sent := slices.Clone(r.heritage.Sent)
 		for _, orphan := range r.orphans {
-			sent = append(sent, orphan.ID())
+			if !orphan.Partial() {
+				sent = append(sent, orphan.ID())
+			}
 		}
 		r.heritage.Sent = sent
 		r.heritage.Unsent = slices.DeleteFunc(slices.Clone(r.heritage.Unsent), func(id uint64) bool { return slices.Contains(sent, id) })

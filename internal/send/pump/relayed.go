@@ -1,6 +1,10 @@
 package pump
 
-import "time"
+import (
+	"time"
+
+	"example.com/splitpoint/internal/send/spool"
+)
 
 // A recorder may take its records from a host in another process, which alone knows when it applied them, and what it still holds.
 
@@ -19,6 +23,9 @@ func (r *Recorder) Bereave() {
 	r.bereaved.Store(true)
 	r.spool.MarkPartial()
 }
+
+// TakeTally is the spool's.
+func (r *Recorder) TakeTally(path string) *spool.Tally { return r.spool.TakeTally(path) }
 
 // Relay is what stands between a recorder and such a host. Its functions must not wait, and may be nil.
 type Relay struct {

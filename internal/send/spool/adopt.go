@@ -126,6 +126,7 @@ func adopt(dir, destination string, patience time.Duration, wanted func(path str
 			continue
 		}
 		o.Queues = o.salvage(size)
+		o.partial.Store(o.mayLackOpening())
 		offset := loadOffset(path)
 		for i := range o.Queues {
 			o.Queues[i].offset = offset

@@ -3,9 +3,10 @@ package spool
 import (
 	"os"
 	"path/filepath"
+	"slices"
 )
 
-// A spool that never got all that was meant for it leaves an empty file behind.
+// A spool that may lack the opening of a run leaves an empty file behind.
 // Later ones list that among the Others, and never as Spent.
 const (
 	partialSuffix = ".partial"
@@ -15,15 +16,35 @@ const (
 // MarkPartial says that the spool is such a one.
 func (s *Spool) MarkPartial() { s.partial.Store(true) }
 
-func keepAsPartial(path string) error {
+// Partial reports whether it is. Sending it then doesn't answer for its owner.
+func (s *Spool) Partial() bool { return s.partial.Load() }
+
+// mayLackOpening is for an orphan that has been salvaged. Without its memory, only one that its owner closed has all.
+func (o Orphan) mayLackOpening() bool {
+	if o.segment != nil {
+		return o.segment.hasShortTally()
+	} else if o.version == 1 || o.version == 2 { // which don't show a close
+		return false
+	}
+	closed := slices.ContainsFunc(o.Queues, func(q Leftover) bool { return q.numbers[closedCell] > 0 })
+	return !closed || !isGone(withSuffix(o.path, partialSuffix))
+}
+
+// notePartial makes that file, or removes the one that an adopter left which couldn't see the segment.
+func (s *Spool) notePartial() error {
+	if s.partial.Load() {
+		return markPartial(s.path)
+	}
+	_ = os.Remove(withSuffix(s.path, partialSuffix))
+	return nil
+}
+
+func markPartial(path string) error {
 	earlier := partialIn(filepath.Dir(path))
 	for _, old := range earlier[:max(len(earlier)+1-mostPartial, 0)] {
 		_ = os.Remove(old) // a neighbour may have been quicker
 	}
-	if err := os.Rename(path, withSuffix(path, partialSuffix)); err != nil {
-		return err
-	}
-	return os.Truncate(withSuffix(path, partialSuffix), 0)
+	return os.WriteFile(withSuffix(path, partialSuffix), nil, 0o600)
 }
 
 // partialIn lists the oldest first.

@@ -135,7 +135,11 @@ func (g *segment) markNameless(nameless bool) bool {
 
 // remove lets the segment end once no process has it.
 func (g *segment) remove() {
-	if g != nil && g.unshared == nil {
+	if g == nil {
+		return
+	}
+	_ = os.Remove(g.token.tallyPath()) // most have none
+	if g.unshared == nil {
 		removeShared(g.token)
 	}
 }

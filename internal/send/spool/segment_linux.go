@@ -145,7 +145,8 @@ func removeAbandoned(unusedFor time.Duration) {
 	for id, about := range listShared() {
 		if about.Nattch > 0 || isNameless(about) || time.Since(time.Unix(about.Dtime, 0)) < unusedFor {
 			continue
-		} else if _, _, missing := missingFile(id); missing {
+		} else if path, _, missing := missingFile(id); missing {
+			_ = os.Remove(tokenOf(path).tallyPath())
 			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
 		}
 	}

@@ -61,6 +61,7 @@ func (sp *spiller) changed(pages ...page) {
 func (sp *spiller) run() {
 	defer close(sp.stopped)
 	go sp.keepSynced()
+	go func() { _ = sp.syncFolder() }() // a spool that a power cut has wiped whole would pass for one that was sent
 	timer := time.NewTimer(mirrorEvery)
 	defer timer.Stop()
 	for {
@@ -100,14 +101,18 @@ func (sp *spiller) keepSynced() {
 		case <-sp.stopping:
 			return
 		}
-		folder, err := os.Open(filepath.Dir(sp.path))
-		if err == nil {
-			err = errors.Join(sp.file.Sync(), folder.Sync(), folder.Close())
-		}
-		if err != nil && !errors.Is(err, os.ErrClosed) {
+		if err := errors.Join(sp.file.Sync(), sp.syncFolder()); err != nil && !errors.Is(err, os.ErrClosed) {
 			sp.note(err)
 		}
 	}
+}
+
+func (s *Spool) syncFolder() error {
+	folder, err := os.Open(filepath.Dir(s.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 func (s *Spool) note(err error) {

@@ -22,7 +22,7 @@
 // in other chunks. Stream 2n+1 has a frame for each entry, from the offset in the first
 // cell on. The last cell is 1 plus the offset after them, once the owner has closed the spool.
 //
-// Nothing is synced. Past a bad frame reading goes on where a page's resume says that one begins.
+// Entries aren't synced. Past a bad frame reading goes on where a page's resume says that one begins.
 //
 // Version 2 had no twins, and checksums only in frames. Its pages began with stream(8) index(8),
 // and of a head's frames the last counted. Version 1 also had no segment, and its pages lay anywhere in the file.
@@ -30,8 +30,8 @@
 // What becomes of a recorder's unsaved records:
 //
 //   - The power fails: any may be lost. Those that reached the disk with their log's name are sent. A run
-//     that is lost whole leaves a gap before the log's next. The file is fsynced only when a log's opening
-//     has reached no node in 0.5 to 1 s, so that the log doesn't then read as closed.
+//     that is lost whole leaves a gap before the log's next. The file is fsynced once it is made, and when
+//     a log's opening has reached no node in 0.5 to 1 s. Later ones may be lost, so the spool is then Partial.
 //   - The disk is full, frozen or failing: recording and saving go on. Up to 256 MiB can wait in memory, and
 //     then the spool is full. `Close` waits for the disk until a second after its context ends. `Open` fails
 //     only if it can't make an empty file.
@@ -292,13 +292,17 @@ func (s *Spool) Close() error {
 	var err error
 	needless := len(s.queues) == 0
 	mirrored := s.spiller != nil && s.spiller.stop() == nil // if the disk fails, the segment stays, and nothing is lost
-	switch s.scribe.finish(); {
+	if s.scribe.finish(); s.file != nil {
+		err = s.notePartial()
+		needless = needless && err == nil
+	}
+	switch {
 	case needless && s.damaged:
 		err = os.Rename(s.path, withSuffix(s.path, damagedSuffix))
-	case needless && s.file != nil && s.partial.Load():
-		err = keepAsPartial(s.path)
 	case needless && s.file != nil:
-		noteSpent(filepath.Dir(s.path), s.ID())
+		if !s.partial.Load() {
+			noteSpent(filepath.Dir(s.path), s.ID())
+		}
 		err = os.Remove(s.path)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // an adopter that couldn't see the segment has deleted it

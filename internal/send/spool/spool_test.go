@@ -100,9 +100,10 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 			}
 			q.Remove()
 		}
-		if orphan.Close() != nil || len(Must(os.ReadDir(dir))) > 0 {
+		if orphan.Close() != nil || len(Must(os.ReadDir(dir))) > len(partialIn(dir)) {
 			t.Error("a spool with no queues was not deleted")
 		}
+		Equal(t, "it is noted as partial", len(partialIn(dir)) == 1, segmentLost)
 	}
 }
 
