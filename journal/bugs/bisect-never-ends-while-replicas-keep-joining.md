@@ -10,6 +10,6 @@
 
 **Test.** `TestReplicasThatJoinAfterAQuestionDoNotProlongIt`, which fails without the fix. The tester's script passed at first, in up to 49 s.
 
-**Still open.** On later code the script failed 2 of 2 runs on a loaded machine, with no answer in 60 s. Its control took 17 s, where the tester had 6 s. One stack showed `refuseDisjoint` asking the nodes for a log's checkpoint, and the room has 3,000 logs.
+**Two more causes.** On later code the script failed on a loaded machine, with no answer in 60 s. Two premises of `agree`, and the list of who is behind, read each of the 3,000 logs' ends one after another, and each read cost a node [a block that thousands of logs shared](reopening-a-crowded-room-costs-by-the-square.md). They now read 32 at a time. `TestTheLogsOfACrowdAreNotReadOneAfterAnother` fails without that. On a loaded machine the script's `bisect` went from 40 s to 8, in one run each.
 
 **Cost.** None is known. See [the rule](../missing-runs.md).

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,11 +32,12 @@ func newDrafter(b *backlog, f *feed, o *outlet, c *clock, memory int64) *drafter
 	}
 }
 
-// draftFor returns the draft that suits records of a window.
-func (dr *drafter) draftFor(r *room, window uint64) *draft {
+// draftFor returns the draft that suits a run, which lies in one window.
+func (dr *drafter) draftFor(r *room, run *pack.Run) *draft {
 	var d *draft
+	window := windowOf(run.First)
 	for _, candidate := range slices.Backward(r.drafts) {
-		if candidate.sealed {
+		if !candidate.takes(run) {
 			continue
 		}
 		if candidate.low <= window && window <= candidate.high {
@@ -55,7 +57,7 @@ func (dr *drafter) draftFor(r *room, window uint64) *draft {
 
 // newDraft adds a draft to a locked room, and expects it to take so many chunks.
 func (dr *drafter) newDraft(r *room, window uint64, chunks int) *draft {
-	d := &draft{room: r, serial: dr.serial.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window}
+	d := &draft{room: r, serial: dr.serial.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window, firstEpoch: math.MaxUint64}
 	d.tape.chunks = make([]*chunk, 0, chunks*5/4+2)
 	d.users.Store(1)
 	r.drafts = append(r.drafts, d)

@@ -99,7 +99,7 @@ func fitInOne(blocks []usedBlock) int {
 			positions[e.run] += e.To - e.From + 1
 			longest = max(longest, positions[e.run])
 		}
-		if weight > draftBytes || longest > windowPositions {
+		if weight > draftBytes || longest > windowPositions || len(positions) > blockSpans {
 			return max(n, 1)
 		}
 	}

@@ -61,7 +61,7 @@ func (d *decision) compareWithoutLateParents() error {
 // requireEqualLastWords fails if two lineages in use end with records that contradict each other.
 func (d *decision) requireEqualLastWords() error {
 	ends := slices.DeleteFunc(slices.Clone(d.inUse), func(e *end) bool { return e.life.Root().FollowsGap() })
-	if err := each(ends, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
+	if err := d.learnCuts(ends); err != nil {
 		return err
 	}
 	// Neighbours in this order share the most.

@@ -34,7 +34,7 @@ func (d *decision) requireLateLifeMatched(e *end) error {
 	if !e.life.Root().Attached {
 		return nil
 	}
-	if err := each(d.extent.ends, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
+	if err := d.learnCuts(d.extent.ends); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(d.extent.ends, func(other *end) bool { return other.life.Log != e.life.Log && e.matches(other) }) {

@@ -38,7 +38,7 @@ func (f *facts) requireMatches() error {
 	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
-	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+	if err := f.learnCuts(f.inUse); err != nil {
 		return err
 	}
 	all := history.NewCut(f.origins)
@@ -238,16 +238,16 @@ func (d *decision) refuseDisjoint() error {
 			inUse[replica] = e
 		}
 	}
+	if !slices.ContainsFunc(x.replicas, func(replica string) bool { return !tied[replica] }) {
+		return nil
+	}
+	if err := d.learnCuts(x.ends); err != nil {
+		return err
+	}
 	var once, twice *history.Cut // the events that one replica has, and that two have
 	cuts := map[string]*history.Cut{}
 	for _, e := range x.ends {
-		if !slices.ContainsFunc(x.replicas, func(replica string) bool { return !tied[replica] }) {
-			return nil
-		}
-		cut, err := d.cutOf(e)
-		if err != nil {
-			return err
-		}
+		cut := e.cut
 		if own := cuts[e.life.Begins.Replica]; own != nil {
 			cut = cut.Union(own)
 		}
@@ -278,7 +278,7 @@ func (d *decision) requireNamedMatched() error {
 	if len(d.Replicas) == 0 || len(d.States) > 0 || !slices.ContainsFunc(ends, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
-	if err := each(ends, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
+	if err := d.learnCuts(ends); err != nil {
 		return err
 	}
 	for _, e := range ends {

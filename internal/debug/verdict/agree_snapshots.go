@@ -15,12 +15,21 @@ func (d *decision) requireExplainedSnapshots() error {
 		*timeline.Entry
 		explained bool
 	}
+	type lastState struct {
+		end            *end
+		stated, hashed *timeline.Entry
+	}
+	lasts := make([]*lastState, len(d.inUse))
+	for i, e := range d.inUse {
+		lasts[i] = &lastState{end: e}
+	}
+	if err := each(lasts, func(l *lastState) (err error) { l.stated, l.hashed, err = lastHashlessState(l.end); return err }); err != nil {
+		return err
+	}
 	firsts := map[string]word{} // by cut
-	for _, end := range d.inUse {
-		stated, hashed, err := lastHashlessState(end)
-		if err != nil {
-			return err
-		} else if stated == nil {
+	for _, last := range lasts {
+		end, stated, hashed := last.end, last.stated, last.hashed
+		if stated == nil {
 			continue
 		}
 		explained, err := d.requireLeftBy(hashed, stated)

@@ -63,7 +63,7 @@ func (d *decision) apart() ([]history.Place, error) {
 
 // showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
 func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
-	if err := each(pair, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
+	if err := d.learnCuts(pair); err != nil {
 		return false, err
 	}
 	common := pair[0].cut.Filled().Intersect(pair[1].cut.Filled())
@@ -140,7 +140,7 @@ func (d *decision) repeatsCut(c *Culprit) (*history.Cut, error) {
 	if c.Kind != Duplicate {
 		return nil, nil
 	}
-	if err := each(d.inUse, func(e *end) error { _, err := d.cutOf(e); return err }); err != nil {
+	if err := d.learnCuts(d.inUse); err != nil {
 		return nil, err
 	}
 	return d.extent.cutAt(c.Replica, c.Positions[c.Replica])

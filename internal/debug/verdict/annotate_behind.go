@@ -23,7 +23,10 @@ func (f *findings) behind() ([]Behind, error) {
 // behindBy is behind, with the distinct sets of events that they lack.
 func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
 	placed := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return e.life.Root().FollowsGap() || unwritten(e.place()) })
-	if err := each(placed, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+	if err := f.learnCuts(placed); err != nil {
+		return nil, nil, err
+	}
+	if err := each(placed, func(e *end) error { _, err := e.life.First(); return err }); err != nil {
 		return nil, nil, err
 	}
 	all := history.NewCut(f.origins)

@@ -68,6 +68,11 @@ func (f *facts) cutOf(e *end) (*history.Cut, error) {
 	return e.cut, nil
 }
 
+// learnCuts is cutOf for many ends at once, since each may take a round trip.
+func (f *facts) learnCuts(ends []*end) error {
+	return each(ends, func(e *end) error { _, err := f.cutOf(e); return err })
+}
+
 // statesInUse returns the lineages in use that have a record.
 func (f *facts) statesInUse() []*end {
 	return slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return unwritten(e.place()) })

@@ -66,9 +66,7 @@ var open = []issue{
 		"revoked-neighbour-keeps-a-dead-spool-unsent",
 	}},
 	{"Runaway work", []string{
-		"stalls/bisect-never-ends-while-replicas-keep-joining",
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
-		"store/reopening-a-crowded-room-costs-by-the-square",
 		"known/acks-lag-after-an-outage",
 		"known/until-inside-a-partition-replays-it-all",
 		"hosts/closed-logs-bloat-the-host-during-an-outage",
