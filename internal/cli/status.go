@@ -157,7 +157,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 			fmt.Fprintf(w, "%s: recorders that are connected, but over 10 s behind: %d. One that is so on every node counts as cut off.\n", render.Name(node.Name), node.Status.Stalled)
 		}
 		if node.Status != nil && node.Status.Ready && node.Status.MapInDoubt {
-			fmt.Fprintf(w, "%s: expires nothing until `admin confirm`, since all nodes were put back from copies\n", render.Name(node.Name))
+			fmt.Fprintf(w, "%s: expires nothing until `admin confirm`, since most nodes were emptied or put back from copies\n", render.Name(node.Name))
 		}
 		if node.Status != nil && node.Status.Erasing {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))

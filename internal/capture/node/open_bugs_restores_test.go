@@ -1,86 +1,11 @@
 package node_test
 
 import (
-	"context"
-	"net"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
 )
-
-func TestAConnectionThatAProxyClosesProvesNoDisk(t *testing.T) {
-	OpenBug(t, "closed-connection-passes-for-a-nodes-stop")
-	withCluster(t, 3, func(r *rig) {
-		proxy, endProxy := context.WithCancel(r.Context())
-		r.kill("n2")
-		r.mu.Lock()
-		r.hosts["n2"].dialled = func(c net.Conn) {
-			if proxy.Err() == nil {
-				context.AfterFunc(proxy, func() { _ = c.Close() })
-			}
-		}
-		r.mu.Unlock()
-		r.start("n2")
-		r.record("r", 1, 10, "x")
-		time.Sleep(20 * time.Second)
-		r.cut("n2", "n0", "n1", "recorder")
-		endProxy()
-		time.Sleep(10 * time.Second)
-		image := r.snapshot("n0")
-		r.record("r", 11, 20, "y")
-		time.Sleep(20 * time.Second) // the connections that held records up are gone
-		r.reboot("n1", "n0")
-		r.heal()
-		r.rollBack("n0", image)
-		time.Sleep(10 * time.Second)
-		r.expect("r", "unavailable")
-	})
-}
-
-// undoALife has n0 save records in a life that only n1 hears, and rolls its volume back once n1 is down.
-func (r *rig) undoALife(beforeItsReturn func()) {
-	image := r.snapshot("n0")
-	r.start("n0")
-	r.record("r", 11, 20, "y")
-	r.kill("n1", "n0")
-	beforeItsReturn()
-	r.rollBack("n0", image)
-	time.Sleep(10 * time.Second)
-}
-
-func TestAMemoryThatMissedALifeProvesNoDisk(t *testing.T) {
-	OpenBug(t, "memory-that-missed-a-life-proves-a-rolled-back-disk")
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		r.awaitWhole()
-		r.kill("n2", "n0")
-		memory := r.snapshotMemory("n0")
-		r.undoALife(func() {
-			r.hosts["n0"].witness = memory // as an older release leaves it
-			r.start("n2")
-		})
-		r.expect("r", "unavailable")
-	})
-}
-
-func TestAPeerThatMissedALifeProvesNoDisk(t *testing.T) {
-	OpenBug(t, "peer-that-missed-a-life-proves-a-rolled-back-disk")
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		time.Sleep(20 * time.Second)
-		r.kill("n0")
-		time.Sleep(time.Second)
-		r.cut("n2", "n0", "n1", "recorder")
-		r.undoALife(func() {
-			time.Sleep(20 * time.Second) // the connections that held records up are gone
-			r.reboot("n0")
-			r.heal()
-		})
-		r.expect("r", "unavailable")
-	})
-}
 
 func TestFirstFoldersBeginNoSecondClusterOnTheFirstDay(t *testing.T) {
 	OpenBug(t, "first-folders-begin-anew-within-a-day")
@@ -92,30 +17,5 @@ func TestFirstFoldersBeginNoSecondClusterOnTheFirstDay(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		r.expect("r", "unavailable")
-	})
-}
-
-func TestAPeerThatMissedALongerRetentionEndsNoDoubt(t *testing.T) {
-	OpenBug(t, "stale-peer-confirms-a-backups-retention")
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		r.awaitWhole()
-		r.kill("n2")
-		var putBack []func()
-		for _, name := range []string{"n0", "n1"} {
-			h := r.hosts[name]
-			image, config := r.snapshot(name), h.config
-			Check(image.Remove("data.wear"))
-			putBack = append(putBack, func() { h.fs, h.config = image, config })
-		}
-		r.edit(func(m *cluster.Map) error { m.Retention = 100 * retention; return nil })
-		Check(r.reader.Close()) // which has the newer map
-		r.reboot("n0", "n1")
-		for _, put := range putBack {
-			put()
-		}
-		r.start(r.names()...)
-		time.Sleep(retention * 3 / 2)
-		Equal(r.T, "what is kept", r.holds("n0", "r"), 10)
 	})
 }

@@ -61,3 +61,32 @@ func TestARecorderNoticesARollbackOfItsLastAcknowledgement(t *testing.T) {
 		r.expect("r", "x1-10 gap11-20 live")
 	})
 }
+
+func TestAPeerThatMissedALongerRetentionEndsNoDoubt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n2")
+		var putBack []func()
+		for _, name := range []string{"n0", "n1"} {
+			h := r.hosts[name]
+			image, config := r.snapshot(name), h.config
+			Check(image.Remove("data.wear"))
+			putBack = append(putBack, func() { h.fs, h.config = image, config })
+		}
+		r.edit(func(m *cluster.Map) error { m.Retention = 100 * retention; return nil })
+		Check(r.reader.Close()) // which has the newer map
+		r.reboot("n0", "n1")
+		for _, put := range putBack {
+			put()
+		}
+		r.start(r.names()...)
+		time.Sleep(retention * 3 / 2)
+		for _, name := range r.names() {
+			Equal(r.T, "what is kept", r.holds(name, "r"), 10)
+		}
+		r.confirm(protocol.Confirmation{})
+		time.Sleep(retention / 4)
+		Equal(t, "what is kept once the retention is confirmed", r.holds("n2", "r"), 0)
+	})
+}

@@ -1,24 +1,49 @@
 package diskid
 
 import (
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/meta"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// A node that falls behind is in doubt until it has heard a peer that isn't. If there is none, all were put back
-// from copies. The cluster may then have had a later map, with a longer retention, and records that none of them knows.
+// A node that falls behind may have had a later map, with a longer retention. It doubts its own until it has heard
+// so many peers without that doubt that one of them would know. If it hears none, all were put back from copies,
+// and the cluster may also have had records that none of them knows.
 
 // doubt is stored under meta.Doubt.
 type doubt struct {
-	Open    bool
+	Open    bool // see AllCopies
+	Map     bool
 	Since   int64 // when the disk had last been in use, in Unix microseconds, or zero
 	Restore protocol.Restore
 }
 
-// MapInDoubt reports whether the node has fallen behind, and neither a peer nor an admin has vouched for its map since.
-func (w *Wear) MapInDoubt() bool { return w.doubt.Load().Open }
+// MapInDoubt reports whether the node has fallen behind, and neither enough peers nor an admin have vouched for its map since.
+func (w *Wear) MapInDoubt() bool { return w.AllCopies() || w.doubt.Load().Map }
+
+// AllCopies is protocol.WitnessReply.AllCopies.
+func (w *Wear) AllCopies() bool { return w.doubt.Load().Open }
+
+// hearDoubt takes in a peer's answer.
+func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply, ready bool) {
+	hasPast := ready || !reply.Unfilled || reply.Own.Generation > 0
+	w.meet(name, func(c *contact) { c.knowsMap = c.knowsMap || (hasPast && !reply.MapInDoubt) })
+	isKnown := w.MapInDoubt() && w.peersKnowMap(w.view.Map())
+	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
+		d.Open, d.Map = d.Open && (!hasPast || reply.AllCopies), d.Map && !isKnown
+		d.Restore = d.Restore.Merge(reply.Restore)
+	})
+}
+
+// peersKnowMap reports whether the other nodes are too few to have had a later map by themselves.
+func (w *Wear) peersKnowMap(m *cluster.Map) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !m.IsQuorum(slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return w.contacts[n.Name].knowsMap }))
+}
 
 // Restore returns what is known of restores of all nodes.
 func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
@@ -26,7 +51,7 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 // Confirm takes an admin's word.
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
-		if d.Open = false; word.NothingLost {
+		if d.Open, d.Map = false, false; word.NothingLost {
 			d.Restore.Cleared = d.Restore.Through
 		}
 	})
@@ -43,7 +68,7 @@ func (w *Wear) NoteRestore(now time.Time) error {
 
 func (w *Wear) beginDoubt() error {
 	return w.changeDoubt(func(d *doubt) {
-		if !d.Open && !w.setBack {
+		if d.Map = d.Map || !w.setBack; !d.Open && !w.setBack {
 			d.Open, d.Since = true, max(w.store.LastUsed().UnixMicro(), 0)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -32,11 +33,12 @@ import (
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
 type Wear struct {
 	name  string
+	view  *cluster.View
 	store *store.Store
 	log   *slog.Logger
 
 	// These are read without mu, each by the method of its name.
-	behind, belied, proven, unpurged, hasFilledWitness atomic.Bool
+	behind, belied, announced, unpurged, hasFilledWitness atomic.Bool
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
@@ -48,7 +50,9 @@ type Wear struct {
 	file        disk.File
 	stamp       stamp
 	memory      Memory // or nil
+	recalled    bool   // it has proved the disk
 	atStart     protocol.Wear
+	last        life // as it was found
 	generation  uint64
 	most        protocol.Wear            // that any witness has seen
 	reborn      protocol.Wear            // see Reincarnate
@@ -57,7 +61,7 @@ type Wear struct {
 	caughtUp    bool                     // and the disk has a new generation
 	peers       map[string]protocol.Wear // the most that each has shown
 	answered    map[string]bool          // the peers that have said, in this life, how worn they knew the disk
-	hearings    map[string]*hearing
+	contacts    map[string]contact
 }
 
 func encodeWear(w protocol.Wear) []byte {
@@ -76,7 +80,7 @@ func decodeWear(b []byte) protocol.Wear {
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
 func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}}
+	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, contacts: map[string]contact{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
@@ -89,6 +93,9 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	}
 	w.doubt.Store(&stored)
 	if w.generation, err = meta.Load[uint64](s, meta.Generation); err != nil {
+		return nil, err
+	}
+	if w.last, err = meta.Load[life](s, meta.Life); err != nil {
 		return nil, err
 	}
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
@@ -251,7 +258,10 @@ func (w *Wear) Renew() error {
 	}
 	w.judged = true
 	next := max(w.generation, w.most.Generation) + 1
-	if err := meta.Save(w.store, meta.Generation, next); err != nil {
+	if w.behind.Load() || w.atStart == (protocol.Wear{}) { // all know its new incarnation, or there is no disk to go back to
+		w.announced.Store(true)
+	}
+	if err := errors.Join(w.store.NoteMeta(meta.Life, protocol.Encode(life{Generation: next})), meta.Save(w.store, meta.Generation, next)); err != nil {
 		return err
 	}
 	w.generation, w.caughtUp = next, true

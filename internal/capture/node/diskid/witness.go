@@ -22,23 +22,24 @@ func (w *Wear) Shown(peer string) protocol.Wear {
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
-// Exchange shows a peer this node's wear, and takes in what the peer knows. It reports whether the peer has caught up, and for how long its disk has been broken.
-func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broken time.Duration, _ error) {
-	asked := time.Now()
-	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.Shown(peer.Name()))
+// Word is what a peer has said of itself, as in protocol.WitnessReply.
+type Word struct {
+	Ready, MapInDoubt bool
+	Broken            time.Duration
+}
+
+// Exchange shows a peer this node's wear, and takes in what the peer knows.
+func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
+	shown := w.Shown(peer.Name())
+	reply, err := calls.Ask(ctx, peer, protocol.Witness, shown)
 	if err != nil {
-		if ctx.Err() == nil && time.Since(asked) < calls.Patience/2 { // refused, and not lost in a cut
-			w.hearHangUp(peer.Name(), nil)
-		}
-		return false, 0, err
+		return Word{}, err
 	} else if reply.Unproven {
-		return false, 0, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
+		return Word{}, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
 	if reply.Own != (protocol.Wear{}) {
 		_, err = w.Witness(peer.Name(), reply.Own)
-		w.mu.Lock()
-		w.hear(peer.Name(), reply.Own)
-		w.mu.Unlock()
+		w.Hear(peer.Name(), reply.Own)
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -49,18 +50,20 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (ready bool, broke
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
-	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
-	if err == nil && (cannotSay || (reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation)) {
-		w.proven.Store(true)
+	if err == nil {
+		w.meet(peer.Name(), func(c *contact) {
+			cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
+			c.outlived = c.outlived || cannotSay || (reply.HeardItRun && shown == protocol.Wear{})
+			c.vouched = c.vouched || !reply.Unfilled
+			c.told = c.told || shown.Generation > w.atStart.Generation
+		})
 	}
-	if ready = !reply.Unfilled; reply.Votes != nil {
+	ready := !reply.Unfilled
+	if reply.Votes != nil {
 		ready = *reply.Votes
 	}
-	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
-		vouches := (ready || !reply.Unfilled || reply.Own.Generation > 0) && !reply.MapInDoubt
-		d.Open, d.Restore = d.Open && !vouches, d.Restore.Merge(reply.Restore)
-	})
-	return ready, reply.Broken, err
+	w.hearDoubt(peer.Name(), &reply, ready)
+	return Word{Ready: ready, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"example.com/splitpoint/internal/capture/node/diskid"
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -34,8 +35,8 @@ type Progress struct {
 type Standing interface {
 	// Update changes the progress with a peer.
 	Update(peer string, change func(*Progress))
-	// HeardFrom notes that a peer has witnessed the node's disk, and whether it had caught up. The time is by the store's clock.
-	HeardFrom(peer string, asked time.Time, ready bool, broken time.Duration)
+	// HeardFrom notes that a peer has witnessed the node's disk. The time is by the store's clock.
+	HeardFrom(peer string, asked time.Time, word diskid.Word)
 	// HasHeard reports whether it has, since the node started.
 	HasHeard(peer string) bool
 

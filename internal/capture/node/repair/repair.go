@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/node/diskid"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/node/internal/leisure"
 	"example.com/splitpoint/internal/capture/store"
@@ -38,7 +39,7 @@ import (
 // Wear is the part of diskid.Wear that repair needs.
 type Wear interface {
 	Behind() bool
-	Exchange(context.Context, *wire.Peer) (ready bool, broken time.Duration, _ error)
+	Exchange(context.Context, *wire.Peer) (diskid.Word, error)
 }
 
 // Options are all required, but for Dial.

@@ -204,9 +204,9 @@ func (f *follower) showWear(ctx context.Context) error {
 		f.hasRoll.Store(true)
 	}
 	asked := f.store.Now()
-	ready, broken, err := f.wear.Exchange(ctx, f.peer)
+	word, err := f.wear.Exchange(ctx, f.peer)
 	if err == nil {
-		f.standing.HeardFrom(f.peer.Name(), asked, ready, broken)
+		f.standing.HeardFrom(f.peer.Name(), asked, word)
 	}
 	return err
 }
