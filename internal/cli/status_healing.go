@@ -52,7 +52,7 @@ func (s *clusterStatus) addHealing(ctx context.Context, c *client.Client) {
 
 func (s clusterStatus) printHealing(w io.Writer) {
 	if len(s.Undecided) > 0 {
-		fmt.Fprintf(w, "a change is undecided: %s. No rooms are taken over until its command is run again, or `admin set` decides it.\n", render.Line(strings.Join(s.Undecided, "; ")))
+		fmt.Fprintf(w, "a change is undecided: %s. Run its command again, or have `admin set` decide it.\n", render.Line(strings.Join(s.Undecided, "; ")))
 	}
 	if s.Absent != "" && !s.TakenOver {
 		fmt.Fprintf(w, "%s: fell silent, and the others have yet to finish taking over its rooms.\n", render.Name(s.Absent))

@@ -119,10 +119,25 @@ func (a *Authority) Permit(m *Map) (*Permit, error) {
 		if err := a.Sign(next); err != nil {
 			return nil, err
 		}
-		p.Signatures[i] = slices.Clone(next.signed[len(next.signed)-ed25519.SignatureSize:])
+		p.Signatures[i] = next.signature()
 	}
 	return p, nil
 }
+
+// PermitFrom is Permit, with a signature for the map itself too.
+func (a *Authority) PermitFrom(m *Map) (*Permit, error) {
+	if err := a.Sign(m); err != nil {
+		return nil, err
+	}
+	p := &Permit{After: m.Version - 1, Signatures: [][]byte{m.signature()}}
+	rest, err := a.Permit(m)
+	if rest != nil {
+		p.Signatures = append(p.Signatures, rest.Signatures...)
+	}
+	return p, err
+}
+
+func (m *Map) signature() []byte { return slices.Clone(m.signed[len(m.signed)-ed25519.SignatureSize:]) }
 
 // Covers reports whether the permit, which may be nil, has signatures for maps that follow m.
 func (p *Permit) Covers(m *Map) bool {

@@ -230,7 +230,7 @@ func followed(path string) string {
 // the node from revoking a credential or from shortening the retention.
 func Keep(nodeDir, name string, content []byte, m *cluster.Map) error {
 	const growth = 32 << 10
-	const bytesPerSignature = 100 // of a permit
-	room := 2*len(m.Signed()) + growth + int(m.Reserved())*bytesPerSignature
+	const bytesPerSignature = 100 // of its permit, and of a proposal's
+	room := 2*len(m.Signed()) + growth + 2*int(m.Reserved())*bytesPerSignature
 	return disk.Spared{Path: followed(filepath.Join(nodeDir, name)), Room: room}.Write(content)
 }

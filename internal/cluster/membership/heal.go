@@ -64,19 +64,20 @@ func (h *Healer) look(ctx context.Context, m *cluster.Map) error {
 	if err != nil || next == nil {
 		return err
 	}
-	sign := func(m *cluster.Map) error { return h.Voter.heldPermit().Sign(m, h.Nodes.View().Config()) }
-	if err := sign(next); err != nil {
+	permit := h.Voter.heldPermit()
+	if err := permit.Sign(next, h.Nodes.View().Config()); err != nil {
 		return err
 	}
-	p := &proposer{client: h.Nodes, check: sign, sign: sign, draft: func(base *cluster.Map) (*cluster.Map, error) {
+	p := &proposer{client: h.Nodes, permit: permit, draft: func(base *cluster.Map) (*cluster.Map, error) {
 		if base.Version != m.Version { // another node was first, or an admin
 			return nil, nil
 		}
 		return next, nil
 	}}
+	p.met = func([]string, bool) { _ = h.Voter.takePermit(encode(p.fallback)) } // the next look heals by it
 	_, err = p.change(ctx)
-	if errors.Is(err, cluster.ErrNotPermitted) { // it has met a proposal that isn't a node's
-		return errors.New("an admin's change is undecided: run that command again, or `admin set`")
+	if errors.Is(err, cluster.ErrNotPermitted) { // it has met an older program's proposal
+		return errNeedsAdmin
 	}
 	return err
 }

@@ -117,14 +117,44 @@ func TestANodeCanNeitherSlipAnAdminAChangeNorOutbidItForGood(t *testing.T) {
 }
 
 func TestAnInterruptedChangeDoesNotStopHealing(t *testing.T) {
-	OpenBug(t, "undecided-change-stops-healing")
+	for name, c := range map[string]struct {
+		edit      Edit
+		completed bool
+	}{"a revocation": {Revoke("x"), true}, "a deletion": {shorten, false}, "a drain": {Drain("n2"), false}} {
+		withStandIns(t, 6, missingN0, func(s *standIns) {
+			s.putInZones("aabbcc")
+			s.healAfter(time.Minute)
+			want := s.admin.View().Map()
+			if slip := s.interrupt(c.edit, "n1", "n2", "n3", "n4"); c.completed {
+				want = slip
+			}
+			s.stop["n0"]()
+			Must(s.look()) // which decides the change
+			Equal(t, name+": absent", Must(s.look()), "n0")
+			Check(Sync(s.ctx, s.admin))
+			Equal(t, name+": other changes", len(Must(s.admin.View().Map().WithAbsent("")).ChangesSince(want)), 0)
+		})
+	}
+}
+
+func TestAnAdminsProposalLeavesAFallbackThatNoReaderIsShown(t *testing.T) {
 	withStandIns(t, 6, missingN0, func(s *standIns) {
-		s.putInZones("aabbcc")
 		s.healAfter(time.Minute)
-		s.interrupt(Revoke("x"), "n1", "n2", "n3", "n4")
+		s.stop["n4"]()
+		s.stop["n5"]() // so that n1 is needed
+		Must(Change(s.ctx, s.admin, shorten))
+		Equal(t, "a node has one", s.healers["n1"].Voter.shown.Load().Fallback != nil, true)
+		shown := Must(decode[vote](Must(s.admin.Peer("n1").Call(s.ctx, getVote, nil))))
+		Equal(t, "it is shown", shown.Fallback != nil, false)
+	})
+}
+
+func TestAHealerGivesUpNoNodeThatHasComeBack(t *testing.T) {
+	withStandIns(t, 6, missingN0, func(s *standIns) {
+		s.healAfter(time.Minute)
+		s.interrupt(RemoveLost(s.node("n1")), "n2", "n3", "n4", "n5")
 		s.stop["n0"]()
-		if absent, err := s.look(); absent != "n0" {
-			t.Errorf("n0 keeps its rooms: %v", err)
-		}
+		_, err := s.look()
+		Equal(t, "it waits for an admin", errors.Is(err, errNeedsAdmin), true)
 	})
 }

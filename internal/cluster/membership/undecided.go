@@ -21,7 +21,11 @@ var ErrUndecided = errors.New("an interrupted change that deletes is undecided")
 // That is the same again, unless it deletes and isn't what this admin asks for. Such a one is dropped, if no node that stays
 // has it in force and its admin has had time to finish. The map that drops it outranks it, should it have been signed.
 func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, promised tally) (next *cluster.Map, ours bool, err error) {
-	if err := p.check(earlier); err != nil || !earlier.Deletes(base) {
+	if p.authority == nil {
+		next, err = fallBack(base, earlier, promised)
+		return next, false, err
+	}
+	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) {
 		return earlier, false, err
 	}
 	if next, err = p.draft(base); err != nil {

@@ -15,8 +15,9 @@ import (
 func (s *standIns) interrupt(edit Edit, nodes ...string) *cluster.Map {
 	base := s.admin.View().Map()
 	next := Must(Admin{}.draft(base, edit))
+	fallback := Must(s.admin.View().Config().Authority.PermitFrom(fallbackMap(base, next)))
 	for _, name := range nodes {
-		Must(s.healers[name].Voter.cast(ballot{Format: formatAt(next.Level), Version: base.Version + 1, Number: 1 << 60, Proposal: encode(next)}))
+		Must(s.healers[name].Voter.cast(ballot{Format: formatAt(next.Level), Version: base.Version + 1, Number: 1 << 60, Proposal: encode(next), Fallback: fallback}))
 	}
 	return next
 }

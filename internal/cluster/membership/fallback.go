@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"errors"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// An admin may die while its proposal is undecided, and a healer must decide that before its own. So a proposal
+// comes with a fallback: a permit that begins with one map which the nodes may put in force in the admin's stead.
+
+var errNeedsAdmin = errors.New("an admin's change is undecided: run that command again, or `admin set`")
+
+// fallbackMap is the proposal itself, unless that deletes or moves rooms, which nobody would watch. It is then one that
+// outranks it and changes nothing. But no node is given a map by which it could undo its own removal.
+func fallbackMap(base, proposed *cluster.Map) *cluster.Map {
+	keepsNodes := len(staying(base.Nodes, proposed)) == len(base.Nodes)
+	if !keepsNodes || (proposed.PlacesAs(base.Version) && !proposed.Deletes(base)) {
+		return proposed
+	}
+	unchanged := base.Next()
+	unchanged.Follow(base)
+	unchanged.Version = proposed.Version + 1 + proposed.Reserved()
+	return unchanged
+}
+
+// fallBack is what a healer proposes where the nodes have accepted an earlier proposal.
+func fallBack(base, earlier *cluster.Map, promised tally) (*cluster.Map, error) {
+	if promised.latest.Fallback == nil { // another healer's, or an older program's
+		return earlier, nil
+	}
+	next := fallbackMap(base, earlier)
+	if up := cluster.Among(base.Nodes, promised.granted...); len(up) < len(base.Nodes)-1 || len(staying(up, next)) < len(up) {
+		return nil, errNeedsAdmin // the node that it gives up has come back, and may hold the last copies
+	}
+	return next, nil
+}
