@@ -12,13 +12,14 @@ func newAdminConfirm(app *App) *cobra.Command {
 	var word protocol.Confirmation
 	cmd := adminCommand(app, &cobra.Command{
 		Use:   "confirm",
-		Short: "Let records expire again, after a restore of all nodes",
-		Long: `Nodes that were all put back from copies can't tell whether the retention has been
-lengthened since. So nothing expires until this command. Run it with the newest
+		Short: "Let records expire again, after a restore of several nodes",
+		Long: `If most nodes were emptied or put back from copies, none can tell whether the retention
+has been lengthened since. So nothing expires until this command. Run it with the newest
 admin.json, or else first repeat the changes that were made since the backup.
 
-Nor can they tell what was saved since, so answers that it could change are refused as
-"gap". If the copies were made after the nodes' last stop, --nothing-lost ends that.`,
+Any two such nodes of different zones may have saved records alone, so answers that those
+could change are refused as "gap". If the copies were made after the nodes' last stop, or
+another node had all, --nothing-lost ends that.`,
 		Example: "  splitpoint admin confirm --cluster ./prod/admin.json",
 		Args:    cobra.NoArgs,
 	}, func(a *admin, _ []string) error {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,7 +70,7 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 	var answers []client.Answer[protocol.Verified]
 	m := c.Wire().View().UnderNewest(func(m *cluster.Map) {
 		// The statuses come first, since a node reads only what it holds when it is asked.
-		if statuses = client.AskEach(ctx, c, m, answerTimeout, protocol.Status, protocol.None{}); c.Map() == m {
+		if statuses = comparedStatuses(ctx, c, m); c.Map() == m {
 			answers = make([]client.Answer[protocol.Verified], len(m.Nodes))
 			var reading sync.WaitGroup
 			for i, node := range m.Nodes {
@@ -96,13 +99,39 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 		}
 		printDamage(w, damage)
 		status := statuses[i].Reply
-		filled := status.Ready && status.Settled
+		filled := status.Ready && status.Settled && status.Missing == 0
 		if answer.Err == nil && !filled {
 			fmt.Fprintln(w, "  missing: the copies that it has yet to fetch")
 		}
-		sound = sound && answer.Err == nil && len(damage) == 0 && filled
+		uncompared := cluster.Without(m.Nodes, append(slices.Collect(maps.Keys(status.Lags)), m.Nodes[i].Name)...)
+		if answer.Err == nil && filled && len(uncompared) > 0 {
+			fmt.Fprintf(w, "  not checked: whether it lacks copies from %s\n", strings.Join(cluster.Names(uncompared), ", "))
+		}
+		sound = sound && answer.Err == nil && len(damage) == 0 && filled && len(uncompared) == 0
 	}
 	return sound, nil
+}
+
+// comparedStatuses has the nodes compare themselves with the peers that they reach, since only that tells what
+// they lack. The Lags that it returns are those of the comparisons which began after the call.
+func comparedStatuses(ctx context.Context, c *client.Client, m *cluster.Map) []client.Answer[protocol.NodeStatus] {
+	const redial, round = 3 * time.Second, time.Minute
+	for began := time.Now(); ; {
+		since, due := time.Since(began), false
+		statuses := client.AskEach(ctx, c, m, answerTimeout, protocol.Hurry, since)
+		for i, s := range statuses {
+			maps.DeleteFunc(s.Reply.Lags, func(_ string, lag time.Duration) bool { return lag >= since })
+			for _, peer := range cluster.Names(cluster.Without(m.Nodes, m.Nodes[i].Name)) {
+				_, compared := s.Reply.Lags[peer]
+				silence, reached := s.Reply.Contacts[peer]
+				due = due || (!compared && (since < redial || (reached && silence < redial)))
+			}
+		}
+		unsound := slices.ContainsFunc(statuses, func(s client.Answer[protocol.NodeStatus]) bool { return !s.Reply.Ready || !s.Reply.Settled })
+		if !due || since > round || (unsound && since > redial) || wait.For(ctx, 100*time.Millisecond) != nil {
+			return statuses
+		}
+	}
 }
 
 // verifyNode takes as long as the node's disk does, unless the node stops giving its status, as when that disk hangs.

@@ -79,7 +79,7 @@ func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.Ro
 // writeOffs adds to the roll's the time that a restore of all nodes may have lost.
 func (n *Node) writeOffs() []protocol.WriteOff {
 	all, restore := n.roll.WriteOffs(), n.wear.Restore()
-	if restore.Stands() && (n.wear.AllCopies() || liveness.MayBearOnRecords(restore.Lapse, n.now(), n.view.Map().Retention)) {
+	if restore.Stands() && (n.wear.MapInDoubt() || liveness.MayBearOnRecords(restore.Lapse, n.now(), n.view.Map().Retention)) {
 		all = append(slices.Clip(all), protocol.WriteOff{Lapse: restore.Lapse, Restored: true})
 	}
 	return all

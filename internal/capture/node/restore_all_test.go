@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -89,4 +91,26 @@ func TestAPeerThatMissedALongerRetentionEndsNoDoubt(t *testing.T) {
 		time.Sleep(retention / 4)
 		Equal(t, "what is kept once the retention is confirmed", r.holds("n2", "r"), 0)
 	})
+}
+
+func TestANodeThatWasOffHidesNoRestoreOfTheOthers(t *testing.T) {
+	for lost, want := range map[int]string{1: "misapplied on a", 2: "refused gap"} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.unload("a", "b")
+			r.awaitWhole()
+			r.kill("n2")
+			images := []*vfs.MemFS{r.snapshot("n0"), r.snapshot("n1")}
+			rec := r.recorder("next")
+			loadAndSplit(rec)
+			Check(rec.Close(r.soon()))
+			r.kill("n0", "n1")
+			for i, image := range images[:lost] {
+				r.hosts[name(i)].fs = image
+			}
+			r.start(r.names()...)
+			r.awaitWhole()
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
 }

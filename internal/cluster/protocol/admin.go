@@ -5,7 +5,7 @@ import "example.com/splitpoint/internal/cluster"
 // Begin is an admin's word that the cluster has no past, and no nodes but those of the map.
 var Begin = method[None, None](246, "begin", cluster.RoleAdmin, 16)
 
-// Confirm is an admin's word, after a restore of all nodes, that its map is the one to go by.
+// Confirm is an admin's word, after a restore of several nodes, that its map is the one to go by.
 var Confirm = method[Confirmation, None](247, "confirm", cluster.RoleAdmin, 64)
 
 // Confirmation is the request of Confirm.
@@ -13,7 +13,7 @@ type Confirmation struct {
 	NothingLost bool // the copies had all that was ever saved
 }
 
-// Restore is the time whose records may have been lost, since all nodes were put back from copies.
+// Restore is the time whose records may have been lost, since two domains were emptied or put back from copies at once.
 type Restore struct {
 	Lapse
 	Cleared int64 // the Through of the last one that has lost nothing, by an admin's word

@@ -16,7 +16,7 @@ type WriteOff struct {
 	Pos       history.Pos `json:"pos"`
 	CutOff    bool        `json:"cut_off,omitempty"` // one such recorder wasn't seen to be killed
 	Recorders []string    `json:"recorders,omitempty"`
-	// Restored says that all nodes were put back from copies, which may lack a run that was saved there.
+	// Restored says that several nodes were emptied or put back from copies, and may have lost a run that was saved there.
 	Restored bool `json:"restored,omitempty"`
 }
 
@@ -29,7 +29,7 @@ func (w WriteOff) Err() error {
 }
 
 // ErrRestored is the Err of a place that is Restored.
-var ErrRestored = errors.New("all nodes were put back from copies, which may lack records that were saved since")
+var ErrRestored = errors.New("several nodes were emptied or put back from copies, so records that were saved may be lost")
 
 var errWrittenOff = errors.New("a recorder is sealed or has lost its spool, and may have held records that no node has heard of")
 

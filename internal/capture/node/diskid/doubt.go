@@ -10,31 +10,32 @@ import (
 )
 
 // A node that falls behind may have had a later map, with a longer retention. It doubts its own until it has heard
-// so many peers without that doubt that one of them would know. If it hears none, all were put back from copies,
-// and the cluster may also have had records that none of them knows.
+// so many peers without that doubt that one of them would know. If a partner has fallen behind too,
+// the two may have saved records that no node knows any more.
 
 // doubt is stored under meta.Doubt.
 type doubt struct {
-	Open    bool // see AllCopies
-	Map     bool
+	Open    bool  // of the map
+	Lossy   bool  // until the node has caught up
 	Since   int64 // when the disk had last been in use, in Unix microseconds, or zero
 	Restore protocol.Restore
 }
 
 // MapInDoubt reports whether the node has fallen behind, and neither enough peers nor an admin have vouched for its map since.
-func (w *Wear) MapInDoubt() bool { return w.AllCopies() || w.doubt.Load().Map }
+func (w *Wear) MapInDoubt() bool { return w.doubt.Load().Open }
 
-// AllCopies is protocol.WitnessReply.AllCopies.
-func (w *Wear) AllCopies() bool { return w.doubt.Load().Open }
+// Lossy is protocol.WitnessReply.Lossy.
+func (w *Wear) Lossy() bool { return w.doubt.Load().Lossy }
 
 // hearDoubt takes in a peer's answer.
 func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply, ready bool) {
 	hasPast := ready || !reply.Unfilled || reply.Own.Generation > 0
-	w.meet(name, func(c *contact) { c.knowsMap = c.knowsMap || (hasPast && !reply.MapInDoubt) })
+	w.meet(name, func(c *contact) {
+		c.knowsMap, c.lossy = c.knowsMap || (hasPast && !reply.MapInDoubt), c.lossy || reply.Lossy
+	})
 	isKnown := w.MapInDoubt() && w.peersKnowMap(w.view.Map())
 	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
-		d.Open, d.Map = d.Open && (!hasPast || reply.AllCopies), d.Map && !isKnown
-		d.Restore = d.Restore.Merge(reply.Restore)
+		d.Open, d.Restore = d.Open && !isKnown, d.Restore.Merge(reply.Restore)
 	})
 }
 
@@ -51,25 +52,32 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 // Confirm takes an admin's word.
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
-		if d.Open, d.Map = false, false; word.NothingLost {
+		if d.Open = false; word.NothingLost {
 			d.Restore.Cleared = d.Restore.Through
 		}
 	})
 }
 
 // NoteRestore is for a node that is behind and has heard all its peers.
-func (w *Wear) NoteRestore(now time.Time) error {
+func (w *Wear) NoteRestore(m *cluster.Map, now time.Time) error {
+	partners := w.Partners(m)
+	w.mu.Lock()
+	mayHaveLost := len(partners) == 0 || slices.ContainsFunc(partners, func(n cluster.Node) bool { return w.contacts[n.Name].lossy })
+	w.mu.Unlock()
 	return w.changeDoubt(func(d *doubt) {
-		if d.Open {
+		if d.Lossy && mayHaveLost {
 			d.Restore = d.Restore.Merge(protocol.Restore{Lapse: protocol.Lapse{From: d.Since, Through: max(now.UnixMicro(), d.Restore.Through+1)}})
 		}
 	})
 }
 
 func (w *Wear) beginDoubt() error {
+	if w.setBack {
+		return nil
+	}
 	return w.changeDoubt(func(d *doubt) {
-		if d.Map = d.Map || !w.setBack; !d.Open && !w.setBack {
-			d.Open, d.Since = true, max(w.store.LastUsed().UnixMicro(), 0)
+		if d.Open = true; !d.Lossy {
+			d.Lossy, d.Since = true, max(w.store.LastUsed().UnixMicro(), 0)
 		}
 	})
 }

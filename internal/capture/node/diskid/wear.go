@@ -267,7 +267,7 @@ func (w *Wear) Renew() error {
 	w.generation, w.caughtUp = next, true
 	w.behind.Store(false)
 	w.noteLocked()
-	return w.file.Sync()
+	return errors.Join(w.changeDoubt(func(d *doubt) { d.Lossy = false }), w.file.Sync())
 }
 
 // Close closes the file beside the data.
