@@ -89,6 +89,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Runs that no node knows](unheard-runs.md) | Which answers should a silent recorder refuse, and what joins two runs? |
 | [Splitting the node](node-split.md) | Which parts has the node, why were its tests slow, and where did each file go? |
 | [Rolling upgrades](rolling-upgrades.md) | How does a cluster change formats a node at a time, and what stops a release that can't be changed? |
+| [Proving a disk](proving-a-disk.md) | Who can say that a volume hasn't been rolled back? |
 | [Changing the map](membership.md) | Gossip, Raft or neither? |
 | [Operators and credentials](operators.md) | Who may seal, and where is the list of credentials kept? |
 

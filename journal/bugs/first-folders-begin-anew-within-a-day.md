@@ -6,4 +6,6 @@
 
 **Cause,** by reading. With no disk and no memory, they can't tell this from a first start, which needs no `admin begin` on that day.
 
+**No fix** keeps the released steps for a new cluster: [the two starts read the same bytes](../proving-a-disk.md#what-no-program-can-tell).
+
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestFirstFoldersBeginNoSecondClusterOnTheFirstDay'`
