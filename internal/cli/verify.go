@@ -99,7 +99,7 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 		}
 		printDamage(w, damage)
 		status := statuses[i].Reply
-		filled := status.Ready && status.Settled && status.Missing == 0
+		filled := status.Ready && status.Settled
 		if answer.Err == nil && !filled {
 			fmt.Fprintln(w, "  missing: the copies that it has yet to fetch")
 		}

@@ -176,19 +176,31 @@ func TestAWitnessThatMissedALifeProvesNoDisk(t *testing.T) {
 }
 
 func TestAMemoryThatAnOlderProgramMayHavePassedByProvesNoDisk(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.edit(func(m *cluster.Map) error { m.Level = 1; return nil })
-		r.record("r", 1, 10, "x")
-		r.awaitWhole()
-		r.kill("n2", "n0")
-		image, memory := r.snapshot("n0"), r.snapshotMemory("n0")
-		r.start("n0")
-		r.record("r", 11, 20, "y")
-		r.kill("n1", "n0")
-		r.hosts["n0"].witness = memory // as an older release leaves it
-		r.start("n2")
-		r.rollBack("n0", image)
-		time.Sleep(10 * time.Second)
-		r.expect("r", "unavailable")
-	})
+	for _, third := range []string{"down", "cut off"} {
+		t.Run(third, func(t *testing.T) {
+			if third != "down" {
+				OpenBug(t, "older-program-hides-a-life-from-a-cut-off-peer")
+			}
+			withCluster(t, 3, func(r *rig) {
+				r.edit(func(m *cluster.Map) error { m.Level = 1; return nil })
+				r.record("r", 1, 10, "x")
+				r.awaitWhole()
+				r.cut("n2", "n0", "n1", "recorder")
+				r.kill("n0")
+				image, memory := r.snapshot("n0"), r.snapshotMemory("n0")
+				r.start("n0")
+				r.record("r", 11, 20, "y")
+				time.Sleep(20 * time.Second) // the connections that held records up are gone
+				if r.kill("n1", "n0"); third == "down" {
+					r.kill("n2")
+					r.start("n2")
+				}
+				r.heal()
+				r.hosts["n0"].witness = memory // as an older release leaves it
+				r.rollBack("n0", image)
+				time.Sleep(10 * time.Second)
+				r.expect("r", "unavailable")
+			})
+		})
+	}
 }

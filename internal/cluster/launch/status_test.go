@@ -38,6 +38,13 @@ func TestVerifyPassesNoNodeThatHasYetToRefill(t *testing.T) {
 	})
 }
 
+func TestVerifyPassesNoNodeThatCannotCompareItself(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir()})
+	c.Nodes[2].Stop()
+	wantText(t, run(t, 3, "", "verify", "--cluster", c.File), "whether it lacks copies from")
+}
+
 func TestANodeWhoseModesHaveChangedDoesWithoutAPeer(t *testing.T) {
 	t.Parallel()
 	c := start(t, launch.Options{Dir: t.TempDir()})

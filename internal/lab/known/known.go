@@ -10,11 +10,8 @@ type issue struct {
 
 var open = []issue{
 	{"Loss after a rollback or a restore", nil, []string{
-		"closed-connection-passes-for-a-nodes-stop",
-		"memory-that-missed-a-life-proves-a-rolled-back-disk",
-		"peer-that-missed-a-life-proves-a-rolled-back-disk",
+		"older-program-hides-a-life-from-a-cut-off-peer",
 		"first-folders-begin-anew-within-a-day",
-		"stale-peer-confirms-a-backups-retention",
 	}},
 	{"Loss in storage", nil, []string{
 		"returning-node-expires-fresh-records",
@@ -62,7 +59,6 @@ var open = []issue{
 		"end-line-behind-a-partition-leaves-its-log-open",
 	}},
 	{"Stops", nil, []string{
-		"undecided-change-stops-healing",
 		"revoked-neighbour-keeps-a-dead-spool-unsent",
 	}},
 	{"Runaway work", []string{
