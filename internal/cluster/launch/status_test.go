@@ -42,7 +42,8 @@ func TestVerifyPassesNoNodeThatCannotCompareItself(t *testing.T) {
 	t.Parallel()
 	c := start(t, launch.Options{Dir: t.TempDir()})
 	c.Nodes[2].Stop()
-	wantText(t, run(t, 3, "", "verify", "--cluster", c.File), "whether it lacks copies from")
+	out, _ := command(t, "verify", "--cluster", c.File).Output()
+	wantText(t, string(out), "whether it lacks copies from")
 }
 
 func TestANodeWhoseModesHaveChangedDoesWithoutAPeer(t *testing.T) {
