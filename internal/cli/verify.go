@@ -128,7 +128,7 @@ func comparedStatuses(ctx context.Context, c *client.Client, m *cluster.Map) []c
 			}
 		}
 		unsound := slices.ContainsFunc(statuses, func(s client.Answer[protocol.NodeStatus]) bool { return !s.Reply.Ready || !s.Reply.Settled })
-		if !due || since > round || (unsound && since > redial) || wait.For(ctx, 100*time.Millisecond) != nil {
+		if since = time.Since(began); !due || since > round || (unsound && since > redial) || wait.For(ctx, 100*time.Millisecond) != nil {
 			return statuses
 		}
 	}

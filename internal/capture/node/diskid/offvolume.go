@@ -39,7 +39,7 @@ type contact struct {
 	outlived bool // it had heard an earlier life, and has run ever since
 	vouched  bool // it has answered, with a past of its own
 	knowsMap bool // and has no doubt of its map
-	lossy bool // it has said so
+	lossy    bool // it has said so
 	told     bool // it knows this life's generation
 }
 
