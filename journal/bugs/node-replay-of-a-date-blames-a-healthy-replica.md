@@ -1,9 +1,13 @@
-# A Node replay of a Date blames a healthy replica
+# A Node replay of a Date blamed a healthy replica
 
-**Status: open.** Found by the model that had the Node package record dates and instances.
+**Found by.** The model that had the Node package record dates and instances.
 
-**How it shows.** A reducer compares a Date in the state with a number. Its replay gives another outcome, and if a faulty replica gave that too, the healthy one is named.
+**How it showed.** A reducer compared a Date with a number. Its replay gave another outcome, and if a faulty replica gave that too, the healthy one was named.
 
-**Cause,** by reading. A replay gets a Date, or a class's instance, as its JSON.
+**Cause.** A replay gets a Date as its JSON.
 
-**To see it:** in `integrations/node`, `npx tsc && SPLITPOINT_OPEN_BUGS=1 node --test --test-name-pattern="gets a date" build/test/exact.test.js`
+**Fix.** `serveReducer` runs such an event again with Dates for those texts. If that ends otherwise, its answer can confirm a record and can't convict one.
+
+**Test.** "a replay that gets a date as its JSON blames no healthy replica", which failed without the fix.
+
+**Cost.** A second run for events with such texts, and `disputed` in place of `misapplied` where the two differ. Still open, with no test: a getter of a class, which a replay reads as absent, and a mix of Dates and such texts. Only a mark on the record could tell of those.

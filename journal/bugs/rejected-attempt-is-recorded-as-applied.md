@@ -8,4 +8,6 @@
 
 **Test.** The Node package's `rejected.test.ts`.
 
-**Cost and what is left.** Still open: a snapshot or a close records a held event that has its parents, so a healthy room splits if the id is used again after that. The test "an event that was rejected and changed nothing is no event, also after a snapshot" shows it, and is marked `todo`. The first fix passed that test. A whole fix needs a mark on the record, by which readers void it.
+**A later fix.** A snapshot, a restore or a close records a held event, so a healthy room split if its id was used again after that. The log and its provenance now keep the last 100 such ids, and using one again leaves a gap and calls `onError`. The test is "an id that is used again once its rejection is recorded leaves a gap", which failed without that.
+
+**What is left.** That healthy room is refused, and is still called split if the id is used by a log that didn't inherit the provenance. "an event that was rejected and changed nothing is no event, also after a snapshot" shows the first, and is marked as an open bug. A rollback before the second use was tried, and readers still named the first record. A whole fix needs a mark on the record, by which all readers void it.

@@ -54,6 +54,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}
 	c.holds = string(canon.Member(answer, "holds")) == "true"
+	if asked.threw != nil {
+		*asked.threw = string(canon.Member(answer, "threw")) == "true"
+	}
 	switch after, rejected := canon.Member(answer, "after"), canon.Member(answer, "rejected"); {
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
@@ -71,9 +74,6 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		}
 		if asked.ordered != nil {
 			*asked.ordered = true
-		}
-		if asked.threw != nil {
-			*asked.threw = string(canon.Member(answer, "threw")) == "true"
 		}
 		return nil
 	}

@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { parseId, type Cut } from "./cut.js";
 import type { TrackedState } from "./state.js";
 
@@ -13,6 +14,11 @@ export interface Attempt<Value> {
 
 /** Bounds the memory of a replica that rejects all the time. */
 const maxHeld = 1000;
+
+/** Bounds the length of a provenance. */
+const maxSpent = 100;
+
+const digest = (fields: string): string => createHash("sha256").update(fields).digest("base64url").slice(0, 8);
 
 /** Gives an attempt's `follows`. A malformed parent is left for `record` to turn down. */
 export function predecessors(id: string, parents: string[] | undefined): Map<string, number> {
@@ -32,6 +38,8 @@ export function predecessors(id: string, parents: string[] | undefined): Map<str
 /** The events that were rejected and changed nothing. Only what the replica does next tells whether it has dropped them for good. */
 export class RejectedAttempts<Value> {
   readonly #held = new Map<string, Attempt<Value> & { origin: string; seq: number }>();
+  /** A digest of each one's fields, by id. */
+  readonly #spent = new Map<string, string>();
 
   /** Gives back the oldest, if there are too many. */
   hold(attempt: Attempt<Value>): Attempt<Value>[] {
@@ -42,6 +50,29 @@ export class RejectedAttempts<Value> {
 
   forget(id: string): void {
     this.#held.delete(id);
+  }
+
+  /** Notes that one is recorded, though no later event has shown that its id is used up. */
+  spend({ id, fields }: Attempt<Value>): void {
+    this.inherit({ [id]: digest(fields) });
+  }
+
+  /** Those, for a snapshot. */
+  get spent(): Record<string, string> | undefined {
+    return this.#spent.size > 0 ? Object.fromEntries(this.#spent) : undefined;
+  }
+
+  inherit(spent: Record<string, string>): void {
+    for (const [id, content] of Object.entries(spent)) this.#spent.set(id, content);
+    for (const id of this.#spent.keys()) if (this.#spent.size > maxSpent) this.#spent.delete(id);
+  }
+
+  /** Reports whether an event that was applied has such an id. Only the same event may come again, after a rollback. */
+  reuses({ id, fields, follows }: Attempt<Value>, cut: Cut | undefined): boolean {
+    if (this.#spent.size === 0) return false;
+    for (const [origin, seq] of follows) this.#spent.delete(`${origin}:${seq}`);
+    const content = this.#spent.get(id);
+    return this.#spent.delete(id) && (content !== digest(fields) || (cut?.has(parseId(id)) ?? true));
   }
 
   clear(): void {

@@ -1,5 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
 import { toError } from "./errors.js";
 import { LineSplitter } from "./lines.js";
 import { Outlet } from "./outlet.js";
@@ -83,6 +84,7 @@ const reserveBytes = 64 << 20;
 const firstPauseMs = 250;
 const longestPauseMs = 30_000;
 const placeTimeoutMs = 1000;
+const drainingMs = 10;
 
 const encoder = new TextEncoder();
 const steadyNanos = process.hrtime.bigint.bind(process.hrtime);
@@ -210,7 +212,7 @@ export class Recorder implements Sink {
     }
   }
 
-  /** Closes the logs. It resolves only if every line was saved. */
+  /** Checks the open logs a last time, and closes them. It resolves only if every line was saved. */
   async close(): Promise<void> {
     await (this.#finished ??= this.#finish());
     if (this.#dropped > 0) throw new Error(`${this.#dropped} history lines were dropped`, { cause: this.#firstFailure });
@@ -218,7 +220,11 @@ export class Recorder implements Sink {
   }
 
   async #finish(): Promise<void> {
-    for (const log of this.#open.values()) log.settle?.();
+    for (const log of this.#open.values()) {
+      while (this.#dropped === 0 && !this.canSpare(0)) await sleep(drainingMs);
+      log.settle?.();
+      if (this.#dropped === 0) log.check();
+    }
     this.#closing = true;
     if (this.#restart) this.#running = this.#run();
     // Any open log may have lost its last lines, and must not pass for complete.
@@ -316,7 +322,7 @@ export class Recorder implements Sink {
       });
       this.#program = { input, kill, talks: false };
       const output = new LineSplitter();
-      child.stdout?.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
+      child.stdout.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
         output.add(chunk).forEach(this.#hear);
       });
       for (const bytes of this.#held.splice(0)) input.write(bytes);

@@ -33,7 +33,7 @@ test("an instance that shows all its fields, and a date, are recorded as their J
   assert.deepEqual([room.verdict(), room.errors], ["split misapplied b x:1", []]);
 });
 
-test("an event that was rejected and changed nothing is no event, also after a snapshot", { todo: "journal/bugs/rejected-attempt-is-recorded-as-applied.md" }, async () => {
+test("an event that was rejected and changed nothing is no event, also after a snapshot", openBug("rejected-attempt-is-recorded-as-applied"), async () => {
   const room = newRoom("rejected");
   const [a, b] = [room.open("a"), room.open("b")];
   assert.throws(() => {
@@ -87,7 +87,7 @@ test("a replay that depends on the order of fields names no replica", async () =
   assert.equal(room.verdict("lobby.js"), "split disputed o:4");
 });
 
-test("a replay that gets a date as its JSON blames no healthy replica", openBug("node-replay-of-a-date-blames-a-healthy-replica"), async () => {
+test("a replay that gets a date as its JSON blames no healthy replica", async () => {
   const room = newRoom("deadline");
   for (const replica of ["sound", "faulty"]) {
     const state = { due: new Date(0) };

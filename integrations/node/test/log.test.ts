@@ -110,3 +110,12 @@ test("a cut lists the events that it lacks", () => {
   for (const seq of [8, 5, 1, 5, 3]) cut.add(`a:b:${seq}`);
   assert.equal(JSON.stringify(cut.fields()), '{"cut":{"a:b":8},"except":[["a:b:4","a:b:4"],["a:b:6","a:b:7"]]}');
 });
+
+test("closing the recorder checks each open log a last time", async () => {
+  const room = newRoom("last check");
+  const [a, b] = [room.open("a"), room.open("b")];
+  for (const { play } of [a, b]) play(1);
+  b.state.k = { count: 2 };
+  await room.recorder.close();
+  assert.equal(room.verdict(), "split drift b");
+});

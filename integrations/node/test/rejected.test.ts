@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Rejected, type Event, type Log } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
+import { guarded } from "./guarded.js";
 import { newRoom } from "./rig.js";
 
-const bump = (id: string, key = "other", parents: string[] = []) => ({ id, parents, payload: { key, n: 1 } });
+const bump = (id: string, key = "other", parents: string[] = [], n = 1) => ({ id, parents, payload: { key, n } });
 
 function reject(log: Log<Counter>, event: Event<{ key: string }>): void {
   assert.throws(() => {
@@ -91,4 +92,54 @@ test("a resync doesn't erase an event that one replica rejected", async () => {
   b.log.apply(bump("y:1"), add);
   await room.recorder.close();
   assert.deepEqual([room.verdict(), room.errors], ["split misapplied b y:1", []]);
+});
+
+test("a rollback after a rejection is no drift", async () => {
+  const room = newRoom("rolled back");
+  const [a, b] = [room.open("a"), room.open("b")];
+  for (const { play } of [a, b]) play(1);
+  const provenance = await b.log.snapshot();
+  const goOn = ({ log, play }: typeof a) => {
+    reject(log, bump("y:1", "k", [], 0));
+    play(2);
+  };
+  [a, b].forEach(goOn);
+  b.state.k = { count: 1 };
+  b.log.restore({ provenance });
+  goOn(b);
+  await room.recorder.close();
+  assert.deepEqual([room.verdict(), room.errors], ["agree", []]);
+});
+
+test("an event that all reject replays as it was recorded", async () => {
+  const room = newRoom("guarded");
+  for (const [name, order] of [["a", [1, 2]], ["b", [2, 1]]] as const) {
+    const { log } = room.open(name);
+    log.apply({ id: `o${order[0]}:1`, payload: order[0] }, guarded);
+    assert.throws(() => { log.apply({ id: "y:1", payload: -100 }, guarded); }, Rejected);
+    await log.snapshot();
+    log.apply({ id: `o${order[1]}:1`, payload: order[1] }, guarded);
+  }
+  await room.recorder.close();
+  assert.match(room.verdict("guarded.js"), /^split order/);
+  assert.equal(room.run("replay", "a", "--reducer-cmd", "node guarded.js").status, 0);
+});
+
+test("an id that is used again once its rejection is recorded leaves a gap", async () => {
+  for (const how of ["snapshot", "restore", "load"]) {
+    const room = newRoom(`spent by a ${how}`);
+    const a = room.open("a");
+    let b = room.open("b");
+    reject(b.log, bump("x:1"));
+    if (how === "restore") b.log.restore({ cut: {} });
+    const provenance = await b.log.snapshot();
+    if (how === "load") {
+      b.log.close();
+      b = room.open("b", {}, { start: { provenance } });
+    }
+    a.play(1);
+    b.play(1);
+    await room.recorder.close();
+    assert.deepEqual([room.verdict(), room.errors.length], ["refused gap", 1]);
+  }
 });

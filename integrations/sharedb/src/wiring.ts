@@ -6,10 +6,14 @@ import { json0, type Op, type Shop } from "./stock.js";
 
 const keysOf = (op: Op) => op.map(({ p }) => String(p[0]));
 
+// Any other root is one field, since an insertion into a list moves all that follows it.
+const hasFields = (root: unknown) => root === undefined || (typeof root === "object" && !Array.isArray(root));
+const fieldsOf = (root: unknown) => (hasFields(root) ? ((root ?? {}) as Shop) : { root });
+
 /** Records a loaded document that only follows. Submit through another connection, since ShareDB applies those early. */
 export function recordDoc(recorder: Recorder, doc: Doc<Shop>, replica: string, build?: string): Log {
   const here = () => ({ cut: { v: doc.version ?? 0 } });
-  const data = () => (doc.data as Shop | null | undefined) ?? {};
+  const data = () => fieldsOf(doc.data);
   let earlier: Shop | undefined;
   const log = new Log(recorder, { room: `${doc.collection}/${doc.id}`, replica, build, state: () => earlier ?? data(), start: here() });
   const begin = (op: Op) => log.begin({ id: `v:${here().cut.v}`, payload: op }, keysOf(op));
@@ -28,7 +32,8 @@ export function recordDoc(recorder: Recorder, doc: Doc<Shop>, replica: string, b
   let batch: { parts: number; applied: () => void } | undefined; // one that throws never ends
   doc.on("before op batch", (op: Op) => {
     const replacesRoot = op.some(({ p }) => p.length === 0);
-    batch = { parts: op.length, applied: replacesRoot ? replaced.bind(null, structuredClone(data())) : begin(op) };
+    const onFields = hasFields(doc.data) ? op : op.map((part) => ({ ...part, p: ["root", ...part.p] }));
+    batch = { parts: op.length, applied: replacesRoot ? replaced.bind(null, structuredClone(data())) : begin(onFields) };
   });
   // These go first, since what the application's listeners do is no part of the event.
   const emitter = doc as unknown as EventEmitter;
@@ -36,7 +41,7 @@ export function recordDoc(recorder: Recorder, doc: Doc<Shop>, replica: string, b
     if (batch && (batch.parts -= parts.length) === 0) batch.applied();
   });
   emitter.prependListener("create", () => { replaced({}); });
-  emitter.prependListener("del", (old?: Shop) => { replaced(old ?? {}); });
+  emitter.prependListener("del", (old: unknown) => { replaced(fieldsOf(old)); });
   emitter.prependListener("load", () => { log.restore(here()); });
   return log;
 }

@@ -75,3 +75,11 @@ test("an operation that throws leaves one gap", async () => {
   await commit({ p: ["n"], na: 1 });
   assert.deepEqual([lines.filter((line) => line.gap).length, assertReplays(lines)], [1, ["v:3"]]);
 });
+
+test("a root that is a list or a text is one key", async () => {
+  for (const [root, op, after] of [[["tea"], { p: [0], li: "mugs" }, ["mugs", "tea"]], ["tea", { p: [0], si: "a " }, "a tea"]] as const) {
+    const { lines, commit } = await follow(root as unknown as Shop);
+    await commit(op);
+    assert.deepEqual([assertReplays(lines), lines.at(-1)?.after], [["v:2"], { root: after }]);
+  }
+});

@@ -219,7 +219,9 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
 	}
 	var reach reach
-	if understood, err := r.call(e, keys, &reach); !understood {
+	understood, err := r.call(e, keys, &reach)
+	rejectedAlike := err == nil && reach.threw && !cmp.Or(e.Original, e).Changed() // the replica may have rejected it too
+	if !understood && !rejectedAlike {
 		return failed(len(before), Rejected), err
 	}
 	after := make([]Value, len(keys))
