@@ -1,9 +1,13 @@
-# After a reboot, a shared folder's runs are laid in the wrong order
+# After a reboot, a shared folder's runs were laid in the wrong order
 
-**Status: open.** Found by the model that fixed [a wider bug](shared-spool-folder-lays-runs-in-the-wrong-order.md).
+**Found by.** The model that fixed [a wider bug](shared-spool-folder-lays-runs-in-the-wrong-order.md).
 
-**How it shows.** Two recorders share a spool folder and reach no node. The younger writes a log's first run, and the older its second. After a reboot the runs are saved in the order of their files.
+**How it showed.** Two recorders shared a spool folder and reached no node. The younger wrote a log's first run, and the older its second. After a reboot the runs were saved in the order of their files.
 
-**Cause,** by reading. A spool's note of its clock holds for one boot, and `laneOf` passes over a run without one.
+**Cause.** A spool's note of its clock was read only in the boot that wrote it.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestRunsInASharedFolderKeepTheirOrderThroughAReboot'`. The test removes those notes instead of rebooting.
+**Fix.** Notes of one earlier boot are compared with each other, by its uptime.
+
+**Test.** `TestRunsInASharedFolderKeepTheirOrderThroughAReboot`, which fails without the fix. It used to remove the notes, which no reboot does, and now changes their boot's id.
+
+**Cost.** None known. Where files have no attributes, such runs still go by their files' order, and reports note that no node could check their clock.

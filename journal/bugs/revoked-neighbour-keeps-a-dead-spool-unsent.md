@@ -12,6 +12,4 @@
 
 **Cost.** A dead spool's first records leave one round trip later.
 
-**Not done.** A recorder that is revoked while it sends a dead spool keeps the lock until it stops.
-
-**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo'`
+**A later fix.** One that is revoked while it sends a dead spool lets go within 2 s. `TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo` fails without that. One that is only cut off, or whose credential has expired by some clock, keeps the lock, since it may yet send more.

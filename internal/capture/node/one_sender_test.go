@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/send/hook"
@@ -106,6 +107,32 @@ func TestADeadSpoolIsSentHoweverLateItsAdopterDies(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		crash(stuck)
 		time.Sleep(2 * time.Second)
+		r.expect("r", "x1-5 closed")
+	})
+}
+
+func TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		dead := r.recorderOn("dead", spool)
+		r.cut("dead", r.names()...)
+		stayFor(dead, 1, 5, "x")
+		crash(dead)
+		fill := func(full bool) {
+			for _, h := range r.hosts {
+				h.full.Store(full)
+			}
+			time.Sleep(30 * time.Second)
+		}
+		fill(true) // so that the heir is accepted, and can't finish
+		heir := Must(r.admin.Authority.Issue("heir", cluster.RoleRecorder, r.admin.Map))
+		r.recorderWith(heir, spool)
+		time.Sleep(5 * time.Second)
+		r.edit(membership.Revoke(heir.ID))
+		time.Sleep(5 * time.Second)
+		fill(false)
+		r.recorderOn("sound", spool)
+		time.Sleep(time.Minute)
 		r.expect("r", "x1-5 closed")
 	})
 }

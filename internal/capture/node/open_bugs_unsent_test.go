@@ -7,8 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
 )
@@ -98,33 +96,6 @@ func TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun(t *testing.T) {
 		r.flush(away)
 		Equal(r.T, "once the run is sent", r.answer(r.reader), "drift on b")
 		Equal(r.T, "before that", during, "refused unflushed")
-	})
-}
-
-func TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo(t *testing.T) {
-	OpenBug(t, "revoked-neighbour-keeps-a-dead-spool-unsent")
-	withCluster(t, 3, func(r *rig) {
-		spool := r.TempDir()
-		dead := r.recorderOn("dead", spool)
-		r.cut("dead", r.names()...)
-		stayFor(dead, 1, 5, "x")
-		crash(dead)
-		fill := func(full bool) {
-			for _, h := range r.hosts {
-				h.full.Store(full)
-			}
-			time.Sleep(30 * time.Second)
-		}
-		fill(true) // so that the heir is accepted, and can't finish
-		heir := Must(r.admin.Authority.Issue("heir", cluster.RoleRecorder, r.admin.Map))
-		r.recorderWith(heir, spool)
-		time.Sleep(5 * time.Second)
-		r.edit(membership.Revoke(heir.ID))
-		time.Sleep(5 * time.Second)
-		fill(false)
-		r.recorderOn("sound", spool)
-		time.Sleep(time.Minute)
-		r.expect("r", "x1-5 closed")
 	})
 }
 

@@ -39,7 +39,6 @@ var open = []issue{
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
-		"reboot-lays-a-shared-folders-runs-in-the-wrong-order",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
 	}},
 	{"Alerts", []string{
@@ -57,9 +56,6 @@ var open = []issue{
 		"last-edit-before-a-close-refuses-a-healthy-room",
 		"two-payloads-with-no-snapshot-are-refused",
 		"end-line-behind-a-partition-leaves-its-log-open",
-	}},
-	{"Stops", nil, []string{
-		"revoked-neighbour-keeps-a-dead-spool-unsent",
 	}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",

@@ -15,14 +15,20 @@ type lane int
 
 // lanes gives them out, to spools that come in the order in which they were made.
 type lanes struct {
-	began  time.Time                 // when we started, by the host's clock
-	latest map[protocol.LogID]uint64 // the opening of each log's last run in lane zero
+	began  time.Time           // when we started, by the host's clock
+	latest map[timedLog]uint64 // the opening of each log's last run in lane zero
 	last   lane
+}
+
+// timedLog names the runs whose openings can be compared: by the nodes' time, or by the uptime of one earlier boot.
+type timedLog struct {
+	log  protocol.LogID
+	boot string
 }
 
 // laneOf returns zero, unless the orphan is late or has a run that is known to be out of order there.
 func (p *pump) laneOf(orphan spool.Orphan, late bool) lane {
-	l, latest := &p.recovery.lanes, map[protocol.LogID]uint64{}
+	l, latest := &p.recovery.lanes, map[timedLog]uint64{}
 	_, correction, set := p.link.Clock.Read()
 	for _, q := range orphan.Queues {
 		opened, byHost := q.Word(wordEpoch), q.Word(wordFlags)&flagHostTime != 0
@@ -30,13 +36,16 @@ func (p *pump) laneOf(orphan spool.Orphan, late bool) lane {
 		if !set || q.Removed() || q.Void || opened == 0 || byHost && !q.KnowsClock() || placed && q.Start() == q.End() {
 			continue
 		}
-		if byHost {
+		var id timedLog
+		id.log, _, _ = readLabel(q.Label)
+		if boot, offset := q.EarlierBoot(); byHost && boot != "" {
+			id.boot, opened = boot, protocol.EpochPlus(opened, -offset)
+		} else if byHost {
 			opened = protocol.EpochPlus(opened, q.ClockStep(p.link.Clock.Host)+correction)
 		}
-		id, _, _ := readLabel(q.Label)
 		if late = late || opened < l.latest[id]; !placed { // or its epoch may have been moved past another's
 			latest[id] = max(latest[id], opened)
-			late = late || protocol.TimeOf(opened).After(l.began.Add(correction+clockGrain))
+			late = late || id.boot == "" && protocol.TimeOf(opened).After(l.began.Add(correction+clockGrain))
 		}
 	}
 	if late {

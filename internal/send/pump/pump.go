@@ -62,7 +62,7 @@ func newPump(r *Recorder) *pump {
 	p.sync.Store(new(r.spool.Sync))
 	p.sender = newSender(&p.jobs, p.link, p)
 	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}
-	p.recovery.lanes = lanes{began: p.link.Clock.Host(), latest: map[protocol.LogID]uint64{}}
+	p.recovery.lanes = lanes{began: p.link.Clock.Host(), latest: map[timedLog]uint64{}}
 	return p
 }
 

@@ -144,8 +144,28 @@ func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 			p.revive(queue, lane)
 		}
 	}
+	if len(orphans) > 0 {
+		p.running.Go(p.letGoIfRevoked)
+	}
 	r.lanes.latest = nil // all further orphans are late
 	p.endRecovery()
+}
+
+// letGoIfRevoked leaves the orphans to others once our credential is revoked. That is for good, so we send no more of them.
+func (p *pump) letGoIfRevoked() {
+	revoked := p.link.Revoked()
+	_ = wait.For(p.ctx, time.Second) // for answers that were under way
+	p.post(func() {
+		switch r := &p.recovery; {
+		case revoked:
+			r.turn.End()
+			for _, orphan := range r.orphans {
+				orphan.Unlock()
+			}
+		case len(r.orphans) > 0:
+			p.running.Go(p.letGoIfRevoked)
+		}
+	})
 }
 
 // sentByAnother reports whether another recorder has finished this recovered run.

@@ -32,6 +32,13 @@ func (o Orphan) Damage() error {
 	return fmt.Errorf("%w, and has records that can't be placed in their logs: it is kept as %s", ErrDamaged, withSuffix(o.path, damagedSuffix))
 }
 
+// Unlock lets another process adopt the orphan. Its queues must not be changed afterwards.
+func (o Orphan) Unlock() {
+	if file, ok := o.file.(*os.File); ok {
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN) // or else Close does
+	}
+}
+
 // Adopt opens the spools in dir that are for the destination and have neither an owner nor an adopter, oldest first.
 // Files that it can't read are left alone. They are named in the error.
 func Adopt(dir, destination string) ([]Orphan, error) {
@@ -127,9 +134,9 @@ func adopt(dir, destination string, patience time.Duration, wanted func(path str
 		}
 		o.Queues = o.salvage(size)
 		o.partial.Store(o.mayLackOpening())
-		offset := loadOffset(path)
+		note := loadNote(path)
 		for i := range o.Queues {
-			o.Queues[i].offset = offset
+			o.Queues[i].clock = note
 		}
 		orphans = append(orphans, o)
 	}

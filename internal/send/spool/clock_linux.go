@@ -43,12 +43,16 @@ func storeOffset(path string, offset time.Duration) {
 	_ = unix.Setxattr(path, clockAttribute, append(binary.LittleEndian.AppendUint64(nil, uint64(offset)), bootID()...), 0) // not every file system has them
 }
 
-// loadOffset returns zero if none was stored in this boot.
-func loadOffset(path string) time.Duration {
+// loadNote returns zero if none was stored.
+func loadNote(path string) clockNote {
 	stored := make([]byte, 64)
 	size, err := unix.Getxattr(path, clockAttribute, stored)
-	if err != nil || size <= 8 || !bytes.Equal(stored[8:size], bootID()) {
-		return 0
+	if err != nil || size <= 8 {
+		return clockNote{}
 	}
-	return time.Duration(binary.LittleEndian.Uint64(stored))
+	note := clockNote{offset: time.Duration(binary.LittleEndian.Uint64(stored))}
+	if boot := stored[8:size]; !bytes.Equal(boot, bootID()) {
+		note.boot = string(boot)
+	}
+	return note
 }

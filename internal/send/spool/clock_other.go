@@ -6,4 +6,4 @@ import "time"
 
 func clockOffset(func() time.Time) (time.Duration, bool) { return 0, false }
 func storeOffset(string, time.Duration)                  {}
-func loadOffset(string) time.Duration                    { return 0 }
+func loadNote(string) clockNote                          { return clockNote{} }

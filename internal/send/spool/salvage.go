@@ -3,7 +3,6 @@ package spool
 import (
 	"maps"
 	"slices"
-	"time"
 )
 
 // Leftover is an orphan's queue.
@@ -19,7 +18,7 @@ type Leftover struct {
 	// Void says that its words are lost. It then shows no entries, which mean nothing without them.
 	Void bool
 
-	offset time.Duration // of its owner's clock, or zero: see NoteClock
+	clock clockNote // its owner's, or zero
 }
 
 // Version is that of the queue's spool.

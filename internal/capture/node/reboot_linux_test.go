@@ -11,7 +11,6 @@ import (
 )
 
 func TestRunsInASharedFolderKeepTheirOrderThroughAReboot(t *testing.T) {
-	OpenBug(t, "reboot-lays-a-shared-folders-runs-in-the-wrong-order")
 	withCluster(t, 3, func(r *rig) {
 		folder := r.TempDir()
 		r.cut("host", "*")
@@ -26,7 +25,10 @@ func TestRunsInASharedFolderKeepTheirOrderThroughAReboot(t *testing.T) {
 		crash(older)
 		crash(younger)
 		for _, spool := range Must(filepath.Glob(filepath.Join(folder, "*"))) {
-			_ = unix.Removexattr(spool, "user.splitpoint.clock") // which holds for one boot
+			note := make([]byte, 64)
+			size := Must(unix.Getxattr(spool, "user.splitpoint.clock", note))
+			note[size-2]++ // in the boot's id
+			Check(unix.Setxattr(spool, "user.splitpoint.clock", note[:size], 0))
 		}
 		r.heal()
 		Check(r.recorderOn("host", folder).Close(r.soon()))
