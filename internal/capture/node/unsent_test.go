@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,8 +13,10 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/pump"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -103,5 +107,33 @@ func TestASpoolWhoseHostDiedWithMoreDoesNotAnswerForItOnceItIsSent(t *testing.T)
 		time.Sleep(time.Minute)
 		Check(heir.Close(r.soon()))
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestARunThatFindsNoRoomLeavesItsRecorderSilent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		rec := r.recorder("crowded")
+		time.Sleep(time.Second)
+		hook.LimitEndedRuns(rec, 10)
+		r.cut("crowded", "*")
+		for i := range 10 {
+			log := Must(rec.Log(fmt.Sprint("other", i), "a"))
+			addOne(log, 1, 1)
+			Check(log.Close())
+		}
+		_, err := rec.Log("r", "a")
+		Equal(r.T, "the next opening finds the spool full", errors.Is(err, recorder.ErrSpoolFull), true)
+		r.heal()
+		time.Sleep(time.Minute)
+		addOne(Must(rec.Log("later", "a")), 1, 1)
+		time.Sleep(time.Minute)
+		Equal(r.T, "a later log's tail", Must(r.reader.Head(r.soon(), "later")).Logs[0].Tail, source.Live)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+		Check(rec.Close(r.soon()))
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer once it has closed", r.answer(r.reader), "refused unflushed")
+		r.sealGone(r.reader)
+		r.agreesUpToTheClose()
 	})
 }

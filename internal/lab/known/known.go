@@ -61,7 +61,6 @@ var open = []issue{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",
 		"known/until-inside-a-partition-replays-it-all",
-		"hosts/closed-logs-bloat-the-host-during-an-outage",
 	}, []string{
 		"opening-copies-an-unclosed-run-while-a-home-is-down",
 		"loads-that-migrate-take-bisect-minutes",

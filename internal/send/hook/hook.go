@@ -43,3 +43,6 @@ func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }
 
 // TakeTally is pump.Recorder's.
 func TakeTally(r *recorder.Recorder, path string) *spool.Tally { return inner(r).TakeTally(path) }
+
+// LimitEndedRuns is pump.Recorder's.
+func LimitEndedRuns(r *recorder.Recorder, most int) { inner(r).LimitEndedRuns(most) }

@@ -30,6 +30,9 @@ func (r *Recorder) releaseSuccessors(l *Log) {
 	r.mu.Lock()
 	waiting := slices.DeleteFunc(l.link.successors, func(next *Log) bool { return next.link.finished })
 	l.link.finished, l.link.successors = true, nil
+	if !l.writer.recovered {
+		r.runs--
+	}
 	if r.ending[l.id] == l {
 		delete(r.ending, l.id)
 	}

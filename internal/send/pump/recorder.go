@@ -62,12 +62,14 @@ type Recorder struct {
 	askers       chan struct{} // has a place for each function of Log.Watch that is running
 	warnedOfSeam atomic.Bool
 
-	mu     sync.Mutex
-	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
-	ending map[protocol.LogID]*Log // each log's last run that has left logs and would be missed, until it has finished
-	dirty  []*writer               // those with news for the pump
-	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
-	finish sync.Once
+	mu        sync.Mutex
+	logs      map[protocol.LogID]*Log // nil once the recorder is stopping
+	ending    map[protocol.LogID]*Log // each log's last run that has left logs and would be missed, until it has finished
+	runs      int                     // the host's that have yet to finish
+	mostEnded int                     // see LimitEndedRuns
+	dirty     []*writer               // those with news for the pump
+	freed     chan struct{}           // closed when the spool has more room; nil if nobody waits
+	finish    sync.Once
 
 	newRuns []*writer     // for keepUnheard, and guarded by mu too
 	opened  chan struct{} // has a value from when there are some until it comes for them
@@ -77,6 +79,7 @@ type Recorder struct {
 func Open(options Options) (*Recorder, error) {
 	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, ending: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
 	r.doubts.last, r.askers = map[protocol.LogID]doubt{}, make(chan struct{}, mostAskers)
+	r.LimitEndedRuns(spareRuns + int(options.SpoolBytes/bytesOfEndedRun))
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
@@ -97,7 +100,7 @@ func (r *Recorder) Log(room, replica string, members []string, allot func() *Log
 	if err := history.CheckMembers(members); err != nil {
 		return nil, err
 	}
-	l, err := r.open(protocol.LogID{Room: room, Replica: replica}, allot)
+	l, err := r.openOrMiss(protocol.LogID{Room: room, Replica: replica}, allot)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +115,8 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 	}
 	if l := r.logs[id]; l != nil {
 		return l, nil
+	} else if r.crowded() {
+		return nil, ErrSpoolFull
 	}
 	names := id.Room + id.Replica // a copy, and one cache miss for the two
 	id.Room, id.Replica = names[:len(id.Room)], names[len(id.Room):]
@@ -131,7 +136,7 @@ func (r *Recorder) open(id protocol.LogID, allot func() *Log) (*Log, error) {
 	l := allot()
 	l.attach(r, id, queue)
 	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now().Add(-r.hostAge()), prior, l.writer.tag
-	r.logs[id] = l
+	r.logs[id], r.runs = l, r.runs+1
 	if earlier != nil {
 		earlier.link.successors = append(earlier.link.successors, l)
 	}

@@ -13,8 +13,12 @@ const (
 	mostPartial   = 16
 )
 
-// MarkPartial says that the spool is such a one.
-func (s *Spool) MarkPartial() { s.partial.Store(true) }
+// MarkPartial says that the spool is such a one. It doesn't wait for the disk.
+func (s *Spool) MarkPartial() {
+	if !s.partial.Swap(true) {
+		s.segment.whole[partialAt] = 1
+	}
+}
 
 // Partial reports whether it is. Sending it then doesn't answer for its owner.
 func (s *Spool) Partial() bool { return s.partial.Load() }
@@ -22,7 +26,7 @@ func (s *Spool) Partial() bool { return s.partial.Load() }
 // mayLackOpening is for an orphan that has been salvaged. Without its memory, only one that its owner closed has all.
 func (o Orphan) mayLackOpening() bool {
 	if o.segment != nil {
-		return o.segment.hasShortTally()
+		return o.segment.whole[partialAt] != 0 || o.segment.hasShortTally()
 	} else if o.version == 1 || o.version == 2 { // which don't show a close
 		return false
 	}

@@ -20,11 +20,12 @@ import (
 
 // A segment begins with its label, and then has the pages:
 //
-//	"splitpoint spool" token(16) pages in use(4), then the file's path and a zero
+//	"splitpoint spool" token(16) pages in use(4), then the file's path and a zero, and at its end partial(1)
 const (
 	usedAt       = len(magic) + len(token{})
 	pathAt       = usedAt + 4
 	labelBytes   = 16 << 10
+	partialAt    = labelBytes - 1
 	segmentBytes = labelBytes + memoryPages*pageBytes
 )
 
@@ -70,7 +71,7 @@ func newSegment(dir, destination string) (*segment, error) {
 }
 
 func (g *segment) label(path string) {
-	copy(g.whole[pathAt:labelBytes-1], path)
+	copy(g.whole[pathAt:partialAt-1], path)
 	copy(g.whole, magic+string(g.token[:]))
 }
 

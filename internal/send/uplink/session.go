@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -20,6 +21,9 @@ type session struct {
 	lost         uint64                       // the map's Lost, when it began
 	disks        map[string]protocol.DiskLife // the most that each node has said of its own, in its latest life
 	rolledBack   bool                         // one has started with less than it had, which is taken for all
+
+	missed time.Time       // see MissRun
+	told   map[string]bool // the nodes that have answered it since
 }
 
 func (s *session) noteDisk(node string, now protocol.DiskLife) {
@@ -81,6 +85,31 @@ func (l *Link) Session() protocol.Session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.session.id
+}
+
+// MissRun says that the host has a run of which the nodes will never hear. The session vouches no more.
+// It is left on their rolls, as a dead recorder's would be, once no run has been missed for a while.
+func (l *Link) MissRun() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.session.missed, l.session.told = time.Now(), map[string]bool{}
+}
+
+// forsake takes in a node's answer. It reports whether the session had missed a run, and whether a new one has now begun.
+func (l *Link) forsake(node string) (missed, ended bool) {
+	enough := l.to.Map().SaveCount()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &l.session
+	if s.missed.IsZero() {
+		return false, false
+	}
+	if s.told[node] = true; len(s.told) < enough || time.Since(s.missed) < protocol.MaxLag/2 {
+		return true, false
+	}
+	s.begin()
+	s.replaced, s.missed, s.told = protocol.Session{}, time.Time{}, nil
+	return true, true
 }
 
 // noteLosses reports whether those that a node's reply shows have ended the session.
