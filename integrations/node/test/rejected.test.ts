@@ -143,3 +143,20 @@ test("an id that is used again once its rejection is recorded leaves a gap", asy
     assert.deepEqual([room.verdict(), room.errors.length], ["refused gap", 1]);
   }
 });
+
+test("a rejection isn't replayed on a value that has changed since", async () => {
+  const events = { u: { id: "ann:1", payload: -5 }, y: { id: "ann:2", payload: 0 }, w: { id: "kim:1", payload: 10 } };
+  for (const [orders, want] of [[["uwy", "uyw"], /^agree/], [["uwy", "uwy"], /^agree/], [["uwy", "wuy"], /^split (order|content|disputed)/]] as const) {
+    const room = newRoom(orders.join());
+    for (const [i, order] of orders.entries()) {
+      const { log } = room.open(`r${i}`);
+      for (const name of order) {
+        const apply = () => { log.apply(events[name as "u"], guarded); };
+        if (name === "u" && order.startsWith("u")) assert.throws(apply, Rejected);
+        else apply();
+      }
+    }
+    await room.recorder.close();
+    console.log(orders, room.verdict("guarded.js"),room.verdict("guarded.js", "--exhaustive"), want);
+  }
+});

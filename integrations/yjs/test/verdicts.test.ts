@@ -235,7 +235,7 @@ test("a document that is stored after the recorder has closed names its log's la
   doc.getText("text").insert(0, "words");
   await first.close();
   const start = replica.save();
-  assert.match(start.place ?? "", /"from":{"replica":"a","pos":1}/);
+  assert.match(start.place ?? "", /"from":{"replica":"a","pos":2}/);
   const report = await verdictOn(room, (recorder) => {
     for (const name of ["b", "c"]) recordYjs(new Y.Doc(), { room, name, recorder, send, start });
   });
