@@ -6,8 +6,8 @@
 
 **Cause.** A regression: `restore` recorded held rejections with values read from the state that had already replaced theirs.
 
-**Fix.** There they are recorded with no keys.
+**Fix.** There they get the values that they read, unless an event has touched those since.
 
 **Test.** "a rollback after a rejection is no drift", which failed without the fix.
 
-**Cost.** A replay can't confirm such a record.
+**Cost.** None known.

@@ -10,6 +10,8 @@ export interface Attempt<Value> {
   /** Its id, parents and payload, as in a line. */
   fields: string;
   state: TrackedState<Value>;
+  /** A later event has touched a key that it read. */
+  overtaken?: boolean;
 }
 
 /** Bounds the memory of a replica that rejects all the time. */
@@ -46,6 +48,10 @@ export class RejectedAttempts<Value> {
     this.#held.set(attempt.id, { ...attempt, ...parseId(attempt.id) });
     const [oldest] = this.#held.values();
     return oldest && this.#held.size > maxHeld ? this.#take(oldest) : [];
+  }
+
+  noteTouched(keys: string[]): void {
+    for (const held of this.#held.values()) held.overtaken ||= keys.some((key) => held.state.hasTouched(key));
   }
 
   forget(id: string): void {

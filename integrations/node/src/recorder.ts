@@ -12,8 +12,8 @@ export interface OpenLog {
   readonly replica: string;
   /** Gives a line which shows that the earlier ones are missing, if they are. */
   gapLine(): string;
-  /** Records the whole state now, or else a gap. */
-  check(): void;
+  /** Records the whole state now, or else a gap. As the sink closes, it needn't repeat its last record. */
+  check(closing?: boolean): void;
   /** Is told that a record of its name was lost. */
   lose(cause: Error): void;
   /** Is told that another log of its name is being opened. */
@@ -223,7 +223,7 @@ export class Recorder implements Sink {
     for (const log of this.#open.values()) {
       while (this.#dropped === 0 && !this.canSpare(0)) await sleep(drainingMs);
       log.settle?.();
-      if (this.#dropped === 0) log.check();
+      if (this.#dropped === 0) log.check(true);
     }
     this.#closing = true;
     if (this.#restart) this.#running = this.#run();

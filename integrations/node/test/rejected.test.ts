@@ -157,6 +157,6 @@ test("a rejection isn't replayed on a value that has changed since", async () =>
       }
     }
     await room.recorder.close();
-    console.log(orders, room.verdict("guarded.js"),room.verdict("guarded.js", "--exhaustive"), want);
+    for (const flags of [[], ["--exhaustive"]]) assert.match(room.verdict("guarded.js", ...flags), want, orders.join());
   }
 });

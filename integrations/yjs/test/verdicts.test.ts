@@ -259,3 +259,35 @@ test("a clash on which Yjs throws in a replay is undecided, and the reducer isn'
   const { outcome, reason } = await clashIn("clash-7");
   assert.deepEqual([outcome, reason], ["refused", "undecided"]);
 });
+
+test("a check is logged whenever it is asked for, and a load of the save before it still takes the replica's place", async () => {
+  const [room, send, positions] = ["asked", () => undefined, [] as unknown[]];
+  const report = await verdictOn(room, (recorder) => {
+    const [doc, next] = [new Y.Doc(), new Y.Doc()];
+    const replica = recordYjs(doc, { room, name: "a", recorder, send });
+    doc.getText("text").insert(0, "words");
+    const start = replica.save();
+    recorder.find({ room, replica: "a" })?.check();
+    for (const { place } of [start, replica.save()]) positions.push(/"pos":(\d+)/.exec(place ?? "")?.[1]);
+    replica.close();
+    const peer = recordYjs(new Y.Doc(), { room, name: "c", recorder, send, start });
+    recordYjs(next, { room, name: "b", recorder, send: peer.receive.bind(peer), start });
+    next.getText("text").insert(0, "more ");
+  });
+  assert.deepEqual([positions, brief(report), (report as { behind?: unknown[] }).behind ?? []], [["2", "3"], "agree", []]);
+});
+
+test("a drift has healed once its replica is off the list of members", async () => {
+  const room = "resynced";
+  const { culprit } = await verdictOn(room, (recorder) => {
+    const [a, b] = join(recorder, room, [1, 2]) as [Member, Member];
+    const shape = { x: 1 };
+    b.doc.getMap("map").set("shape", shape);
+    settle([a, b]);
+    shape.x = 2;
+    b.replica.close();
+    const again = recordYjs(new Y.Doc(), { room, name: "b2", recorder, send: () => undefined, start: a.replica.save() });
+    for (const replica of [a.replica, again]) replica.setMembers(["a", "b2"]);
+  });
+  assert.deepEqual([culprit?.kind, (culprit as { healed?: boolean }).healed], ["drift", true]);
+});
