@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,11 +113,14 @@ func TestAnExpiredCopyEndsNoOtherRunsRetention(t *testing.T) {
 	}
 }
 
-func TestOpenBugAnExpiredCopyHidesAShorterOne(t *testing.T) {
-	OpenBug(t, "returning-node-expires-fresh-records")
+func TestAReturningNodeExpiresNothingThatHidesAShorterCopy(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.giveAgain(15, "y")
-		Equal(r.T, "the last expired position", Must(r.reader.Logs(r.soon(), "r"))[0].Expired, history.Pos(10))
+		if got := r.describe(r.reader, "r"); !strings.Contains(got, " y11-") {
+			t.Errorf("the log is %q", got)
+		}
+		time.Sleep(retention * 3 / 4)
+		r.expect("r", "expired1-20 silent")
 	})
 }
 
