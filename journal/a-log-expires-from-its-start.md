@@ -12,7 +12,7 @@ until an upgrade anyway. This was reasoned about, and not built.
 - A pass sets no floor past a retained record, whether that is in a draft, a block or a pack that comes meanwhile.
 - A node that doesn't hold the later runs has the homes take a late tail before it acknowledges.
 - An expired copy gives way to a retained one that its chain hash proves the same.
+- A node that has been out of touch copies what it has missed before it expires anything.
 
-What is left needs the first way: a retained copy that is shorter than an expired one stays hidden
-([the bug](bugs/returning-node-expires-fresh-records.md)). A floor is also never lowered. So a refill takes none over
+A floor is never lowered. So a refill takes none over
 records that another node shows, but it may take one while that node is silent.

@@ -15,7 +15,10 @@ If they are equal, that run supplies the records. An opening doesn't declare the
 passes. `TestOneSideOfAForkDoesNotStartFromTheOthersCheckpoint` now wants an unforked log to begin where its last
 copy does.
 
-**Cost and what is left.** With no such proof the positions still expire with the first copy: where the records
-differ, where the runs came by different gaps, and while the new run is shorter than the expired one.
-`TestOpenBugAnExpiredCopyHidesAShorterOne` shows the last. It needs [expired ranges inside a
-log](../a-log-expires-from-its-start.md).
+**A shorter copy** has no such proof. It was hidden because the node expired its records as soon as it heard a
+quorum, before repair had brought it the new run. Now it first copies from its peers, so the old records wait for
+the new ones, as for a late tail. `TestAReturningNodeExpiresNothingThatHidesAShorterCopy` shows that.
+
+**Cost and what is left.** The old run stays for up to one more retention. A node that is back expires nothing until
+it has copied, or for an hour. One whose disk is full can't wait. Where the records differ, the log is forked, and
+those positions expire with the first copy.

@@ -78,9 +78,11 @@ func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.Ro
 
 // writeOffs adds to the roll's the time that a restore of all nodes may have lost.
 func (n *Node) writeOffs() []protocol.WriteOff {
-	all, restore := n.roll.WriteOffs(), n.wear.Restore()
-	if restore.Stands() && (n.wear.MapInDoubt() || liveness.MayBearOnRecords(restore.Lapse, n.now(), n.view.Map().Retention)) {
-		all = append(slices.Clip(all), protocol.WriteOff{Lapse: restore.Lapse, Restored: true})
+	all := n.roll.WriteOffs()
+	for _, lapse := range n.wear.Restore().Standing() {
+		if n.wear.MapInDoubt() || liveness.MayBearOnRecords(lapse, n.now(), n.view.Map().Retention) {
+			all = append(slices.Clip(all), protocol.WriteOff{Lapse: lapse, Restored: true})
+		}
 	}
 	return all
 }

@@ -8,6 +8,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -113,4 +114,45 @@ func TestANodeThatWasOffHidesNoRestoreOfTheOthers(t *testing.T) {
 			Equal(r.T, "the answer", r.answer(r.reader), want)
 		})
 	}
+}
+
+func TestAnAdminsWordOnAMoveClearsNoEarlierRestore(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.unload("a", "b")
+		for _, word := range []protocol.Confirmation{{}, {NothingLost: true}} {
+			time.Sleep(3 * time.Minute)
+			r.kill(r.names()...)
+			for _, h := range r.hosts {
+				Check(h.fs.Remove("data.wear"))
+			}
+			r.start(r.names()...)
+			r.awaitWhole()
+			time.Sleep(3 * time.Minute)
+			r.confirm(word)
+			Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+		}
+	})
+}
+
+func TestEmptyNodesThatWereAddedSinceABackupConfirmNoMap(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		images := []*vfs.MemFS{r.snapshot("n0"), r.snapshot("n1"), vfs.NewCrashableMem(), vfs.NewCrashableMem()}
+		for _, image := range images[:2] {
+			Check(image.Remove("data.wear"))
+			r.join(membership.Add, false)
+			r.awaitWhole()
+		}
+		r.reboot(r.names()...)
+		for i, image := range images {
+			r.hosts[name(i)].fs = image
+		}
+		r.start(r.names()...)
+		r.awaitWhole()
+		time.Sleep(5 * time.Second)
+		for name, h := range r.hosts {
+			Equal(t, name+" doubts its map", h.node.Status().MapInDoubt, true)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
 )
 
 // The manual's step after a rollback that no node can see.
@@ -203,4 +204,15 @@ func TestAMemoryThatAnOlderProgramMayHavePassedByProvesNoDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeInItsFirstLifeIsAWitnessHoweverItJoined(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		r.join(membership.Add, false, func(*host) { r.kill("n1") })
+		r.awaitReady("n2")
+		time.Sleep(5 * time.Second)
+		r.stop("n0")
+		r.start("n0")
+		r.awaitReady("n0")
+	})
 }

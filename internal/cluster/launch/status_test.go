@@ -63,6 +63,8 @@ func TestANodeWhoseModesHaveChangedDoesWithoutAPeer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	Equal(t, "the wait for the node", node.WaitReady(ctx), nil)
+	mode := func(name string) os.FileMode { return Must(os.Stat(filepath.Join(node.Dir, name))).Mode() }
+	Equal(t, "the mode that a second run finds", mode("data/owner"), mode("data.wear"))
 	wantSaved(t, c.File, "r", 3)
 }
 

@@ -41,12 +41,15 @@ func (a Admin) PlanLoss(ctx context.Context, nodes ...cluster.Node) Edit {
 	_, _ = a.dropMarks(ctx, a.Nodes.View().Map()) // the removal is safe without that, and may be what lets other changes through
 	m := a.Nodes.View().Map()
 	drainedAreSpares := slices.ContainsFunc(protocol.Candidates(m, 0), func(n cluster.Node) bool { return n.State != cluster.Active })
+	takesNothing := func(n cluster.Node) bool {
+		return n.State == cluster.Leaving || n.State == cluster.Draining && !drainedAreSpares
+	}
 	statuses, _ := askStatuses(ctx, a.Nodes, m)
+	idle := cluster.Names(slices.DeleteFunc(statuses.lacking(m), func(n cluster.Node) bool { return !takesNothing(n) }))
 	return func(next *cluster.Map) (err error) {
 		for _, node := range nodes {
 			now, _ := m.Node(node.Name)
-			takesNothing := now.State == cluster.Leaving || now.State == cluster.Draining && !drainedAreSpares
-			if takesNothing && next.Version == m.Version+1 && statuses.HaveSettled(m) {
+			if takesNothing(now) && next.Version == m.Version+1 && statuses.HaveSettled(m) {
 				err = errors.Join(err, drop(next, node))
 			} else {
 				err = errors.Join(err, RemoveLost(node)(next))
@@ -55,6 +58,17 @@ func (a Admin) PlanLoss(ctx context.Context, nodes ...cluster.Node) Edit {
 		if down := cluster.Names(statuses.lacking(next)); err == nil && !next.Next().IsQuorum(cluster.Without(next.Nodes, down...)) {
 			err = fmt.Errorf("too few of the other nodes would be up to change the map again: first start, replace or remove %s", strings.Join(down, ", "))
 		}
-		return err
+		if err != nil || next.Lost == m.Lost {
+			return err
+		}
+		return checkIdle(next.Next(), statuses.lacking(next), idle)
 	}
+}
+
+// checkIdle fails if, after a loss, the nodes would wait only for some that are drained and down.
+func checkIdle(next *cluster.Map, down []cluster.Node, idle []string) error {
+	if !next.MayHoldAlone(down, 0) || next.MayHoldAlone(cluster.Without(down, idle...), 0) {
+		return nil
+	}
+	return fmt.Errorf("no room would be saved or answered while %s is down, which has none: start it, or name it in this command too", strings.Join(cluster.Names(cluster.Among(down, idle...)), ", "))
 }

@@ -137,3 +137,15 @@ func TestANodeWhoseDiskIsBrokenCountsAsLost(t *testing.T) {
 		Equal(t, "absent", Must(s.look()), "n0")
 	})
 }
+
+func TestALossThatWouldWaitForAnAbsentNodeTakesThatOneOutToo(t *testing.T) {
+	withStandIns(t, 6, missingN0, func(s *standIns) {
+		s.takeOverN0()
+		s.stop["n0"]()
+		s.stop["n1"]()
+		_, err := s.removeLost("n1")
+		Equal(t, "alone it is refused", strings.Contains(fmt.Sprint(err), "while n0 is down"), true)
+		both := Admin{Nodes: s.admin}.PlanLoss(s.ctx, s.node("n0"), s.node("n1"))
+		Equal(t, "nodes left", len(Must(Change(s.ctx, s.admin, both)).Nodes), 4)
+	})
+}

@@ -1,6 +1,11 @@
 package protocol
 
-import "example.com/splitpoint/internal/cluster"
+import (
+	"cmp"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
 
 // Begin is an admin's word that the cluster has no past, and no nodes but those of the map.
 var Begin = method[None, None](246, "begin", cluster.RoleAdmin, 16)
@@ -17,18 +22,43 @@ type Confirmation struct {
 type Restore struct {
 	Lapse
 	Cleared int64 // the Through of the last one that has lost nothing, by an admin's word
+	Earlier Lapse `cbor:",omitzero"` // covers those before it that no such word has cleared
 }
 
-// Stands reports whether there is such a time.
-func (r Restore) Stands() bool { return r.Through > r.Cleared }
+// Standing lists the times that no admin has cleared.
+func (r Restore) Standing() (lapses []Lapse) {
+	if r.Earlier.Through > 0 {
+		lapses = append(lapses, r.Earlier)
+	}
+	if r.Through > r.Cleared {
+		lapses = append(lapses, r.Lapse)
+	}
+	return lapses
+}
+
+// oneRestore is the most time between two nodes' notes of the same one.
+const oneRestore = time.Hour
 
 // Merge returns one that covers both.
 func (r Restore) Merge(other Restore) Restore {
 	if other.Through > r.Through {
 		r, other = other, r
 	}
-	if r.Cleared = max(r.Cleared, other.Cleared); other.Through > r.Cleared {
-		r.From = min(r.From, other.From)
+	r.Cleared, r.Earlier = max(r.Cleared, other.Cleared), cover(r.Earlier, other.Earlier)
+	switch {
+	case other.Through <= max(r.Cleared, r.Earlier.Through):
+	case other.Through <= max(r.From, r.Through-oneRestore.Microseconds()):
+		r.Earlier = cover(r.Earlier, other.Lapse)
+	default:
+		r.Lapse = cover(r.Lapse, other.Lapse)
 	}
 	return r
+}
+
+// cover takes the zero Lapse for none.
+func cover(a, b Lapse) Lapse {
+	if a.Through == 0 || b.Through == 0 {
+		return cmp.Or(a, b)
+	}
+	return Lapse{From: min(a.From, b.From), Through: max(a.Through, b.Through)}
 }

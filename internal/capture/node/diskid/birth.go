@@ -31,6 +31,17 @@ func findBirth(fs disk.FS, dir string) (b birth, overwritten bool, err error) {
 	return b, beside.Changed > beside.Written && !both, nil
 }
 
+// narrowOwner sets that file's mode back too, so that whoever changes the modes again changes both.
+func narrowOwner(fs disk.FS, dir string) {
+	path := fs.PathJoin(dir, ownerFile)
+	if info, err := fs.Stat(path); err != nil || info.Mode().Perm() == 0o600 {
+		return
+	}
+	if file, err := fs.OpenReadWrite(path, ""); err == nil {
+		_ = file.Close() // nothing was written
+	}
+}
+
 // checkBirth has the node fall behind if its files have been put back from a copy, since nothing says how old that is.
 func (w *Wear) checkBirth(fs disk.FS, dir string, overwritten bool) error {
 	known, err := meta.Load[birth](w.store, meta.Birth)

@@ -33,9 +33,10 @@ func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply, ready bool) 
 	w.meet(name, func(c *contact) {
 		c.knowsMap, c.lossy = c.knowsMap || (hasPast && !reply.MapInDoubt), c.lossy || reply.Lossy
 	})
-	isKnown := w.MapInDoubt() && w.peersKnowMap(w.view.Map())
+	inherits := reply.MapInDoubt && w.Unused() && !w.Announced() // a node that has yet to join has no other word on the map
+	isKnown := (inherits || w.MapInDoubt()) && w.peersKnowMap(w.view.Map())
 	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
-		d.Open, d.Restore = d.Open && !isKnown, d.Restore.Merge(reply.Restore)
+		d.Open, d.Restore = (d.Open || inherits) && !isKnown, d.Restore.Merge(reply.Restore)
 	})
 }
 
@@ -77,7 +78,7 @@ func (w *Wear) beginDoubt() error {
 	}
 	return w.changeDoubt(func(d *doubt) {
 		if d.Open = true; !d.Lossy {
-			d.Lossy, d.Since = true, max(w.store.LastUsed().UnixMicro(), 0)
+			d.Lossy, d.Since = true, max(w.store.LastUsed().UnixMicro(), d.Restore.Through)
 		}
 	})
 }

@@ -107,6 +107,7 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	if err != nil {
 		return nil, err
 	}
+	narrowOwner(fs, dir)
 	if w.file, err = fs.OpenReadWrite(wearPath(dir), ""); err != nil {
 		return nil, err
 	}

@@ -50,17 +50,17 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
+	ready := !reply.Unfilled
+	if reply.Votes != nil {
+		ready = *reply.Votes
+	}
 	if err == nil {
 		w.meet(peer.Name(), func(c *contact) {
 			cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
 			c.outlived = c.outlived || cannotSay || (reply.HeardItRun && shown == protocol.Wear{})
-			c.vouched = c.vouched || !reply.Unfilled
+			c.vouched = c.vouched || ready || !reply.Unfilled
 			c.told = c.told || shown.Generation > w.atStart.Generation
 		})
-	}
-	ready := !reply.Unfilled
-	if reply.Votes != nil {
-		ready = *reply.Votes
 	}
 	w.hearDoubt(peer.Name(), &reply, ready)
 	return Word{Ready: ready, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
