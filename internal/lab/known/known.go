@@ -13,9 +13,6 @@ var open = []issue{
 		"older-program-hides-a-life-from-a-cut-off-peer",
 		"first-folders-begin-anew-within-a-day",
 	}},
-	{"Loss in storage", nil, []string{
-		"returning-node-expires-fresh-records",
-	}},
 	{"A false `agree` over missing records", nil, []string{
 		"members-trace-ends-when-the-peers-close",
 		"agree-while-the-split-waits-in-the-writers-buffer",
