@@ -146,9 +146,6 @@ func (r *roomRow) fill(ctx context.Context, src source.Source, order *roomOrder)
 	if len(scope.AllExpired(head.Logs...)) > 0 {
 		r.Reasons = append(r.Reasons, string(source.Expired))
 	}
-	if slices.ContainsFunc(head.Logs, func(l source.Log) bool { return len(scope.Tears(l, l.Expired+1, l.End)) > 0 }) {
-		r.Reasons = append(r.Reasons, string(source.Gap))
-	}
 	slices.Sort(r.Reasons)
 	r.Reasons, r.Whole = slices.Compact(r.Reasons), len(r.Reasons) == 0
 	if order == nil || len(head.Logs) == 0 {

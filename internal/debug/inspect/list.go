@@ -49,7 +49,8 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 	if err != nil {
 		return nil, err
 	}
-	l := &Listing{From: first, To: part.Last(), log: log, missing: part.Missing, open: until.IsZero()}
+	l := &Listing{From: first, To: part.Last(), log: log, open: until.IsZero()}
+	l.missing = scope.Sort(slices.Concat(part.Missing, scope.SealedEnds(log.Log, first, l.To)))
 	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
 		r.From = max(r.From, first)
 		if n := len(l.ranges); n > 0 && l.ranges[n-1].To+1 == r.From {

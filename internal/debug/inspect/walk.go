@@ -21,7 +21,7 @@ func Read(ctx context.Context, src source.Source, name string, work func(*scope.
 	return scope.Read(ctx, src, scope.Request{Room: name, MayBeUnheard: scope.UnknownReplica}, func(v *scope.View) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop() // ends the reading ahead
-		head, err := v.Head(ctx)
+		head, err := v.ProvedHead(ctx)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -46,7 +47,7 @@ func ReplicaRows(head source.Head) (rows []ReplicaRow) {
 		if log.End > log.Expired {
 			row.Time = log.Time.UTC()
 		}
-		for _, m := range log.Missing {
+		for _, m := range scope.Sort(slices.Concat(log.Missing, scope.SealedEnds(log, log.Expired, log.End+1))) {
 			row.Missing = append(row.Missing, missingRow{m.From, m.To, m.Reason})
 		}
 		switch log.Tail {

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"context"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -19,14 +20,55 @@ func Unknowns(l *timeline.Log) []source.Missing {
 	return missing
 }
 
-// Tears lists the places between two positions at which a run goes on from a sealed one with no restore. The end of that one may be lost.
+// Tears lists the places between two positions at which a run goes on with no restore from what may be lost: the
+// end of a sealed run, or a run that no node has heard of. The log must come from View.ProvedHead.
 func Tears(l source.Log, from, to history.Pos) (missing []source.Missing) {
-	for _, seal := range l.Seals {
-		if from <= seal && seal < to && slices.Contains(l.Seams, seal+1) {
+	for _, seam := range l.Seams {
+		tear := source.Missing{Range: source.Range{Replica: l.Replica, From: seam}, Reason: source.Gap}
+		switch {
+		case seam <= from || seam > to:
+		case slices.Contains(l.Seals, seam-1), slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == seam }):
+			missing = append(missing, tear)
+		case slices.Contains(l.Unproved, seam):
+			tear.Reason = source.Unflushed
+			missing = append(missing, tear)
+		}
+	}
+	return missing
+}
+
+// SealedEnds lists what may have followed those of a log's sealed runs that end from one position on, and before another.
+func SealedEnds(l source.Log, from, before history.Pos) (missing []source.Missing) {
+	seals := l.Seals
+	if l.Tail == source.Sealed {
+		seals = append(slices.Clip(seals), l.End)
+	}
+	for _, seal := range seals {
+		if from <= seal && seal < before {
 			missing = append(missing, source.Missing{Range: source.Range{Replica: l.Replica, From: seal + 1}, Reason: source.Gap})
 		}
 	}
 	return missing
+}
+
+// ProvedHead is Head for a reader that calls no roll of its own. Nothing in it is Unproved merely since some recorder has yet to be asked.
+func (v *View) ProvedHead(ctx context.Context) (source.Head, error) {
+	head, err := v.Head(ctx)
+	caller, can := v.src.(source.RollCaller)
+	isTorn := func(l source.Log) bool {
+		return slices.ContainsFunc(l.Unproved, func(pos history.Pos) bool { return slices.Contains(l.Seams, pos) })
+	}
+	if err != nil || !can || !slices.ContainsFunc(head.Logs, isTorn) {
+		return head, err
+	}
+	silent := source.Glance(ctx, caller, v.room, source.Now)
+	if head, err = v.Head(ctx); silent == nil {
+		head.Logs = slices.Clone(head.Logs)
+		for i := range head.Logs {
+			head.Logs[i].Unproved = nil
+		}
+	}
+	return head, err
 }
 
 // AllExpired returns the ranges of some logs if none of their records is kept, or else nothing.
