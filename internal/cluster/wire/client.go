@@ -1,47 +1,18 @@
 package wire
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/splitpoint/internal/cluster"
 )
 
 // Dialer opens a connection to a node's address.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
-
-// dialTCP is the default Dialer. Looking up a name takes as long as the resolver's own settings allow,
-// since by those it asks a second name server only once the first has been silent for a whole connectTimeout.
-func dialTCP(ctx context.Context, addr string) (conn net.Conn, err error) {
-	host, port, err := net.SplitHostPort(addr)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
-	for _, ip := range ips {
-		dialer := net.Dialer{Timeout: max(connectTimeout/time.Duration(len(ips)), 2*time.Second), KeepAlive: -1} // heartbeats do that job
-		if conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port)); err == nil {
-			break
-		}
-	}
-	return conn, err
-}
-
-// timed gives up after connectTimeout. A nil Dialer is the default one.
-func (dial Dialer) timed(ctx context.Context, addr string) (net.Conn, error) {
-	if dial == nil {
-		return dialTCP(ctx, addr)
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	return dial(ctx, addr)
-}
 
 // ClientOptions are all optional.
 type ClientOptions struct {
@@ -60,6 +31,7 @@ type Client struct {
 	stop    context.CancelCauseFunc
 
 	peers    sync.Map // name to *Peer
+	lookups  sync.Map // host to the func that awaits its addresses, from LookUpAhead until their first use
 	received atomic.Int64
 
 	starting sync.Mutex // orders running.Go before running.Wait

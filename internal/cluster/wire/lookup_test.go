@@ -53,4 +53,14 @@ func TestANodeIsReachedThoughItsNameTakesLongerThanAConnectionMay(t *testing.T) 
 	if _, err := client.Peer("a").Call(t.Context(), echo, nil); err != nil {
 		t.Error(err)
 	}
+
+	hurried := NewClient(cluster.NewView(admin), ClientOptions{})
+	defer hurried.Close()
+	hurried.LookUpAhead()
+	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
+	defer cancel()
+	if _, err := hurried.Peer("a").Call(ctx, echo, nil); err != nil {
+		t.Error("with a limit on the call:", err)
+	}
+	_, _ = hurried.lookUp(ctx, "b.test.") // so that no lookup outlasts the test
 }
