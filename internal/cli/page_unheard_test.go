@@ -21,12 +21,11 @@ func TestSilenceRefusesAPageOfTwoLastStatesAsItDoesTheirRoom(t *testing.T) {
 		silent error
 		want   string
 	}{
-		"unloaded, with all heard":       {unloaded, nil, "agree "},
-		"unloaded, with one silent":      {unloaded, source.ErrUnheard, refused},
-		"unloaded, and a member missing": {unloaded, source.ErrMemberUnheard, refused},
-		"closed with no check":           {"a: y1 x1-3 check \n b: y1 x1-2", source.ErrUnheard, refused},
-		"closed long before its peer":    {"a: y1 x1-2 x3@600 check \n b: y1 x1-2 check", source.ErrUnheard, refused},
-		"closed while its peer runs":     {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
+		"unloaded, with all heard":    {unloaded, nil, "agree "},
+		"unloaded, with one silent":   {unloaded, source.ErrUnheard, refused},
+		"closed with no check":        {"a: y1 x1-3 check \n b: y1 x1-2", source.ErrUnheard, refused},
+		"closed long before its peer": {"a: y1 x1-2 x3@600 check \n b: y1 x1-2 check", source.ErrUnheard, refused},
+		"closed while its peer runs":  {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			gist := func(r *verdict.Report) string {
@@ -94,25 +93,22 @@ func TestAHashWithNoReplicaMayRecurOnAThirdThatIsSilent(t *testing.T) {
 	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2")).expect(page + " => 0")
 }
 
-func TestAKillLetsAPagesSkipStandOnlyIfItsReplicaWasUnloaded(t *testing.T) {
-	killed := &source.KilledError{Silent: source.ErrUnheard}
-	for name, c := range map[string]struct {
-		last   string
-		silent error
-		want   verdict.Outcome
-	}{
-		"unloaded, and a kill":             {"check", killed, verdict.Split},
-		"unloaded, and a cut":              {"check", source.ErrUnheard, verdict.Refused},
-		"closed with no check, and a kill": {"", killed, verdict.Refused},
-	} {
-		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + c.last), c.silent}
-		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, c.want)
-	}
-}
-
 func TestAGuessedKillProvesNoSkipOfAnUnloadedReplica(t *testing.T) {
 	OpenBug(t, "guess-of-a-kill-still-convicts-on-a-page")
 	// Replica b may have gone on to apply x2 at a server that was restarted while it was cut off.
 	src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 check"), &source.KilledError{Silent: source.ErrUnheard}}
 	Equal(t, "the page", answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
+}
+
+func TestSilenceRefusesAPagesYoungSkipAtAClose(t *testing.T) {
+	for name, c := range map[string]struct {
+		last   string
+		silent error
+	}{
+		"unloaded, and a cut":              {"check", source.ErrUnheard},
+		"closed with no check, and a kill": {"", &source.KilledError{Silent: source.ErrUnheard}},
+	} {
+		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + c.last), c.silent}
+		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
+	}
 }

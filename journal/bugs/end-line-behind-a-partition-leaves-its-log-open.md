@@ -1,9 +1,13 @@
-# An `end` line behind a partition leaves its log open
+# An `end` line behind a partition left its log open
 
-**Status: open.** Found by a model tester, on five nodes.
+**Found by.** A model tester, on five nodes.
 
-**How it shows.** A killed recorder's last records lie on one home and a spare. The next recorder reaches neither, ends the log, and reports success. Once the partition is over, the log is silent and not closed. If the partition ends first, it closes.
+**How it showed.** A killed recorder's last records lay on nodes that the next couldn't reach. That one ended the log, which read as silent once the partition was over.
 
-**Cause.** Not traced.
+**Cause.** An end held only if no record lay past where it found the log, so that a writer which goes on isn't ended.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestAnEndClosesALogWhoseLastRecordsAPartitionHid'`
+**Fix.** It also holds if each open run's last record is over a second older than the end, and no older than that run.
+
+**Test.** `TestAnEndClosesALogWhoseLastRecordsAPartitionHid`.
+
+**Cost.** Records whose host gave them times from before their run still need a second `end`.

@@ -1,9 +1,13 @@
-# A live pair agrees while the source of a resync is unsent
+# A live pair agreed while the source of a resync was unsent
 
-**Status: open.** Found by a model tester, whose case with closed logs is refused by now.
+**Found by.** A model tester, on real processes.
 
-**How it shows.** Replica y resyncs, with no `from`, from records that z has yet to send. `bisect ROOM x y` agrees while x and y run, and names a split once z's records come.
+**How it showed.** Replica y resynced, with no `from`, from records that z had yet to send. `bisect ROOM x y` agreed, and named a split once they came.
 
-**Cause,** by reading. `internal/debug/lineage` lets a restore await records only by its `from`.
+**Cause.** Only a `from` tied a restore to a log that the question didn't name.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent'`
+**Fix.** For a snapshot with no source, each unnamed log that ends short of its cut is flushed if live, refuses if silent, and has the roll called if closed.
+
+**Test.** `TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent`.
+
+**Cost.** Those refusals. A sealed log or a gap still doesn't refuse a question that leaves its replica out.

@@ -1,9 +1,13 @@
-# A room agrees over a member's missing run once its peers close
+# A room agreed over a member's missing run once its peers closed
 
-**Status: open.** Found by a model tester, on real processes.
+**Found by.** A model tester, on real processes.
 
-**How it shows.** A listed member goes on at a server that has reached no node, and misapplies an event there. The room is refused while its peer runs, and agrees as soon as that closes.
+**How it showed.** A listed member went on at a server that had reached no node, and misapplied an event. The room was refused while its peer ran, and agreed once that closed.
 
-**Cause,** by reading. `listerOf` in `internal/debug/verdict` counts only running peers.
+**Cause.** `listerOf` counted only running peers.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestAListedMembersMissingRunStaysInDoubtOnceItsPeersClose'`
+**Fix.** A peer also counts if it still changed over 10 s after the member's writer had left, by the nodes' clocks. Exports keep those times.
+
+**Test.** `TestAListedMembersMissingRunStaysInDoubtOnceItsPeersClose`, and the tester's script.
+
+**Cost.** A room whose list keeps a replica that left stays refused after it closes.

@@ -32,7 +32,7 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 		if err := checkClaim(&claims[i]); err != nil {
 			return nil, err
 		}
-		if seal := c.Claim.NextSeal(c.Claim.End); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
+		if seal := c.Claim.NextSeal(c.Claim.End, c.Claim.SealedAt()); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
 			return nil, fmt.Errorf("%w: an operator may only seal", wire.ErrDenied)
 		}
 	}

@@ -478,7 +478,7 @@ type stalled struct {
 func (s stalled) CallRoll(context.Context, string) error {
 	s.calls.Add(1)
 	time.Sleep(protocol.MaxLag)
-	return source.ErrMemberUnheard
+	return source.ErrUnheard
 }
 
 func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,6 @@ func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T
 }
 
 func TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt(t *testing.T) {
-	OpenBug(t, "last-edit-before-a-close-refuses-a-healthy-room")
 	b1, b2 := history.ID{Origin: "b", Seq: 1}, history.ID{Origin: "b", Seq: 2}
 	withCluster(t, 3, func(r *rig) {
 		home := r.recorder("home")
@@ -123,9 +123,120 @@ func TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt(t *testing.T) {
 		applyOwnKey(a, b1)
 		applyOwnKey(b, b1)
 		applyOwnKey(a, b2, b1)
+		time.Sleep(5 * time.Millisecond) // the echo is on its way
 		Check(b.Close())
 		Check(a.Close())
 		r.flush(home)
 		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "")
 	})
+}
+
+func TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent(t *testing.T) {
+	value := func(n, set int) []byte {
+		if n == 0 {
+			return nil
+		}
+		return fmt.Appendf(nil, `{"id":"o:%d","ts":%[1]d,"value":%d}`, n, set)
+	}
+	set := func(log *recorder.Log, n, before, after int) {
+		Check(log.Append(&recorder.Event{ID: history.ID{Origin: "o", Seq: uint64(n)}, Payload: fmt.Appendf(nil, `{"op":"set","key":"k","value":%d,"ts":%[1]d}`, n),
+			Changes: []history.Change{{Key: "k", Before: value(n-1, before), After: value(n, after)}}}))
+	}
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.recorder("away")
+		x, y, z := Must(home.Log("r", "x")), Must(home.Log("r", "y")), Must(away.Log("r", "z"))
+		for _, log := range []*recorder.Log{x, y, z} {
+			set(log, 1, 0, 1)
+		}
+		time.Sleep(15 * time.Second)
+		r.cut("away", "*")
+		set(z, 2, 1, 99)
+		set(z, 3, 99, 3)
+		applyOwnKey(x, history.ID{Origin: "w", Seq: 1}) // so that x never stands at the snapshot's cut
+		set(x, 2, 1, 2)
+		set(x, 3, 2, 3)
+		Check(y.Restore(&recorder.State{Cut: map[string]uint64{"o": 3}, Values: map[string][]byte{"k": value(3, 3)}}))
+		applyOwnKey(y, history.ID{Origin: "w", Seq: 1})
+		time.Sleep(15 * time.Second)
+		during := r.reportOf(r.reader, "x", "y").Outcome
+		r.heal()
+		r.flush(away)
+		Equal(r.T, "once the source is sent", r.reportOf(r.reader, "x", "y").Outcome, verdict.Split)
+		Equal(r.T, "before that", during, verdict.Refused)
+	})
+}
+
+func TestARangeOfAnUnlistedRoomAgreesOnlyIfItEndedBeforeASilence(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.recorder("away")
+		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+		for n := 1; n <= 4; n++ {
+			if n == 3 {
+				r.cut("away", "*")
+				c := Must(away.Log("r", "c"))
+				Check(c.Restore(counterAt(2, 2)))
+				addOne(c, 3, 99)
+			}
+			addOne(a, n, n)
+			addOne(b, n, n)
+			time.Sleep(8 * time.Second)
+		}
+		until := func(src source.Source, pos history.Pos) verdict.Outcome {
+			return Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: pos}})).Outcome
+		}
+		for _, src := range []source.Source{r.reader, r.exported()} {
+			Equal(r.T, "up to before the cut", until(src, 1), verdict.Agree)
+			Equal(r.T, "up to inside it", until(src, 3), verdict.Refused)
+		}
+		r.heal()
+		r.flush(away)
+		Equal(r.T, "once it is over", until(r.reader, 3), verdict.Split)
+	})
+}
+
+func TestASplitIsNotNamedAcrossAPauseInWhichItsRoomRanOn(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.recorder("away")
+		logs := loadNew(home, "a", "b")
+		time.Sleep(5 * time.Second)
+		Check(logs[1].Close())
+		r.cut("away", "*")
+		time.Sleep(time.Second)
+		stay := Must(away.Log("r", "b"))
+		Check(stay.Restore(counterAt(1, 1)))
+		addOne(logs[0], 2, 2)
+		addOne(stay, 2, 99)
+		Check(stay.Close())
+		time.Sleep(15 * time.Second)
+		b := Must(home.Log("r", "b"))
+		Check(b.Restore(counterAt(1, 1)))
+		addOne(b, 2, 2)
+		addOne(b, 3, 3)
+		addOne(logs[0], 3, 50)
+		time.Sleep(time.Second)
+		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
+		r.heal()
+		r.flush(away)
+		Equal(r.T, "after it", r.answer(r.reader), "misapplied on b")
+	})
+}
+
+func TestALoadAfterARestoreOfAllNodesEndsNoDoubt(t *testing.T) {
+	for name, backedUp := range map[string]bool{"a later session is lost": true, "the first is": false} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.record("other", 1, 1, "x")
+			if backedUp {
+				r.unload("a", "b")
+			}
+			r.awaitWhole()
+			r.putAllBack(true)()
+			time.Sleep(15 * time.Second)
+			for _, log := range loadAt(r.recorder("next"), 5, "a", "b") {
+				addOne(log, 6, 6)
+			}
+			time.Sleep(15 * time.Second)
+			Equal(r.T, name, r.answer(r.reader), "refused gap")
+		})
+	}
 }

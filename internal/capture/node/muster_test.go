@@ -97,7 +97,9 @@ func TestOnlyAMissingMemberMakesSilenceWorseAndNoCountDoes(t *testing.T) {
 		Equal(r.T, "with none", silenceWith(0), source.AllHeard)
 		Equal(r.T, "with three", silenceWith(3), source.SomeSilent)
 		Equal(r.T, "with half", silenceWith(*fleetSize/2), source.SomeSilent)
+		Equal(r.T, "the head misses a member", Must(r.reader.Head(r.soon(), "r")).MissesMember, false)
 		addOne(Must(r.recorder("d").Log("r", "d", "a", "b", "c", "d", "e")), 1, 1)
-		Equal(r.T, "with a member that has no run", silenceWith(*fleetSize/2), source.MemberMissing)
+		Equal(r.T, "with a member that has no run", silenceWith(*fleetSize/2), source.SomeSilent)
+		Equal(r.T, "the head misses it", Must(r.reader.Head(r.soon(), "r")).MissesMember, true)
 	})
 }

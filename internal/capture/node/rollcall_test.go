@@ -117,7 +117,7 @@ func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { r.mend("reader", "n1") })
 		time.AfterFunc(time.Second/10, func() { r.mend("reader", "n2") })
 		r.cut("reader", "n2") // so that the dead node's failure comes first
-		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrMemberUnheard), true)
+		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrUnheard), true)
 	})
 }
 
@@ -196,7 +196,8 @@ func TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers(t *testing.T)
 				report := Must(verdict.Bisect(r.soon(), r.reader, q))
 				Equal(r.T, "the reason", report.Reason, source.Unflushed)
 				Equal(r.T, "the range to ask for", fmt.Sprint(report.Whole), fmt.Sprint(&verdict.Range{Until: "a:3"}))
-				q.Until = source.Bound{Replica: "a", Pos: 3}
+				Equal(r.T, "its command names the replicas", report.Unlisted, true)
+				q.Replicas, q.Until = report.Replicas, source.Bound{Replica: "a", Pos: 3}
 				Equal(r.T, "its answer", Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, verdict.Agree)
 				Equal(r.T, "on the fake clock, both came within 3 s of the freeze", time.Since(began) < 3*time.Second, true)
 				began = time.Now()

@@ -254,3 +254,24 @@ func TestAnEmptyRunStaysSpentWhenTheOneThatSaidSoIsEmptyToo(t *testing.T) {
 		r.expect("r", "x1-5 y6-20 closed")
 	})
 }
+
+func TestAnEndClosesALogWhoseLastRecordsAPartitionHid(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		nodes, killed := r.order("r"), r.recorder("killed")
+		r.save(killed, "r", 1, 10, "x")
+		r.awaitWhole()
+		for _, near := range []string{nodes[0], nodes[3], "killed"} {
+			r.cut(near, nodes[1], nodes[2], nodes[4], "next")
+		}
+		r.save(killed, "r", 11, 20, "x")
+		crash(killed)
+		time.Sleep(30 * time.Second)
+		next := r.recorder("next")
+		Check(Must(next.Log("r", "a")).End())
+		Check(next.Close(r.soon()))
+		r.heal()
+		r.awaitWhole()
+		time.Sleep(15 * time.Second)
+		r.expect("r", "x1-20 closed")
+	})
+}

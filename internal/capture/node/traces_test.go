@@ -89,3 +89,28 @@ func TestAReplicaStandsStillThoughItsOldServerChecksIt(t *testing.T) {
 		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
 	})
 }
+
+func TestAListedMembersMissingRunStaysInDoubtOnceItsPeersClose(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		logs := loadNew(r.recorder("home"), "a", "b")
+		Check(logs[1].Close())
+		r.cut("new", "*")
+		away := r.server("new", r.TempDir())
+		a, b := logs[0], Must(away.Log("r", "b"))
+		Check(b.Restore(counterAt(1, 1)))
+		addOne(b, 2, 99)
+		for n := 2; n <= 17; n++ {
+			addOne(a, n, n)
+			time.Sleep(time.Second)
+		}
+		Equal(r.T, "while a runs", r.answer(r.reader), "refused unflushed")
+		Check(a.Close())
+		time.Sleep(2 * time.Second)
+		closed := r.answer(r.reader)
+		Equal(r.T, "in an export", r.answer(r.exported()), closed)
+		r.heal()
+		r.flush(away)
+		Equal(r.T, "once the run is sent", r.answer(r.reader), "misapplied on b")
+		Equal(r.T, "before that, once a had closed", closed, "refused unflushed")
+	})
+}

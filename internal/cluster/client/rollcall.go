@@ -9,12 +9,11 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
 )
 
-var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrMemberUnheard)
+var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrUnheard)
 
 // rollCall is what a room's nodes have said of one call.
 type rollCall struct {
@@ -57,7 +56,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		err = c.callRoll(brief, room)
 	}
 	if err != nil && brief.Err() != nil {
-		return cmp.Or(ctx.Err(), source.ErrMemberUnheard) // the worst that it could have found
+		return cmp.Or(ctx.Err(), source.ErrUnheard)
 	}
 	return err
 }
@@ -105,7 +104,7 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 	call.add(news...)
 	switch {
 	case len(call.awaited()) > 0:
-		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: c.silenceIn(&call, room), Recorders: labels(call.awaited())})
+		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: call.silence(), Recorders: labels(call.awaited())})
 	case m.MaySave(unheard): // a recorder may be known to those alone
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
@@ -124,15 +123,15 @@ func (c *Client) newsOf(ctx context.Context, nodes []cluster.Node, known roll) [
 	})
 }
 
-// silenceIn is the error for a call that some recorder hasn't answered. It names
+// silence is the error for a call that some recorder hasn't answered. It names
 // the command that stops the wait for those, and for no recorder that has called since.
-func (c *Client) silenceIn(call *rollCall, room string) error {
-	absent := call.awaited()
-	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return call.waiting[e.Session] })
+func (c *rollCall) silence() error {
+	absent := c.awaited()
+	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return c.waiting[e.Session] })
 	if len(silent) == 0 {
-		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", c.unheardIn(room), absent[0].Recorder())
+		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Recorder())
 	}
-	unheard := c.unheardIn(room)
+	unheard := source.ErrUnheard
 	if !slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
 		unheard = &source.KilledError{Silent: unheard}
 	}
@@ -153,12 +152,4 @@ func nameSilent(silent []protocol.Enrolled) string {
 		who += fmt.Sprintf(" and %d more", len(silent)-1)
 	}
 	return who
-}
-
-// unheardIn is the error for a silence. It says whether a room's lists of members may point to a run that no node knows.
-func (c *Client) unheardIn(room string) error {
-	if v, known := c.views.Peek(room); !known || succession.MissesMember(v.logs, v.heard) {
-		return source.ErrMemberUnheard
-	}
-	return source.ErrUnheard
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
@@ -50,10 +51,14 @@ func (c *Client) seal(ctx context.Context, id protocol.LogID, only []protocol.Se
 		}
 	}
 	pokes.Wait()
+	var at time.Time
+	if c.Map().Level >= 2 {
+		at = time.Now()
+	}
 	var claims []protocol.LogClaim
 	for i, run := range open {
 		if gone[i] {
-			claims = append(claims, protocol.LogClaim{Log: id, Claim: run.NextSeal(run.Last.To)})
+			claims = append(claims, protocol.LogClaim{Log: id, Claim: run.NextSeal(run.Last.To, at)})
 		}
 	}
 	if len(claims) == 0 {

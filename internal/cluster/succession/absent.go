@@ -84,3 +84,33 @@ func LastOpening(logs []*Log) time.Time {
 	}
 	return protocol.TimeOf(epoch).Add(clockSlack)
 }
+
+// Times returns source.Log.Given and Left.
+func (l *Log) Times(writeOffs []protocol.WriteOff) (given, left time.Time) {
+	if len(l.Pieces) > 0 {
+		last := l.Pieces[len(l.Pieces)-1].Run
+		given = time.UnixMicro(last.lastRecord())
+		if recorded := time.Unix(0, last.Last.Time); !last.Closed && recorded.After(given) { // only a close brings Lasted up to date
+			given = recorded
+		}
+	}
+	if newest := l.Newest(); !newest.written() {
+		left = time.UnixMicro(max(newest.lastOpen(), newest.sealedAt(writeOffs)))
+	}
+	return given, left
+}
+
+// sealedAt is when a run that ends at a seal was sealed, in Unix microseconds. If the seal doesn't say, that is when its recorder was written off.
+func (r *Run) sealedAt(writeOffs []protocol.WriteOff) int64 {
+	if !r.EndsAtSeal() {
+		return 0
+	} else if at := r.SealedAt(); !at.IsZero() {
+		return at.UnixMicro()
+	}
+	for _, w := range writeOffs {
+		if w.Recorder.Session == r.Session {
+			return w.Through
+		}
+	}
+	return 0
+}

@@ -118,6 +118,13 @@ func (r *Run) outlasts(next *Run) bool {
 	return !pushed && protocol.EpochPlus(r.Began, r.Lasted) > began
 }
 
+// ceasedBefore reports whether a run's last record bears a time between its opening and, by some margin, another's.
+func (r *Run) ceasedBefore(next *Run) bool {
+	last, began := time.Unix(0, r.Last.Time), protocol.TimeOf(cmp.Or(r.Began, r.Epoch))
+	due := protocol.TimeOf(cmp.Or(next.Began, next.Epoch)).Add(-clockSlack)
+	return last.After(began.Add(-clockSlack)) && last.Before(due) && began.Add(r.Lasted).Before(due)
+}
+
 // start is the position after which the run's records may lie.
 func (r *Run) start() history.Pos {
 	return max(r.origin(), r.Base.Pos)

@@ -3,6 +3,8 @@ package succession
 import (
 	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -23,11 +25,12 @@ func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []s
 	for _, p := range l.pauses(room) {
 		place, met := source.WriteOff{Pos: p.pos}, false
 		for _, w := range writeOffs {
-			if p.from > w.Through || p.until < w.From-clockSlack.Microseconds() {
+			// A first snapshot may be of a session of which a restore of all nodes has left nothing.
+			mayBeOlder := w.Restored && p.pos == 1 && l.opensWithRestore()
+			if p.from > w.Through && !mayBeOlder || p.until < w.From-clockSlack.Microseconds() {
 				continue
 			}
-			met, place.CutOff = true, place.CutOff || !w.Killed
-			place.Restored = place.Restored || w.Restored
+			met, place.Restored = true, place.Restored || w.Restored
 			if w.Recorder != (protocol.Recorder{}) {
 				place.Recorders = append(place.Recorders, w.Recorder.Label())
 			}
@@ -38,6 +41,28 @@ func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []s
 		}
 	}
 	return places
+}
+
+// Undone is source.Head.Undone.
+func Undone(room []*Log, writeOffs []protocol.WriteOff) (undone source.Period) {
+	for _, w := range writeOffs {
+		from, through := time.UnixMicro(w.From), time.UnixMicro(w.Through)
+		isOlder := func(l *Log) bool { return l.Expired > 0 || protocol.TimeOf(l.Runs[0].Epoch).Before(through) }
+		if !w.Restored || !slices.ContainsFunc(room, isOlder) {
+			continue
+		}
+		if undone.Through.IsZero() || from.Before(undone.From) {
+			undone.From = from
+		}
+		if through.After(undone.Through) {
+			undone.Through = through
+		}
+	}
+	return undone
+}
+
+func (l *Log) opensWithRestore() bool {
+	return len(l.Pieces) > 0 && slices.Contains(l.Pieces[0].restores(l.Expired), 1)
 }
 
 // pauses lists those before each run with automatic positions, and the one after a log that has no writer.

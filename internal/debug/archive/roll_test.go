@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -25,7 +26,7 @@ func (s mustered) Muster(_ context.Context, _ string, reach source.Reach) error 
 func TestAFileAndItsExportAnswerEachRollCallAsTheirSourceDid(t *testing.T) {
 	for _, answers := range []map[source.Reach]error{
 		{source.Lately: nil, source.LastRun: nil, source.Now: nil},
-		{source.Lately: nil, source.LastRun: source.ErrUnheard, source.Now: source.ErrMemberUnheard},
+		{source.Lately: nil, source.LastRun: source.ErrUnheard, source.Now: source.ErrUnheard},
 		{source.Lately: source.ErrUnheard, source.LastRun: nil, source.Now: source.ErrUnheard},
 	} {
 		var src source.Source = mustered{newRoom(t, 9), answers}
@@ -42,8 +43,9 @@ func TestAFileAndItsExportAnswerEachRollCallAsTheirSourceDid(t *testing.T) {
 }
 
 func TestTheRollCallOfVersion2StandsForEveryReach(t *testing.T) {
-	for window, want := range map[string]source.Silence{`{}`: source.AllHeard, `{"unheard":true}`: source.SomeSilent, `{"unheard":true,"cut_off":true}`: source.MemberMissing} {
+	for window, want := range map[string]source.Silence{`{}`: source.AllHeard, `{"unheard":true}`: source.SomeSilent, `{"unheard":true,"cut_off":true}`: source.SomeSilent} {
 		m := Must(parseManifest([]byte(`{"version":2,"window":` + window + `}`)))
 		Equal(t, window, source.SilenceOf(storedSilence(m.Window, source.LastRun)), want)
+		Equal(t, window+" misses a member", m.head().MissesMember, strings.Contains(window, "cut_off"))
 	}
 }

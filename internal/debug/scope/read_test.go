@@ -156,10 +156,9 @@ func TestTheSilentAreAwaitedOnlyIfTheyWouldRefuse(t *testing.T) {
 	}{
 		{source.Now, nil, nil, 0, "try muster", source.AllHeard},
 		{source.Now, source.ErrUnheard, nil, 0, "try muster full", source.AllHeard},
-		{source.Now, source.ErrMemberUnheard, nil, 0, "try muster full", source.AllHeard},
-		{source.Now, source.ErrMemberUnheard, source.ErrUnheard, 0, "try muster full", source.SomeSilent},
+		{source.Now, source.ErrUnheard, source.ErrUnheard, 0, "try muster full", source.SomeSilent},
 		{source.Now, errors.ErrUnsupported, nil, 0, "try muster full", source.AllHeard},
-		{source.Lately, source.ErrMemberUnheard, nil, 1, "try muster", source.MemberMissing},
+		{source.Lately, source.ErrUnheard, nil, 1, "try muster", source.SomeSilent},
 		{source.Now, nil, nil, 1, "try muster try", source.AllHeard},
 		{source.LastRun, nil, nil, 1, "try muster try muster", source.AllHeard},
 		{source.LastRun, nil, source.ErrUnheard, 100, times(6, "try muster") + " full try", source.SomeSilent},

@@ -2,7 +2,7 @@ package verdict
 
 import (
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // noSourceIsOnItsWay is the premise of two snapshots that start unequal: no open log has yet to reach their cut.
@@ -12,33 +12,12 @@ func (g *gate) noSourceIsOnItsWay(found *finding) (*refusal, error) {
 	if found.Kind != judge.UnequalStart || life == nil || !life.Restored() {
 		return nil, nil
 	}
-	behind, err := g.openLogBehind(life)
-	if behind == "" {
+	behind, err := g.extent.logsBehind(life, func(l *timeline.Log) bool { return !ended(l) })
+	if len(behind) == 0 {
 		return nil, err
 	}
 	return undecided("the snapshot at position %d of replica %q may come from %q, whose log has yet to reach its cut: those records settle it",
-		life.Base, life.Begins.Replica, behind), nil
-}
-
-// openLogBehind returns a replica whose open log has only some of the events that a life began with, or none.
-func (g *gate) openLogBehind(life *lineage.Life) (string, error) {
-	first, err := life.First()
-	if err != nil {
-		return "", err
-	}
-	for _, other := range g.extent.Lives {
-		if ended(other.Log) || other.Log.End == 0 || other.End < other.Log.End {
-			continue
-		}
-		last, err := other.Last()
-		if err != nil {
-			return "", err
-		}
-		if first.Cut.Contains(last.Cut) && !last.Cut.Contains(first.Cut) {
-			return other.Log.Replica, nil
-		}
-	}
-	return "", nil
+		life.Base, life.Begins.Replica, behind[0].Replica), nil
 }
 
 // namedSourceHasCome is the premise of a drift from a guessed source: the restore names no other, whose records can't be read.

@@ -65,6 +65,7 @@ type extent struct {
 
 	missing []source.Missing
 	edges   []source.Missing // as in scope.Part
+	hiders  []*timeline.Log  // see noteHiders
 	live    []string         // logs whose recorders may hold more of the range
 	awaited bool             // all that is missing may come with their next flush
 }
@@ -245,7 +246,9 @@ func (x *extent) measure(q Query) (err error) {
 	}
 	for _, life := range x.Lives {
 		if life.Needed && life.Source == nil && err == nil {
-			err = x.noteMissingUnder(life)
+			if err = x.noteMissingUnder(life); err == nil && len(q.States) == 0 {
+				err = x.noteHiders(life)
+			}
 		}
 	}
 	x.missing = scope.Sort(x.missing)

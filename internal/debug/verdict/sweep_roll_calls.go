@@ -29,7 +29,7 @@ type rollThrottle struct {
 func (g *rollThrottle) call(ctx context.Context, caller source.RollCaller, room string) error {
 	defer g.underWay.Add(-1)
 	if calls, slow := g.underWay.Add(1), g.lastSlow.Load(); calls > mostSlowRolls && slow != nil && time.Since(*slow) < slowRollsFor {
-		return source.ErrMemberUnheard
+		return source.ErrUnheard
 	}
 	began := time.Now()
 	err := caller.CallRoll(ctx, room)
@@ -47,7 +47,7 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 		return current, nil, nil
 	}
 	holding := map[*finding]source.Silence{} // the least that holds back each one in doubt
-	least, reach := source.MemberMissing, source.LastRun
+	least, reach := onlyListed, source.LastRun
 	called := r.listed.called
 	r.listed.called = map[identity]bool{}
 	for _, found := range current {
@@ -111,19 +111,20 @@ func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refus
 
 // skipInDoubt reports whether such a run may have applied a finding's skipped event, and how much silence then holds it back.
 func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding source.Silence, _ error) {
-	holding = source.MemberMissing
+	holding = r.extent.Room.RefusingUntraced()
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
 		if err != nil {
 			return false, 0, err
 		}
 		for _, lack := range lacks {
-			refusing := r.refusingHole(lack.shown, lack.dot)
+			young := r.isYoungHole(lack.shown, lack.dot)
+			refusing := r.refusingHole(young)
 			end := s.incident.Sides[lack.side]
 			if log, err := r.extent.Log(end.Replica); err == nil {
 				mayGoOn := log.Unwritten() && end.Pos == log.End
 				inDoubt = inDoubt || mayGoOn || slices.Contains(log.Unproved, end.Pos+1)
-				if mayGoOn && refusing == source.SomeSilent && r.extent.listerOf(end.Replica) != nil { // as in missMembers
+				if mayGoOn && young && r.extent.listerOf(end.Replica) != nil { // as in missMembers
 					refusing = source.AllHeard
 				}
 			}
@@ -150,7 +151,7 @@ func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) 
 		for _, lack := range lacks {
 			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
 			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
-			mayHaveGoneOn := after != nil && r.refusingHole(lack.shown, lack.dot) == source.SomeSilent
+			mayHaveGoneOn := after != nil && r.isYoungHole(lack.shown, lack.dot)
 			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
 				return true, nil
 			}

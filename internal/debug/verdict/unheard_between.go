@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -48,8 +49,11 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 				continue
 			}
 			refusing := onlyListed
-			unproved := slices.Contains(l.Unproved, pos) || slices.Contains(l.Unvouched, pos) // or else its recorder is written off
-			if unproved && in.mayChangeTheReport(l, pos) {
+			switch lost := l.WriteOffAt(pos); {
+			case !in.mayChangeTheReport(l, pos):
+			case lost != nil && lost.Restored && !in.opensEmpty(l.Log, pos):
+				refusing = source.SomeSilent
+			case slices.Contains(l.Unproved, pos) || slices.Contains(l.Unvouched, pos):
 				refusing, err = in.refusingPause(l.Log, pos)
 			}
 			if err != nil {
@@ -79,17 +83,49 @@ func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Sil
 	switch {
 	case err != nil || refusing == source.SomeSilent || pos == 1 && in.report.Outcome != Agree:
 		return refusing, err
-	case pos == 1 && refusing == onlyListed && in.extent.At(history.Place{Replica: log.Replica, Pos: 1}).Size == 0: // a new room
+	case refusing == onlyListed && in.opensEmpty(log, pos):
 		return refusing, nil
 	case in.report.Outcome == Agree:
 		return source.SomeSilent, nil
 	}
 	before, err := in.extent.cutAt(log.Replica, pos-1)
 	after, afterErr := in.extent.cutAt(log.Replica, pos)
-	if err != nil || afterErr != nil || !before.Contains(after) {
+	if gainedNothing := err == nil && afterErr == nil && before.Contains(after); !gainedNothing {
+		return source.SomeSilent, nil
+	}
+	ran, err := in.ranWithout(log, pos, before)
+	if ran {
 		refusing = source.SomeSilent
 	}
-	return refusing, nil
+	return refusing, err
+}
+
+// opensEmpty reports whether a position is a log's first, and holds no events, as in a new room.
+func (in *inquiry) opensEmpty(log *timeline.Log, pos history.Pos) bool {
+	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
+	return pos == 1 && life != nil && life.Size == 0
+}
+
+// ranWithout reports whether, over a grace before a log went on at a position, a peer had applied an event outside its cut.
+// No loading takes so long.
+func (in *inquiry) ranWithout(log *timeline.Log, pos history.Pos, had *history.Cut) (bool, error) {
+	resumed, err := log.At(pos)
+	if err != nil {
+		return false, err
+	}
+	for _, e := range in.extent.ends {
+		cut, err := in.extent.cutAt(e.life.Log.Replica, e.pos)
+		if err != nil || !e.inUse || had.Contains(cut) {
+			continue
+		}
+		record, err := firstOf(&end{life: e.life, pos: e.pos, cut: cut}, cut.Without(had))
+		if err != nil {
+			return false, err
+		} else if record != nil && log.GivenAt(resumed).Sub(record.Log.GivenAt(record)) > holeGrace {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // refusingBefore is refusingPause, by what the run begins with.
@@ -105,7 +141,7 @@ func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Si
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
 		return source.SomeSilent, nil
 	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
-		return source.MemberMissing, nil
+		return in.extent.Room.RefusingUntraced(), nil
 	default:
 		return in.refusingUnsourced(life)
 	}
@@ -123,7 +159,7 @@ func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error)
 		}
 		last, err := other.Last()
 		if err != nil || last.Cut.Filled().Size() >= life.Size {
-			return source.MemberMissing, err
+			return in.extent.Room.RefusingUntraced(), err
 		}
 		refusing = source.SomeSilent // it has events beyond all earlier logs
 	}
@@ -140,7 +176,37 @@ func (in *inquiry) takesIn(l *comparedLog, pos history.Pos) (bool, error) {
 		last++ // the next record lies outside, but such a run needn't
 	}
 	first, err := in.extent.bounds.First(l.Log)
-	return first <= pos && pos <= last, err
+	return pos <= last && (first <= pos || in.beganInPause(l.Log, pos)), err
+}
+
+// beganInPause reports whether the range began before a log went on at a position, or was sealed there. A snapshot
+// that lies before the range doesn't show that what is missing before it does, since it may be an old one.
+func (in *inquiry) beganInPause(l *timeline.Log, pos history.Pos) bool {
+	if in.Since.Replica == l.Replica {
+		return false
+	} else if pos > l.End {
+		return l.Tail == source.Sealed && in.beganBy(l.Left)
+	}
+	next, err := l.At(pos)
+	return err == nil && in.Since.Replica != "" && in.beganBy(l.GivenAt(next))
+}
+
+// beganBy reports whether the range began at some time or before. The zero time is unknown.
+func (in *inquiry) beganBy(moment time.Time) bool {
+	isOlder := func(l *timeline.Log, pos history.Pos) bool {
+		record, err := l.At(pos)
+		return err == nil && !l.GivenAt(record).After(moment)
+	}
+	switch {
+	case moment.IsZero():
+		return false
+	case in.Since.IsZero():
+		return slices.ContainsFunc(in.extent.logs, func(l *comparedLog) bool { return isOlder(l.Log, l.Expired+1) })
+	case in.Since.Replica == "":
+		return !in.Since.Time.After(moment)
+	}
+	owner, err := in.extent.Room.Log(in.Since.Replica)
+	return err == nil && isOlder(owner, in.Since.Pos)
 }
 
 // reachesUntil reports whether a log's part has all the events of a position that ends the range.

@@ -74,10 +74,9 @@ func (in *inquiry) standsStill(l *comparedLog) bool {
 	if len(in.States) > 0 || !l.Running || !l.part.Open {
 		return false
 	}
-	const skew = time.Second
 	behind := in.report.behindOf(l.Replica)
 	mayBeIdle := l.Idle >= scope.Grace || in.extent.Room.Window != nil // an export doesn't say
-	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && lastChange(l.Log).Before(behind.Since.Add(skew)))
+	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && lastChange(l.Log).Before(behind.Since.Add(clockSkew)))
 }
 
 // lastChange is the time of a log's last record but for checks, which a server goes on making of a state that it has left behind.
@@ -92,14 +91,28 @@ func lastChange(l *timeline.Log) time.Time {
 	return time.Time{}
 }
 
-// runsOfStrangers is for an agreement up to the present on a room whose replicas nothing lists. Any recorder may have another.
+// runsOfStrangers is for an agreement on a room whose replicas nothing lists. Any recorder that has not vouched since the range ended may have another.
 func (in *inquiry) runsOfStrangers() []unheardRun {
-	isOpen := func(l *comparedLog) bool { return l.part.Open }
-	if in.report.Outcome != Agree || !in.isUnlisted() || !slices.ContainsFunc(in.extent.logs, isOpen) {
+	if in.report.Outcome != Agree || !in.isUnlisted() || !in.endsAfter(in.extent.Room.AllHeard) {
 		return nil
 	}
 	return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
 }
+
+// endsAfter reports whether the range may reach past some time.
+func (in *inquiry) endsAfter(moment time.Time) bool {
+	moment = moment.Add(-clockSkew)
+	return slices.ContainsFunc(in.extent.logs, func(l *comparedLog) bool {
+		if l.part.Open || len(in.States) > 0 {
+			return l.part.Open
+		}
+		last, err := l.At(l.part.Last())
+		return in.Until.Time.After(moment) || err == nil && l.GivenAt(last).After(moment)
+	})
+}
+
+// clockSkew is how far two clocks are taken to differ.
+const clockSkew = time.Second
 
 func (in *inquiry) isUnlisted() bool {
 	return len(in.Replicas) == 0 && len(in.extent.Room.Members) == 0

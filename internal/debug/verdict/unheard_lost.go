@@ -56,7 +56,7 @@ func (in *inquiry) missRestored(runs []unheardRun) error {
 		return lost == nil || !lost.Restored
 	}))
 	if len(places) == 0 {
-		return nil
+		return in.missUndoneJoiners()
 	}
 	for i := range places {
 		places[i].Reason = source.Gap
@@ -67,10 +67,20 @@ func (in *inquiry) missRestored(runs []unheardRun) error {
 	}
 }
 
+// missUndoneJoiners refuses an agreement on all of a room's replicas, if that restore may have lost one whole, with the lists that named it.
+func (in *inquiry) missUndoneJoiners() error {
+	undone := in.extent.Room.Undone
+	if in.report.Outcome != Agree || len(in.Replicas)+len(in.States) > 0 || !in.beganBy(undone.Through) || !in.endsAfter(undone.From) {
+		return nil
+	}
+	return &refusal{reason: source.Gap, unlisted: true, detail: fmt.Sprintf(
+		"another replica may have joined: %v. Naming the replicas asks about those alone. If they lack none, `admin confirm --nothing-lost` says so", source.ErrRestored)}
+}
+
 // lostRunBehind returns one that may have made the snapshot that a culprit blames, or applied its skipped event, or else nil.
 func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
 	for _, run := range append(in.runsBeforeBadLoads(c), in.runsBehindSkip(c)...) {
-		if lost := in.lostRunAt(run.Missing); lost != nil && (c.Kind != Skipped || in.doubtsSkips(lost.WriteOff)) && run.refusing == source.SomeSilent {
+		if lost := in.lostRunAt(run.Missing); lost != nil && run.refusing == source.SomeSilent {
 			return lost
 		}
 	}
@@ -91,15 +101,12 @@ func (in *input) lostRunInHole(shown history.Place, event history.Dot) *lostRun 
 		return nil
 	}
 	for _, w := range life.Log.WrittenOff {
-		if in.doubtsSkips(w) && mayHaveApplied(life, w.Pos, shown.Pos, event) {
+		if mayHaveApplied(life, w.Pos, shown.Pos, event) {
 			return &lostRun{life.Log, w}
 		}
 	}
 	return nil
 }
-
-// doubtsSkips is false only for a page and a killed recorder, as it is while that is on the roll.
-func (in *input) doubtsSkips(w source.WriteOff) bool { return w.CutOff || len(in.States) == 0 }
 
 // mayHaveApplied reports whether a run just before a position may have applied an event that a life's record at shown lacks.
 func mayHaveApplied(life *lineage.Life, pos, shown history.Pos, event history.Dot) bool {

@@ -132,6 +132,9 @@ func (x *extent) wentOnTo(l *comparedLog, newest heldEvent) (bool, error) {
 	if slices.ContainsFunc(record.ParentDots, func(parent history.Dot) bool { return parent.Origin != newest.Origin && !own.Has(parent) }) {
 		return true, nil
 	}
+	if record.Log.GivenAt(record).Before(l.Left) { // so the run that is known has made it
+		return false, nil
+	}
 	echoes, err := awaitsEchoes(l, newest.Origin)
 	return !echoes, err
 }

@@ -20,8 +20,8 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	if err != nil {
 		return nil
 	}
-	refusing := in.refusingSkip(c)
-	youngHole := refusing < source.MemberMissing
+	youngHole := in.isYoungSkip(c)
+	refusing := in.refusingHole(youngHole)
 	endsInHole := log.Unwritten() && c.Healed != Healed
 	switch {
 	case !youngHole && len(in.States) > 0: // later records can't refuse a page
@@ -99,28 +99,33 @@ func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
 		return nil
 	}
 	log, err := in.extent.Log(c.Replica)
-	if err != nil || !log.Unwritten() || in.refusingSkip(c) != source.SomeSilent {
+	if err != nil || !log.Unwritten() || !in.isYoungSkip(c) {
 		return nil
 	}
 	return log
 }
 
-// refusingSkip is refusingHole for a culprit.
-func (in *inquiry) refusingSkip(c *Culprit) source.Silence {
+// isYoungSkip is isYoungHole for a culprit.
+func (in *inquiry) isYoungSkip(c *Culprit) bool {
 	var shown history.Place
 	if claim, err := readProof(c); err == nil {
 		shown = claim.At[1]
 	}
-	return in.refusingHole(shown, in.origins.Dot(*c.ID))
+	return in.isYoungHole(shown, in.origins.Dot(*c.ID))
 }
 
-// refusingHole says how much silence keeps a hole from being called a skip. One that was young when
-// its records ended hints at a late parent, and then no lease convicts. An old one would be named in a live log too.
-func (in *input) refusingHole(shown history.Place, event history.Dot) source.Silence {
-	if life := in.extent.At(shown); life != nil && holeLasted(life, shown.Pos, event) {
-		return source.MemberMissing
+// isYoungHole reports whether a hole had yet to last when its records ended. That hints at a late parent.
+func (in *input) isYoungHole(shown history.Place, event history.Dot) bool {
+	life := in.extent.At(shown)
+	return life == nil || !holeLasted(life, shown.Pos, event)
+}
+
+// refusingHole is the least silence that keeps a hole from being called a skip. An old one would be named in a live log too.
+func (in *input) refusingHole(young bool) source.Silence {
+	if young {
+		return source.SomeSilent
 	}
-	return source.SomeSilent
+	return in.extent.Room.RefusingUntraced()
 }
 
 // holeLasted reports whether a life, or one that goes on from it, has lacked an event for the grace by its own records, or does under a running writer.

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // missTraced refuses an answer that a run could change to which the room's own records point. That takes no roll call.
 func (in *inquiry) missTraced() error {
-	return cmp.Or(in.missSealed(), in.missMembers(), in.missOwnEvents(), in.missBeforeLoads())
+	return cmp.Or(in.missSealed(), in.missMembers(), in.missOwnEvents(), in.missBeforeLoads(), in.missSources())
 }
 
 // mayChangeAfter reports whether a run just after a position could change the report: any agreement, or a split whose ancestors the log lacks there.
@@ -40,7 +41,13 @@ func (c *Culprit) shownAt() history.Place {
 // missSealed refuses for the seals in the range, each of which ended a run at an unknown place.
 func (in *inquiry) missSealed() error {
 	var lost []source.Missing
-	for _, l := range in.extent.logs {
+	logs := slices.Clip(in.extent.logs)
+	for _, replica := range in.extent.departed { // its lost records may be much newer than those that have expired
+		if l, err := in.extent.Room.Log(replica); err == nil && l.Tail == source.Sealed && len(in.States) == 0 && in.beganBy(l.Left) {
+			logs = append(logs, &comparedLog{Log: l, part: &scope.Part{Stop: l.End, Open: true}, stop: l.End})
+		}
+	}
+	for _, l := range logs {
 		seals := l.Seals
 		if l.sealed() {
 			seals = append(slices.Clip(seals), l.End)
@@ -62,17 +69,18 @@ func (in *inquiry) missSealed() error {
 		lost[0].Replica, lost[0].From-1))
 }
 
-// takesInSeal reports whether the range holds the last record before a seal, and would hold the next.
+// takesInSeal reports whether the range would hold what was lost at a seal. Its log's next position is taken to follow that.
 func (in *inquiry) takesInSeal(l *comparedLog, seal history.Pos) (bool, error) {
 	if inside, err := in.takesIn(l, seal+1); !inside || err != nil {
 		return false, err
 	}
 	first, err := in.extent.bounds.First(l.Log)
-	return first <= seal || seal == 0 && in.Since.IsZero(), err
+	wentOnInRange := seal < l.End && in.Since.Replica == ""
+	return first <= seal || seal == 0 && in.Since.IsZero() || wentOnInRange || in.beganInPause(l.Log, seal+1), err
 }
 
-// missMembers refuses for a replica that has no writer and lacks events, if a running peer lists it as a member.
-// By that one's word it runs too, so it must be on a server that is on no roll.
+// missMembers refuses for a replica that has no writer and lacks events, if a peer has run on and lists it as a member.
+// By that one's word it ran too, so it must be on a server that is on no roll.
 func (in *inquiry) missMembers() error {
 	runs := append(in.runsOfTheLeftBehind(), in.runsAfterYoungHoles()...)
 	for _, l := range in.extent.logs {
@@ -89,12 +97,21 @@ func (in *inquiry) missMembers() error {
 		places[0].Replica, in.extent.listerOf(places[0].Replica).Replica))
 }
 
-// listerOf returns a running replica that lists another as a member, or nil.
+// listerOf returns a replica that lists another as a member, and runs, or went on without that one. Or else it returns nil.
 func (x *extent) listerOf(replica string) *comparedLog {
 	for _, peer := range x.logs {
-		if peer.Running && slices.Contains(peer.Members, replica) {
+		if slices.Contains(peer.Members, replica) && (peer.Running || x.outlasted(peer, replica)) {
 			return peer
 		}
 	}
 	return nil
+}
+
+// outlasted reports whether a log still changed over a grace after a replica's last writer had left.
+func (x *extent) outlasted(l *comparedLog, replica string) bool {
+	other, err := x.Room.Log(replica)
+	if err != nil || other.Left.IsZero() || l.Given.Sub(other.Left) <= scope.Grace {
+		return false
+	}
+	return l.Given.Add(lastChange(l.Log).Sub(l.Time)).Sub(other.Left) > scope.Grace
 }

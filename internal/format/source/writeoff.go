@@ -14,7 +14,6 @@ import (
 // which was sealed, or whose successor found no spool, and which no node had heard of that run.
 type WriteOff struct {
 	Pos       history.Pos `json:"pos"`
-	CutOff    bool        `json:"cut_off,omitempty"` // one such recorder wasn't seen to be killed
 	Recorders []string    `json:"recorders,omitempty"`
 	// Restored says that several nodes were emptied or put back from copies, and may have lost a run that was saved there.
 	Restored bool `json:"restored,omitempty"`
@@ -35,7 +34,7 @@ var errWrittenOff = errors.New("a recorder is sealed or has lost its spool, and 
 
 // SameWriteOffs reports whether two lists have the same places.
 func SameWriteOffs(x, y []WriteOff) bool {
-	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.CutOff == b.CutOff && a.Restored == b.Restored })
+	return slices.EqualFunc(x, y, func(a, b WriteOff) bool { return a.Pos == b.Pos && a.Restored == b.Restored })
 }
 
 // RecordersError is an error about some recorders, with their names.

@@ -109,3 +109,18 @@ func TestDisjointMustCoverWhatWasAcknowledged(t *testing.T) {
 		}), c.want)
 	}
 }
+
+func TestASplitMayRestOnASealedLogOnlyIfThatHasItsAncestors(t *testing.T) {
+	for name, c := range map[string]struct {
+		share history.Pos // of the log, in quarters
+		want  []promise
+	}{"has them": {4, nil}, "lacks them": {1, []promise{promise4}}} {
+		Equal(t, "a log that "+name, brokenPromises(t, func(w *world) {
+			r := generateRoom("r", rand.New(rand.NewPCG(1, 1)), sim.Sizes{}, 0)
+			l := r.logs[0]
+			l.sealed = true
+			logs := []verdict.Log{{Replica: l.replica, From: 1, To: l.end() * c.share / 4, Sealed: true}}
+			w.checkSeals(r, &verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{ID: &l.at(l.end()).record.ID}, Logs: logs})
+		}), c.want)
+	}
+}

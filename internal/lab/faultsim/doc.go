@@ -16,6 +16,7 @@
 //	healing_test.go                   a second fault, once the cluster has got over the first by itself
 //	cursors_test.go                   restarts on stored feeds and sweepers' places
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
+//	again_test.go                     an answer during a cut, against the one after it
 //	world_test.go, recovery_test.go   one schedule, from start to end
 //	story_test.go                     what it prints and counts
 //	sabotage_test.go                  broken systems, which the checkers must catch
@@ -61,7 +62,8 @@
 //     one too.
 //   - Promise 4: no verdict covers a lost position, a run whose end is unknown, or a mixture of writers. A
 //     refusal names true ranges. It is `chain` only after two writers or damage, `expired` only if the room
-//     is old enough, and `disjoint` only where a replica shares no event in the range.
+//     is old enough, and `disjoint` only where a replica shares no event in the range. An answer while a
+//     recorder is cut off is the one that its return gives, or a refusal.
 //   - Promise 5: a verdict covers its `--until`, or else all that came before the query (`agree`) or 10
 //     seconds before it (`split`). No `agree` passes over a living recorder that has saved before.
 //   - Liveness: a whole history gets its verdict within 4 seconds: with one faulty node, after recovery, and

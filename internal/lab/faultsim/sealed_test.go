@@ -8,8 +8,9 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// checkSeals demands that no agreement rests on a sealed log, and reports whether a refusal is for just such logs' unknown ends.
-// One with a suspect may leave out those that have its ancestors, but none that lacks a parent of its event.
+// checkSeals demands that no agreement rests on a sealed log, nor a split whose ancestors that lacks.
+// It reports whether a refusal is for just such logs' unknown ends.
+// One with a suspect may leave out those that have its ancestors, and no others.
 func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -19,22 +20,28 @@ func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 	if len(sealed) > 0 && report.Outcome == verdict.Agree {
 		w.violate(promise4, "%s agrees, though the log of %s is sealed", r.name, sealed[0].Replica)
 	}
+	for _, log := range sealed {
+		if report.Culprit != nil && !r.hasAncestorsOf(report.Culprit, log) {
+			w.violate(promise4, "the log of %s is sealed short of the split's ancestors, but %s gets: %s", log.Replica, r.name, describe(report))
+		}
+	}
 	named := func(log verdict.Log) bool {
 		return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
 	}
-	due := slices.DeleteFunc(sealed, func(log verdict.Log) bool { return !named(log) && r.hasParentsOf(report.Suspect, log) })
+	due := slices.DeleteFunc(sealed, func(log verdict.Log) bool { return !named(log) && r.hasAncestorsOf(report.Suspect, log) })
 	return report.Reason == source.Gap && len(due) > 0 && len(due) == len(report.Missing) && !slices.ContainsFunc(due, func(log verdict.Log) bool { return !named(log) })
 }
 
-// hasParentsOf reports whether there is a suspect, and a log holds the parents of its event, if it has one.
-func (r *room) hasParentsOf(suspect *verdict.Culprit, log verdict.Log) bool {
-	if suspect == nil || suspect.ID == nil {
-		return suspect != nil
+// hasAncestorsOf reports whether there is a split, and a log holds all the ancestors of its event, if it has one.
+func (r *room) hasAncestorsOf(split *verdict.Culprit, log verdict.Log) bool {
+	if split == nil || split.ID == nil {
+		return split != nil
 	}
 	own := r.logs[slices.Index(r.replicas, log.Replica)]
 	lacks := func(parent history.ID) bool { return own.places[parent] > log.To }
-	return !slices.ContainsFunc(r.logs, func(l *ledger) bool {
-		pos := l.places[*suspect.ID]
+	// A generated log is in causal order, so the parents and the origin's previous event stand for all.
+	return !lacks(history.ID{Origin: split.ID.Origin, Seq: split.ID.Seq - 1}) && !slices.ContainsFunc(r.logs, func(l *ledger) bool {
+		pos := l.places[*split.ID]
 		return pos > 0 && slices.ContainsFunc(l.entries[pos-1].record.Parents, lacks)
 	})
 }

@@ -39,7 +39,10 @@ func (w *world) checkBesideASilentStranger() {
 	for _, r := range w.rooms {
 		earlier[r] = w.ask(ctx, src, r, verdict.Query{})
 	}
-	w.freezeAStranger(ctx)
+	stranger := w.addKnownServer(ctx, "stranger")
+	w.note("a stranger is frozen")
+	thaw := w.network.cut(isolating(stranger.name)...)
+	time.Sleep(mostLag + time.Second)
 	for _, r := range w.rooms {
 		asked := time.Now()
 		report := w.ask(ctx, src, r, verdict.Query{})
@@ -53,14 +56,19 @@ func (w *world) checkBesideASilentStranger() {
 			w.countAnswer("refused for a stranger")
 		}
 	}
+	thaw()
+	ctx, cancel = context.WithTimeout(w.ctx, 2*mostRecovery)
+	defer cancel()
+	w.checkAskingAgain(ctx, src, stranger)
 }
 
-func (w *world) freezeAStranger(ctx context.Context) {
-	s := &server{world: w, name: "stranger", spool: filepath.Join(filepath.Dir(w.servers[0].spool), "stranger")}
+// addKnownServer starts a server, and has it save a record, so that the nodes know it.
+func (w *world) addKnownServer(ctx context.Context, name string) *server {
+	s := &server{world: w, name: name, spool: filepath.Join(filepath.Dir(w.servers[0].spool), name)}
 	w.mu.Lock()
 	s.start()
 	w.servers = append(w.servers, s)
-	log := Must(s.recorder.Log("elsewhere", "a"))
+	log := Must(s.recorder.Log("elsewhere", name))
 	s.onSaved[log] = func(history.Pos) {}
 	Check(log.Append(&recorder.Event{ID: history.ID{Origin: origin, Seq: 1}, Payload: []byte("0")}))
 	w.mu.Unlock()
@@ -68,9 +76,7 @@ func (w *world) freezeAStranger(ctx context.Context) {
 		w.violate(liveness, "with one node lost, a new recorder can't save: %v", err)
 	}
 	time.Sleep(time.Second)
-	w.note("a stranger is frozen")
-	w.network.cut(isolating(s.name)...)
-	time.Sleep(mostLag + time.Second)
+	return s
 }
 
 // countLogs counts those that are live in their only run, and those that are closed.

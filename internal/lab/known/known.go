@@ -14,9 +14,7 @@ var open = []issue{
 		"first-folders-begin-anew-within-a-day",
 	}},
 	{"A false `agree` over missing records", nil, []string{
-		"members-trace-ends-when-the-peers-close",
 		"agree-while-the-split-waits-in-the-writers-buffer",
-		"live-pair-agrees-while-a-resyncs-source-is-unsent",
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",
@@ -50,9 +48,7 @@ var open = []issue{
 		"load/kill-just-after-a-cut-from-one-node-refuses-closed-rooms",
 		"stalls/replaced-server-refuses-every-closed-room",
 	}, []string{
-		"last-edit-before-a-close-refuses-a-healthy-room",
 		"two-payloads-with-no-snapshot-are-refused",
-		"end-line-behind-a-partition-leaves-its-log-open",
 	}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",

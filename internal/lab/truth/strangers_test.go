@@ -18,8 +18,9 @@ import (
 // fleet is a source with a roll, on which recorders that never held the room may be silent. Each restore begins a run.
 type fleet struct {
 	*memory.Source
-	running []string // the replicas whose logs are open
-	silence error
+	running      []string // the replicas whose logs are open
+	silence      error
+	missesMember bool
 }
 
 var (
@@ -29,6 +30,7 @@ var (
 
 func (f fleet) Head(ctx context.Context, room string) (source.Head, error) {
 	head, err := f.Source.Head(ctx, room)
+	head.MissesMember = f.missesMember
 	for i := range head.Logs {
 		l := &head.Logs[i]
 		l.Resumes = l.Restores
@@ -69,7 +71,7 @@ func (t *trial) examineAmongStrangers(ctx context.Context) *failure {
 	return failed
 }
 
-// askAmongStrangers asks about a room, live and closed, with nobody silent and with each kind of silence.
+// askAmongStrangers asks about a room, live and closed, with nobody silent and then with some.
 func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed *failure) {
 	var staying []string
 	for _, part := range t.story {
@@ -79,12 +81,12 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 	}
 	src, q := expect.Must(t.capture(ctx, view, unswept)), query(t.room, view)
 	for _, running := range [][]string{nil, staying} {
-		want, usual := fleet{src, running, nil}.ask(ctx, q)
-		for _, silence := range []error{source.ErrUnheard, source.ErrMemberUnheard} {
-			silent := fleet{src, running, silence}
+		want, usual := fleet{src, running, nil, false}.ask(ctx, q)
+		for _, missesMember := range []bool{false, true} {
+			silent := fleet{src, running, source.ErrUnheard, missesMember}
 			got, took := silent.ask(ctx, q)
 			m := t.checkSilence(silent, view, want, got, took > usual)
-			text := fmt.Sprintf("%s (%s)\nwith nobody silent: %s\nsilence %d, running %v", answer(got), got.Detail, answer(want), source.SilenceOf(silence), running)
+			text := fmt.Sprintf("%s (%s)\nwith nobody silent: %s\na member missing: %v, running %v", answer(got), got.Detail, answer(want), missesMember, running)
 			failed = worse(failed, t.rejected(m, view, text))
 		}
 	}
@@ -106,6 +108,8 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 		return &truth.Mistake{Class: "agree past a close, with a recorder silent"}
 	case !refused && agrees && f.listsNobody(view, want):
 		return &truth.Mistake{Class: "agree with no list of replicas, and a recorder silent"}
+	case !refused && t.pauseMayChange(view, want):
+		return &truth.Mistake{Class: "an answer across a pause, with a recorder silent"}
 	case refused && want.Culprit != nil && naming(got.Suspect) != naming(want.Culprit):
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
 	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing):
@@ -121,6 +125,34 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 // listsNobody reports whether a question up to the present names no replicas, and nor does its room.
 func (f fleet) listsNobody(view truth.View, answer *verdict.Report) bool {
 	return len(view.Replicas) == 0 && view.Until.IsZero() && len(expect.Must(f.Head(context.Background(), answer.Room)).Members) == 0
+}
+
+// pauseMayChange reports whether a whole room's answer spans a pause between two runs: for an agreement any, and for a
+// misapplied event one that its replica ended with a snapshot from elsewhere, which had events that were new to it.
+func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
+	if view.States != nil || answer.Outcome == verdict.Refused {
+		return false
+	}
+	c := answer.Culprit
+	for _, replica := range answer.Replicas {
+		origins := new(history.Origins)
+		had := history.NewCut(origins)
+		for _, r := range t.room.Log(replica) {
+			if r.Kind == history.Event {
+				for _, id := range append(slices.Clip(r.Parents), r.ID) {
+					had.AddThrough(origins.Dot(id))
+				}
+				continue
+			}
+			stated := expect.Must(history.ReadCut(origins, r.Extra.Cut)).Filled()
+			precedes := c != nil && c.Kind == verdict.Misapplied && c.Replica == replica && r.Pos < c.Positions[replica]
+			if r.Kind == history.Restore && r.Pos > 1 && (c == nil || precedes && !had.Contains(stated)) {
+				return true
+			}
+			had = had.Union(stated)
+		}
+	}
+	return false
 }
 
 // arePauses reports whether each of some places lies between two runs of a log.
@@ -145,8 +177,7 @@ func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool
 	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool {
 		return !slices.Contains(f.running, b.Replica) || f.standsStill(want.Room, b)
 	})
-	missesMember := source.SilenceOf(f.silence) == source.MemberMissing
-	return leftBehind || missesMember && t.reloads()
+	return leftBehind || f.missesMember && t.reloads()
 }
 
 // standsStill reports whether a replica has had no record since just after a peer applied what it lacks.

@@ -20,9 +20,9 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 		c.Session, c.Adopted, c.Began, c.End = r.session, uint64(t.life), w.opening, max(c.End, w.end)
 	}
 	switch {
-	case len(n.members) == 0:
 	case c.Closed && n.openFor > 0:
 		c.Members, c.Revised = n.members, protocol.ClosingRevision(n.openFor)
+	case len(n.members) == 0:
 	case t.roster > w.told.roster || t.life > w.told.life:
 		c.Members, c.Revised = n.members, uint64(n.roster)
 	}

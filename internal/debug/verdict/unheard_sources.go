@@ -1,0 +1,85 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A snapshot that no record at hand has made may be of what a replica has yet to send. Those records would then be
+// part of its lineage, also if the question doesn't name that replica.
+
+// missSources refuses for the silent logs that may have made one.
+func (in *inquiry) missSources() error {
+	var places []source.Missing
+	for _, l := range in.sourcesInDoubt() {
+		if l.Tail == source.Silent || l.Tail == source.Unreachable {
+			places = append(places, scope.Tail(l, 0))
+		}
+	}
+	if len(places) == 0 {
+		return nil
+	}
+	return in.refuseOver(places, places[0].Reason, fmt.Sprintf(
+		"a snapshot in the range may come from replica %q, which lacks positions from %d on", places[0].Replica, places[0].From))
+}
+
+// runsOfSources lists the ends of the logs with no writer that may have gone on to make one.
+func (in *inquiry) runsOfSources() (runs []unheardRun) {
+	for _, l := range in.sourcesInDoubt() {
+		if l.Unwritten() {
+			runs = append(runs, runAfter(l, source.SomeSilent))
+		}
+	}
+	return runs
+}
+
+func (in *inquiry) sourcesInDoubt() []*timeline.Log {
+	return slices.DeleteFunc(slices.Clone(in.extent.hiders), func(l *timeline.Log) bool { return !in.mayChangeAfter(&comparedLog{Log: l}, l.End) })
+}
+
+// noteHiders notes the logs that aren't compared, and may have made a root's snapshot after their last records.
+func (x *extent) noteHiders(root *lineage.Life) error {
+	if !root.Restored() || !root.Inferred || len(x.logs) >= len(x.Room.Logs) {
+		return nil
+	}
+	if !x.bounds.Since.IsZero() {
+		if before, err := x.bounds.Precedes(root.Place(root.Base)); before || err != nil {
+			return err
+		}
+	}
+	behind, err := x.logsBehind(root, func(l *timeline.Log) bool {
+		return !slices.Contains(x.replicas, l.Replica) && !hasDeparted(l) && !slices.Contains(x.hiders, l)
+	})
+	for _, l := range behind {
+		if x.hiders = append(x.hiders, l); l.Tail == source.Live {
+			x.live = append(x.live, l.Replica)
+		}
+	}
+	return err
+}
+
+// logsBehind returns those of some logs that end with only some of the events that a life began with.
+func (x *extent) logsBehind(life *lineage.Life, among func(*timeline.Log) bool) (behind []*timeline.Log, _ error) {
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range x.Lives {
+		if other.Log.End == 0 || other.End < other.Log.End || !among(other.Log) {
+			continue
+		}
+		last, err := other.Last()
+		if err != nil {
+			return nil, err
+		}
+		if first.Cut.Contains(last.Cut) && !last.Cut.Contains(first.Cut) {
+			behind = append(behind, other.Log)
+		}
+	}
+	return behind, nil
+}
