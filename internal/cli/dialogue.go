@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
 	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/recorder"
@@ -21,6 +25,9 @@ const envHostClock = "SPLITPOINT_HOST_CLOCK"
 
 // envHostClockKind is "monotonic" if that clock is the machine's CLOCK_MONOTONIC.
 const envHostClockKind = "SPLITPOINT_HOST_CLOCK_KIND"
+
+// envHostTime is the Unix milliseconds of that reading, by which a clock of another kind shows how long record took to start.
+const envHostTime = "SPLITPOINT_HOST_TIME"
 
 // envHostTally is the path of the host's spool.Tally.
 const envHostTally = "SPLITPOINT_HOST_TALLY"
@@ -39,22 +46,26 @@ type dialogue struct {
 }
 
 // newDialogue returns nil unless it is given a host's clock.
-func newDialogue(clock, kind string, out *ackPrinter) *dialogue {
+func newDialogue(clock, kind, unixMillis string, out *ackPrinter) *dialogue {
 	micros, err := strconv.ParseInt(clock, 10, 53)
 	if err != nil {
 		return nil
 	}
 	out.setNewest("taken", 0) // by which the host knows that this record talks
-	return &dialogue{out: out, zero: hostZero(time.Duration(micros)*time.Microsecond, kind), heard: make(chan struct{})}
+	return &dialogue{out: out, zero: hostZero(time.Duration(micros)*time.Microsecond, kind, unixMillis), heard: make(chan struct{})}
 }
 
 // hostZero returns the latest moment at which a host's clock can have read zero, given its reading as it started record.
-func hostZero(reading time.Duration, kind string) time.Time {
+func hostZero(reading time.Duration, kind, unixMillis string) time.Time {
+	var start time.Duration
 	var own unix.Timespec
 	if kind == "monotonic" && unix.ClockGettime(unix.CLOCK_MONOTONIC, &own) == nil {
-		if start := time.Duration(own.Nano()) - reading; start > 0 && start < longestStart {
-			reading += start
-		}
+		start = time.Duration(own.Nano()) - reading
+	} else if millis, err := strconv.ParseInt(unixMillis, 10, 64); err == nil {
+		start = time.Since(time.UnixMilli(millis + 1))
+	}
+	if start > 0 && start < longestStart {
+		reading += start
 	}
 	return time.Now().Add(-reading)
 }
@@ -97,6 +108,31 @@ func (d *dialogue) hear(answer uint64) {
 		close(d.heard)
 		d.answered, d.heard = answer, make(chan struct{})
 	}
+}
+
+// whileHostWaits returns a context that outlasts a signal for as long as somebody reads the output.
+// A service's stop signals such a host too, and it is the one to say how long saving may take.
+func whileHostWaits(ctx context.Context, stdout io.Writer) (context.Context, func()) {
+	out, isFile := stdout.(*os.File)
+	if !isFile {
+		return ctx, func() {}
+	}
+	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		for !errors.Is(context.Cause(ctx), errFolderFailed) && hasReader(out) && wait.For(later, time.Second/10) == nil {
+		}
+		cancel(context.Cause(ctx))
+	})
+	return later, func() { stop(); cancel(nil) }
+}
+
+func hasReader(out *os.File) bool {
+	if info, err := out.Stat(); err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return false
+	}
+	polled := []unix.PollFd{{Fd: int32(out.Fd()), Events: unix.POLLOUT}}
+	_, _ = unix.Poll(polled, 0) // the next look makes up for a failure
+	return polled[0].Revents&(unix.POLLERR|unix.POLLHUP) == 0
 }
 
 // tellTaken says that the lines up to one would outlive record, so that the host need remember no log which they end.

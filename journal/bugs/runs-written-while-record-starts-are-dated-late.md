@@ -9,3 +9,5 @@
 **Test.** `TestALineThatWaitedForRecordToStartKeepsItsAge` fails without the fix.
 
 **Cost and what is left.** The package says so only on Linux. With any other clock such lines are still dated late.
+
+**Off Linux.** The host also gives the wall clock's time as it starts `record`, which shows how long that took. `TestALineThatWaitedForRecordToStartKeepsItsAge` has the case. It was run only on Linux. A step of that clock during the start misdates those lines.

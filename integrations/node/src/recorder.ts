@@ -311,7 +311,7 @@ export class Recorder implements Sink {
     this.#tally?.set(0); // those lines tell of all that the last program missed
     this.#tally?.close();
     this.#tally = tally;
-    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TALLY: tally.path };
+    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path };
     const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {

@@ -1,11 +1,11 @@
 // A server that is killed bears on a closed room only if it may have loaded that.
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
+import { spawnSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { folder, program, until, withPid } from "./rig.js";
+import { Log, Recorder } from "../src/index.js";
+import { folder, program, signalRecord, startCluster, until, withPid } from "./rig.js";
 
 const idles = `load("other"); await new Promise((resolve) => (onSaved = resolve));`;
 const holdsARun = `${idles} signalRecord("SIGSTOP"); load("large", { k: "x".repeat(4 << 20) }); load("r");`;
@@ -20,12 +20,7 @@ for (const [name, life, want] of [
 ] as const) {
   test(`a closed room's answer, after the kill of a server that is ${name}`, async (t) => {
     const dir = join(folder, name);
-    const up = spawn(program, ["up", "--dir", dir, "--no-sweeper"], { stdio: ["ignore", "pipe", "ignore"] });
-    t.after(async () => up.kill() && (await once(up, "close")));
-    let printed = "";
-    up.stdout.on("data", (chunk) => (printed += String(chunk)));
-    await until(() => /^ready/m.test(printed));
-    const source = ["--cluster", join(dir, "cluster.json")];
+    const { source } = await startCluster(t, dir);
     // It returns once record, which shares the server's standard error, has ended too.
     const serve = (code: string) => spawnSync("sh", ["-c", `"$0" --input-type=module -e "$1"; kill -CONT $(cat "$2")`, process.execPath, `
       import { readFileSync } from "node:fs";
@@ -47,3 +42,17 @@ for (const [name, life, want] of [
     assert.deepEqual([before, killed, outcome()], ["agree", name === "idle with record" ? "refused" : want, want]);
   });
 }
+
+test("a close outlasts an outage, though the stop signal has reached record too", async (t) => {
+  const { up, source } = await startCluster(t, join(folder, "stopped"));
+  let saved = false;
+  const recorder = new Recorder([...source, "--spool", join(folder, "stopped", "spool")], { program: withPid, onSaved: () => (saved = true) });
+  const log = new Log(recorder, { room: "r", replica: "a", state: () => ({}) });
+  await until(() => saved);
+  const signalNodes = (signal: string) => process.kill(-(up.pid ?? assert.fail()), signal);
+  signalNodes("SIGSTOP");
+  signalRecord("SIGTERM");
+  log.close();
+  const [closed] = await Promise.allSettled([recorder.close(), setTimeout(7000).then(() => signalNodes("SIGCONT"))]);
+  assert.equal(closed.status, "fulfilled");
+});

@@ -1,11 +1,14 @@
 // Seeded histories. A failure names its seed.
 import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Log, serveReducer, type Recorder, type Reducer } from "../src/index.js";
-import { newRoom, pidOfRecord } from "./rig.js";
+import { folder, newRoom, pidOfRecord, program, signalRecord, startCluster, until, withPid } from "./rig.js";
 
 /** Gives numbers below a bound. */
 const randomFrom = (seed: number) => (bound: number) => Math.floor(((seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0) / 2 ** 32) * bound);
@@ -95,4 +98,48 @@ test("while record is killed, paused and overloaded, each event is saved or lies
       assert.ok(lastSeq === applied || status === 3 || unclosed(), `seed ${seed}: ${name} ends at x:${lastSeq} of ${applied}`);
     }
   }
+});
+
+test("while hosts are killed too, a room that lacks an event gets no verdict", async (t) => {
+  const seen = { lacking: 0, agreeing: 0 };
+  for (let seed = 1; seed <= 9; seed++) {
+    await t.test(`seed ${seed}`, async (t) => {
+      const [random, dir, applied] = [randomFrom(7919 * seed), join(folder, `hosts-${seed}`), new Map<string, number>()];
+      const { source } = await startCluster(t, dir);
+      for (let life = 0; life < 2; life++) {
+        const host = spawn(process.execPath, [new URL("host.js", import.meta.url).pathname, dir, withPid, ...source, "--spool", join(dir, "spool")]);
+        const ended = once(host, "close"); // of record too, which shares its standard error
+        let printed = "";
+        host.stdout.on("data", (chunk) => (printed += String(chunk)));
+        host.stderr.resume();
+        const play = async (room: string, events: number, closes: boolean, awaited = "applied") => {
+          printed = "";
+          applied.set(room, (applied.get(room) ?? 0) + events);
+          host.stdin.write(`${room} ${events} ${String(closes)}\n`);
+          await until(() => printed.includes(awaited));
+        };
+        await play(`first${life}`, 1, true, "saved");
+        for (let steps = 3 + random(4), pauseAt = (seed % 3) * random(3); steps > 0; steps--) {
+          if (steps === pauseAt) signalRecord("SIGSTOP");
+          await play(`r${random(3)}`, random(6) === 0 ? 3000 : 3, random(3) > 0);
+        }
+        host.kill("SIGSTOP");
+        await setTimeout(random(200));
+        signalRecord(random(2) === 0 ? "SIGKILL" : "SIGCONT");
+        host.kill("SIGKILL");
+        await ended;
+      }
+      const run = (...args: string[]) => spawnSync(program, [...args, ...source], { encoding: "utf8", maxBuffer: Infinity });
+      assert.equal(run("record", "--spool", join(dir, "spool")).status, 0);
+      const codes = await Promise.all([...applied.keys()].map((room) => once(spawn(program, ["bisect", room, ...source], { stdio: "ignore" }), "close")));
+      for (const [i, [room, count]] of [...applied].entries()) {
+        const lacks = ["a", "b"].some((replica) => new Set(run("cat", room, replica).stdout.match(/"id":"x:\d+"/g)).size < count);
+        if (lacks) assert.equal(codes[i]?.[0], 3, `bisect's exit code for ${room}`);
+        assert.notEqual(codes[i]?.[0], 1, `${room} is called split`);
+        seen.lacking += Number(lacks);
+        seen.agreeing += Number(codes[i]?.[0] === 0);
+      }
+    });
+  }
+  assert.ok(seen.lacking > 0 && seen.agreeing > 0, JSON.stringify(seen));
 });

@@ -1,10 +1,11 @@
 // What the tests share: the program, and a recorder for a room in a folder.
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after } from "node:test";
+import { after, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Log, Recorder, type LogOptions, type RecorderOptions } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
@@ -30,6 +31,16 @@ export async function until(holds: () => boolean): Promise<void> {
 
 /** The options of a test that is expected to fail. It runs only with SPLITPOINT_OPEN_BUGS=1. */
 export const openBug = (name: string) => ({ todo: `journal/bugs/${name}.md`, skip: process.env.SPLITPOINT_OPEN_BUGS !== "1" });
+
+/** Its nodes are a process group of their own. */
+export async function startCluster(t: TestContext, dir: string) {
+  const up = spawn(program, ["up", "--dir", dir, "--no-sweeper"], { stdio: ["ignore", "pipe", "ignore"], detached: true });
+  t.after(async () => up.kill() && (await once(up, "close")));
+  let printed = "";
+  up.stdout.on("data", (chunk) => (printed += String(chunk)));
+  await until(() => /^ready/m.test(printed));
+  return { up, source: ["--cluster", join(dir, "cluster.json")] };
+}
 
 export const sourceOf = (room: string) => ["--local", join(folder, room)];
 

@@ -291,3 +291,15 @@ test("a drift has healed once its replica is off the list of members", async () 
   });
   assert.deepEqual([culprit?.kind, (culprit as { healed?: boolean }).healed], ["drift", true]);
 });
+
+test("a document that was stored with no place may drift before its first event", async () => {
+  const [room, old] = ["placeless", new Y.Doc()];
+  old.getMap("map").set("shape", { x: 1 });
+  const { culprit } = await verdictOn(room, (recorder) => {
+    const [a, b] = [new Y.Doc(), new Y.Doc()];
+    for (const [name, doc] of Object.entries({ a, b })) recordYjs(doc, { room, name, recorder, send: () => undefined, start: { state: Y.encodeStateAsUpdate(old) } });
+    (b.getMap("map").get("shape") as { x: number }).x = 2;
+    a.getMap("map").set("k", 1);
+  });
+  assert.deepEqual([culprit?.kind, culprit?.replica], ["drift", "b"]);
+});
