@@ -19,9 +19,14 @@ func (m *Map) ChangesSince(before *Map) (changes []string) {
 	return changes
 }
 
-// Deletes reports whether the map has the nodes delete something that the one before keeps.
+// Deletes reports whether the map has the nodes delete something that the one before keeps, or gives up a node's copies.
 func (m *Map) Deletes(before *Map) bool {
-	return m.Retention < before.Retention || m.KeepCases < before.KeepCases || m.Erased.Len() > before.Erased.Len()
+	isGone := func(n Node) bool {
+		now, _ := m.Node(n.Name)
+		return now.Credential != n.Credential
+	}
+	givesUp := m.Lost > before.Lost && slices.ContainsFunc(before.Nodes, isGone)
+	return givesUp || m.Retention < before.Retention || m.KeepCases < before.KeepCases || m.Erased.Len() > before.Erased.Len()
 }
 
 // statements lists all that admins have decided, sorted. The map's other fields follow from these.

@@ -51,3 +51,13 @@ func TestWithANodeDownOnlyItsOwnCommandDecidesAnInterruptedDeletion(t *testing.T
 		Equal(t, "the map", Must(Change(s.ctx, s.admin, shorten)).Version, slip.Version)
 	})
 }
+
+func TestAnInterruptedLossIsDroppedOnceItsNodeIsBack(t *testing.T) {
+	withStandIns(t, 5, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+		nodes := s.admin.View().Map().Nodes
+		s.interrupt(RemoveLost(nodes[0]), "n2")
+		s.stop["n1"]()
+		m := Must(Change(s.ctx, s.admin, RemoveLost(nodes[1])))
+		Equal(t, "the nodes", cluster.Names(m.Nodes), []string{"n0", "n2", "n3", "n4"})
+	})
+}
