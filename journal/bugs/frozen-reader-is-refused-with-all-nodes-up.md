@@ -6,8 +6,8 @@
 
 **Cause.** Its deadlines passed while it stood still, and failed every node at once.
 
-**Fix.** A poll notices that its own process stood still for 3 s, and then begins again, once.
+**Fix.** A poll notices that its own process stood still for 3 s, and then begins again, once. A model tester of the operator's tools then showed the same of `rooms`, `splits`, `status` and `verify`, so each call to all nodes does so too.
 
 **Test.** `TestAReaderThatWasStoppedDuringACallAsksAgain`. It failed without the fix, and the script now passes.
 
-**Cost.** A timer for each poll. Calls that are no poll, such as the list of rooms, can still be refused that way.
+**Cost.** A timer for each poll.

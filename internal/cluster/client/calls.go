@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -42,15 +43,33 @@ func start[T any](ctx context.Context, c *Client, node string, ask call[T], resu
 	go func() { results <- askOne(ctx, c, node, ask) }()
 }
 
+// askWithin is askOne with a limit. One that passed while this process stood still says nothing of the node, which is asked once more.
+func askWithin[T any](ctx context.Context, c *Client, node string, timeout time.Duration, ask call[T]) result[T] {
+	try := func() result[T] {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return askOne(ctx, c, node, ask)
+	}
+	watch := wait.WatchForStandstill(standstill)
+	r := try()
+	if watch.End() && r.err != nil && wait.For(ctx, afterStandstill) == nil {
+		return try()
+	}
+	return r
+}
+
+// A process has stood still if it didn't run for standstill. Connections that timed out meanwhile are given up by afterStandstill.
+const standstill, afterStandstill = 3 * patience, patience / 2
+
 // askAll asks the nodes at once, and yields their answers as they come. Those
 // that are outstanding when the loop ends are cancelled.
 func askAll[T any](ctx context.Context, c *Client, nodes []string, timeout time.Duration, ask call[T]) iter.Seq[result[T]] {
 	return func(yield func(result[T]) bool) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		results := make(chan result[T], len(nodes))
 		for _, node := range nodes {
-			start(ctx, c, node, ask, results)
+			go func() { results <- askWithin(ctx, c, node, timeout, ask) }()
 		}
 		for range nodes {
 			if !yield(<-results) {

@@ -57,7 +57,7 @@ func AskEach[Request, Reply any](
 		if err != nil && ctx.Err() != nil {
 			err = fmt.Errorf("no answer within %v", timeout)
 		}
-		return Answer[Reply]{reply, err}, nil
+		return Answer[Reply]{reply, err}, err
 	}) {
 		answers[slices.Index(nodes, r.node)] = r.value
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -104,16 +105,24 @@ func TestAReaderThatWasStoppedDuringACallAsksAgain(t *testing.T) {
 	for _, node := range c.Nodes {
 		node.Pause()
 	}
-	reader := command(t, "bisect", "doc", "--cluster", c.File)
-	reader.Stdout = t.Output()
-	Check(reader.Start())
+	readers := map[*exec.Cmd]int{command(t, "bisect", "doc", "--cluster", c.File): 1, command(t, "rooms", "--cluster", c.File): 0}
+	for reader := range readers {
+		reader.Stdout = t.Output()
+		Check(reader.Start())
+	}
 	time.Sleep(time.Second)
-	Check(reader.Process.Signal(syscall.SIGSTOP))
+	for reader := range readers {
+		Check(reader.Process.Signal(syscall.SIGSTOP))
+	}
 	for _, node := range c.Nodes {
 		node.Resume()
 	}
 	time.Sleep(9 * time.Second)
-	Check(reader.Process.Signal(syscall.SIGCONT))
-	_ = reader.Wait()
-	Equal(t, "the exit code", reader.ProcessState.ExitCode(), 1)
+	for reader := range readers {
+		Check(reader.Process.Signal(syscall.SIGCONT))
+	}
+	for reader, code := range readers {
+		_ = reader.Wait()
+		Equal(t, "the exit code of "+reader.Args[1], reader.ProcessState.ExitCode(), code)
+	}
 }
