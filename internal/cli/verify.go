@@ -116,19 +116,23 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 // they lack. The Lags that it returns are those of the comparisons which began after the call.
 func comparedStatuses(ctx context.Context, c *client.Client, m *cluster.Map) []client.Answer[protocol.NodeStatus] {
 	const redial, round = 3 * time.Second, time.Minute
-	for began := time.Now(); ; {
-		since, due := time.Since(began), false
-		statuses := client.AskEach(ctx, c, m, answerTimeout, protocol.Hurry, since)
-		for i, s := range statuses {
+	statuses := make([]client.Answer[protocol.NodeStatus], len(m.Nodes))
+	for began, asked := time.Now(), m.Nodes; ; {
+		since, due, names := time.Since(began), false, cluster.Names(asked)
+		for a, s := range client.AskEach(ctx, c, &cluster.Map{Nodes: asked}, answerTimeout, protocol.Hurry, since) {
+			i := slices.Index(cluster.Names(m.Nodes), names[a])
+			if statuses[i] = s; s.Err != nil {
+				asked = cluster.Without(asked, names[a])
+			}
 			maps.DeleteFunc(s.Reply.Lags, func(_ string, lag time.Duration) bool { return lag >= since })
-			for _, peer := range cluster.Names(cluster.Without(m.Nodes, m.Nodes[i].Name)) {
+			for _, peer := range cluster.Names(cluster.Without(asked, names[a])) {
 				_, compared := s.Reply.Lags[peer]
 				silence, reached := s.Reply.Contacts[peer]
 				due = due || (!compared && (since < redial || (reached && silence < redial)))
 			}
 		}
 		unsound := slices.ContainsFunc(statuses, func(s client.Answer[protocol.NodeStatus]) bool { return !s.Reply.Ready || !s.Reply.Settled })
-		if since = time.Since(began); !due || since > round || (unsound && since > redial) || wait.For(ctx, 100*time.Millisecond) != nil {
+		if !due || since > round || (unsound && since > redial) || wait.For(ctx, 100*time.Millisecond) != nil {
 			return statuses
 		}
 	}

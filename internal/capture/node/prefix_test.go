@@ -166,3 +166,18 @@ func TestARecorderLeavesTheSpoolsOfOtherPrefixes(t *testing.T) {
 		Equal(r.T, "records", []int{r.holds("n0", "a/1"), r.holds("n0", "b/1")}, []int{10, 10})
 	})
 }
+
+func TestARecorderWithAPrefixSpeaksForNoOtherTenants(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		vouch := func(prefix cluster.Prefix, request protocol.VouchRequest) error {
+			_, err := protocol.Vouch.Call(r.soon(), r.clientFor(prefix).Wire().Peer("n0"), request)
+			return err
+		}
+		theirs := protocol.Session{1}
+		Check(vouch("a/", protocol.VouchRequest{Session: theirs}))
+		for _, request := range []protocol.VouchRequest{{Session: protocol.Session{2}, Replaces: theirs}, {Session: theirs, Leaving: true}} {
+			Equal(t, "denied", errors.Is(vouch("b/", request), wire.ErrDenied), true)
+			Check(vouch("a/", request))
+		}
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,5 +158,28 @@ func TestAHealerGivesUpNoNodeThatHasComeBack(t *testing.T) {
 		s.stop["n0"]()
 		_, err := s.look()
 		Equal(t, "it waits for an admin", errors.Is(err, errNeedsAdmin), true)
+	})
+}
+
+func TestHealersThatProposeAtOnceBesideAHungNodeGetThrough(t *testing.T) {
+	var hung atomic.Pointer[chan struct{}]
+	withStandIns(t, 6, func(self cluster.Node, status *protocol.NodeStatus) {
+		if missingN0(self, status); self.Name == "n0" && hung.Load() != nil {
+			<-*hung.Load()
+		}
+	}, func(s *standIns) {
+		s.healAfter(time.Minute)
+		thaw := make(chan struct{})
+		hung.Store(&thaw)
+		defer close(thaw)
+		var looking sync.WaitGroup
+		for name, h := range s.healers {
+			if name != "n0" {
+				looking.Go(func() { _ = h.look(s.ctx, h.Nodes.View().Map()) })
+			}
+		}
+		looking.Wait()
+		absent, _ := s.healers["n5"].Nodes.View().Map().AbsentNode()
+		Equal(t, "absent", absent.Name, "n0")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -48,6 +49,7 @@ type session struct {
 	backlog    time.Duration
 	buffered   bool
 	checks     []protocol.RoomDigest // the room of each poke that waits for checks
+	prefix     *cluster.Prefix       // of its first call, or nil
 	connection context.Context       // nil if it has never called
 	changed    chan struct{}         // closed when a proof or poked moves
 	attendance
@@ -124,7 +126,15 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 	received := r.wall().UnixNano()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, id := range append([]protocol.Session{request.Session, request.Replaces}, request.Earlier...) {
+		if s := r.sessions[id]; s != nil && s.prefix != nil && !strings.HasPrefix(string(*s.prefix), string(from.Prefix)) {
+			return protocol.VouchReply{}, fmt.Errorf("%w: that recorder has rooms outside the credential's prefix", wire.ErrDenied)
+		}
+	}
 	s := r.session(request.Session)
+	if s.prefix == nil {
+		s.prefix = new(from.Prefix)
+	}
 	if s.connection != from.Context() || s.connection.Err() != nil { // its end may have overtaken this call
 		context.AfterFunc(from.Context(), func() { r.noteClosed(s, from) })
 		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
