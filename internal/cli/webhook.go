@@ -83,13 +83,9 @@ func (w *webhookFlags) open(shell func(room string) ask.Shell) (sweep.Delivery, 
 		return sweep.Delivery{}, err
 	}
 	form.Pointers = sweep.Pointers{Serve: w.link, Shell: shell}
-	delivery := sweep.Delivery{Groups: form.Groups, Repeats: form.Repeats}
-	for _, url := range urls {
-		receiver, err := sweep.Webhook(url, header, form)
-		if err != nil {
-			return sweep.Delivery{}, usageError{err}
-		}
-		delivery.Receivers = append(delivery.Receivers, receiver)
+	delivery, err := sweep.Webhook(urls, header, form)
+	if err != nil {
+		return sweep.Delivery{}, usageError{err}
 	}
 	return delivery, nil
 }

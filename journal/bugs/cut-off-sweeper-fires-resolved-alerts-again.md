@@ -10,4 +10,4 @@
 
 **Test.** `TestASweeperRepeatsOnlyWhatItKnowsToHold`, which replaces `TestRepeatsNeedNoNode`.
 
-**Cost.** An outage of the nodes that lasts over an hour resolves the alerts until it ends.
+**Cost.** An outage of the nodes that lasts over an hour resolved the alerts, [until that was fixed](alerts-lapse-in-a-long-outage.md).

@@ -1,9 +1,13 @@
-# While most nodes are down, the list only counts its failing rooms
+# While most nodes were down, the list only counted its failing rooms
 
-**Status: open.** Found by the model that fixed [a wider bug](list-hides-that-nothing-new-can-be-saved.md).
+**Found by.** The model that fixed [a wider bug](list-hides-that-nothing-new-can-be-saved.md).
 
-**How it shows.** The list warns that it may lack splits, but doesn't name the rooms that can't be swept.
+**How it showed.** The list didn't name the rooms that can't be swept.
 
-**Cause,** by reading. A room that fails in an outage is named only while most nodes answer.
+**Cause.** Such a sweeper files no notice, which could hide that of a room's true owner across a partition.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/sweep -run 'TestAListNamesItsFailingRoomsWhileMostNodesAreDown'`
+**Fix.** Its status names them, and the list uses that while no sweeper has most nodes. Nodes trim the names to the reader's prefix.
+
+**Test.** `TestAListNamesItsFailingRoomsWhileMostNodesAreDown`
+
+**Cost.** Each sweeper names 256 at most, and the rest are counted.

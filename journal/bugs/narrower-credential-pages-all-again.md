@@ -1,11 +1,13 @@
-# A narrower credential pages for every listed split again (open)
+# A narrower credential paged for every listed split again
 
-**Found by** a model tester of the sweeper's fixes.
+**Found by.** A model tester of the sweeper's fixes.
 
-**How it shows.** The only sweeper is restarted with a credential for a prefix and the same webhook. It posts each listed split once more.
+**How it showed.** The only sweeper was restarted with another prefix and the same webhook, and posted each listed split once more.
 
-**Cause.** Each prefix has its own ledger, so that one's webhook can't swallow another's pages. A ledger doesn't say which webhook was told.
+**Cause.** Each prefix has its own ledger, which didn't say which webhook was told.
 
-**Why it is open.** Taking over the wider ledger while none of its sweepers runs was considered, and not built: a tenant with another webhook would lose pages, which is worse. A fix needs the ledger to name its receiver without giving away a secret URL.
+**Fix.** A ledger has a digest of its webhook's URLs, headers and form: 32 bits of PBKDF2, since readers see it. A sweeper adopts the posts in a newer ledger with its own digest. A small mark names the last ledger that had a prefix, so a wider credential works too.
 
-**Test.** `TestARestartWithANarrowerCredentialPostsNothingAgain`, expected to fail.
+**Test.** `TestARestartWithANarrowerCredentialPostsNothingAgain`, `TestAWebhookGetsEachSplitOnceWhateverPrefixItsSweeperHas`
+
+**Cost.** Up to three more reads when a sweeper first opens a room's ledger.

@@ -26,6 +26,11 @@ func guardSurvey(from *wire.Session, request surveyRequest, answer func(surveyRe
 	for _, n := range p.Notices {
 		p.By = append(p.By, n.by)
 	}
+	for i, s := range p.Sweepers {
+		p.Sweepers[i].OutOfReach = keep(s.OutOfReach, func(room *string) bool {
+			return from.Prefix.Covers(*room) && (request.Room == "" || request.Room == *room)
+		})
+	}
 	return p, err
 }
 

@@ -164,7 +164,7 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 			for incident, e := range l.entries {
 				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
 					e.Announced, e.Owed, e.Alert, l.unsaved = true, nil, alerts[p], true
-					if e.Fired = time.Now(); e.Over {
+					if e.Fired = time.Now(); e.Over && (!e.Gone || !l.roomDiffers) {
 						l.resolveAlert(e)
 					}
 				}
@@ -192,20 +192,24 @@ func (s *Sweeper) postToAll(ctx context.Context, findings []Finding) (failures e
 	return failures
 }
 
-// postTo logs a receiver by its number, since its URL is often a secret.
 func (s *Sweeper) postTo(ctx context.Context, receiver int, findings []Finding) error {
 	calling, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := s.options.Delivery.Receivers[receiver](calling, findings)
+	s.noteFailure(ctx, receiver, err, "room", findings[0].Room)
+	return err
+}
+
+// noteFailure logs a receiver by its number, since its URL is often a secret.
+func (s *Sweeper) noteFailure(ctx context.Context, receiver int, err error, about ...any) {
 	if err != nil && ctx.Err() == nil {
 		s.postWarnings.Do(func() {
-			s.options.Log.Warn("the webhook failed", "url", receiver+1, "room", findings[0].Room, "error", err)
+			s.options.Log.With("url", receiver+1).With(about...).Warn("the webhook failed", "error", err)
 		})
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.status.WebhookFailures++
 	}
-	return err
 }
 
 // withLedgers uses the ledger of each room in a post. It returns the postings for which that worked, and that are still ours to post.

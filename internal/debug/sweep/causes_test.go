@@ -31,8 +31,9 @@ func TestEachFormExplainsADriftAndRepeatsItsPathsOnlyWhileItIsListed(t *testing.
 		sweeper, _ := w.startSweeper()
 		posted := func(form Form, text string) bool {
 			sweeper.mu.Lock()
-			defer sweeper.mu.Unlock()
-			alerts, _ := sweeper.alertsToRepeat([]*file{sweeper.files["r"]})
+			f := sweeper.files["r"]
+			sweeper.mu.Unlock()
+			alerts, _, _ := sweeper.alertsToRepeat([]*file{f})
 			return strings.Contains(string(Must(json.Marshal(Must(form.body(alerts, Pointers{}))))), text)
 		}
 		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{driftOnB("cards", "v1", "v2")} })

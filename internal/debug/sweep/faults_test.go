@@ -375,7 +375,6 @@ func TestNodesOpenTheBundlesOfALeadThatASweeperCannotReach(t *testing.T) {
 }
 
 func TestAListNamesItsFailingRoomsWhileMostNodesAreDown(t *testing.T) {
-	OpenBug(t, "list-only-counts-failing-rooms-while-most-nodes-are-down")
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()
 		w.change("cut off", func(r *counters) { r.failure = source.ErrUnavailable })
@@ -386,5 +385,6 @@ func TestAListNamesItsFailingRoomsWhileMostNodesAreDown(t *testing.T) {
 		if counted, named := s.Status().Failing, len(w.survey().Failing); counted != 1 || named != 1 {
 			t.Errorf("it counts %d and names %d, want one of each", counted, named)
 		}
+		Equal(t, "named to a tenant", len(Must(Survey(w.t.Context(), w.connectFor("a/"), "")).Failing), 0)
 	})
 }

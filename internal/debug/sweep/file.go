@@ -14,8 +14,9 @@ import (
 
 const (
 	// behindAfter is how long a replica must lack an event to be listed. In a live room one always lacks the newest.
-	behindAfter = 2 * time.Minute
-	maxLaggards = 64 // in a room's report
+	behindAfter   = 2 * time.Minute
+	maxLaggards   = 64  // in a room's report
+	maxOutOfReach = 256 // in a status, which goes to each node twice a second
 	// maxFailureBytes cuts the reason in a report short.
 	maxFailureBytes = 500
 )
@@ -45,7 +46,7 @@ func (f *file) unlock() { <-f.turn }
 // open returns a room's file, which may be new. It needs s.mu.
 func (s *Sweeper) open(room string) *file {
 	if s.files[room] == nil {
-		l := ledger{room: room, prefix: s.options.Prefix, hasAlerts: s.options.Delivery.Repeats, entries: map[Incident]*entry{}}
+		l := ledger{room: room, prefix: s.options.Prefix, webhook: s.options.Delivery.digest, hasAlerts: s.options.Delivery.Repeats, entries: map[Incident]*entry{}}
 		s.files[room] = &file{turn: make(chan struct{}, 1), ledger: l, notice: notice{Room: room}}
 	}
 	return s.files[room]
@@ -91,7 +92,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if len(culprits)+len(listing.Withdrawn) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
 		f = s.open(room)
 	}
-	var listed, found, crowded []Finding
+	var listed, found []Finding
 	unread := false
 	if f != nil {
 		listed, unread = f.Splits, f.unread
@@ -126,12 +127,13 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn) == 0 && listing.Unexplained == "" && !unread {
 		return nil
 	}
-	if s.options.Delivery.enabled() && len(found) >= verdict.ListedSplits {
-		crowded = listed
+	left := leavers{delisted: delistedOf(room, listing), madeWay: len(found) >= verdict.ListedSplits}
+	if s.options.Delivery.enabled() && !s.options.Cluster.Map().Erased.Has(room) {
+		left.listed = listed
 	}
 	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0
 	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
-	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded, mayDiffer)
+	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, left, mayDiffer)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
 	}
@@ -143,7 +145,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	}
 	f.Splits, f.suspects, f.unread = found[:proved:proved], found[proved:], false
 	if reach != partly {
-		f.delisted = delistedOf(room, listing)
+		f.delisted = left.delisted
 	}
 	s.queue(f)
 	s.publish(f)
@@ -294,7 +296,7 @@ func (s *Sweeper) countFiles(now time.Time) {
 		for _, p := range f.unposted {
 			status.Unposted, status.UnpostedFor = status.Unposted+1, max(status.UnpostedFor, now.Sub(p.Found))
 		}
-		idle := f.empty() && len(f.delisted) == 0 && f.age() > reportTTL && s.rooms[room] == nil
+		idle := f.empty() && len(f.delisted)+len(f.unposted) == 0 && f.age() > reportTTL && s.rooms[room] == nil
 		if idle && !slices.ContainsFunc(f.alerts, (*Finding).needsRepeats) {
 			delete(s.files, room)
 		}

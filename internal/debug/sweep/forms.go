@@ -21,13 +21,14 @@ type Form struct {
 	Groups   bool // a post holds the findings of one cause
 	Repeats  bool // the receiver forgets, and takes a repeat for the same alert
 	Pointers Pointers
+	source   string // its name, or its template
 	body     func([]Finding, Pointers) (any, error)
 }
 
 // Forms are those that are built in, by name. They hold names and the shapes of paths, and no payload or value.
 var Forms = map[string]Form{
-	"split":        {body: splitBody},
-	"alertmanager": {body: alertmanagerBody, Groups: true, Repeats: true},
+	"split":        {source: "split", body: splitBody},
+	"alertmanager": {source: "alertmanager", body: alertmanagerBody, Groups: true, Repeats: true},
 }
 
 func splitBody(findings []Finding, pointers Pointers) (any, error) {
@@ -63,18 +64,15 @@ func splitBody(findings []Finding, pointers Pointers) (any, error) {
 // alertmanagerBody has an alert for each split, since Alertmanager groups and
 // counts them across posts and sweepers, and takes a repeat for the same alert.
 func alertmanagerBody(findings []Finding, pointers Pointers) (any, error) {
-	type alert struct {
-		Labels      map[string]string `json:"labels"`
-		Annotations map[string]string `json:"annotations"`
-		StartsAt    time.Time         `json:"startsAt"`
-		EndsAt      time.Time         `json:"endsAt"`
-		Link        string            `json:"generatorURL,omitempty"`
-	}
+	return alertsOf(findings, pointers), nil
+}
+
+func alertsOf(findings []Finding, pointers Pointers) []alert {
 	alerts := make([]alert, len(findings))
 	for i, f := range findings {
 		alerts[i] = alert{
 			Labels: map[string]string{
-				"alertname": "SplitpointSplit", "severity": "page", "group": f.Group, "kind": string(f.Kind),
+				"alertname": alertName, "severity": "page", "group": f.Group, "kind": string(f.Kind),
 				"build": f.Build, "replica": f.Replica, "room": f.Room, "event": cmp.Or(f.ID, fmt.Sprint("position ", f.Pos)),
 				"incident": fmt.Sprintf("%x.%d", f.Shown, f.Nth),
 			},
@@ -91,7 +89,7 @@ func alertmanagerBody(findings []Finding, pointers Pointers) (any, error) {
 			alerts[i].Annotations["last_sound_check"] = f.SoundCheckText()
 		}
 	}
-	return alerts, nil
+	return alerts
 }
 
 func headline(kind verdict.Kind, c Cause) string {
@@ -168,7 +166,7 @@ func Template(document []byte) (Form, error) {
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings, pointers),
 		})
 	}
-	form := Form{Groups: true, body: func(findings []Finding, pointers Pointers) (any, error) {
+	form := Form{Groups: true, source: string(document), body: func(findings []Finding, pointers Pointers) (any, error) {
 		return body(findings, pointers, executeOrSummarize)
 	}}
 	// A mistake should show now, and not in an incident.

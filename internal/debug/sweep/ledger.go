@@ -27,7 +27,9 @@ type storedLedger struct {
 	Format  int     // absent in the first
 	Entries []entry // since format 2; a drift has its logs since format 3
 	// Apart says that sweepers of other prefixes keep their own. Without it, any of them may have written this one.
-	Apart bool `cbor:",omitempty"`
+	Apart   bool      `cbor:",omitempty"`
+	Webhook string    `cbor:",omitempty"` // the digest of its last writer's
+	Saved   time.Time `cbor:",omitzero"`
 }
 
 // entry is also the whole of a ledger in the first format.
@@ -41,7 +43,7 @@ type entry struct {
 	Group     string    `cbor:",omitempty"` // when it was found
 	// Keyless has, for a drift that only hashes show, where they do in each log, by its digest.
 	Keyless map[string]history.Pos `cbor:",omitempty"`
-	// Owed is the finding, if it left a full list before it was posted.
+	// Owed is the finding, if it left the list before it was posted.
 	Owed *Finding `cbor:",omitempty"`
 	// Alert is the finding as it was posted, while that needs repeats. Later records may
 	// restate the finding, and a repeat with other labels would page again.
@@ -55,18 +57,20 @@ type entry struct {
 // ledger is when each of a room's incidents was found, and whether it was
 // posted. It keeps a restart or a takeover from taking old splits for new.
 type ledger struct {
-	room      string
-	prefix    cluster.Prefix // only the sweepers that share rooms share a webhook, and so a ledger
-	hasAlerts bool           // as Delivery.Repeats
-	entries   map[Incident]*entry
-	version   uint64 // of its mark
-	unsaved   bool
+	room        string
+	prefix      cluster.Prefix // only the sweepers that share rooms share a webhook, and so a ledger
+	webhook     string         // its digest
+	hasAlerts   bool           // as Delivery.Repeats
+	entries     map[Incident]*entry
+	version     uint64 // of its mark
+	unsaved     bool
+	roomDiffers bool         // as enter was last told
+	signpost    *source.Mark // as last read or written; nil until then
 }
 
 // enter sets Found in each finding, and returns the splits that no sweeper had listed.
-// Those of crowded that are no longer listed only made way, and still get their post.
 // A split may leave the list unhealed, as when its records expire, so its alert goes on while the room differs.
-func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Finding, roomDiffers bool) (fresh []Finding, err error) {
+func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding, left leavers, roomDiffers bool) (fresh []Finding, err error) {
 	if err := l.load(ctx, nodes); err != nil {
 		return nil, err
 	}
@@ -86,11 +90,8 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		l.set(&e.Gone, false)
 		e.Owed, e.watched = nil, true
 	}
-	for _, f := range crowded {
-		if e := unlisted[f.Incident]; e != nil && !e.Announced {
-			e.Owed, l.unsaved = &f, true
-		}
-	}
+	l.noteOwed(left, unlisted)
+	l.roomDiffers = roomDiffers
 	for _, e := range unlisted {
 		l.set(&e.Over, true)
 		l.set(&e.Gone, true)
@@ -113,6 +114,31 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		}
 	}
 	return fresh, err
+}
+
+// leavers are the splits that may have just left a room's list.
+type leavers struct {
+	listed   []Finding // until now
+	delisted []Finding // as in file
+	madeWay  bool      // the list is full, so their records needn't have expired
+}
+
+// noteOwed keeps the post of each split that has left the list without one, unless it is withdrawn.
+func (l *ledger) noteOwed(left leavers, unlisted map[Incident]*entry) {
+	for _, f := range left.listed {
+		if e := unlisted[f.Incident]; e != nil && !e.Announced {
+			e.Owed, l.unsaved = &f, true
+		}
+	}
+	for _, e := range unlisted {
+		switch {
+		case e.Owed == nil:
+		case slices.ContainsFunc(left.delisted, func(f Finding) bool { return f.withdrawn && f.restates(e.Incident) }):
+			e.Owed, l.unsaved = nil, true
+		case !left.madeWay:
+			e.Owed = e.Owed.withoutContent()
+		}
+	}
 }
 
 func (l *ledger) set(flag *bool, to bool) { *flag, l.unsaved = to, l.unsaved || *flag != to }
@@ -166,9 +192,19 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	if err != nil {
 		return err
 	}
-	for _, e := range stored.Entries {
+	l.merge(stored.Entries)
+	if err := l.adoptPosts(ctx, nodes, stored.Saved); err != nil {
+		return err
+	}
+	lacksPost := func(e entry) bool { return l.entries[e.Incident].Announced && !e.Announced }
+	l.unsaved = l.unsaved || len(l.entries) > len(stored.Entries) || slices.ContainsFunc(stored.Entries, lacksPost)
+	l.unsaved = l.unsaved || len(stored.Entries) > 0 && stored.Webhook != l.webhook
+	return nil
+}
+
+func (l *ledger) merge(entries []entry) {
+	for _, e := range entries {
 		if known := l.entries[e.Incident]; known != nil {
-			l.unsaved = l.unsaved || known.Announced && !e.Announced
 			known.Announced, known.Alert = known.Announced || e.Announced, cmp.Or(known.Alert, e.Alert)
 			known.Fired = later(known.Fired, e.Fired)
 		} else {
@@ -176,8 +212,6 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 			l.entries[e.Incident] = &e
 		}
 	}
-	l.unsaved = l.unsaved || len(l.entries) > len(stored.Entries)
-	return nil
 }
 
 func (l *ledger) key() string {
@@ -230,7 +264,7 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 	if !l.unsaved {
 		return nil
 	}
-	stored := storedLedger{Format: ledgerFormat, Apart: true}
+	stored := storedLedger{Format: ledgerFormat, Apart: true, Webhook: l.webhook, Saved: time.Now()}
 	for _, e := range l.entries {
 		if !e.Alert.needsRepeats() {
 			e.Alert = nil
@@ -243,6 +277,9 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 		saved, err = nodes.SaveMark(ctx, l.room, mark)
 	} else {
 		err = nodes.PutMarks(ctx, l.room, []source.Mark{mark})
+	}
+	if err == nil && saved {
+		saved, err = l.saveSignpost(ctx, nodes)
 	}
 	l.unsaved = err != nil || !saved
 	return err

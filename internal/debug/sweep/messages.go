@@ -134,6 +134,9 @@ type Status struct {
 	Unposted    int           `json:"unposted"`
 	UnpostedFor time.Duration `json:"unposted_ns"`
 
+	// OutOfReach names some of its failing rooms, while it lacks most nodes. A notice could then hide the true owner's.
+	OutOfReach []string `json:"-" cbor:"out_of_reach,omitempty"`
+
 	// These count from its start.
 	Visits          uint64        `json:"visits"`
 	Failures        uint64        `json:"failures"`

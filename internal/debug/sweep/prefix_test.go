@@ -3,6 +3,8 @@ package sweep
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,11 +58,13 @@ func TestAFeedNamesNoRoomOutsideThePrefix(t *testing.T) {
 func TestSweepersOfOverlappingPrefixesEachListAndPost(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.split("a/1")
+		w.webhook = "tenant"
 		tenants, _, _ := w.startOn(w.connectFor("a/"))
 		time.Sleep(promise)
 		for prefix, want := range map[string]int{"": 0, "a": 0, "a/": 1, "a/1": 1} {
 			Equal(t, "sweepers of "+prefix, len(Filter{Prefix: prefix}.Apply(w.survey()).Sweepers), want)
 		}
+		w.webhook = "on-call"
 		w.startSweeper()
 		time.Sleep(promise)
 		w.wantSplits("a/1")
@@ -94,8 +98,8 @@ func TestAWiderSweeperWithdrawsTheReportOfOneThatHasStopped(t *testing.T) {
 }
 
 func TestARestartWithANarrowerCredentialPostsNothingAgain(t *testing.T) {
-	OpenBug(t, "narrower-credential-pages-all-again")
 	withWorld(t, func(w *world) {
+		w.webhook = "on-call"
 		w.split("a/1")
 		_, _, stop := w.startStoppable()
 		time.Sleep(promise)
@@ -104,4 +108,29 @@ func TestARestartWithANarrowerCredentialPostsNothingAgain(t *testing.T) {
 		time.Sleep(promise)
 		w.wantPosted("a/1 a:1")
 	})
+}
+
+func TestAWebhookGetsEachSplitOnceWhateverPrefixItsSweeperHas(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.webhook = "on-call"
+		var want []string
+		for i, prefix := range []cluster.Prefix{"a/", "", "a", "a/1", "a", ""} {
+			w.split("a/1")
+			_, _, stop := w.startOn(w.connectFor(prefix))
+			time.Sleep(promise)
+			stop()
+			want = append(want, fmt.Sprint("a/1 a:", i+1))
+			w.wantPosted(want...)
+		}
+	})
+}
+
+func TestWebhooksDifferByAllThatMayRouteAPost(t *testing.T) {
+	digest := func(tenant, key string, urls ...string) string {
+		return Must(Webhook(urls, http.Header{"Tenant": {tenant}}, Must(Template([]byte(key))))).digest
+	}
+	one := digest("a", "1", "http://a", "http://b")
+	Equal(t, "with its URLs in another order", digest("a", "1", "http://b", "http://a"), one)
+	others := []string{digest("b", "1", "http://a", "http://b"), digest("a", "2", "http://a", "http://b"), digest("a", "1", "http://a", "http://u:p@b")}
+	Equal(t, "another's is the same", slices.Contains(others, one), false)
 }

@@ -85,45 +85,68 @@ func (l *ledger) fireAlert(e *entry, listed Finding) {
 // repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no other receiver.
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 	var owed []*file
-	for next := time.Now().Add(repeatEvery); wait.For(ctx, checkInEvery) == nil; {
-		var due []Finding
-		s.mu.Lock()
-		if !time.Now().Before(next) {
-			owed, next = slices.Collect(maps.Values(s.files)), time.Now().Add(repeatEvery)
+	watch, allSent := vigil{inStep: time.Now(), resolved: map[string]bool{}}, true
+	if hooks := s.options.Delivery.hooks; hooks != nil {
+		watch.hook = hooks[receiver]
+	}
+	for round := time.Now(); wait.For(ctx, checkInEvery) == nil; {
+		if time.Since(round) >= repeatEvery {
+			if round = time.Now(); !allSent && watch.hook != nil {
+				s.noteFailure(ctx, receiver, watch.sustain(ctx, s.doubtOver(owed)))
+			}
+			s.mu.Lock()
+			owed, allSent = slices.Collect(maps.Values(s.files)), false
+			s.mu.Unlock()
 		}
-		due, owed = s.alertsToRepeat(owed)
-		s.mu.Unlock()
-		for alerts := range slices.Chunk(due, maxPosted) {
-			s.postInParts(ctx, receiver, alerts)
+		due, held, isAssured := s.alertsToRepeat(owed)
+		err := inParts(due, func(part []Finding) error { return s.postTo(ctx, receiver, part) })
+		if owed = held; allSent || !isAssured || len(held) > 0 {
+			continue
+		}
+		if allSent = true; err == nil {
+			watch.inStep = round
+			clear(watch.resolved)
 		}
 	}
 }
 
-// alertsToRepeat holds back the files whose alerts another sweeper may have resolved. Their leases outlast an outage of the nodes. It needs s.mu.
-func (s *Sweeper) alertsToRepeat(files []*file) (alerts []Finding, held []*file) {
+// alertsToRepeat holds back the files whose alerts another sweeper may have resolved.
+func (s *Sweeper) alertsToRepeat(files []*file) (alerts []Finding, held []*file, isAssured bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !s.isAssured() {
-		return nil, files
+		return nil, files, false
 	}
 	for _, f := range files {
-		if s.files[f.notice.Room] != f {
-			continue
-		} else if f.stale {
+		switch {
+		case s.files[f.notice.Room] != f:
+		case f.stale:
 			held = append(held, f)
-			continue
-		}
-		for _, alert := range f.alerts {
-			if alert.needsRepeats() {
-				alerts = append(alerts, *alert)
-			}
+		default:
+			alerts = append(alerts, f.repeatable()...)
 		}
 	}
-	return alerts, held
+	return alerts, held, true
 }
 
-// postInParts halves a post until it is small enough. Any other failure is left to the next repeat.
-func (s *Sweeper) postInParts(ctx context.Context, receiver int, alerts []Finding) {
-	if err := s.postTo(ctx, receiver, alerts); errors.Is(err, errTooLarge) && len(alerts) > 1 {
-		s.postInParts(ctx, receiver, alerts[:len(alerts)/2])
-		s.postInParts(ctx, receiver, alerts[len(alerts)/2:])
+// repeatable needs Sweeper.mu.
+func (f *file) repeatable() (alerts []Finding) {
+	for _, alert := range f.alerts {
+		if alert.needsRepeats() {
+			alerts = append(alerts, *alert)
+		}
 	}
+	return alerts
+}
+
+// inParts halves a post until it is small enough. Any other failure is left to the next repeat.
+func inParts[T any](alerts []T, post func([]T) error) (failures error) {
+	for part := range slices.Chunk(alerts, maxPosted) {
+		err := post(part)
+		if half := len(part) / 2; errors.Is(err, errTooLarge) && half > 0 {
+			err = errors.Join(inParts(part[:half], post), inParts(part[half:], post))
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }

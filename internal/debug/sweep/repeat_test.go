@@ -15,9 +15,10 @@ import (
 
 // alertmanager keeps alerts by their labels, and only in memory, as the real one does.
 type alertmanager struct {
-	mu     sync.Mutex
-	endsAt map[string]time.Time
-	fault  Receiver // what it does first
+	mu      sync.Mutex
+	endsAt  map[string]time.Time
+	started time.Time
+	fault   Receiver // what it does first
 }
 
 func (w *world) addAlertmanager() *alertmanager {
@@ -51,7 +52,7 @@ func (a *alertmanager) receive(ctx context.Context, post []Finding) error {
 func (a *alertmanager) restart(fault Receiver) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.endsAt, a.fault = map[string]time.Time{}, fault
+	a.endsAt, a.fault, a.started = map[string]time.Time{}, fault, time.Now()
 }
 
 func (a *alertmanager) want(t *testing.T, when string, firing, resolved int) {
@@ -298,4 +299,26 @@ func TestTheNextSweeperSendsTheEndOfAnAlertWhoseRoomListsNothing(t *testing.T) {
 		time.Sleep(2 * repeatEvery)
 		a.want(t, "after the restart", 0, 1)
 	})
+}
+
+func TestASplitThatLeavesTheListUnpostedIsPostedUnlessWithdrawn(t *testing.T) {
+	for posts := range 2 {
+		withWorld(t, func(w *world) {
+			a := w.addAlertmanager()
+			a.restart(func(context.Context, []Finding) error { return io.EOF })
+			_, crash := w.startSweeper()
+			w.list(verdict.Unhealed)
+			time.Sleep(promise)
+			split := w.room("r").found.Splits
+			for _, listing := range []verdict.Listing{{Unsettled: split, Unexplained: "it may last"}, {Withdrawn: split}}[:2-posts] {
+				w.change("r", func(r *counters) { r.found.Listing = listing })
+				time.Sleep(promise)
+			}
+			crash()
+			w.startSweeper()
+			a.restart(nil)
+			time.Sleep(2 * leastAlertFor)
+			a.want(t, "once the webhook works", posts, 0)
+		})
+	}
 }

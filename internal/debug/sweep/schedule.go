@@ -266,7 +266,8 @@ func (s *Sweeper) takeStock() {
 	status := &s.status
 	status.Starting, status.Lag, status.Waiting, status.Failing = !s.allListed(), 0, 0, 0
 	status.Stalled = len(s.quiet.queue) > 0 && now.Sub(s.quiet.queue[0].due) > hungAfter
-	active := 0
+	active, isCutOff := 0, !s.mostAnswer()
+	var outOfReach []string
 	for name, r := range s.rooms {
 		if now.Sub(r.changed) < maxPace {
 			active++
@@ -279,7 +280,9 @@ func (s *Sweeper) takeStock() {
 			status.Failing++
 			s.fail(name, fmt.Sprintf("its visit has lasted over %v: the reducer may hang", hungAfter), false)
 		case r.failures > 0:
-			status.Failing++
+			if status.Failing++; isCutOff && now.Sub(r.failing) > hungAfter {
+				outOfReach = append(outOfReach, name)
+			}
 		case !r.unswept.IsZero():
 			status.Waiting++
 			status.Lag = max(status.Lag, now.Sub(r.unswept))
@@ -288,6 +291,8 @@ func (s *Sweeper) takeStock() {
 			delete(s.rooms, name)
 		}
 	}
+	slices.Sort(outOfReach)
+	status.OutOfReach = outOfReach[:min(len(outOfReach), maxOutOfReach)]
 	s.pace = max(minPace, paceNear(float64(active)/quietVisitsPerSecond))
 	s.countFiles(now)
 }

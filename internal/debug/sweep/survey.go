@@ -84,8 +84,22 @@ func Survey(ctx context.Context, client *wire.Client, room string) (Summary, err
 		summary, err := summarize(notices, sweepers, room == "")
 		hasQuorum := func(s Status) bool { return m.IsQuorum(cluster.Without(m.Nodes, s.Unreached...)) }
 		summary.cutOff = len(summary.Sweepers) > 0 && !slices.ContainsFunc(summary.Sweepers, hasQuorum)
+		if summary.cutOff {
+			summary.addOutOfReach()
+		}
 		return summary, err
 	}
+}
+
+// addOutOfReach lists the failing rooms that only the sweepers' statuses name.
+func (summary *Summary) addOutOfReach() {
+	for _, sweeper := range summary.Sweepers {
+		for _, room := range sweeper.OutOfReach {
+			summary.Failing = append(summary.Failing, Failure{room, source.ErrUnavailable.Error()})
+		}
+	}
+	slices.SortStableFunc(summary.Failing, func(a, b Failure) int { return cmp.Compare(a.Room, b.Room) })
+	summary.Failing = slices.CompactFunc(summary.Failing, func(a, b Failure) bool { return a.Room == b.Room })
 }
 
 func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, newestFirst bool) (Summary, error) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -30,7 +31,7 @@ func TestWebhook(t *testing.T) {
 		posted <- string(Must(io.ReadAll(r.Body)))
 	}))
 	post := func(path string) error {
-		return Must(Webhook(server.URL+path, nil, Forms["split"]))(t.Context(), []Finding{{
+		return Must(Webhook([]string{server.URL + path}, nil, Forms["split"])).Receivers[0](t.Context(), []Finding{{
 			Room: `"r"`, Incident: Incident{Kind: "misapplied", ID: "a:4", Replica: "b"}, Keys: []string{"k"}, Found: time.Unix(0, 0), Cause: Cause{Payload: "{op:add}"},
 		}})
 	}
@@ -46,7 +47,7 @@ func TestWebhook(t *testing.T) {
 	if err := post("/secret"); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("got %v", err)
 	}
-	if _, err := Webhook("example", nil, Forms["split"]); err == nil {
+	if _, err := Webhook([]string{"example"}, nil, Forms["split"]); err == nil {
 		t.Error("took a word for a URL")
 	}
 }
@@ -117,7 +118,7 @@ func TestARetryLeavesADeadHTTP2Connection(t *testing.T) {
 		newest.Store(&lossyConn{Conn: Must(new(net.Dialer).DialContext(ctx, network, addr))})
 		return newest.Load(), nil
 	}
-	s := New(Options{Delivery: Delivery{Receivers: []Receiver{webhookOver(transport, server.URL, nil, Forms["split"])}}})
+	s := New(Options{Delivery: Delivery{Receivers: []Receiver{newHook(transport, Must(url.Parse(server.URL)), nil, Forms["split"]).receive}}})
 	post := func() bool { return s.postTo(t.Context(), 0, make([]Finding, 1)) == nil }
 	Equal(t, "the first is taken", post(), true)
 	newest.Load().dead.Store(true)

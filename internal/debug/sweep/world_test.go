@@ -31,6 +31,8 @@ type world struct {
 	stop    []func()
 	// alertmanagers, if there are any, take the place of the webhook.
 	alertmanagers []Receiver
+	hooks         []*hook // of alertmanagers, if they can be asked
+	webhook       string  // the digest of the next sweeper's
 
 	mu          sync.Mutex
 	serial      uint64
@@ -233,9 +235,9 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 
 func (w *world) delivery() Delivery {
 	if w.alertmanagers != nil {
-		return Delivery{Receivers: w.alertmanagers, Groups: true, Repeats: true}
+		return Delivery{Receivers: w.alertmanagers, Groups: true, Repeats: true, hooks: w.hooks}
 	}
-	return Delivery{Receivers: []Receiver{w.receive}, Groups: w.groups}
+	return Delivery{Receivers: []Receiver{w.receive}, Groups: w.groups, digest: w.webhook}
 }
 
 func (w *world) receive(ctx context.Context, post []Finding) error {

@@ -1,0 +1,89 @@
+package sweep
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// addAskable adds an Alertmanager that is reached by its API.
+func (w *world) addAskable() *alertmanager {
+	a := &alertmanager{endsAt: map[string]time.Time{}, started: time.Now().Add(-time.Hour)}
+	h := &hook{client: &http.Client{Transport: a}, target: Must(url.Parse("http://am/api/v2/alerts")), form: Forms["alertmanager"]}
+	w.alertmanagers, w.hooks = append(w.alertmanagers, h.receive), append(w.hooks, h)
+	return a
+}
+
+func (a *alertmanager) RoundTrip(r *http.Request) (*http.Response, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	answer, alerts := httptest.NewRecorder(), []alert{}
+	switch r.Method + " " + r.URL.Path {
+	case "POST /api/v2/alerts":
+		Check(json.NewDecoder(r.Body).Decode(&alerts))
+		for _, posted := range alerts {
+			a.endsAt[string(Must(json.Marshal(posted.Labels)))] = posted.EndsAt
+		}
+	case "GET /api/v2/alerts":
+		for labels, end := range a.endsAt {
+			if held := (alert{EndsAt: end}); end.After(time.Now()) {
+				Check(json.Unmarshal([]byte(labels), &held.Labels))
+				alerts = append(alerts, held)
+			}
+		}
+		Check(json.NewEncoder(answer).Encode(alerts))
+	case "GET /api/v2/status":
+		Check(json.NewEncoder(answer).Encode(map[string]any{"uptime": a.started}))
+	}
+	return answer.Result(), nil
+}
+
+func TestAlertsFireThroughALongOutageOfTheNodes(t *testing.T) {
+	for down := 2; down <= 3; down++ {
+		withWorld(t, func(w *world) {
+			a := w.addAskable()
+			_, crash := w.startSweeper()
+			w.split("lasts")
+			w.list(verdict.Healed)
+			time.Sleep(promise)
+			for _, stop := range w.stop[:down] {
+				stop()
+			}
+			time.Sleep(2 * rosterTTL)
+			a.restart(nil)
+			time.Sleep(2 * repeatEvery)
+			a.want(t, "after a restart at the outage's start", 2, 0)
+			time.Sleep(alertLease + time.Minute)
+			a.want(t, "past a lease", 1, 1)
+			a.wantRepeated(t, 0, "after a later restart", 1, 0)
+			crash()
+			w.startSweeper()
+			time.Sleep(alertLease + time.Minute)
+			a.want(t, "under a sweeper that has never had the room", 1, 0)
+		})
+	}
+}
+
+func TestACutOffSweeperLeavesResolvedWhatAnotherHasResolved(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a, way := w.addAskable(), new(link)
+		w.startOn(way.connect(w))
+		w.list(verdict.Unhealed)
+		time.Sleep(2 * leastAlertFor)
+		way.cutFrom(w.admin.Map.Nodes...)
+		w.startSweeper()
+		w.list(verdict.Healed)
+		time.Sleep(promise + repeatEvery)
+		for range 2 * resolvedFor / time.Second {
+			time.Sleep(time.Second)
+			a.want(t, "once it has healed", 0, 1)
+		}
+		a.wantRepeated(t, 0, "after a restart", 0, 0)
+	})
+}
