@@ -71,9 +71,6 @@ func (s *Server) diff(r *http.Request) (answer, error) {
 		found.Notes = append(found.Notes, render.SameKeys(points[0], points[1], query))
 	}
 	for _, key := range keys {
-		if s.MaskValues {
-			mask(&key)
-		}
 		values := map[string]json.RawMessage{cut.Replicas[0]: key.Values[0], cut.Replicas[1]: key.Values[1]}
 		found.Keys = append(found.Keys, difference{key.Key, values, jsondiff.ChangedPaths(key.Key, key.Values[0], key.Values[1])})
 	}

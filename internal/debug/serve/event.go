@@ -45,9 +45,6 @@ func (s *Server) show(r *http.Request) (answer, error) {
 		found.Event, err = asker.Event(ctx, found.Room, id)
 		return err
 	})
-	if err == nil && s.MaskValues {
-		mask(found.Event)
-	}
 	return found, err
 }
 

@@ -22,9 +22,6 @@ func (s *Server) recall(ctx context.Context, q ask.Question, kept *sweep.Finding
 	if err != nil {
 		return nil, err
 	}
-	if s.MaskValues {
-		maskVerdict(v)
-	}
 	return report{Verdict: v, question: q, isKept: true}, nil
 }
 

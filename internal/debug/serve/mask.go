@@ -14,71 +14,87 @@ import (
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
-// maskVerdict leaves a verdict with no content, and says where each split's values differ.
-func maskVerdict(v *render.Verdict) {
-	scene := v.Scene // the page leaves its content out
-	v.Scene = nil
-	mask(v)
-	v.Scene, v.Masked = scene, true
-}
-
-// maskCulprit takes out the content that isn't JSON, once the JSON has been masked.
-func maskCulprit(split *verdict.Culprit) {
-	split.Proof, split.Evidence.OwnHashes = nil, nil // a product's own hash may be any text
-	split.Paths = split.PathShapes
-	for i, value := range split.Evidence.Values {
-		split.Evidence.Values[i].Paths = jsondiff.ChangedPaths(value.Key, value.Expected, value.Actual)
-	}
-}
-
-// mask puts shapes in the place of all the captured JSON that a pointer leads to.
-// It finds that and the culprits by their types, so a field which an answer gains later is masked too.
-func mask(pointer any) {
-	m := masker{labels: map[any]string{}, counts: map[string]int{}, visited: map[any]bool{}}
-	m.walk(reflect.ValueOf(pointer))
-}
+// masked returns a copy of an answer that has only what may be shown, with shapes in the place of captured JSON.
+func masked[T any](found T) T { return newMasker().copy(reflect.ValueOf(found)).Interface().(T) }
 
 // masker numbers each distinct string, number and boolean, so that values which were equal still are, and no others.
 // The numbers go by order of appearance in one answer. A digest would let a reader test guesses.
 type masker struct {
-	labels  map[any]string
-	counts  map[string]int // by kind
-	visited map[any]bool   // pointers
+	labels map[any]string
+	counts map[string]int        // by kind
+	copies map[any]reflect.Value // by pointer
 }
 
-func (m masker) walk(v reflect.Value) {
-	if v.Type() == reflect.TypeFor[json.RawMessage]() {
-		v.SetBytes(m.maskJSON(v.Bytes()))
-		return
-	}
-	switch v.Kind() {
-	case reflect.Pointer:
-		if !v.IsNil() && !m.visited[v.Interface()] {
-			m.visited[v.Interface()] = true
-			m.walk(v.Elem())
+func newMasker() masker { return masker{map[any]string{}, map[string]int{}, map[any]reflect.Value{}} }
+
+func (m masker) copy(v reflect.Value) reflect.Value {
+	to := reflect.New(v.Type()).Elem()
+	switch kind := v.Kind(); {
+	case v.IsZero(), kind == reflect.Interface:
+	case v.Type() == reflect.TypeFor[json.RawMessage]():
+		to.SetBytes(m.maskJSON(v.Bytes()))
+	case kind == reflect.Pointer:
+		if _, isCopied := m.copies[v.Interface()]; !isCopied {
+			pointer := reflect.New(v.Type().Elem())
+			m.copies[v.Interface()] = pointer
+			pointer.Elem().Set(m.copy(v.Elem()))
 		}
-	case reflect.Struct:
-		for field, value := range v.Fields() {
-			if field.IsExported() {
-				m.walk(value)
-			}
+		return m.copies[v.Interface()]
+	case kind == reflect.Struct:
+		m.copyFields(to, v)
+	case kind == reflect.Slice, kind == reflect.Array:
+		if kind == reflect.Slice {
+			to.Set(reflect.MakeSlice(v.Type(), v.Len(), v.Len()))
 		}
-		if split, isSplit := reflect.TypeAssert[*verdict.Culprit](v.Addr()); isSplit {
-			maskCulprit(split)
+		for i := range v.Len() {
+			to.Index(i).Set(m.copy(v.Index(i)))
 		}
-	case reflect.Slice, reflect.Array:
-		for _, item := range v.Seq2() {
-			m.walk(item)
-		}
-	case reflect.Map:
+	case kind == reflect.Map:
 		keys := v.MapKeys()
 		slices.SortFunc(keys, func(x, y reflect.Value) int { return strings.Compare(x.String(), y.String()) })
+		to.Set(reflect.MakeMap(v.Type()))
 		for _, key := range keys {
-			item := reflect.New(v.Type().Elem()).Elem() // a map's own can't be changed in place
-			item.Set(v.MapIndex(key))
-			m.walk(item)
-			v.SetMapIndex(key, item)
+			to.SetMapIndex(key, m.copy(v.MapIndex(key)))
 		}
+	default:
+		return v
+	}
+	return to
+}
+
+// copyFields leaves a listed struct its unexported fields, which no JSON and no template can reach.
+func (m masker) copyFields(to, from reflect.Value) {
+	list, isListed := shown[from.Type().String()]
+	if !isListed {
+		return
+	}
+	if from.Type() == reflect.TypeFor[difference]() { // each key has numbers of its own
+		m = newMasker()
+	}
+	names := strings.Fields(list)
+	to.Set(from)
+	for field, value := range to.Fields() {
+		if slices.Contains(names, field.Name) {
+			value.Set(m.copy(value))
+		} else if field.IsExported() {
+			value.SetZero()
+		}
+	}
+	fillInMasked(to.Addr().Interface())
+}
+
+// fillInMasked gives a masked struct the paths that fit its values as they are shown.
+func fillInMasked(pointer any) {
+	switch part := pointer.(type) {
+	case *render.Verdict:
+		part.Masked = true
+	case *verdict.Circumstances:
+		part.Paths = part.PathShapes
+	case *verdict.Value:
+		part.Paths = jsondiff.ChangedPaths(part.Key, part.Expected, part.Actual)
+	case *difference:
+		replicas := slices.Sorted(maps.Keys(part.Values))
+		part.Paths = jsondiff.ChangedPaths(part.Key, part.Values[replicas[0]], part.Values[replicas[1]])
 	}
 }
 

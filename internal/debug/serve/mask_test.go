@@ -3,8 +3,11 @@ package serve
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -25,10 +28,46 @@ func FuzzMaskLeavesOnlyShapesAndKeepsDifferences(f *testing.F) {
 		}
 		equal := reflect.DeepEqual(Must(jsondiff.Decode(values[0])), Must(jsondiff.Decode(values[1])))
 		changes := len(jsondiff.ChangedPaths("k", values[0], values[1]))
-		mask(&values)
+		values = masked(values)
 		Equal(t, "what is left besides the shape", shapeParts.ReplaceAllString(string(values[0]), ""), "")
 		Equal(t, "equal once masked", bytes.Equal(values[0], values[1]), equal)
 		Equal(t, "no path changed", changes == 0, equal)
 		Equal(t, "changed paths once masked", len(jsondiff.ChangedPaths("k", values[0], values[1])), changes)
 	})
+}
+
+func TestANewFieldIsHiddenUntilItIsAllowed(t *testing.T) {
+	type novel struct{ Text string }
+	type failure struct { // which passes for the listed one
+		Title, Quote string
+		Advice       novel
+	}
+	Equal(t, "once masked", masked(failure{"shown", "secret", novel{"secret"}}), failure{Title: "shown"})
+}
+
+func TestEachFieldOfAnAnswerIsShownOrHiddenOnPurpose(t *testing.T) {
+	unmet := maps.Clone(shown)
+	var check func(reflect.Type)
+	check = func(part reflect.Type) {
+		switch name := part.String(); part.Kind() {
+		case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+			check(part.Elem())
+		case reflect.Struct:
+			if _, isNew := unmet[name]; !isNew && shown[name] != "" {
+				return
+			}
+			delete(unmet, name)
+			for field := range part.Fields() {
+				if listed := strings.Fields(shown[name]); slices.Contains(listed, field.Name) {
+					check(field.Type)
+				} else if field.IsExported() && !slices.Contains(listed, "-"+field.Name) {
+					t.Errorf("masking empties %s.%s: add it to mask_shown.go, with a minus if it may hold content that isn't JSON", name, field.Name)
+				}
+			}
+		}
+	}
+	for _, found := range []answer{report{}, event{}, differences{}, keptFacts{}, savedLogs{}, incidentList{}, failure{}} {
+		check(reflect.TypeOf(found))
+	}
+	Equal(t, "listed structs that no answer has", len(unmet), 0)
 }

@@ -54,9 +54,6 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if s.Annals != nil && (found.Reason == source.Expired || len(found.Begins) > 0) {
 		found.links = append(found.links, s.linksToKept(r.Context(), q)...)
 	}
-	if s.MaskValues {
-		maskVerdict(found.Verdict)
-	}
 	return found, nil
 }
 

@@ -64,6 +64,9 @@ func (s *Server) answerWith(action trail.Action, read reading) http.Handler {
 			return
 		}
 		s.trail.Note(who, action, room)
+		if s.MaskValues {
+			found = masked(found)
+		}
 		s.write(w, r, http.StatusOK, found)
 	})
 }
