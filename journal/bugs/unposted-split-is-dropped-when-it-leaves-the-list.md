@@ -6,7 +6,7 @@
 
 **Cause.** Only a split that made way in a full list kept its post.
 
-**Fix.** Each does, until it is withdrawn or erased. Its alert then fires while the room differs.
+**Fix.** So does one that leaves a room which is unsettled or still differs, until it is withdrawn. Its alert then fires while the room differs.
 
 **Test.** `TestASplitThatLeavesTheListUnpostedIsPostedUnlessWithdrawn`
 

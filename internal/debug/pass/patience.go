@@ -18,6 +18,11 @@ func (p *Pass) patienceAtGap() uint64 { return max(p.opt.Patience/gapHaste, 1) }
 // endsAtGap reports whether a missing range follows the lane's life.
 func (l *lane) endsAtGap() bool { return !l.life.Replaced && l.life.End < l.life.Log.End }
 
+// hasEnded reports whether the lane's life is over, or its log has no writer.
+func (l *lane) hasEnded() bool {
+	return l.life.Replaced || l.life.Log.Tail == source.Closed || l.life.Log.Tail == source.Sealed
+}
+
 // mayGrow reports whether a lane may get records that the forest doesn't have yet.
 func (p *Pass) mayGrow(l *lane) bool { return p.opt.Growing && !l.life.Replaced && !l.endsAtGap() }
 
@@ -28,7 +33,7 @@ func (p *Pass) overdue(l *lane, reach uint64, allIdle bool) bool {
 	switch {
 	case p.opt.Growing && l.endsAtGap():
 		return reach >= stopped+p.patienceAtGap()
-	case p.opt.Growing && l.life.Replaced && p.Pending() > keptWhileGrowing: // it never grows, and each listing judges all that waits
+	case p.opt.Growing && l.hasEnded() && p.Pending() > keptWhileGrowing: // each listing judges all that waits
 		return reach >= max(stopped, l.Cut.Filled().Size())+p.patienceAtGap()
 	case !allIdle:
 		return reach >= stopped+p.opt.Patience

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
@@ -13,6 +14,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -134,8 +136,7 @@ func (a *Access) identify(r *http.Request) string {
 	if strings.EqualFold(scheme, "Bearer") && isSameSecret(token, a.Token) {
 		return tokenHolder
 	}
-	ours := a.cookie()
-	if given, err := r.Cookie(ours.Name); err == nil && isSameSecret(given.Value, ours.Value) {
+	if slices.ContainsFunc(r.Cookies(), a.isLiveCookie) {
 		return tokenHolder
 	}
 	return ""
@@ -150,17 +151,26 @@ func (s *Server) signIn(w http.ResponseWriter, r *http.Request, token string) {
 	_, page := path.Split(r.URL.Path)
 	params := r.URL.Query()
 	params.Del("token")
-	http.SetCookie(w, s.cookie())
+	http.SetCookie(w, s.cookie(time.Now().Add(cookieLife).Unix()))
 	redirect(w, (&url.URL{Path: "./" + page, RawQuery: params.Encode()}).String())
 }
 
 // cookie has a name of its own for each token, since the servers on one host's ports share their cookies.
 // It is Lax, so that a link in a chat opens signed in.
-func (a *Access) cookie() *http.Cookie {
+func (a *Access) cookie(expiry int64) *http.Cookie {
+	signature := hmac.New(sha256.New, []byte(a.Token))
+	fmt.Fprint(signature, expiry)
 	return &http.Cookie{
-		Name: "splitpoint-" + digest("name " + a.Token)[:8], Value: digest("value " + a.Token), Path: "/", MaxAge: int(cookieLife.Seconds()),
+		Name: "splitpoint-" + digest("name " + a.Token)[:8], Value: fmt.Sprintf("%d.%x", expiry, signature.Sum(nil)), Path: "/", MaxAge: int(cookieLife.Seconds()),
 		HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: strings.HasPrefix(a.Root(""), "https:"),
 	}
+}
+
+// isLiveCookie goes by the expiry in a cookie's value, since a copy outlives the browser's.
+func (a *Access) isLiveCookie(given *http.Cookie) bool {
+	text, _, _ := strings.Cut(given.Value, ".")
+	expiry, err := strconv.ParseInt(text, 10, 64)
+	return err == nil && time.Now().Unix() < expiry && isSameSecret(given.Value, a.cookie(expiry).Value)
 }
 
 func digest(text string) string {

@@ -19,6 +19,9 @@ import (
 
 const apiRoot = "/api/v1/"
 
+// An answer waits for its reader after its turn is over, so the large ones have a bound of their own.
+const largeAnswerBytes, mostUnsentBytes = 1 << 20, 256 << 20
+
 func wantsJSON(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/api/") }
 
 var (
@@ -106,6 +109,14 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, status int, found
 		s.Log.Error("can't write an answer", "path", r.URL.Path, "error", err)
 		http.Error(w, "the answer can't be written", http.StatusInternalServerError)
 		return
+	}
+	if size := min(int64(body.Len()), mostUnsentBytes); size > largeAnswerBytes && status == http.StatusOK {
+		if !s.unsent.TryAcquire(size) {
+			w.Header().Del("Content-Disposition")
+			s.fail(w, r, errBusy)
+			return
+		}
+		defer s.unsent.Release(size)
 	}
 	w.WriteHeader(status)
 	_, _ = body.WriteTo(w) // the reader may have left

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/splitpoint/internal/base/porch"
 	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/debug/ask"
@@ -48,6 +50,7 @@ type Server struct {
 	routes *http.ServeMux
 	keeper *keeper
 	trail  *trail.Trail
+	unsent *semaphore.Weighted // in bytes
 }
 
 // reading answers one kind of request.
@@ -64,6 +67,7 @@ type drawable interface {
 // New returns a Server that is yet to Serve.
 func New(options Options) *Server {
 	s := &Server{Options: options, routes: http.NewServeMux(), keeper: newKeeper(options.List), trail: trail.New(options.Log)}
+	s.unsent = semaphore.NewWeighted(mostUnsentBytes)
 	// The list has turns of its own, so that it opens while slow questions hold all of theirs.
 	questions, listings := newTurns(options.AtOnce), newTurns(options.AtOnce)
 	memory := newShortage(options.IsShortOfMemory)

@@ -49,6 +49,7 @@ func (s *Sweeper) queue(f *file) {
 			continue
 		}
 		if p := old[split.Incident]; p != nil && (p.Suspect == nil) == (split.Suspect == nil) {
+			p.Healed = split.Healed
 			f.unposted = append(f.unposted, p)
 			continue
 		}
@@ -141,13 +142,15 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		return true
 	}
 	findings := make([]Finding, len(post))
-	alerts := map[*posting]*Finding{}
+	alerts, splits := map[*posting]*Finding{}, map[*posting]Finding{}
+	s.mu.Lock()
 	for i, p := range post {
-		findings[i] = p.asPosted()
+		findings[i], splits[p] = p.asPosted(), p.Finding
 		if s.options.Delivery.Repeats {
 			alerts[p] = new(findings[i])
 		}
 	}
+	s.mu.Unlock()
 	if err := s.postToAll(ctx, findings); err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -162,7 +165,7 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 	s.withLedgers(post, func(l *ledger, posted []*posting) error {
 		for _, p := range posted {
 			for incident, e := range l.entries {
-				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
+				if incident == p.Incident || l.entries[p.Incident] == nil && splits[p].restates(incident) {
 					e.Announced, e.Owed, e.Alert, l.unsaved = true, nil, alerts[p], true
 					if e.Fired = time.Now(); e.Over && (!e.Gone || !l.roomDiffers) {
 						l.resolveAlert(e)

@@ -128,7 +128,8 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 		return nil
 	}
 	left := leavers{delisted: delistedOf(room, listing), madeWay: len(found) >= verdict.ListedSplits}
-	if s.options.Delivery.enabled() && !s.options.Cluster.Map().Erased.Has(room) {
+	// Whole records may also show that there was no split.
+	if s.options.Delivery.enabled() && (left.madeWay || len(listing.Unsettled) > 0 || listing.Unexplained != "") {
 		left.listed = listed
 	}
 	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0

@@ -404,3 +404,39 @@ func TestAGroupIsPostedWholeOnceItsReceiverStopsRefusingEverything(t *testing.T)
 		}
 	})
 }
+
+func TestWithNoSweeperAListedKeyStillExpires(t *testing.T) {
+	withWorld(t, func(w *world) {
+		_, crash := w.startSweeper()
+		w.change("r", func(r *counters) {
+			r.found.Splits = []*verdict.Culprit{{Kind: verdict.Drift, Keys: []string{"secret"}}}
+		})
+		time.Sleep(promise)
+		crash()
+		time.Sleep(w.admin.Map.Retention - time.Hour)
+		Equal(t, "keys within retention", len(w.survey().Splits[0].Keys), 1)
+		time.Sleep(time.Hour)
+		Equal(t, "keys past it", len(w.survey().Splits[0].Keys), 0)
+	})
+}
+
+func TestARetriedPostSaysThatItsSplitHasHealed(t *testing.T) {
+	withWorld(t, func(w *world) {
+		var up atomic.Bool
+		w.hook = func([]Finding) error { return map[bool]error{false: io.EOF}[up.Load()] }
+		w.startSweeper()
+		for _, healing := range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
+			w.list(healing)
+			time.Sleep(promise)
+		}
+		up.Store(true)
+		time.Sleep(2 * maxRetry)
+		w.wantPosted("r x:1")
+		Equal(t, "healed", w.posts[0][0].Healed, verdict.Healed)
+	})
+}
+
+func TestSinceTheTimeInASplitsReportListsIt(t *testing.T) {
+	listed := Summary{Splits: []Finding{{Time: time.Unix(100, 0)}}}
+	Equal(t, "splits", len(Filter{Since: time.Unix(100, 5e8)}.Apply(listed).Splits), 1)
+}

@@ -86,7 +86,7 @@ func (f Filter) picks(split *Finding) bool {
 	switch began := split.Began(); {
 	case f.Group != "" && split.Group != f.Group && split.FirstGroup != f.Group:
 	case f.Unhealed && split.Healed == verdict.Healed:
-	case began.Before(f.Since) || !f.Until.IsZero() && began.After(f.Until):
+	case began.Before(f.Since.Truncate(time.Second)) || !f.Until.IsZero() && began.After(f.Until): // a finding has whole seconds
 	case f.Build != "" && !split.implicates(f.Build):
 	default:
 		return f.picksRoom(&split.Room)

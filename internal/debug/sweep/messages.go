@@ -42,14 +42,26 @@ const (
 	pageBytes = 1 << 20
 )
 
-// notice is a room's Report as it travels, and as it lies on a Board, which doesn't look inside.
+// notice is a room's Report as it travels, and as it lies on a Board.
 type notice struct {
 	_      struct{} `cbor:",toarray"`
 	Room   string
 	Issued int64  // Unix nanoseconds; the newest counts
 	Report []byte // empty withdraws the last
 
-	by cluster.Prefix // of the sweeper that sent it
+	by   cluster.Prefix // of the sweeper that sent it
+	bare bool           // its content has been taken out
+}
+
+func (n notice) withoutContent() notice {
+	var report Report
+	if n.bare = true; protocol.Decode(n.Report, &report) == nil {
+		for i := range report.Splits {
+			report.Splits[i] = *report.Splits[i].withoutContent()
+		}
+		n.Report = protocol.Encode(report)
+	}
+	return n
 }
 
 // subject is what a notice replaces the last one of. The sweepers of each prefix have their own word on a room.
