@@ -113,7 +113,7 @@ func (r *reducerFlags) args() (args []string) {
 
 var notInAVariable = regexp.MustCompile(`\W`)
 
-// publicWords is args for a post, as a shell reads them. A command may hold secrets, so each is left to a variable of the reader's.
+// publicWords is args for a post or a page, as a shell reads them. A command may hold secrets, so each is left to a variable of the reader's.
 func (r *reducerFlags) publicWords() (words []string) {
 	if r.command != "" {
 		words = append(words, "--reducer-cmd", `"${SPLITPOINT_REDUCER:?}"`)

@@ -113,7 +113,11 @@ func (s *serveCall) run(ctx context.Context) error {
 	// Each question opens the source and starts the reducer, as a command does. So none
 	// inherits another's hung reducer, or counts its bytes, and a timeout ends all its work.
 	s.options.Ask = func(ctx context.Context, room string, work func(context.Context, *ask.Asker) error) error {
-		return withAsker(ctx, s.from, s.reducers.of(room), work)
+		reducers := s.reducers.of(room)
+		return withAsker(ctx, s.from, reducers, func(ctx context.Context, asker *ask.Asker) error {
+			asker.Shell.ReducerFlags, asker.Shell.ReducerWords = nil, reducers.publicWords()
+			return work(ctx, asker)
+		})
 	}
 	return s.from.with(ctx, func(src source.Source) error {
 		s.from.lasting, _ = src.(*client.Client)

@@ -3,6 +3,7 @@ package launch_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -78,6 +79,10 @@ func TestAlertsFollowTheRealStatesThroughFaults(t *testing.T) {
 	api := "http://" + addr + "/api/v2/alerts"
 	kill := startAlertmanager(t, addr, onCall, "1s")
 	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: api, SweeperArgs: []string{"--webhook-format", "alertmanager"}})
+	recorder := command(t, "record", "--complete", "--cluster", c.File) // a resync heals only on a running recorder's word
+	input := Must(recorder.StdinPipe())
+	Check(recorder.Start())
+	defer func() { _, _ = recorder.Process.Kill(), recorder.Wait() }()
 	rooms, faults := make([]countedRoom, 16), map[string]int{}
 	// Each bit of a room's number says whether it takes part in one step.
 	step := func(bit int, act func(*countedRoom) string) {
@@ -88,7 +93,7 @@ func TestAlertsFollowTheRealStatesThroughFaults(t *testing.T) {
 			}
 			lines.WriteString(rooms[i].add(0))
 		}
-		run(t, 0, lines.String(), "record", "--complete", "--cluster", c.File)
+		Must(io.WriteString(input, lines.String()))
 	}
 	spoil := func(r *countedRoom) string {
 		if r.count[0] != r.count[1] {

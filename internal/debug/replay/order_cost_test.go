@@ -11,7 +11,6 @@ import (
 )
 
 func TestAReducerThatReproducesNothingIsTriedInFewOrders(t *testing.T) {
-	OpenBug(t, "wrong-reducer-costs-eight-times-the-calls")
 	replayer := New(reducer.Func("wrong", func(event reducer.Event, _ reducer.State) error {
 		if event.Ordered != nil {
 			*event.Ordered = true

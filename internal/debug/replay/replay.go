@@ -55,7 +55,8 @@ type Replayer struct {
 
 // memory is what a replayer shares with its forks.
 type memory struct {
-	reducer reducer.Reducer
+	reducer  reducer.Reducer
+	standing standing
 
 	mu       sync.Mutex // for all work on whole states, since each is worked out from the one before
 	outcomes outcomeCache
@@ -150,6 +151,7 @@ func (r *Replayer) tryToReproduce(e *timeline.Entry) error {
 // verdictOn checks a record, unless it has been reproduced.
 func (r *Replayer) verdictOn(e *timeline.Entry) (Verdict, error) {
 	if e.Reproduced.Load() {
+		r.standing.noteReproduced(e)
 		return Right, nil
 	}
 	verdict, _, err := r.Check(e)
@@ -244,10 +246,14 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 			return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), err
 		}
 	}
-	if reach.ordered && !slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
+	if slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {
+		r.standing.noteReproduced(e)
+	} else if reach.ordered && !r.standing.isHopeless() {
 		if depends, err := r.dependsOnOrder(e, keys); depends {
+			r.standing.mayFit.Store(true)
 			return failed(len(before), Unsure), err
 		}
+		r.standing.noteFailure(e, keys)
 	}
 	return after, nil
 }

@@ -114,13 +114,16 @@ func TestMaskingShowsShapesAndPathsButNoContent(t *testing.T) {
 	folder := examples(t, `"value":"`, `"value":"SECRET`, `"count":`, `"count":90210`, `"op":"put"`, `"op":"put","SECRET.smith":1,"to":{"SECRET@example.com":true}`)
 	secret := regexp.MustCompile(`SECRET|90210|"proof"`)
 	for _, masked := range []bool{false, true} {
-		s := startServe(t, "--local", folder, fmt.Sprint("--mask-values=", masked))
+		s := startServe(t, "--local", folder, fmt.Sprint("--mask-values=", masked), "--log-level", "debug")
 		pages := s.crawl()
 		for _, address := range []string{"incidents", "bisect?room=doc-42", "show?room=doc-44&event=a:2", "diff?room=doc-44&replica=a&replica=b"} {
 			pages[address+" as JSON"] = s.get("api/v1/"+address, http.StatusOK, "")
 		}
 		failing := startServe(t, "--local", folder, fmt.Sprint("--mask-values=", masked), "--room-cmd", "doc-44=cat")
 		pages["a failing reducer"] = failing.get("show?room=doc-44&event=a:2", http.StatusInternalServerError, "")
+		for _, server := range []*site{s, failing} {
+			Equal(t, "content in a log", secret.Match(Must(os.ReadFile(server.log))), false)
+		}
 		for address, body := range pages {
 			// Unmasked, each answer about doc-44 shows that the search would find its content.
 			isControl := regexp.MustCompile("(bisect|show|diff).*doc-44|reducer").MatchString(address)

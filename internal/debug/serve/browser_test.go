@@ -9,11 +9,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -121,4 +123,34 @@ func TestFromAnAlertsLinkToTheEventByKeyboard(t *testing.T) {
 	k.press("doc-42\t" + hashOfA + " \tb=" + hashOfB + "\r")
 	k.await("Replica b misapplied event a:4")
 	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB+"&around=2026-03-01T02%3A54%3A50Z")
+}
+
+func TestABrowserSignsInOverTLSUntilItsCookieExpires(t *testing.T) {
+	s := startWithTLS(t)
+	k := keyboard{t, browser.Start(t, chromedp.IgnoreCertErrors)}
+	browser.Run(t, k.tab, chromedp.Navigate(s.root+"bisect?room=doc-42"))
+	k.await("Sign in")
+	k.press(lastingToken + "\r")
+	k.await("Replica b misapplied event a:4")
+	cookie := Must(chromedp.Call(k.tab, network.GetCookies, network.GetCookiesParams{})).Cookies[0]
+	life := time.Until(time.Unix(int64(cookie.Expires), 0)).Round(time.Hour)
+	Equal(t, "secure, kept from scripts, and its life", []any{cookie.Secure, cookie.HTTPOnly, life}, []any{true, true, 30 * 24 * time.Hour})
+
+	Must(chromedp.Call(k.tab, network.DeleteCookies, network.DeleteCookiesParams{Name: cookie.Name, URL: s.root})) // as the browser then does
+	k.follow(`a[href^="show"]`, "Sign in")
+	k.press(lastingToken + "\r")
+	k.await("Event a:4")
+}
+
+func TestABrowserBehindAProxyNeedsNoTokenAndIsLoggedByName(t *testing.T) {
+	s := startBehindProxy(t)
+	k := keyboard{t, browser.Start(t)}
+	browser.Run(t, k.tab, chromedp.Navigate(s.root))
+	k.await("Incidents")
+	k.follow(`a[href="./ask"]`, "Ask about a room")
+	k.press("doc-42\t" + hashOfA + "\t" + hashOfB + "\r") // which takes two redirects
+	k.await("Replica b misapplied event a:4")
+	k.follow(`a[href^="show"]`, "Event a:4")
+	k.follow(`.top a[href="./"]`, "Incidents")
+	Equal(t, "the log names the reader", regexp.MustCompile(`who=kim .*action=read room=doc-42`).Match(Must(os.ReadFile(s.log))), true)
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -44,7 +45,7 @@ func TestWhoIsLetIn(t *testing.T) {
 		"nothing":                        {nearby, "", http.Header{}, 401},
 		"nothing, through the proxy":     {proxy, "splits.test", http.Header{}, 401},
 		"a wrong token":                  {nearby, "", http.Header{"Authorization": {"Bearer " + token + "x"}}, 401},
-		"a wrong cookie":                 {nearby, "", http.Header{"Cookie": {(&Access{Token: token}).cookie().Name + "=x"}}, 401},
+		"a wrong cookie":                 {nearby, "", http.Header{"Cookie": {(&Access{Token: token}).cookie(0).Name + "=x"}}, 401},
 		"an identity from the proxy":     {proxy, "splits.test", http.Header{"X-User": {"kim"}}, 200},
 		"an empty one":                   {proxy, "splits.test", http.Header{"X-User": {""}}, 401},
 		"two":                            {proxy, "splits.test", http.Header{"X-User": {"lee", "kim"}}, 401},
@@ -79,4 +80,16 @@ func TestSigningInLeadsBackToThePageWithoutTheToken(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACopyOfACookieExpiresToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signedIn := knock(httptest.NewRequest(http.MethodGet, "http://localhost/ask?token="+token, nil), nearby)
+		r := httptest.NewRequest(http.MethodGet, "http://localhost/ask", nil)
+		r.AddCookie(Must(http.ParseSetCookie(signedIn.Header().Get("Set-Cookie"))))
+		time.Sleep(cookieLife - time.Second)
+		Equal(t, "in its last second", knock(r, nearby).Code, http.StatusOK)
+		time.Sleep(time.Second)
+		Equal(t, "afterwards", knock(r, nearby).Code, http.StatusUnauthorized)
+	})
 }

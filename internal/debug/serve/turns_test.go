@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -79,5 +80,29 @@ func TestWhileMemoryIsShortOneQuestionGoesOnAndAllAreAnswered(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+// slowReader takes a minute over an answer.
+type slowReader struct{ *httptest.ResponseRecorder }
+
+func (slowReader) Write(body []byte) (int, error) {
+	time.Sleep(time.Minute)
+	return len(body), nil
+}
+
+func TestSlowReadersHoldOnlySoManyBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, r := New(Options{Log: slog.New(slog.DiscardHandler)}), httptest.NewRequest(http.MethodGet, "/case", nil)
+		send := func(size int) int {
+			reader := slowReader{httptest.NewRecorder()}
+			go s.write(reader, r, http.StatusOK, download{"a.case", make([]byte, size)})
+			synctest.Wait()
+			return reader.Code
+		}
+		Equal(t, "statuses", []int{send(mostUnsentBytes), send(2 * largeAnswerBytes), send(largeAnswerBytes)}, []int{200, 503, 200})
+		time.Sleep(2 * time.Minute)
+		Equal(t, "once they are done", send(2*largeAnswerBytes), 200)
+		time.Sleep(2 * time.Minute)
 	})
 }
