@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
@@ -19,12 +20,13 @@ import (
 
 // reducerFlags says what replays events, where that isn't the program's own reducer.
 type reducerFlags struct {
-	app     *App
-	command string
-	builds  []string // BUILD=COMMAND
-	timeout time.Duration
-	shared  bool // as in process.Options
-	apart   bool // a Go reducer runs in processes of its own
+	app      *App
+	command  string
+	builds   []string // BUILD=COMMAND
+	timeout  time.Duration
+	shared   bool // as in process.Options
+	discreet bool // others read its name and errors
+	apart    bool // a Go reducer runs in processes of its own
 }
 
 func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
@@ -47,8 +49,12 @@ func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
 	var processes []*process.Reducer
 	run := func(command string) *process.Reducer {
-		p := process.New(ctx, process.Options{Command: command, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
-			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", command)
+		label := command
+		if r.discreet {
+			label = fmt.Sprintf("#%04x", uint16(xxh3.HashString(command))) // too short to confirm a guess
+		}
+		p := process.New(ctx, process.Options{Command: command, Label: label, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
+			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", label)
 		}})
 		processes = append(processes, p)
 		return p

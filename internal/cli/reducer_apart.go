@@ -55,3 +55,5 @@ type namedProcess struct {
 }
 
 func (p namedProcess) Name() string { return p.name }
+
+func (p namedProcess) FullName() string { return p.Name() }

@@ -20,7 +20,7 @@ type roomReducerFlags struct {
 
 func addRoomReducerFlags(cmd *cobra.Command, app *App) *roomReducerFlags {
 	r := &roomReducerFlags{others: addReducerFlags(cmd, app), commands: map[string]string{}}
-	r.others.apart = true
+	r.others.apart, r.others.discreet = true, true
 	cmd.Flags().Func("room-cmd", "as --reducer-cmd, for the rooms whose names start with a prefix: `PREFIX=COMMAND`, repeatable", func(text string) error {
 		prefix, command, _ := strings.Cut(text, "=")
 		if prefix == "" || strings.TrimSpace(command) == "" || r.commands[prefix] != "" {

@@ -27,6 +27,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type Options struct {
 	// Shared says that the callers have unrelated jobs, as in a sweeper. Requests
 	// that hang then don't hold the others up, and may be cut off before Timeout.
 	Shared bool
+	// Label, if set, stands for the command in the reducer's name and errors. A command may hold secrets.
+	Label string
 }
 
 // Reducer is a reducer.Reducer that asks a command. Each copy of the command
@@ -91,13 +94,17 @@ func New(ctx context.Context, options Options) *Reducer {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
 	copies := min(runtime.NumCPU(), maxCopies)
-	r := &Reducer{options: options, name: "cmd " + options.Command, slots: make(chan struct{}, copies)}
+	options.Label = cmp.Or(options.Label, options.Command)
+	r := &Reducer{options: options, name: "cmd " + options.Label, slots: make(chan struct{}, copies)}
 	r.ctx, r.kill = context.WithCancelCause(ctx)
 	return r
 }
 
 // Name implements reducer.Reducer.
 func (r *Reducer) Name() string { return r.name }
+
+// FullName is Name as it would be with no label.
+func (r *Reducer) FullName() string { return "cmd " + r.options.Command }
 
 // Apply implements reducer.Reducer. A copy that fails is killed, and the next
 // request gets a new one.
@@ -115,7 +122,7 @@ func (r *Reducer) failure(given string, err error) error {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
 	default:
-		return within(fmt.Sprintf("the reducer command %q, given %s", r.options.Command, given), err)
+		return within(fmt.Sprintf("the reducer command %q, given %s", r.options.Label, given), err)
 	}
 }
 
@@ -210,7 +217,7 @@ func (r *Reducer) Close() error {
 	finished.Wait()
 	for _, err := range append(failures, strayed) {
 		if err != nil && r.ctx.Err() == nil {
-			return within(fmt.Sprintf("the reducer command %q", r.options.Command), err)
+			return within(fmt.Sprintf("the reducer command %q", r.options.Label), err)
 		}
 	}
 	return nil

@@ -1,12 +1,18 @@
 package launch_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,33 +58,56 @@ func (r *countedRoom) resync() string {
 	return r.line(0, `"check":%s`, state) + r.line(1, `"restore":%s`, state) + r.add(0)
 }
 
-// firingRooms has a room once for each of its alerts.
-func firingRooms(api string) (rooms []string) {
-	response, err := http.Get(api)
+type postedAlert struct {
+	Labels struct{ Room, Event, Incident string }
+	EndsAt time.Time
+}
+
+// tap passes calls on to an Alertmanager, and notes which alerts have been given an end. That shows there only once it has passed.
+type tap struct {
+	addr     string
+	hasAnEnd sync.Map // by labels
+}
+
+func (p *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var alerts []postedAlert
+	_ = json.Unmarshal(body, &alerts)
+	for _, alert := range alerts {
+		p.hasAnEnd.Store(alert.Labels, time.Until(alert.EndsAt) < 11*time.Minute)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.addr}).ServeHTTP(w, r)
+}
+
+// firing has a room once for each of its alerts in Alertmanager.
+func (p *tap) firing() (rooms []string) {
+	response, err := http.Get("http://" + p.addr + "/api/v2/alerts")
 	if err != nil {
 		return nil
 	}
 	defer response.Body.Close()
-	var alerts []struct {
-		Labels struct{ Room string }
-		EndsAt time.Time
-	}
+	var alerts []postedAlert
 	_ = json.NewDecoder(response.Body).Decode(&alerts)
 	for _, alert := range alerts {
-		hasAnEnd := time.Until(alert.EndsAt) < 11*time.Minute // it only serves its least time
-		rooms = append(rooms, fmt.Sprint(alert.Labels.Room, " ends: ", hasAnEnd))
+		ends, _ := p.hasAnEnd.Load(alert.Labels)
+		rooms = append(rooms, fmt.Sprint(alert.Labels.Room, " ends: ", ends))
 	}
 	slices.Sort(rooms)
 	return rooms
 }
 
+var awaitEnds = flag.Bool("await-ends", false, "also wait the ten minutes until Alertmanager resolves the alerts that have healed")
+
 func TestAlertsFollowTheRealStatesThroughFaults(t *testing.T) {
 	t.Parallel()
 	onCall, _ := receive(t)
 	addr := Must(launch.FreeAddrs(1))[0]
-	api := "http://" + addr + "/api/v2/alerts"
+	alerts := &tap{addr: addr}
+	front := httptest.NewServer(alerts)
+	t.Cleanup(front.Close)
 	kill := startAlertmanager(t, addr, onCall, "1s")
-	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: api, SweeperArgs: []string{"--webhook-format", "alertmanager"}})
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: front.URL + "/api/v2/alerts", SweeperArgs: []string{"--webhook-format", "alertmanager"}})
 	recorder := command(t, "record", "--complete", "--cluster", c.File) // a resync heals only on a running recorder's word
 	input := Must(recorder.StdinPipe())
 	Check(recorder.Start())
@@ -112,7 +141,7 @@ func TestAlertsFollowTheRealStatesThroughFaults(t *testing.T) {
 		slices.Sort(want)
 		defer func() { Equal(t, "alerts "+when, last, want) }()
 		eventually(t, "the alerts are true "+when, func() bool {
-			last = firingRooms(api)
+			last = alerts.firing()
 			return slices.Equal(last, want)
 		})
 	}
@@ -132,6 +161,15 @@ func TestAlertsFollowTheRealStatesThroughFaults(t *testing.T) {
 	await("after a time with no sweeper")
 	for _, node := range c.Nodes[1:] {
 		node.Kill()
+	}
+	if *awaitEnds {
+		time.Sleep(10 * time.Minute)
+		for _, r := range rooms {
+			if faults[r.name] = 1; r.count[0] == r.count[1] {
+				delete(faults, r.name)
+			}
+		}
+		await("after their least time")
 	}
 	time.Sleep(6 * time.Second) // until the sweeper has noticed
 	kill()

@@ -2,10 +2,12 @@ package serve_test
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -167,4 +169,18 @@ func TestMaskingCoversTheOtherPlacesOfAHash(t *testing.T) {
 			Equal(t, fmt.Sprintf("content in %s, masked %t", address, masked), secret.MatchString(s.get(address, http.StatusOK, want)), !masked)
 		}
 	}
+}
+
+func TestEveryButtonAnswersAfterALeadThatFollowsAGap(t *testing.T) {
+	var lines strings.Builder
+	for i, replica := range []string{"a", "b"} {
+		fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{}}}`+"\n", replica)
+		for _, n := range [][]int{{1, 3, 4, 5}, {1, 2, 3, 4, 5}}[i] {
+			fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":%d,"id":"p:%d","payload":{"op":"add","key":"k%[3]d","n":1},"before":{"k%[3]d":null},"after":{"k%[3]d":{"count":%d}}}`+"\n", replica, n+1, n, 1+i*(n/5))
+		}
+	}
+	folder := t.TempDir()
+	command(t, 0, lines.String(), "record", "--complete", "--local", folder)
+	pages := slices.Collect(maps.Values(startServe(t, "--local", folder).crawl()))
+	Equal(t, "a page proves the lead", strings.Contains(strings.Join(pages, ""), `href="show?room=r`), true)
 }

@@ -61,7 +61,7 @@ var shown = map[string]string{
 	"verdict.Missing":      "Replica From To Reason Recorders",
 	"verdict.Probe":        "Replicas Events Hashes",
 	"verdict.Range":        "Since Until",
-	"verdict.Report": "Room Replicas Outcome Range Culprit Lasting Incident Behind Unheard Begins LastChecks Apart Quick Reason Detail " +
+	"verdict.Report": "Room Replicas Outcome Range Culprit Lasting Incident Behind Unheard Begins LastChecks Apart Unplaced Quick Reason Detail " +
 		"Missing Lead Suspect Whole Before Unlisted Others Logs Probes Notes Reducer Replayed BytesRead Examined Background",
 	"verdict.Result":     "Replicas Builds After",
 	"verdict.SoundCheck": "Pos Time IsRestore",

@@ -8,7 +8,7 @@ import (
 // A sweeper that doesn't reach most nodes can't tell their outage, in which its alerts must go on, from its own
 // cut, in which another may resolve them. Alertmanager can, so the sweeper keeps up what still fires there.
 
-// An alert with a lease between these has had no end, and no sweeper has repeated it lately.
+// An alert with a lease between these is not just serving its least time, and no sweeper has repeated it lately.
 const (
 	neglectedLease = alertLease * 3 / 4
 	shortestLease  = leastAlertFor * 3 / 2
@@ -43,7 +43,7 @@ func (s *Sweeper) doubtOver(held []*file) (d doubt) {
 	return d
 }
 
-// sustain renews the leases that nobody else does, and brings back the alerts that a restart has lost.
+// sustain renews the leases that nobody else does, sends the ends that were proved before, and brings back the alerts that a restart has lost.
 func (v *vigil) sustain(ctx context.Context, d doubt) error {
 	ctx, cancel := context.WithTimeout(ctx, repeatEvery/2)
 	defer cancel()
@@ -57,18 +57,21 @@ func (v *vigil) sustain(ctx context.Context, d doubt) error {
 		return err
 	}
 	var due []alert
-	fires := map[string]bool{}
+	firesUntil := map[string]time.Time{}
 	for _, a := range firing {
-		fires[a.identity()] = true
+		firesUntil[a.identity()] = a.EndsAt
 		if lease := time.Until(a.EndsAt); lease > shortestLease && lease < neglectedLease && d.covers(a.Labels["room"]) {
 			a.EndsAt = began.Add(alertLease).UTC()
 			due = append(due, a)
 		}
 	}
 	for _, a := range alertsOf(d.alerts, v.form.Pointers) {
-		switch id := a.identity(); {
-		case fires[id] || started.Before(v.inStep):
-			v.resolved[id] = !fires[id]
+		id := a.identity()
+		switch until, fires := firesUntil[id]; {
+		case fires && a.EndsAt.Before(began) && until.Before(a.EndsAt.Add(alertLease)): // Alertmanager takes an end only once it has passed
+			due = append(due, a)
+		case fires || started.Before(v.inStep):
+			v.resolved[id] = !fires
 		case !v.resolved[id] && a.EndsAt.After(began):
 			due = append(due, a)
 		}

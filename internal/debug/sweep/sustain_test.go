@@ -28,7 +28,11 @@ func (a *alertmanager) RoundTrip(r *http.Request) (*http.Response, error) {
 	case "POST /api/v2/alerts":
 		Check(json.NewDecoder(r.Body).Decode(&alerts))
 		for _, posted := range alerts {
-			a.endsAt[string(Must(json.Marshal(posted.Labels)))] = posted.EndsAt
+			labels := string(Must(json.Marshal(posted.Labels)))
+			if posted.EndsAt.After(time.Now()) { // the real one shortens no lease
+				posted.EndsAt = later(posted.EndsAt, a.endsAt[labels])
+			}
+			a.endsAt[labels] = posted.EndsAt
 		}
 	case "GET /api/v2/alerts":
 		for labels, end := range a.endsAt {
@@ -85,5 +89,21 @@ func TestACutOffSweeperLeavesResolvedWhatAnotherHasResolved(t *testing.T) {
 			a.want(t, "once it has healed", 0, 1)
 		}
 		a.wantRepeated(t, 0, "after a restart", 0, 0)
+	})
+}
+
+func TestAnAlertThatHealedBeforeAnOutageResolvesInIt(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAskable()
+		w.startSweeper()
+		for _, healing := range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
+			w.list(healing)
+			time.Sleep(promise)
+		}
+		for _, stop := range w.stop {
+			stop()
+		}
+		time.Sleep(leastAlertFor)
+		a.want(t, "after its least time", 0, 1)
 	})
 }

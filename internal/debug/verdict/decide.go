@@ -23,7 +23,7 @@ func (in *inquiry) newDecision(a *analysis) *decision {
 func (d *decision) decide() error {
 	r := d.report
 	r.Culprit, r.Lasting = nil, nil
-	if r.Background.Examined > 0 && !d.book.SignedOnlyBy(d.Reducer.Name()) {
+	if r.Background.Examined > 0 && !d.book.SignedOnlyBy(d.Reducer) {
 		r.Notes = append(r.Notes, "the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
 	}
 	current, older, err := d.ranking.sortOut()

@@ -62,7 +62,7 @@ func (f *facts) mend(life *lineage.Life) (map[string]*mending, error) {
 func (f *facts) soundPart(life *lineage.Life) (history.Place, *history.Cut, error) {
 	at := life.Sound
 	from, err := life.Root().First()
-	if f.trust != math.MaxUint64 || !f.book.SignedOnlyBy(f.Reducer.Name()) || f.extent.expired(at) || !life.Source.Through(life.From.Pos, at) {
+	if f.trust != math.MaxUint64 || !f.book.SignedOnlyBy(f.Reducer) || f.extent.expired(at) || !life.Source.Through(life.From.Pos, at) {
 		at = history.Place{}
 	} else if err == nil {
 		from, err = f.extent.At(at).Log.ProgressAt(at.Pos)

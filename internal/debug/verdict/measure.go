@@ -153,6 +153,11 @@ func (in *inquiry) measure(head source.Head) (err error) {
 
 // describeLogs puts in the report what was compared of each log.
 func (in *inquiry) describeLogs() {
+	for _, e := range in.extent.ends {
+		if e.inUse && e.life.Root().FollowsGap() {
+			in.report.Unplaced = append(in.report.Unplaced, e.life.Log.Replica)
+		}
+	}
 	for _, l := range in.extent.logs {
 		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, Sealed: l.Tail == source.Sealed, SealedAfter: l.Seals})
 		if !in.Since.Time.IsZero() && l.Expired > 0 && in.extent.Room.Window == nil {

@@ -18,7 +18,6 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/proof"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -298,8 +297,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 			unnamed = append(unnamed, found)
 		}
 	}
-	deserted := !slices.ContainsFunc(r.extent.Room.Logs, func(log *timeline.Log) bool { return !ended(log) || log.End > log.Expired })
-	if stranger || deserted || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
+	if stranger || r.extent.isDeserted() || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
 		return nil
 	}
 	if i := slices.IndexFunc(unnamed, f.provesDifference); i >= 0 {

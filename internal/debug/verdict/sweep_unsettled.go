@@ -8,11 +8,12 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// Only a proof ends a split that was listed and hadn't healed: the replicas are seen equal, its records expire, or whole
-// records no longer hold it. One that merely can't be named any more, as after a gap, stays in the listing as unsettled.
+// Only a proof ends a split that was listed and hadn't healed: the replicas are seen equal, it has expired and a side has
+// left, or whole records no longer hold it. One that merely can't be named any more, as after a gap, stays in the listing as unsettled.
 
 // mostCrowded bounds the splits that a listing follows though it has no place for them. Those that have healed go first.
 const mostCrowded = 4 * ListedSplits
@@ -29,6 +30,9 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
+		case was.Healed == Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was):
+			lasting := was.outline()
+			lasting.Healed, l.Unsettled = Unhealed, append(l.Unsettled, lasting)
 		case was.Healed == Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(f.all, was.mayBe) && f.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, was.outline())
@@ -96,6 +100,23 @@ func (c *Culprit) mayBe(found *finding) bool {
 // stillSuspects reports whether the judge still finds a split, and doesn't see it heal.
 func (a *analysis) stillSuspects(was *Culprit) bool {
 	return slices.ContainsFunc(a.all, func(found *finding) bool { return was.mayBe(found) && !a.damage.seemsHealed(found) })
+}
+
+// outlastsItsRecords reports whether nothing shows an expired split to have healed, and each of its sides is still in use.
+func (a *analysis) outlastsItsRecords(was *Culprit) bool {
+	isBetweenUsers := func(s sighting) bool {
+		x, y := a.holderInUse(s.incident, 0), a.holderInUse(s.incident, 1)
+		return !s.incident.Healed() && x != nil && y != nil && x != y
+	}
+	lasts := func(found *finding) bool {
+		return was.mayBe(found) && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
+	}
+	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
+}
+
+// isDeserted reports whether all of a room's logs have ended and expired.
+func (x *extent) isDeserted() bool {
+	return !slices.ContainsFunc(x.Room.Logs, func(log *timeline.Log) bool { return !ended(log) || log.End > log.Expired })
 }
 
 // hasLost reports whether some record of a split has expired.

@@ -131,3 +131,21 @@ func TestEqualChecksSettleASplitWhateverFollowsThem(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals(t *testing.T) {
+	for _, mend := range []string{"secretly x=1, check", "from a:42, check"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("")
+			Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x=1, check", "p:1 x=1, secretly x=2, check").Splits), 1)
+			for n := 2; n <= 40; n++ {
+				w.listedAfter(t, fmt.Sprintf("p:%d y+1", n), fmt.Sprintf("p:%d y+1", n))
+			}
+			w.Expire(room, "a", 32)
+			w.Expire(room, "b", 32)
+			for range 2 {
+				Equal(t, "it is listed once it has expired", w.listedAfter(t, "", "").Unexplained != "", true)
+			}
+			Equal(t, "after "+mend, w.listedAfter(t, "check", mend).Unexplained, "")
+		})
+	}
+}
