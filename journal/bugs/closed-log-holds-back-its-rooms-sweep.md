@@ -1,9 +1,13 @@
-# A log that stays closed holds back its room's sweep
+# A log that stayed closed held back its room's sweep
 
-**Status: open.** Found by the model that fixed [a wider bug](one-deploy-swamps-the-sweeper-for-an-hour.md).
+**Found by.** The model that fixed [a wider bug](one-deploy-swamps-the-sweeper-for-an-hour.md).
 
-**How it shows.** One replica closes for good while the others go on. The sweeper holds the room's next 16,384 events. With 4 MB, as in the test, it fails the room after some 2,000.
+**How it showed.** The sweeper held the room's next 16,384 events, and with little memory failed it.
 
-**Cause,** by reading. A match needs all lanes, and only a life that was replaced is ended early.
+**Cause.** A match needs all lanes, and only a life that was replaced was ended early.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/verdict -run 'WithoutALogThatStaysClosed'`
+**Fix.** So is that of a closed or sealed log, once 1,024 steps wait.
+
+**Test.** `TestReplicasThatGoOnMatchWithoutALogThatStaysClosed`
+
+**Cost.** A replica that returns after so many events, and applies them with no restore, sends the pass back to an earlier snapshot.

@@ -10,4 +10,4 @@
 
 **Test.** `TestReplicasThatGoOnMatchWithoutALifeThatWasReplaced`. It fails without the change. The tester's script passes.
 
-**Cost and what is left.** A log that stays closed or silent is still waited for. A shorter patience for those was tried, didn't pass its test, and was taken back. Many loads that migrate are still judged pair by pair: that was profiled, and not mended.
+**Cost and what is left.** A log that stays silent is still waited for, but [no longer a closed one](closed-log-holds-back-its-rooms-sweep.md). Many loads that migrate are still judged pair by pair: that was profiled, and not mended.

@@ -12,4 +12,4 @@
 
 **Cost.** Longer visits.
 
-**Not done.** The script still shows. Its 14,000 loads take a minute to open on a loaded machine, and the first listing hadn't ended four minutes later: `healer.seenToLast` reads back for each sighting. Putting that search last only moved the time to `mayHaveMoved`, so it was undone.
+The script, with its 14,000 loads, went on showing until a block held 64 logs at most, which made each log's reads cheaper. It then passed in 21 s.

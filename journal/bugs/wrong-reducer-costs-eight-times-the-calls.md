@@ -1,11 +1,13 @@
-# A wrong reducer costs eight times the calls (open)
+# A wrong reducer cost eight times the calls
 
-**Found by** a model tester of the sweeper's fixes.
+**Found by.** A model tester of the sweeper's fixes.
 
-**How it shows.** With another room type's `--reducer-cmd`, a room of 1,500 events takes 50,000 calls, where the last release made 6,600. Splits are listed late, and on a loaded machine rooms are listed as hanging.
+**How it showed.** With another room type's `--reducer-cmd`, a room of 1,500 events took 50,000 calls, and splits were listed late.
 
-**Cause.** Each replay that doesn't match is tried in up to 11 other orders of fields, also once the reducer has failed on nearly every record.
+**Cause.** Each replay that didn't match was tried in up to 11 other orders of fields.
 
-**Why it is open.** Those tries keep a healthy replica from being blamed, which was worse. No fix was tried.
+**Fix.** A replayer stops that once 128 records have failed in every order, while no change was reproduced and no order mattered. One such record brings the tries back for good.
 
-**Test.** `TestAReducerThatReproducesNothingIsTriedInFewOrders`, expected to fail.
+**Test.** `TestAReducerThatReproducesNothingIsTriedInFewOrders`, and the script.
+
+**Cost.** None seen.

@@ -45,3 +45,14 @@ func TestWithNoSweeperAMarksContentStillLeavesTheDisk(t *testing.T) {
 		Equal(r.T, "files with the content", r.traces(secret, replaced), []string(nil))
 	})
 }
+
+func TestAMarksContentLeavesTheDiskWithItsRecords(t *testing.T) {
+	OpenBug(t, "marks-outlive-their-records")
+	const secret = "h8Vn3Rj5YtB1uLc0"
+	withClusterAs(t, 1, func(m *cluster.Map) { m.Retention = 10 * time.Minute }, func(r *rig) {
+		r.record("r", 1, 10, secret)
+		Must(r.reader.SaveMark(r.soon(), "r", source.Mark{Key: "content", Version: uint64(time.Now().UnixNano()), Value: []byte(secret)}))
+		time.Sleep(15 * time.Minute)
+		Equal(r.T, "files with the content", r.traces(secret), []string(nil))
+	})
+}

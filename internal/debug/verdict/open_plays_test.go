@@ -58,24 +58,6 @@ func TestOpenBugAClockThatStepsTwiceLeavesAParentItsGrace(t *testing.T) {
 	})
 }
 
-func TestOpenBugReplicasThatGoOnMatchWithoutALogThatStaysClosed(t *testing.T) {
-	OpenBug(t, "closed-log-holds-back-its-rooms-sweep")
-	w := newWorld("c: p:1 l+1").count(1, 2, only(0))
-	s := verdict.NewSweeper(w, w, calculator)
-	s.MemoryBytes = 4 << 20 // which fails a room once 4,096 of its records wait
-	for n := 3; n <= 6000; n++ {
-		for _, replica := range []string{"a", "b"} {
-			w.play(replica, fmt.Sprintf("p:%d k+1", n))
-			w.SetTail(room, replica, source.Live)
-		}
-		if n%50 != 0 {
-			continue
-		} else if _, err := s.Sweep(t.Context(), room); err != nil {
-			t.Fatalf("after %d events: %v", n, err)
-		}
-	}
-}
-
 func TestOpenBugLoadsThatMigrateCostLessThanTheirSquare(t *testing.T) {
 	OpenBug(t, "loads-that-migrate-take-bisect-minutes")
 	cost := func(loads int) time.Duration {

@@ -190,3 +190,20 @@ func TestRankingDoesNotSearchForAnEventThatWasSkippedLongAgo(t *testing.T) {
 	sweep(t, w.count(5101, 5200, never).sweeper(w))
 	Equal(t, "answer", answer(ask(t, walled{w, 1024}, verdict.Query{Since: at("a:4900")})), "drift on b [l] between [4995 5000]")
 }
+
+func TestReplicasThatGoOnMatchWithoutALogThatStaysClosed(t *testing.T) {
+	w := newWorld("c: p:1 l+1").count(1, 2, only(0))
+	s := verdict.NewSweeper(w, w, calculator)
+	s.MemoryBytes = 4 << 20 // which fails a room once 4,096 of its records wait
+	for n := 3; n <= 6000; n++ {
+		for _, replica := range []string{"a", "b"} {
+			w.play(replica, fmt.Sprintf("p:%d k+1", n))
+			w.SetTail(room, replica, source.Live)
+		}
+		if n%50 != 0 {
+			continue
+		} else if _, err := s.Sweep(t.Context(), room); err != nil {
+			t.Fatalf("after %d events: %v", n, err)
+		}
+	}
+}

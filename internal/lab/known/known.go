@@ -36,13 +36,8 @@ var open = []issue{
 	{"Other wrong answers", nil, []string{
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
 	}},
-	{"Alerts", []string{
-		"stalls/room-that-opens-slowly-is-never-swept",
-	}, []string{
-		"narrower-credential-pages-all-again",
-		"list-only-counts-failing-rooms-while-most-nodes-are-down",
-		"closed-log-holds-back-its-rooms-sweep",
-		"wrong-reducer-costs-eight-times-the-calls",
+	{"Content past retention", nil, []string{
+		"marks-outlive-their-records",
 	}},
 	{"Needless refusals", []string{
 		"load/kill-just-after-a-cut-from-one-node-refuses-closed-rooms",
@@ -58,5 +53,4 @@ var open = []issue{
 		"opening-copies-an-unclosed-run-while-a-home-is-down",
 		"loads-that-migrate-take-bisect-minutes",
 	}},
-	{"In a browser", nil, nil},
 }
