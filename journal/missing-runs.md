@@ -4,9 +4,9 @@ A lease, a guess at a kill and a seal each turned a refusal into an answer, and 
 
 ## What is left
 
-- The nodes still guess at kills. One answer goes by that: a kill casts no doubt on the skip behind two hashes. Without this `TestWeek` lost one page of 40 in every run.
-- A split stands across a pause in which its log missed no event, unless a member had no run meanwhile. Refusing those would take the splits of reloaded rooms.
-- In a room with no list of members, an `--until` inside all the logs agrees during a silence.
+A split stands across a pause in which [nothing points to a run](bugs/split-is-named-across-a-pause-in-a-silence.md).
+
+Silence has no ranks. That a listed member had no run is a fact of the room, which its head tells.
 
 ## Costs
 
@@ -38,3 +38,22 @@ A second round, with `--seed 5521` and the same flags, also tried refusing a spl
 | Healthy rooms that agree | 58 of 58 | 29 of 51 | 30 of 52 |
 
 So that was not taken. `bench week --seed 5522` had 108 of 109 pages right at eaa506e6, and 109 with these rules. Deleting the guess at a kill was tried again, and again failed the week's 99%.
+
+### With no ranks, and no guess at a kill
+
+`bench fleet` as above with `--pages 160`, in the rooms that no sick server holds, on a very busy machine. Skips under 10 s aren't counted. No answer was wrong.
+
+| Pages right | At 11e9f129 | With the further traces | With every pause |
+| --- | --- | --- | --- |
+| Seeds 6103 to 6105 | 530 of 542 | 549 of 560 | |
+| Seed 6103, with no hashes, in rooms that follow the guide | 74 of 77 | | 37 of 76 |
+
+`bench week --names pod`, seeds 6101 and 6102, has 1,507 pages. None was wrong.
+
+| | Right | Change |
+| --- | --- | --- |
+| At 11e9f129 | 1,491 | |
+| With no guess at a kill | 1,455 | 2.4 points fewer, where one was allowed |
+| The same, with records that bear their simulated hours | 1,485 | 0.4 points fewer |
+
+The guess was deleted all the same, since a wrong answer outranks a refusal. An hour of the week lasts 200 ms, so a hole of two days passed for one under 10 s, and `TestWeek` demanded an answer that only the guess gave. Its records now bear their hours. Its gate of 99% is unchanged, and those two full weeks miss it, with 98.7% and 98.9%: nobody seals their killed pods.

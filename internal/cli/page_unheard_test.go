@@ -93,22 +93,9 @@ func TestAHashWithNoReplicaMayRecurOnAThirdThatIsSilent(t *testing.T) {
 	newShell(t, newCounters("a: x1-4 \n b: x1-4 \n c: x1-2")).expect(page + " => 0")
 }
 
-func TestAGuessedKillProvesNoSkipOfAnUnloadedReplica(t *testing.T) {
-	OpenBug(t, "guess-of-a-kill-still-convicts-on-a-page")
-	// Replica b may have gone on to apply x2 at a server that was restarted while it was cut off.
-	src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 check"), &source.KilledError{Silent: source.ErrUnheard}}
-	Equal(t, "the page", answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
-}
-
 func TestSilenceRefusesAPagesYoungSkipAtAClose(t *testing.T) {
-	for name, c := range map[string]struct {
-		last   string
-		silent error
-	}{
-		"unloaded, and a cut":              {"check", source.ErrUnheard},
-		"closed with no check, and a kill": {"", &source.KilledError{Silent: source.ErrUnheard}},
-	} {
-		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + c.last), c.silent}
+	for name, last := range map[string]string{"unloaded": "check", "closed with no check": ""} {
+		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + last), source.ErrUnheard}
 		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
 	}
 }

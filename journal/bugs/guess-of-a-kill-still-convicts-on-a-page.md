@@ -1,15 +1,13 @@
-# The guess at a kill still convicts on a page
+# The guess at a kill still convicted on a page
 
-**Found by** a model tester who read the fix for missing runs.
+**Found by.** A model tester who read the fix for missing runs.
 
 **How it showed.** A page named a skip of an event that b had applied late, on a server that was restarted while cut off.
 
-**Cause.** A silence in which all seem killed cast no doubt on a page's skip.
+**Cause.** A silence or a write-off in which all seemed killed cast no doubt on a page's skip.
 
-**Fix.** In part. That now holds only if the replica checked its state and closed, or once the recorder is written off. Deleting the guess refused one page of 40 in `TestWeek`, which allows one of 100.
+**Fix.** No answer goes by that guess. Sparing the holes that a resync had ended was tried, and won no pages back.
 
-**Test.** `TestAKillLetsAPagesSkipStandOnlyIfItsReplicaWasUnloaded`.
+**Test.** `TestAKillProvesNoSkipOnAPage`.
 
-**Cost.** No page in one run of that week. The wrong answer remains for an unloaded replica.
-
-**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/cli -run 'TestAGuessedKillProvesNoSkipOfAnUnloadedReplica'`. The first case of the test above pins today's answer to the same page, and must go with a fix.
+**Cost.** 2.4 points of the pages of `bench week` as it stood, where one was allowed, and 0.4 once its records bore their simulated hours. [The figures](../missing-runs.md#costs).

@@ -131,12 +131,8 @@ func (c *rollCall) silence() error {
 	if len(silent) == 0 {
 		return fmt.Errorf("%w (%v, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Recorder())
 	}
-	unheard := source.ErrUnheard
-	if !slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
-		unheard = &source.KilledError{Silent: unheard}
-	}
 	silence := max(silent[len(silent)-1].For.Truncate(time.Second), protocol.MaxLag)
-	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", unheard, nameSilent(silent), silence)
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", source.ErrUnheard, nameSilent(silent), silence)
 }
 
 func labels(entries []protocol.Enrolled) (all []string) {

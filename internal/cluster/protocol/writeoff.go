@@ -20,7 +20,7 @@ func (l Lapse) Merge(other Lapse) Lapse {
 // WriteOff is the Lapse of one recorder, or one that covers those of several.
 type WriteOff struct {
 	Lapse
-	Killed   bool
+	Killed   bool     // a guess, which only older debuggers go by
 	Recorder Recorder // zero for several
 	Restored bool     `cbor:",omitempty"` // it is that of a Restore, and so of any recorder
 }

@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -45,16 +44,6 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 		}
 	}
 	return nil
-}
-
-// pagesAnUnloadedSkip reports whether a page's culprit is a skip on a replica that checked its state and closed.
-func (in *inquiry) pagesAnUnloadedSkip() bool {
-	c := in.report.Culprit
-	if len(in.States) == 0 || c == nil || c.Kind != Skipped {
-		return false
-	}
-	log, err := in.extent.Log(c.Replica)
-	return err == nil && scope.UnloadedTogether(log)
 }
 
 // leftWithout reports whether a log has no writer, and may have ended without an event. Later records can't refuse a page.

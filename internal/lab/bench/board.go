@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,7 @@ type board struct {
 	random   *rand.Rand
 	ownHash  bool // it pages with the product's own hash, which it records, and not with ours
 	glitches float64
+	now      func() time.Time
 
 	bus     []*busEvent // every event, in an order that respects causality
 	copies  []*boardCopy
@@ -134,7 +136,7 @@ func (c *boardCopy) recorded(err error) {
 func (c *boardCopy) describe() *recorder.State {
 	hash, err := recorder.HashState(maps.All(c.state))
 	c.server.failed = errors.Join(c.server.failed, err)
-	return &recorder.State{Hash: hash, OwnHash: c.productHash()}
+	return &recorder.State{Hash: hash, OwnHash: c.productHash(), Time: c.now()}
 }
 
 func (c *boardCopy) productHash() string {
@@ -208,6 +210,7 @@ func (c *boardCopy) receive(event *busEvent) {
 	touched, _ := reducer.Track(c.ideal, replayed, kanban(goodBuild))
 	for range times {
 		record := event.Event
+		record.Time = c.now()
 		record.Changes, _ = reducer.Track(c.state, replayed, apply) // these payloads are never rejected
 		record.Build, record.OwnHash, touched = c.server.build, c.productHash(), append(touched, record.Changes...)
 		c.recorded(c.log.Append(&record))

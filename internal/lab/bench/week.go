@@ -90,7 +90,7 @@ func (w Week) Run(ctx context.Context, out Output, cluster *Cluster) (err error)
 	for i := range w.Boards {
 		f.boards = append(f.boards, &board{
 			name: fmt.Sprintf("%s-board-%d", names, i), random: f.random, ownHash: i%2 == 0, glitches: 0.002 * float64(i%4),
-			hurt: map[string]bool{}, guilty: map[blame]bool{}, ends: map[string]history.Pos{}, pagedAt: -24,
+			hurt: map[string]bool{}, guilty: map[blame]bool{}, ends: map[string]history.Pos{}, pagedAt: -24, now: f.now,
 		})
 	}
 	for ; f.hour < 24*w.Days; f.hour++ {
@@ -114,6 +114,11 @@ func (w Week) Run(ctx context.Context, out Output, cluster *Cluster) (err error)
 	}
 	out.heading("%d days with %s names: %d boards, %d events, %d server starts", w.Days, names, w.Boards, events, len(f.started))
 	return errors.Join(err, f.onCall.report(out))
+}
+
+// now is the time that records bear. It ends the week at the present, and a hole that lasts for hours isn't taken for a young one.
+func (f *fleet) now() time.Time {
+	return time.Now().Add(time.Duration(f.hour-24*f.Days) * time.Hour)
 }
 
 func (f *fleet) start(i int, build string) (err error) {

@@ -29,7 +29,6 @@ var open = []issue{
 		"later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired",
 		"stored-start-passes-for-a-skip-or-a-drift",
 		"two-clock-steps-turn-a-late-parent-into-a-skip",
-		"guess-of-a-kill-still-convicts-on-a-page",
 		"moved-field-blames-a-healthy-whole-state",
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
