@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -54,6 +55,7 @@ func TestNoStateIsReadAcrossARunThatMayBeUnheard(t *testing.T) {
 				addOne(b, n+1, n+1)
 				Check(b.Close())
 			}
+			stay := source.Bound{Time: time.Now()}
 			time.Sleep(2 * time.Second)
 			Check(Must(home.Log("r", "b")).Append(&recorder.Event{ID: history.ID{Origin: "v", Seq: 1}, Payload: []byte(`{"op":"noop"}`)}))
 			r.flush(home)
@@ -63,6 +65,11 @@ func TestNoStateIsReadAcrossARunThatMayBeUnheard(t *testing.T) {
 			})
 			Equal(r.T, fmt.Sprint("refused, with ", err), inspect.IsRefusal(err), cutOff)
 			Equal(r.T, "no key is known", len(values) == 0, cutOff)
+			err = inspect.Read(r.soon(), r.reader, "r", func(_ *scope.View, room *timeline.Room) error {
+				list := Must(inspect.List(room, "b", source.Bound{}, stay))
+				return list.Walk(true, inspect.Walk, func(*timeline.Entry, history.StateHash) error { return nil })
+			})
+			Equal(r.T, fmt.Sprint("up to the stay it is refused, with ", err), inspect.IsRefusal(err), cutOff)
 		})
 	}
 }

@@ -240,6 +240,9 @@ func TestEachWayOfLosingASpoolLeavesATrace(t *testing.T) {
 		"its successor finds no spool": func(r *rig, spool string) {
 			Check(os.RemoveAll(spool))
 			r.server("heir", spool)
+			time.Sleep(20 * time.Second)
+			Equal(r.T, "those that are waited for until the seal", len(Must(r.reader.Absent(r.soon(), 0))), 1)
+			Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "other", Replica: "a"}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,17 +24,23 @@ func Unknowns(l *timeline.Log) []source.Missing {
 // end of a sealed run, or a run that no node has heard of. The log must come from View.ProvedHead.
 func Tears(l source.Log, from, to history.Pos) (missing []source.Missing) {
 	for _, seam := range l.Seams {
-		tear := source.Missing{Range: source.Range{Replica: l.Replica, From: seam}, Reason: source.Gap}
-		switch {
-		case seam <= from || seam > to:
-		case slices.Contains(l.Seals, seam-1), slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == seam }):
-			missing = append(missing, tear)
-		case slices.Contains(l.Unproved, seam):
-			tear.Reason = source.Unflushed
-			missing = append(missing, tear)
+		if from < seam && seam <= to {
+			missing = slices.Concat(missing, SealedEnds(l, seam-1, seam), unheardAt(l, seam))
 		}
 	}
-	return missing
+	return Sort(missing)
+}
+
+// unheardAt returns the place before a position, if a run that no node has heard of may lie there.
+func unheardAt(l source.Log, pos history.Pos) []source.Missing {
+	place := source.Range{Replica: l.Replica, From: pos}
+	switch {
+	case slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == pos }):
+		return []source.Missing{{Range: place, Reason: source.Gap}}
+	case slices.Contains(l.Unproved, pos):
+		return []source.Missing{{Range: place, Reason: source.Unflushed}}
+	}
+	return nil
 }
 
 // SealedEnds lists what may have followed those of a log's sealed runs that end from one position on, and before another.
@@ -55,10 +61,7 @@ func SealedEnds(l source.Log, from, before history.Pos) (missing []source.Missin
 func (v *View) ProvedHead(ctx context.Context) (source.Head, error) {
 	head, err := v.Head(ctx)
 	caller, can := v.src.(source.RollCaller)
-	isTorn := func(l source.Log) bool {
-		return slices.ContainsFunc(l.Unproved, func(pos history.Pos) bool { return slices.Contains(l.Seams, pos) })
-	}
-	if err != nil || !can || !slices.ContainsFunc(head.Logs, isTorn) {
+	if err != nil || !can || !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return len(l.Unproved) > 0 }) {
 		return head, err
 	}
 	silent := source.Glance(ctx, caller, v.room, source.Now)

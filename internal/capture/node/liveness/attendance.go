@@ -135,12 +135,10 @@ func (r *Roll) excuseSucceeded(heirs ...*session) {
 	}
 }
 
-// succeededBy reports whether a recorder began later in the session's folder, and found no spool of its.
-// A folder that only has the same name will do once the session is known to be dead.
+// succeededBy reports whether a recorder began later in the session's folder, and found no spool of its. That
+// counts only for a session that never named its spool: one that did, and that nobody has sent, is lost and needs a seal.
 func (s *session) succeededBy(heir *session) bool {
-	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
-	there := s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && (s.hungUp || !s.seat.Apart(heir.seat))
-	return heir.inherited && later && there && !slices.Contains(heir.unsent, s.seat.File)
+	return s.seat.File == 0 && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && heir.inherited && heir.first > s.last
 }
 
 // ExcuseSealed takes an operator's word that a run's recorder is gone for good.
