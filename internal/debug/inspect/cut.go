@@ -231,6 +231,9 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 	} else if root := life.Root(); root.Start == timeline.AfterExpiry {
 		return nil, Lacking(root.Log.Lacks(1, 1))
 	} else if err := cmp.Or(lostSource(forest, root), unseenSource(forest, root)); err != nil {
+		for _, note := range runNotes(log, 1, end, false) {
+			err = fmt.Errorf("%w; %s", err, note)
+		}
 		return nil, err
 	}
 	why := slices.Insert(runNotes(log, 1, end, false), 0, "its saved history starts after it, or never holds all of it")
