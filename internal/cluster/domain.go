@@ -15,9 +15,12 @@ func zoneOf(n Node) Domain {
 }
 
 // Zoned reports whether a room's homes lie in three zones, so that one can be down while the others
-// save. Order deals out the zones in turn, so that holds for all rooms or for none.
+// save. Order deals out the zones in turn, so that holds for all rooms or for none. With two copies, the first spare is the third.
 func (m *Map) Zoned() bool {
 	homes := m.Homes(0)
+	if len(homes) == 2 && m.Level >= m.ZonedFrom() && m.Count(Active) > 2 && m.namesZones() {
+		homes = m.Order(0)
+	}
 	if len(homes) < 3 {
 		return false
 	}

@@ -7,6 +7,14 @@ import "slices"
 // ZoneLevel is the level from which every writer is held to two zones. Recorders of a lower one count nodes.
 const ZoneLevel Level = 1
 
+// ZonedFrom is the level of the programs that count this map's zones.
+func (m *Map) ZonedFrom() Level {
+	if m.Copies == 2 {
+		return ZoneLevel + 1
+	}
+	return ZoneLevel
+}
+
 // CountsZones reports whether the map has zones, and no writer can save in one of them alone.
 func (m *Map) CountsZones() bool { return m.Level >= ZoneLevel && m.SavesByZone() }
 
@@ -96,7 +104,7 @@ func (m *Map) AreEnoughHomes(names []string) bool {
 
 // MayBeAllHomes reports whether a room may have no home but among some nodes.
 func (m *Map) MayBeAllHomes(nodes []Node) bool {
-	if m.Zoned() && countZones(nodes) < 3 {
+	if m.Zoned() && countZones(nodes) < min(m.HomeCount(), 3) {
 		return false
 	}
 	return len(nodes) >= m.HomeCount()
@@ -107,7 +115,7 @@ func (m *Map) MayMoveWithout(nodes []Node) bool {
 	if len(nodes) == 0 {
 		return true
 	}
-	if !m.CountsZones() || m.MayHoldAlone(nodes, m.Lost) {
+	if !m.CountsZones() || m.HomeCount() < 3 || m.MayHoldAlone(nodes, m.Lost) {
 		return false
 	}
 	mostHomesInAZone := max(m.HomeCount()-2, 0) // the first three lie in three zones
@@ -140,12 +148,24 @@ func (m *Map) MayEmpty(from Node, down []Node) bool {
 //
 // That takes most of the nodes. Where zones count, all but one zone will do however large it is, and so one zone alone never does.
 func (m *Map) IsQuorum(nodes []Node) bool {
-	most := 2*len(nodes) > len(m.Nodes)
+	some, all := m.voters(nodes), m.voters(m.Nodes)
+	most := 2*len(some) > len(all) || (2*len(some) == len(all) && 2*len(nodes) > len(m.Nodes))
 	if !m.CountsZones() {
 		return most
 	}
-	allButOneZone := !m.MaySave(Without(m.Nodes, Names(nodes)...))
-	return allButOneZone || (most && m.MaySave(nodes))
+	allButOneZone := !m.MaySave(Without(all, Names(some)...))
+	return allButOneZone || (most && m.MaySave(some))
+}
+
+// tieLevel is the level from which Leaving nodes, which may be switched off, only break ties.
+const tieLevel Level = 2
+
+// voters returns those of some nodes that count in full towards a quorum.
+func (m *Map) voters(nodes []Node) []Node {
+	if m.Level < tieLevel || m.DrainedState() != Leaving {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Leaving })
 }
 
 // KnowNewest reports whether the nodes that have answered must between them know of any later map. One that

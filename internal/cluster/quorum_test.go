@@ -107,3 +107,23 @@ func TestQuorumsOverlapAndOutlastAZone(t *testing.T) {
 		}
 	}
 }
+
+func TestALeavingNodeOnlyBreaksTies(t *testing.T) {
+	for _, zones := range []string{"----", "-----", "------", "abca", "abcab", "aaabca", "abcd", "abcdab"} {
+		for leaving := 1; leaving <= 2; leaving++ {
+			m := inZones(zones, TopLevel)
+			for i := range leaving {
+				m.Nodes[len(zones)-1-i].State = Leaving
+			}
+			if active := m.Count(Active); active > 2 {
+				Equal(t, zones+" does without them and one more", m.IsQuorum(m.Nodes[1:active]), true)
+			}
+			for set := range 1 << len(zones) {
+				some := slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return set>>slices.Index(m.Nodes, n)&1 == 0 })
+				if m.IsQuorum(some) && m.IsQuorum(Without(m.Nodes, Names(some)...)) {
+					t.Errorf("%s: %v and the rest are both quorums", zones, Names(some))
+				}
+			}
+		}
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** With two homes, everything counts nodes.
 
-**Fix.** That change is refused without `--give-up-zones`, by [the rule for zones](removing-a-zones-last-node-lets-one-zone-save-alone.md).
+**Fix.** From level 2 the first spare counts as the third zone. Nodes hold older recorders to two zones, as they do those of level 0. Below that level the change is refused without `--give-up-zones`.
 
-**Test.** That rule's. The script passes.
+**Test.** `TestTwoCopiesTakeTwoZonesAndDoWithoutTheThird`. The script passes.
 
-**Cost.** A cluster that is given the flag, or has two copies already, still can't do without a zone.
+**Cost.** For such a cluster `admin upgrade` counts as a move, and a recorder that reaches only one zone spools. Marks have no spares, so while one of two homes is down they have one copy, as before.

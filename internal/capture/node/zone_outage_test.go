@@ -79,6 +79,23 @@ func TestNothingWaitsForAZoneThatIsDown(t *testing.T) {
 	}
 }
 
+func TestTwoCopiesTakeTwoZonesAndDoWithoutTheThird(t *testing.T) {
+	withNodesIn(t, "aabbcc", 2, func(r *rig) {
+		r.kill(r.nodesIn("a")...)
+		rec := r.recorder("recorder")
+		for i := range 8 {
+			r.save(rec, fmt.Sprint("r", i), 1, 10, "x")
+			r.expect(fmt.Sprint("r", i), "x1-10 live")
+		}
+		r.kill(r.nodesIn("b")...)
+		for i := range 8 {
+			give(rec, fmt.Sprint("r", i), 11, 11, "x")
+			time.Sleep(3 * time.Second)
+			Equal(t, "saved in one zone", int(Must(rec.Log(fmt.Sprint("r", i), "a")).Saved()), 10)
+		}
+	})
+}
+
 func (r *rig) useEveryCall() {
 	const rooms = 8
 	rec := r.recorder("recorder")

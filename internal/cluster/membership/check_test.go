@@ -30,7 +30,7 @@ func TestNoChangeLetsOneZoneSaveAloneUnlessItIsAskedTo(t *testing.T) {
 	}{
 		"draining a zone's last node":   {"a1 a2 b1 b2 c1", SetState("c1", cluster.Draining), true},
 		"losing it":                     {"a1 a2 b1 b2 c1", RemoveLost(inZone("c1")), true},
-		"two copies":                    {"a1 a2 b1 b2 c1", SetCopies(2), true},
+		"two copies":                    {"a1 a2 b1 b2 c1", SetCopies(2), false},
 		"a second node in one of two":   {"a1 b1", Add(inZone("a2")), true},
 		"draining another":              {"a1 a2 b1 b2 c1", SetState("a1", cluster.Draining), false},
 		"leaving one node in each zone": {"a1 b1 c1", RemoveLost(inZone("c1")), false},
@@ -40,4 +40,8 @@ func TestNoChangeLetsOneZoneSaveAloneUnlessItIsAskedTo(t *testing.T) {
 		Equal(t, name, errors.Is(err, ErrGivesUpZones), c.refused)
 		Must(Admin{GivesUpZones: true}.draft(mapOf(c.nodes), c.edit))
 	}
+	old := mapOf("a1 a2 b1 b2 c1")
+	old.Level = 1
+	_, err := Admin{}.draft(old, SetCopies(2))
+	Equal(t, "two copies at level 1", errors.Is(err, ErrGivesUpZones), true)
 }
