@@ -11,3 +11,5 @@ Status: open
 **Why it is open:** The script still shows it, at 20 s. Each of its 15,000 logs gets a new record at once, so the whole backlog of 4.2 million events would have to be saved in 10 s, by a core that is three quarters full at 70,000 a second. No attempt was made: it takes more capacity, or acknowledging records ahead of unsaved ones, which `saved` rules out. Queries are refused as `unflushed` meanwhile, and nothing is lost.
 
 **Test:** `splitpoint bench load --cluster FILE --small --rooms 5000 --replicas 3 --rate 210000 --duration 3m` prints each second's longest acknowledgement, and gives the same load as the find's script, though this bug wasn't shown with it. As there, pin three nodes to one core, give them 70,000 events a second in 5,000 rooms of three replicas, pause all for 60 s, and time the next acknowledgements.
+
+**It is no starvation.** In one later run the nodes used 96% of their core while they caught up, and the worst wait was 6.5 s.

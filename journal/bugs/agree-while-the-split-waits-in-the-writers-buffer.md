@@ -27,3 +27,5 @@ Status: fixed for a writer that never flushes; see the later fix
 **On the way.** The test failed 2 times in 20: a node told of the buffer only if it had had an echo itself, while the reader's vouch could come from another node. Each node now tells what it last heard.
 
 **To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/cli -run 'TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement'`. `TestAnAgreementEndsWhereAWritersBufferBegins` pins today's answer, and must go with a fix.
+
+**A second attempt.** Believing an idle writer only if its last write ended in an empty line is the one rule that covers this. Built so, four of 31 testers' scripts failed: a skip on an idle writer that flushes each line was no longer named, listed or posted. That is worse, so it wasn't kept.

@@ -13,3 +13,5 @@ Status: a stated limit
 **Cost.** None known.
 
 **The ruling.** They are one number by definition. `TestDecimalsThatRoundToOneDoubleAreOneNumber` in `internal/cli` shows equal records, and that `own_hash` tells the two apart.
+
+**The narrower rule, measured.** It would round only a double's shortest form, or its 17 digits. nlohmann/json printed 105 of a million random doubles as neither, such as `767.1950847856521` for `767.195084785652`, and each would split a healthy room. Also rounding whatever is correct to its own number of digits covered those 105. That wasn't built: it changes the contract's rule for numbers, and stored state hashes and older recorders would disagree with new ones on the rest.

@@ -7,3 +7,5 @@
 **Cause,** by reading. Every record of an unclosed run that only one answering node holds is taken for unsaved.
 
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestAnOpeningCopiesLittleOfARunThatNeverClosed'`
+
+**What a fix needs.** Only a run's last shipment can be unsaved, but nodes don't keep where that began. By its limit of bytes it may have half a million records, so a bound by count gains little. None was built.

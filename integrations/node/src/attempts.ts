@@ -94,8 +94,11 @@ export class RejectedAttempts<Value> {
 
   /** Takes those that wait for no parent. The caller adds each to the cut before it asks for the next. */
   *takeReady(cut: Cut | undefined): Iterable<Attempt<Value>> {
-    for (const held of this.#held.values()) {
-      if ([...held.follows].every(([origin, seq]) => cut?.has({ origin, seq }) ?? true)) yield* this.#take(held);
+    for (let had = Infinity; this.#held.size < had; ) {
+      had = this.#held.size;
+      for (const held of this.#held.values()) {
+        if ([...held.follows].every(([origin, seq]) => cut?.has({ origin, seq }) ?? true)) yield* this.#take(held);
+      }
     }
   }
 

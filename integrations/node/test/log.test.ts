@@ -3,7 +3,7 @@ import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Cut } from "../src/cut.js";
-import { serveReducer } from "../src/index.js";
+import { Log, serveReducer, type OpenLog, type Recorder } from "../src/index.js";
 import { add } from "./counter.js";
 import { newRoom, signalRecord, until } from "./rig.js";
 
@@ -118,4 +118,17 @@ test("closing the recorder checks each open log a last time", async () => {
   b.state.k = { count: 2 };
   await room.recorder.close();
   assert.equal(room.verdict(), "split drift b");
+});
+
+test("checks that record turns down come ever more seldom", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [logs, lines, nothing] = [[] as OpenLog[], [] as string[], () => undefined];
+  const recorder = { write: (line: string) => lines.push(line), enlist: (log: OpenLog) => logs.push(log), canSpare: () => true, report: nothing, lossListeners: new Set() };
+  new Log(recorder as unknown as Recorder, { room: "r", replica: "a", state: () => ({}) });
+  for (let second = 0; second < 300; second++) {
+    if (lines.at(-1)?.includes('"state"')) logs[0]?.lose(new Error("turned down"));
+    t.mock.timers.tick(1000);
+  }
+  const checks = lines.filter((line) => line.includes('"check"')).length;
+  assert.ok(checks > 3 && checks < 10, `${checks} checks`);
 });

@@ -160,3 +160,13 @@ test("a rejection isn't replayed on a value that has changed since", async () =>
     for (const flags of [[], ["--exhaustive"]]) assert.match(room.verdict("guarded.js", ...flags), want, orders.join());
   }
 });
+
+test("a snapshot holds a rejected event that came before its rejected parent", async () => {
+  const room = newRoom("child first");
+  const { log } = room.open("a");
+  reject(log, bump("y:1", "k", ["x:1"]));
+  reject(log, bump("x:1"));
+  const { cut } = JSON.parse(await log.snapshot()) as { cut: object };
+  await room.recorder.close();
+  assert.deepEqual(cut, { x: 1, y: 1 });
+});

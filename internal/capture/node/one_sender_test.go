@@ -136,3 +136,22 @@ func TestARecorderThatIsRevokedWhileItSendsADeadSpoolLetsGo(t *testing.T) {
 		r.expect("r", "x1-5 closed")
 	})
 }
+
+// A recorder dies as one node takes its run's base. The next finds the run before it closed, and so gives a lower one.
+func TestARunThatIsGivenTwoBasesLosesNoRecord(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		for _, letter := range []string{"x", "y"} {
+			rec := r.recorder(letter)
+			count(rec, true, 2, letter)
+			Check(rec.Close(r.soon()))
+		}
+		r.awaitWhole()
+		second := Must(protocol.DecodeClaim(Must(r.hosts["n0"].node.Store().Room("r")).Logs[0].Runs[1].Claim))
+		first := protocol.Claim{Epoch: second.Epoch, Tag: second.Tag, Base: second.Base, After: second.After + 1}
+		link := uplink.New(uplink.Cluster(Must(r.admin.Authority.Issue("late", cluster.RoleRecorder, r.admin.Map)), r.dialer("late")), time.Now())
+		defer link.Close()
+		late := link.Declare(r.soon(), protocol.DeclareRequest{Logs: []protocol.LogClaim{{Log: protocol.LogID{Room: "r", Replica: "a"}, Claim: first}}})
+		Equal(t, "the nodes have the first base", late[0].Answer.Done(), true)
+		r.expect("r", "restore1-1 x2-3 restore4-4 y5-6 closed")
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 )
 
@@ -58,5 +59,26 @@ func TestARepeatIsAcknowledgedOnlyOnceTwoNodesHoldIt(t *testing.T) {
 			}
 		}
 		Equal(t, "some repeat was acknowledged", acknowledged > 0, true)
+	})
+}
+
+func TestARecordThatTwoRunsGiveKeepsItsStamp(t *testing.T) {
+	OpenBug(t, "resent-record-changes-its-captured-time")
+	withCluster(t, 3, func(r *rig) {
+		stamp := func() int64 {
+			Must(r.reader.Head(r.soon(), "r"))
+			span := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 2, To: 2}}))[0]
+			return span.Records[2-span.First()].Time
+		}
+		first := r.recorder("first")
+		r.save(first, "r", 1, 1, "x")
+		r.cut("first", "*")
+		give(first, "r", 2, 2, "x")
+		time.Sleep(time.Minute)
+		r.record("r", 2, 2, "x")
+		acknowledged := stamp()
+		r.heal()
+		Check(first.Close(r.soon()))
+		Equal(t, "its stamp once the first run has arrived", stamp(), acknowledged)
 	})
 }

@@ -76,6 +76,10 @@ func (r *Run) add(node string, held *protocol.Run) {
 		}
 	}
 	r.gaps = SetOf(r.gaps)
+	// A recorder may die between declaring After and spooling it. The next may then get a lower one, which the records follow.
+	if r.counts() && len(r.Held) > 0 && r.Held[0].From > r.Base.Pos {
+		r.After = min(r.After, r.Held[0].From-1)
+	}
 }
 
 // linkAt returns the chain hash after one of its positions, if that is known with no reading.
