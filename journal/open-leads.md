@@ -24,7 +24,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## Logs and nodes
 
-- `TestScripts/unread` once got `agree`, niced at a load of 320. `record` takes a pipe that stays empty for 100 ms as drained, so a writer that was kept off the CPU for that long would explain it: the lines were then still the writer's. That was not proved.
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
 - `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
@@ -40,12 +39,12 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
-- With `--copies 2`, opening a log again copies its whole earlier run to a spare, and saving took 2.9 s.
 - A `drain` of the second node of four had not ended after 150 s, with a fault every 10 s. A fourth node beside three full ones freed no space in 35 s. With a dead disk, `remove` had not ended after 30 s, and `--lost` refuses while the node answers.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
 
 ## Connectors
 
+- By reading, `pump.fail` drops the spool's entries of a run that the nodes refuse, and an earlier release's recorder can send from a spool that it hasn't locked.
 - With a shared Yjs client id, 7 of 40 rooms name a later clashing pair than the first. In the one that was read the first pair had been deleted, so only `own_hash` showed it.
 - Loads of a Yjs document that no later load continues stay in use. A sweeper took 2.2 GB beside one with 500 loads.
 - After an upgrade from 9c810b3, 400 rooms with 899 posts gave six more, all drifts. Two look like old ones at new positions.
@@ -75,20 +74,11 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - What keeps nodes busy for minutes after [a whole fleet's day](closing-runs.md#six-nodes-of-six-cores-in-three-zones) has ended wasn't profiled.
 - A node that lagged while the big room was recorded stored half as much again as its peers.
 
-## A base that is declared twice
-
-Read, not reproduced. A run's base reaches the spool only after the nodes have taken its declaration. If its recorder dies in between, and the
-next one's opening hears none of the nodes that took it, the run is given a second base. Claims merge to the greater, which is nearly always the
-second. The first is greater if the run before was still open then, and has since closed with no more records. A recorder of an earlier
-release that shares the folder can also still send from a spool that it hasn't locked. Readers should refuse a run that holds records before its base.
-And `pump.fail` still drops the spool's entries of a run that the nodes refuse.
-
 ## From the testers of the correctness fixes
 
 None of these was traced.
 
 - Fault schedule 1243210 failed once in 26 runs: a whole room was refused as `chain`, beside a twin writer.
-- `record --complete` exits 0 while a dying or paused process still locks an old spool, whose records stay there. 900 runs didn't show it.
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
 - After a gap expires, `cat` exits 0 with hashes that aren't the replica's. It once exited 0 over a missing middle run, beside seals and drains.
 - Two hashes once agreed over a skip, perhaps one with no descendant.
@@ -102,7 +92,6 @@ None of these was traced.
 - A drained node that is off may block `status --wait`, refills and moves, and pages as `SplitpointNodeMissing`.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `admin drain` twice passed 60 s while recorders were cut off. A node logged an unreadable block file with no disk fault.
-- A check that `record` turns down repeats every second or two. One that is asked for during an unfinished `begin` leaves neither check nor gap. A replaced Node `Log` loses its last check silently.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 - Masking goes by a value's type, and not by a list of what may be shown.
@@ -111,4 +100,4 @@ Second readers found these checkers too easy, and they are unchanged: `killsOf` 
 
 By reading, marks keep keys and values about an hour past their records, and their files an eighth of the retention more, which the manual's promise on expiry doesn't allow.
 
-Shown, with no test yet: two last checks with no hash that list one set in two orders refuse a healthy room (`agree_snapshots.go`). Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix, and a Node snapshot may miss a rejected child that came before its parent.
+Shown, with no test yet: two last checks with no hash that list one set in two orders refuse a healthy room (`agree_snapshots.go`). Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.

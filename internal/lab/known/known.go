@@ -33,6 +33,7 @@ var open = []issue{
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
+		"resent-record-changes-its-captured-time",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
 	}},
 	{"Content past retention", nil, []string{
