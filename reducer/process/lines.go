@@ -1,6 +1,8 @@
 package process
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 
 	"example.com/splitpoint/history"
@@ -62,6 +64,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
 		named, written := readAfter(after, keys)
+		if len(keys) > 0 && keys[0].Key == history.WholeKey {
+			keepOrder(line, &keys[0])
+		}
 		beyond := written || string(canon.Member(answer, "beyond")) == "true"
 		if asked.reached != nil {
 			*asked.reached = beyond || named || string(canon.Member(answer, "reached")) == "true"
@@ -97,4 +102,14 @@ func readAfter(after []byte, keys []history.Change) (named, written bool) {
 		}
 	}
 	return named, written
+}
+
+// keepOrder leaves a whole state's fields as the answer has them, since its hash or a later event may go by their order.
+func keepOrder(line []byte, state *history.Change) {
+	var answer struct{ After map[string]json.RawMessage }
+	hasFields := !canon.IsText(state.After) && bytes.IndexByte(state.After, '{') >= 0
+	var text bytes.Buffer
+	if hasFields && json.Unmarshal(line, &answer) == nil && json.Compact(&text, answer.After[state.Key]) == nil {
+		state.After = text.Bytes()
+	}
 }

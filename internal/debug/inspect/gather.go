@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -279,6 +280,9 @@ func (g *gatherer) expandWhole() error {
 	state, known, err := g.point.replayer.State(value)
 	if err == nil && !known && !g.unsure(history.WholeKey) {
 		return g.whyNoWhole()
+	}
+	if err == nil && len(state) > 0 {
+		state, err = canon.Value(state)
 	}
 	g.values[history.WholeKey] = state
 	return err

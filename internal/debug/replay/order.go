@@ -81,23 +81,26 @@ func equalButForRounding(x, y []byte) bool {
 	return bytes.Equal(numeral.ReplaceAll(x, nil), numeral.ReplaceAll(y, nil)) && slices.EqualFunc(numeral.FindAll(x, -1), numeral.FindAll(y, -1), near)
 }
 
-// wholeDependsOnOrder is dependsOnOrder for an event on a whole state that has been resolved.
-// A hash may go by the order of fields where the event doesn't. That is no doubt if the replica's state is shown to be sorted.
+// wholeDependsOnOrder is dependsOnOrder for an event that a resolved whole state doesn't reproduce. A snapshot's fields are sorted.
+// A state that the reducer left has them in its own order, which the recorded hash bears out as far as it goes by order.
 func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, error) {
 	text, known, err := r.text(s)
 	if !known {
 		return true, err
 	}
-	if text, err = canonical(e.ID, text); err != nil {
+	sorted, err := canonical(e.ID, text)
+	if err != nil {
 		return true, err
 	}
 	var tried []history.StateHash
 	var first Value
 	var firstLeft []byte
-	hashVaries := false
-	for i, order := range append([]fieldOrder{{keep, keep}}, otherOrders(0)...) {
-		record, state := *e.Record, reordered(text, order.values)
-		record.Payload = reordered(e.Payload, order.payload)
+	asLeft := []fieldOrder{{payload: keep}, {payload: reverse}, {payload: rotation()}}
+	for i, order := range append(asLeft, otherOrders(0)...) {
+		record, state := *e.Record, text
+		if record.Payload = reordered(e.Payload, order.payload); order.values != nil {
+			state = reordered(sorted, order.values)
+		}
 		input := inputOf(record.Payload, []history.Change{{Before: state}})
 		if slices.Contains(tried, input) {
 			continue
@@ -113,66 +116,12 @@ func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, 
 			continue
 		}
 		onlyHashDiffers := left != nil && bytes.Equal(left, firstLeft)
-		mayBeTheReplicas := s.stated || bytes.Equal(state, text) || bytes.Equal(after.Seen, e.Changes[0].After)
+		mayBeTheReplicas := s.stated || order.values == nil || bytes.Equal(after.Seen, e.Changes[0].After)
 		if !onlyHashDiffers || mayBeTheReplicas {
 			return true, nil
 		}
-		hashVaries = true
 	}
-	if !hashVaries {
-		return false, nil
-	}
-	sorted, err := r.foundSorted(e, text)
-	return !sorted, err
-}
-
-// foundSorted reports whether an event found its state, given in canonical form, with the fields in that order. The last event
-// that changed the state must give its hash from a sorted one, and have made no object with a new set of fields.
-func (r *Replayer) foundSorted(e *timeline.Entry, state []byte) (bool, error) {
-	var last *timeline.Entry
-	if err := r.walkBack(e, func(at *timeline.Entry) bool {
-		if at != e && at.Kind == history.Event && at.Whole() && at.Changed() {
-			last = at
-		}
-		return last == nil
-	}); err != nil || last == nil {
-		return false, err
-	}
-	s, err := r.resolve(BeforeKey(last, 0))
-	if s == nil {
-		return false, err
-	}
-	earlier, known, err := r.text(s)
-	if !known {
-		return false, err
-	} else if earlier, err = canonical(last.ID, earlier); err != nil {
-		return false, err
-	}
-	shapes := map[string]bool{}
-	if addShapes(shapes, earlier); addShapes(shapes, state) {
-		return false, nil
-	}
-	after, _, err := r.stepApart(last, WholeValue(s.hash, earlier))
-	return bytes.Equal(after.Seen, e.Changes[0].Before), err
-}
-
-// addShapes notes the list of fields of each object in canonical JSON, and reports whether one with several is new.
-func addShapes(shapes map[string]bool, value []byte) (added bool) {
-	switch {
-	case canon.IsArray(value):
-		for element := range canon.Elements(value) {
-			added = addShapes(shapes, element) || added
-		}
-	case canon.IsObject(value):
-		var names []byte
-		fields := 0
-		for name, field := range canon.Members(value) {
-			names, fields, added = canon.AppendText(names, string(name)), fields+1, addShapes(shapes, field) || added
-		}
-		added = added || fields > 1 && !shapes[string(names)]
-		shapes[string(names)] = true
-	}
-	return added
+	return false, nil
 }
 
 // stepApart replays an event where its state can't stand in for others with that hash. It also returns the canonical state that is left, or nil.

@@ -24,7 +24,22 @@ func (d *decision) agree(older []*finding) error {
 	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents(), d.requireAbandonedEqual()); err != nil {
 		return err
 	}
-	return d.requireEqualLastWords()
+	if err := d.requireEqualLastWords(); err != nil {
+		return err
+	}
+	ends, err := d.lineUp()
+	if err != nil || len(ends) < 2 {
+		return err
+	}
+	doubts, pairs := make([]error, len(ends)-1), make([]int, len(ends)-1)
+	for i := range pairs {
+		pairs[i] = i
+	}
+	_ = each(pairs, func(i int) error { // so that the same pair is always named
+		doubts[i] = d.requireCrossedEndsReplayed([2]*end(ends[i:]))
+		return nil
+	})
+	return cmp.Or(doubts...)
 }
 
 // compareWithoutLateParents refuses if a late parent has hidden an older difference. Past an unknown start only hashes show one
@@ -58,14 +73,22 @@ func (d *decision) compareWithoutLateParents() error {
 	return nil
 }
 
-// requireEqualLastWords fails if two lineages in use end with records that contradict each other.
-func (d *decision) requireEqualLastWords() error {
+// lineUp returns the lineages in use that can be compared, in an order in which neighbours share the most.
+func (d *decision) lineUp() ([]*end, error) {
 	ends := slices.DeleteFunc(slices.Clone(d.inUse), func(e *end) bool { return e.life.Root().FollowsGap() })
 	if err := d.learnCuts(ends); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(ends, func(x, y *end) int { return cmp.Compare(x.cut.Filled().Size(), y.cut.Filled().Size()) })
+	return ends, nil
+}
+
+// requireEqualLastWords fails if two lineages in use end with records that contradict each other.
+func (d *decision) requireEqualLastWords() error {
+	ends, err := d.lineUp()
+	if err != nil {
 		return err
 	}
-	// Neighbours in this order share the most.
-	slices.SortStableFunc(ends, func(x, y *end) int { return cmp.Compare(x.cut.Filled().Size(), y.cut.Filled().Size()) })
 	var pairs []int
 	for i := 1; i < len(ends); i++ {
 		pairs = append(pairs, i-1)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -49,6 +50,23 @@ func (d *decision) requireWholeStatesCompared() error {
 		}
 	}
 	return nil
+}
+
+// requireCrossedEndsReplayed refuses to agree on two whole states whose last events cross, unless replay brings both to the same events.
+// No two records compare those, so an unknown replay there would hide any fault.
+func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
+	if whole, err := pair[0].life.Whole(); err != nil || !whole {
+		return err
+	}
+	p, err := d.construct(pair, allEvents, (*history.Cut).Clone)
+	for side, at := range p.at {
+		if state := at.Keys[history.WholeKey]; err == nil && state != nil && state.Status == replay.Unsure {
+			return undecided("the last events of replicas %q and %q cross, and replay can't follow %q up to position %d: no kept snapshot precedes that, "+
+				"or the reducer doesn't give its hashes, as when they go by the order of fields. It is settled once both have the same events",
+				p.lives[0].Begins.Replica, p.lives[1].Begins.Replica, p.lives[side].Begins.Replica, at.Pos)
+		}
+	}
+	return err
 }
 
 // refuseHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.

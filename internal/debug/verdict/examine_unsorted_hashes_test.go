@@ -2,9 +2,9 @@ package verdict_test
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -20,16 +20,18 @@ type orderedState struct {
 	order []string
 }
 
-// work does one operation on a key of one letter, and returns the hash.
-func (s *orderedState) work(payload string) (hash string) {
+// work does one operation on a key of one letter, and returns the hash, which is the state's text. An assignment moves its field to the end.
+func (s *orderedState) work(payload string) string {
+	s.order = slices.DeleteFunc(s.order, func(name string) bool { return strings.HasPrefix(payload, name+"=") })
 	s.play = &play{rule: compute}
 	if s.secretly(payload); payload != "" && !slices.Contains(s.order, payload[:1]) {
 		s.order = append(s.order, payload[:1])
 	}
+	var fields []string
 	for _, name := range s.order {
-		hash += name + string(s.state[name])
+		fields = append(fields, fmt.Sprintf("%q:%s", name, s.state[name]))
 	}
-	return hash
+	return "{" + strings.Join(fields, ",") + "}"
 }
 
 func replayOrdered(event reducer.Event, keys reducer.State) error {
@@ -41,7 +43,7 @@ func replayOrdered(event reducer.Event, keys reducer.State) error {
 		s.work(fmt.Sprintf("%s=%s", name, value))
 	}
 	keys.Set("hash", fmt.Appendf(nil, "%q", s.work(words(event)[0])))
-	keys.Set(history.WholeKey, Must(json.Marshal(s.values())))
+	keys.Set(history.WholeKey, []byte(s.work("")))
 	return nil
 }
 
@@ -79,8 +81,11 @@ func TestAHashThatGoesByTheOrderOfFieldsHidesNoMisappliedEvent(t *testing.T) {
 }
 
 func TestNoAgreementRestsOnAnUnknownOrderOfFields(t *testing.T) {
-	if askOfCrossingEvents(t, "n+1", "n+7", true) == "agree" || askOfCrossingEvents(t, "a=1", "n+7", false) == "agree" {
-		OpenBug(t, "unknown-order-of-fields-hides-a-misapplied-whole-state")
-		t.Error("it agrees, though b misapplied a:3")
-	}
+	Equal(t, "after a snapshot", askOfCrossingEvents(t, "n+1", "n+7", true), "undecided")
+	Equal(t, "after a new field", askOfCrossingEvents(t, "a=1", "n+7", false), "misapplied a:3 on b [*] unwitnessed")
+}
+
+func TestAMovedFieldBlamesNoHealthyReplica(t *testing.T) {
+	Equal(t, "the answer", askOfCrossingEvents(t, "l=1", "n+1", false), "agree")
+	Equal(t, "with a snapshot after it", askOfCrossingEvents(t, "l=1", "n+1", true), "undecided")
 }
