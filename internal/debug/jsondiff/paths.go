@@ -18,8 +18,8 @@ type Change struct {
 }
 
 const (
-	// mostChanges is where the list of one key's changes ends.
-	mostChanges = 100
+	// MostChanges is where the list of one key's changes ends.
+	MostChanges = 100
 	// reordered follows the path of an array that has the same items in another order.
 	reordered = " (reordered)"
 )
@@ -97,7 +97,7 @@ type walk struct {
 }
 
 func (w *walk) compare(step Change, x, y part) {
-	if len(w.changes) >= mostChanges || x.digest == y.digest {
+	if len(w.changes) >= MostChanges || x.digest == y.digest {
 		return
 	}
 	w.way = append(w.way, step)

@@ -53,6 +53,9 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Headline += ", or a log began late"
 			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. A state from before it began leaves the same records, "+
 				"and then nothing went wrong here. An opening restore decides it.")
+		case verdict.OrDisputed:
+			s.Headline += ", or a replica got it wrong"
+			s.Doubts = append(s.Doubts, "The replicas took this event from one hash to two. Replay can't say whether its payloads are why: a snapshot before it decides that.")
 		case verdict.OrSharedFault:
 			s.Headline += ", or the others share a fault"
 			s.Meaning = "No recorded event is to blame. If the others are right, " + driftCause(c)

@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
@@ -32,7 +33,7 @@ func (d *decision) requireExplainedSnapshots() error {
 		if stated == nil {
 			continue
 		}
-		explained, err := d.requireLeftBy(hashed, stated)
+		explained, err := d.requireLeftBy(end, hashed, stated)
 		if err != nil {
 			return err
 		}
@@ -43,11 +44,26 @@ func (d *decision) requireExplainedSnapshots() error {
 		first, met := firsts[string(cut.Bytes())]
 		if !met {
 			firsts[string(cut.Bytes())] = word{stated, explained}
-		} else if both := explained && first.explained; !both && !bytes.Equal(first.Extra.Snapshot, stated.Extra.Snapshot) {
+		} else if both := explained && first.explained; !both && !d.spellOneState(end, first.Extra.Snapshot, stated.Extra.Snapshot) {
 			return undecided("the last states of replicas %q and %q differ with the same events: a hash on each of those records settles it", first.Log.Replica, stated.Log.Replica)
 		}
 	}
 	return nil
+}
+
+// spellOneState reports whether two texts are equal, or the reducer hashes them alike after a lineage's last event.
+func (d *decision) spellOneState(end *end, x, y []byte) bool {
+	if bytes.Equal(x, y) {
+		return true
+	}
+	for life, pos := end.life, end.pos; life != nil; life, pos = life.Source, life.From.Pos {
+		for e, err := range life.Log.Backward(life.FirstRecord(), pos) {
+			if err != nil || e.Kind == history.Event {
+				return err == nil && e.Whole() && d.replayer.SpellOneState(e, x, y)
+			}
+		}
+	}
+	return false
 }
 
 // lastHashlessState returns a lineage's last whole state if no hash follows that, and the last record that has a hash. Each may be nil.
@@ -89,7 +105,7 @@ func copiesItsSource(life *lineage.Life) (bool, error) {
 }
 
 // requireLeftBy fails if a record left another state than one that is stated. It reports whether that is known.
-func (d *decision) requireLeftBy(hashed, stated *timeline.Entry) (known bool, err error) {
+func (d *decision) requireLeftBy(end *end, hashed, stated *timeline.Entry) (known bool, err error) {
 	if hashed == nil {
 		return false, nil
 	}
@@ -100,7 +116,7 @@ func (d *decision) requireLeftBy(hashed, stated *timeline.Entry) (known bool, er
 	left, known, err := d.inquiry.replayer.State(value)
 	if !known {
 		return false, err
-	} else if left, err = canon.Value(left); err != nil || bytes.Equal(left, stated.Extra.Snapshot) {
+	} else if left, err = canon.Value(left); err != nil || d.spellOneState(end, left, stated.Extra.Snapshot) {
 		return true, err
 	}
 	return true, undecided("the state at position %d of replica %q isn't the one that its events give: a hash on that record settles it", stated.Pos, stated.Log.Replica)

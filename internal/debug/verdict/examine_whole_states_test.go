@@ -3,8 +3,10 @@ package verdict_test
 import (
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
 )
 
 // No snapshot follows b's drift, so replay never reaches b's state again. Its second fault comes from a state that a never held.
@@ -36,16 +38,7 @@ func twoPayloadsWithNoSnapshot() *play {
 }
 
 func TestTheEventOfTwoPayloadsWithNoSnapshotIsNamed(t *testing.T) {
-	if r := ask(t, twoPayloadsWithNoSnapshot().capture(), verdict.Query{Reducer: twoPayloadsWithNoSnapshot().reducer()}); r.Outcome != verdict.Split {
-		OpenBug(t, "two-payloads-with-no-snapshot-are-refused")
-		t.Errorf("got %s, want a split at a:1 with both readings", doubts(r))
-	}
-}
-
-func TestTwoPayloadsOnAWholeStateWithNoSnapshotAreRefused(t *testing.T) {
-	p := twoPayloadsWithNoSnapshot()
-	p.want(t, "undecided")
-	Equal(t, "the doubts", doubts(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "undecided; suspect content a:1 [*]")
+	Equal(t, "the answer", twoPayloadsWithNoSnapshot().readings(t), "content a:1 [*] [content disputed]")
 }
 
 func TestAnEventThatNoSnapshotPrecedesMayBeTheEarlierSplit(t *testing.T) {
@@ -98,5 +91,49 @@ func TestLastStatesWithNoHashAndNoEarlierSnapshotAreHeldToEachOther(t *testing.T
 			delete(replica.log("check", "")["whole"].(object), "hash")
 		}
 		p.want(t, want)
+	}
+}
+
+func TestTwoTextsOfALastStateAgreeOnlyIfItsHashIgnoresTheDifference(t *testing.T) {
+	for tags, want := range map[string]string{"a set": "agree", "a list": "undecided", "overwritten": "undecided"} {
+		p, a, b := newPlay()
+		a.whole, b.whole = true, true
+		run(5, "n+1", a, b)
+		for replica, order := range map[*actor][]int{a: {1, 2}, b: {2, 1}} {
+			delete(replica.records[0]["whole"].(object), "state")
+			replica.log("check", "")["whole"] = object{"state": object{"tags": order}}
+		}
+		p.want(t, want, verdict.Query{Reducer: reducer.Func(tags, func(_ reducer.Event, keys reducer.State) error {
+			if tags == "overwritten" {
+				keys.Set(history.WholeKey, []byte(`{"tags":[1,2]}`))
+			}
+			if keys.Set("hash", keys.Get(history.WholeKey)); tags == "a set" {
+				keys.Set("hash", []byte(`"1 and 2"`))
+			}
+			return nil
+		})})
+	}
+}
+
+func TestNoLaterFaultIsNamedOverAnEventThatNoSnapshotPrecedes(t *testing.T) {
+	for _, later := range []string{"skip", "drift"} {
+		t.Run(later, func(t *testing.T) {
+			p, a, b := newPlay()
+			a.whole, b.whole = true, true
+			run(5, "n+1", a, b)
+			first, second, third := a.make("i+1"), a.make("k=1"), a.make("j+1")
+			a.apply(b.make("k=2"))
+			if b.botch(first, "i+2"); later == "drift" {
+				b.secretly("z=1")
+				b.apply(second)
+			}
+			b.apply(third)
+			answer := func() string { return gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})) }
+			Equal(t, "with the first snapshots", answer(), "misapplied a:1 on b [*]")
+			for _, replica := range p.actors {
+				delete(replica.records[0]["whole"].(object), "state")
+			}
+			Equal(t, "without them", answer(), "undecided")
+		})
 	}
 }

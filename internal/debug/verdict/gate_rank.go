@@ -20,6 +20,7 @@ func (g *gate) doubtRank(first *finding) (*refusal, error) {
 		(*gate).doubtLackedAncestors,
 		(*gate).doubtMaskedRepeats,
 		(*gate).doubtUnsourcedLoads,
+		(*gate).doubtUnreplayedAncestors,
 	} {
 		if r, err := doubt(g, first); r != nil || err != nil {
 			return r, err

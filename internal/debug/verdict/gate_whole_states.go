@@ -16,13 +16,38 @@ func (g *gate) earlierEventsWereReplayed(found *finding) (*refusal, error) {
 	if found.Kind != judge.Misapplied && found.Kind != judge.Content {
 		return nil, nil
 	}
+	return g.doubtUnreplayed(found, nil)
+}
+
+// doubtUnreplayedAncestors is that doubt for a split that the records show by themselves, where it bears only on the rank.
+func (g *gate) doubtUnreplayedAncestors(first *finding) (*refusal, error) {
+	if first.Kind != judge.Skip && first.Kind != judge.Drift && first.Kind != judge.Duplicate {
+		return nil, nil
+	}
+	if e, err := g.retained(first.Shown()); e == nil || !e.Whole() {
+		return nil, err
+	}
+	ancestors, err := g.ranking.ancestry(first)
+	if err != nil {
+		return nil, err
+	}
+	return g.doubtUnreplayed(first, ancestors)
+}
+
+// doubtUnreplayed refuses for such an event among some, or among all if those are nil.
+func (g *gate) doubtUnreplayed(found *finding, among *history.Cut) (*refusal, error) {
 	for _, s := range found.sightings {
-		apart, err := g.sinceEqualHashes(s.At)
+		at, err := g.onBothSides(s)
 		if err != nil {
 			return nil, err
 		}
-		for side := range apart {
-			if e, err := g.firstUnreplayed(apart[side], apart[1-side]); err != nil {
+		apart, err := g.sinceEqualHashes(at)
+		if err != nil {
+			return nil, err
+		}
+		for side, own := range apart {
+			own = slices.DeleteFunc(slices.Clone(own), func(e *timeline.Entry) bool { return e.Pos == at[side].Pos })
+			if e, err := g.firstUnreplayed(own, apart[1-side], among); err != nil {
 				return nil, err
 			} else if e != nil {
 				return undecided("the replicas may have split earlier, at event %s: no kept snapshot precedes position %d of replica %q, so it can't be replayed", e.ID, e.Pos, e.Log.Replica), nil
@@ -30,6 +55,31 @@ func (g *gate) earlierEventsWereReplayed(found *finding) (*refusal, error) {
 		}
 	}
 	return nil, nil
+}
+
+// onBothSides returns a sighting's places. A side that has none gets its record of the last event that the other had by then.
+func (g *gate) onBothSides(s sighting) ([2]history.Place, error) {
+	at := s.At
+	if s.Side == judge.Neither || at[1-s.Side].Replica != "" {
+		return at, nil
+	}
+	own, other := g.extent.At(at[s.Side]), g.extent.At(s.incident.Sides[1-s.Side])
+	if own == nil || other == nil {
+		return at, nil
+	}
+	for e, err := range own.Log.Backward(own.FirstRecord(), at[s.Side].Pos) {
+		var theirs *timeline.Entry
+		if err == nil && e.Kind == history.Event && (s.Kind != judge.Duplicate || e.ID != s.ID) {
+			theirs, err = g.recordIn(other, e.Dot, 0)
+		}
+		if theirs != nil {
+			at[1-s.Side] = history.Place{Replica: theirs.Log.Replica, Pos: theirs.Pos}
+		}
+		if theirs != nil || err != nil {
+			return at, err
+		}
+	}
+	return at, nil
 }
 
 // sinceEqualHashes returns two lives' events of a whole state, through two places and from the last that found one hash.
@@ -71,18 +121,20 @@ func (g *gate) sinceEqualHashes(at [2]history.Place) (apart [2][]*timeline.Entry
 	return apart, nil
 }
 
-// firstUnreplayed returns the first event that both sides applied before their last, and whose record on one replay can't reach, or nil.
+// firstUnreplayed returns the first event that both sides applied, and whose record on one replay can't reach, or nil.
 // Where they began with one hash, the other's state may stand for its own.
-func (g *gate) firstUnreplayed(own, theirs []*timeline.Entry) (*timeline.Entry, error) {
-	if len(own) < 2 || len(theirs) < 2 {
+func (g *gate) firstUnreplayed(own, theirs []*timeline.Entry, among *history.Cut) (*timeline.Entry, error) {
+	if len(theirs) == 0 {
 		return nil, nil
 	}
 	shared := history.NewCut(g.origins)
-	for _, e := range theirs[:len(theirs)-1] {
-		shared.Add(e.Dot)
+	for _, e := range theirs {
+		if among == nil || among.Has(e.Dot) {
+			shared.Add(e.Dot)
+		}
 	}
 	borrowed := replay.BeforeKey(theirs[0], 0)
-	for _, e := range own[:len(own)-1] {
+	for _, e := range own {
 		known, err := g.replayer.Knows(replay.BeforeKey(e, 0))
 		if known || err != nil {
 			return nil, err

@@ -84,27 +84,3 @@ func TestOpenBugLoadsThatMigrateCostLessThanTheirSquare(t *testing.T) {
 		t.Errorf("25 loads take %v, and 100 take %v", few, many)
 	}
 }
-
-func TestOpenBugNoLaterFaultIsNamedOverAnEventThatNoSnapshotPrecedes(t *testing.T) {
-	OpenBug(t, "later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired")
-	for _, later := range []string{"skip", "drift"} {
-		t.Run(later, func(t *testing.T) {
-			p, a, b := newPlay()
-			a.whole, b.whole = true, true
-			run(5, "n+1", a, b)
-			first, second, third := a.make("i+1"), a.make("k=1"), a.make("j+1")
-			a.apply(b.make("k=2"))
-			if b.botch(first, "i+2"); later == "drift" {
-				b.secretly("z=1")
-				b.apply(second)
-			}
-			b.apply(third)
-			answer := func() string { return gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})) }
-			Equal(t, "with the first snapshots", answer(), "misapplied a:1 on b [*]")
-			for _, replica := range p.actors {
-				delete(replica.records[0]["whole"].(object), "state")
-			}
-			Equal(t, "without them", answer(), "undecided")
-		})
-	}
-}
