@@ -70,7 +70,7 @@ func newDeployment(seed uint64, withOdd, opened bool) *deployment {
 	if opened {
 		openEmpty(running...)
 	}
-	d.mayBeStored = len(running) > 1 && !whole && !opened
+	d.mayBeStored = !whole && !opened
 	work(1)
 	unlucky, migrated := d.loaders[r.IntN(len(d.loaders))], map[*actor]bool{}
 	for _, a := range d.loaders {

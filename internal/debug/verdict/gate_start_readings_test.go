@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -29,7 +30,7 @@ func openEmpty(actors ...*actor) {
 }
 
 // In each, b is either at fault, or healthy with one event before its log, of which no record hints but for unequal first hashes.
-func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
+func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 	unmentioned := func(b *actor, late bool) {
 		if !late {
 			b.secretly("k+5")
@@ -39,7 +40,7 @@ func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 		beginCapture(b)
 	}
 	for want, past := range map[string]func(a, b *actor, late bool){
-		"skipped v:1 on b [cold] [skipped late_start]": func(a, b *actor, late bool) {
+		"skipped v:1 on b [cold] []": func(a, b *actor, late bool) {
 			parent, child := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
 			if late {
 				b.apply(child)
@@ -48,7 +49,7 @@ func TestASplitWithTheRecordsOfALateStartGivesBothReadings(t *testing.T) {
 			b.apply(parent)
 			run(2, "n+1", a, b)
 		},
-		"drift on b [k] between [0 3] [drift late_start]": func(a, b *actor, late bool) {
+		"drift on b [k] between [0 3] []": func(a, b *actor, late bool) {
 			unmentioned(b, late)
 			b.apply(a.make("n+1"), a.make("n+1"), a.make("k+1"))
 		},
@@ -125,7 +126,7 @@ func TestADriftAtAFirstCheckHasTheRecordsOfAStoredState(t *testing.T) {
 	swept := stored.sweep(t, stored.capture())
 	Equal(t, "anything is listed", len(swept.Splits) > 0 || swept.Suspect != nil || swept.Unexplained != "", false)
 	drifted.actors[1].log("check", "hash")
-	Equal(t, "once b shows that it began empty", drifted.readings(t), "drift on a [j k] between [0 2] [drift late_start]")
+	Equal(t, "once b shows that it began empty", drifted.readings(t), "drift on a [j k] between [0 2] []")
 
 	run(1, "j+1", a, b)
 	Equal(t, "once b finds a value", gist(ask(t, stored.capture(), verdict.Query{Reducer: stored.reducer()})), "earlier")
@@ -167,4 +168,40 @@ func TestAJoinerThatOpensEmptyAndLoadsRulesOutNoStoredState(t *testing.T) {
 	c.restores(a, "", "state", true)
 	run(1, "n+1", a, b, c)
 	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "earlier")
+}
+
+func TestAHealthyRoomThatBeganStoredHasNoSkip(t *testing.T) {
+	p, a, b := newPlay()
+	first, stored := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
+	b.apply(stored)
+	beginCapture(b)
+	b.apply(first)
+	run(2, "n+1", a, b)
+	src := p.capture()
+	src.Automatic = true
+	Equal(t, "the answer", doubts(ask(t, src, verdict.Query{Reducer: p.reducer()})), "earlier; suspect skipped v:1 on b [cold]")
+}
+
+func TestASkipLongAfterALogBeganNeedsNoOpeningRestore(t *testing.T) {
+	p, a, b := newPlay()
+	run(20, "n+1", a, b)
+	a.makeAs("v", "cold=1")
+	run(2, "n+1", a, b)
+	p.spaceOut(time.Second)
+	src := p.capture()
+	src.Automatic = true
+	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "skipped v:1 on b [cold]")
+}
+
+func TestALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
+	p, a, b := newPlay()
+	a.secretly("k=9")
+	b.secretly("k=9")
+	run(1, "n+1", a, b)
+	beginCapture(b)
+	b.log("restore", "state")["from"] = object{"replica": "a", "pos": 1, "hash": a.hash()}
+	run(2, "n+1", a, b)
+	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); report.Outcome == verdict.Split {
+		t.Errorf("a healthy room gets %s", gist(report))
+	}
 }

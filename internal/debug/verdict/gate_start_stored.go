@@ -40,13 +40,18 @@ func (g *gate) beganFromNoStoredState(found *finding) (*refusal, error) {
 // triedKeys is how many of a drift's keys are looked up one by one in each peer's records. The rest share one scan.
 const triedKeys = 8
 
-// aPeerBeganOtherwise reports whether a lineage with another root is proved to have begun empty, or has a record of what a drift changed.
+// aPeerBeganOtherwise reports whether a lineage with another root, or a loader's source, is proved to have begun empty, or has a record of what a drift changed.
 // Had that record found a value too, the room would be known to have had a state.
 func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
-	if drift.Kind != judge.Drift || s.extent.At(drift.Shown()) != s.root { // it lies between two lives, and noteLateStart has its reading
+	if drift.Kind != judge.Drift { // two own hashes differ
 		return true, nil
 	}
-	if slices.ContainsFunc(s.extent.Lives, restoresNothing) {
+	showsAPart := func(other *finding) bool {
+		return len(drift.Keys) == 0 && other.Left.Replica != "" && s.mayBePart(other, drift)
+	}
+	// A page's two hashes, or a later event, may show that a loader really differs from its source.
+	loaderDiffers := s.extent.At(drift.Shown()) != s.root && (len(s.States) > 0 || slices.ContainsFunc(s.all, showsAPart))
+	if loaderDiffers || slices.ContainsFunc(s.extent.Lives, restoresNothing) {
 		return true, nil
 	} else if differ, err := s.firstHashesDiffer(); differ || err != nil {
 		return true, err
@@ -57,8 +62,8 @@ func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
 	}
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	for _, e := range s.extent.ends {
-		root := e.life.Root()
-		if root == s.root || awaitsASnapshot(e.life) {
+		sharesIt := e.life.Root() == s.root && (e.life != s.root || s.extent.At(drift.Shown()) == s.root)
+		if sharesIt || awaitsASnapshot(e.life) {
 			continue
 		}
 		if cut, err := s.cutOf(e); err != nil || drift.ID.Seq != 0 && cut.Has(s.origins.Dot(drift.ID)) {

@@ -90,7 +90,7 @@ func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Spl
 		c.Replica = ""
 	}
 	in.report.Outcome, in.report.Culprit = Split, c
-	return f.describer.noteLateStart(found, c)
+	return nil
 }
 
 // reachesWhole reports whether a state's replica goes on from it, with no gap, to all the events of some place.

@@ -11,31 +11,6 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-func TestOpenBugAHealthyRoomThatBeganStoredHasNoSkip(t *testing.T) {
-	OpenBug(t, "stored-start-passes-for-a-skip-or-a-drift")
-	p, a, b := newPlay()
-	first, stored := a.makeAs("u", "n+1"), a.makeAs("v", "cold=1")
-	b.apply(stored)
-	beginCapture(b)
-	b.apply(first)
-	run(2, "n+1", a, b)
-	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "earlier")
-}
-
-func TestOpenBugALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
-	OpenBug(t, "stored-start-passes-for-a-skip-or-a-drift")
-	p, a, b := newPlay()
-	a.secretly("k=9")
-	b.secretly("k=9")
-	run(1, "n+1", a, b)
-	beginCapture(b)
-	b.log("restore", "state")["from"] = object{"replica": "a", "pos": 1, "hash": a.hash()}
-	run(2, "n+1", a, b)
-	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); report.Outcome == verdict.Split {
-		t.Errorf("a healthy room gets %s", gist(report))
-	}
-}
-
 func TestOpenBugAClockThatStepsTwiceLeavesAParentItsGrace(t *testing.T) {
 	OpenBug(t, "two-clock-steps-turn-a-late-parent-into-a-skip")
 	synctest.Test(t, func(t *testing.T) {

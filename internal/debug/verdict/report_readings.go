@@ -12,13 +12,15 @@ type Reading string
 const (
 	OrDrift       Reading = "drift"        // a drift had taken the assumed keys out of the event's reach, and the event is innocent
 	OrReducer     Reading = "reducer"      // the reducer is wrong on this event, and the replicas that outnumber its side are right
-	OrLateStart   Reading = "late_start"   // a log with no opening restore began with a state that explains it, and no replica is at fault
 	OrDisputed    Reading = "disputed"     // two payloads have one effect, and a replica got the event wrong
 	OrSharedFault Reading = "shared_fault" // the replicas that outvote it all went wrong alike, and it is sound
 )
 
-// OrLateParent is only in an earlier release's cases: the replica applied the event after the page's state, in a record that is missing.
-const OrLateParent Reading = "late_parent"
+// These are only in an earlier release's cases, since a reading in which nothing went wrong is a refusal.
+const (
+	OrLateParent Reading = "late_parent" // the replica applied the event after the page's state, in a record that is missing
+	OrLateStart  Reading = "late_start"  // a log with no opening restore began with a state that explains it
+)
 
 func (c *Culprit) addReading(other Reading) {
 	if len(c.Readings) == 0 {

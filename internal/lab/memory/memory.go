@@ -20,8 +20,10 @@ import (
 // Source holds rooms. The zero value is ready, and logs may grow between or
 // during queries. Set the exported fields before the first use.
 type Source struct {
-	Interval uint64 // between checkpoints; zero is history.DefaultInterval
-	SpanSize int    // reads are widened to, and cut at, multiples of this; zero is 256
+	// Automatic is that of every source.Log.
+	Automatic bool
+	Interval  uint64 // between checkpoints; zero is history.DefaultInterval
+	SpanSize  int    // reads are widened to, and cut at, multiples of this; zero is 256
 
 	mu    sync.RWMutex
 	rooms map[string]*room
