@@ -1,4 +1,4 @@
-# A moved field blames a healthy whole state (open)
+# A moved field blames a healthy whole state
 
 **Found by.** A model tester of the fixes to regressions.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `foundSorted` takes an unchanged set of fields as proof of their order. It came with [the fix of a false `agree`](unsorted-hash-hides-a-misapplied-whole-state.md), which was worse.
 
-**Fix.** None was tried.
+**Fix.** `foundSorted` is gone. The state goes back to the reducer with its fields as the reducer left them.
 
-**Test.** `open_moved_fields_test.go` in package verdict, which is expected to fail.
+**Test.** `TestAWholeStateKeepsTheOrderOfItsFieldsBothWays` and `TestAMovedFieldBlamesNoHealthyReplica`, whose reducer now answers in its own order, as the tester's does.
 
-**Cost.** None.
+**Cost.** A whole state's answer is parsed twice. A reducer that sorts its answer and not its hash is a wrong reducer.

@@ -1,4 +1,4 @@
-# Two payloads with no snapshot are refused (open)
+# Two payloads with no snapshot are refused
 
 **Found by** a model tester of this round's fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Only replay can say whether the payloads are why, and the refusal came before the proof.
 
-**Fix.** In part: the refusal gives the event as its suspect, with both payloads.
+**Fix.** The event is named as `content`, with the second reading `disputed`.
 
-**Test.** `TestTwoPayloadsOnAWholeStateWithNoSnapshotAreRefused` demands the suspect, and fails without the change. `TestTheEventOfTwoPayloadsWithNoSnapshotIsNamed` is expected to fail, as the tester's script still does.
+**Test.** `TestTheEventOfTwoPayloadsWithNoSnapshotIsNamed`, which was expected to fail before.
 
-**Cost and what is left.** The event is sure, and should be named with two readings. No such reading exists yet.
+**Cost.** One more reading.

@@ -17,3 +17,5 @@ Status: fixed; the residue is a limit
 **Cost.** Such a drift is refused while any recorder is silent.
 
 **[Rule](../unheard-runs.md).** An answer covers the runs that have reached the nodes. This `drift` names no event, and is true in both pasts.
+
+Such a drift now has [a second reading](unheard-repeat-is-a-drift-with-one-reading.md).

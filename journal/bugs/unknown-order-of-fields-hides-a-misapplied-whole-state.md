@@ -1,4 +1,4 @@
-# An unknown order of fields hides a misapplied event (open)
+# An unknown order of fields hides a misapplied event
 
 **Found by** a model tester of this round's fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The replay is rightly unknown, and nothing keeps `agree` from resting on that.
 
-**Fix.** None yet. To refuse on each such replay would refuse the healthy rooms of these products too. Snapshots and answers would have to keep their order.
+**Fix.** An unknown replay is neither a conviction nor an agreement. Whole states whose last events cross are refused as `undecided` unless replay brings both to the same events. And a command's answer keeps its order of fields, so only a snapshot or a payload leaves that unknown.
 
-**Test.** `TestNoAgreementRestsOnAnUnknownOrderOfFields`, which is expected to fail.
+**Test.** `TestNoAgreementRestsOnAnUnknownOrderOfFields`, which was expected to fail before.
 
-**Cost and what is left.** A hash of sorted fields avoids it.
+**Cost.** A healthy busy room is refused until it is level, if it has no kept snapshot, or its hash goes by an order that its snapshot lost.

@@ -18,6 +18,8 @@ func Kind(kind verdict.Kind, readings []verdict.Reading) string {
 			words = append(words, "late parent")
 		case verdict.OrLateStart:
 			words = append(words, "late start")
+		case verdict.OrUnheardRun:
+			words = append(words, "unheard run")
 		case verdict.OrSharedFault:
 			words = append(words, "others' fault")
 		default:
@@ -53,6 +55,10 @@ func (s *split) addReadings(c *verdict.Culprit) {
 			s.Headline += ", or a log began late"
 			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. A state from before it began leaves the same records, "+
 				"and then nothing went wrong here. An opening restore decides it.")
+		case verdict.OrUnheardRun:
+			s.Headline += ", or a run before it is missing"
+			s.Doubts = append(s.Doubts, "This restore begins a run with automatic positions, and doesn't say what it loaded. "+
+				"A fault on a server that has never reached a node leaves the same records. A provenance or a `from` on the restore decides it.")
 		case verdict.OrDisputed:
 			s.Headline += ", or a replica got it wrong"
 			s.Doubts = append(s.Doubts, "The replicas took this event from one hash to two. Replay can't say whether its payloads are why: a snapshot before it decides that.")

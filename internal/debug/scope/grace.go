@@ -105,7 +105,7 @@ func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left 
 }
 
 // ProvedAge returns how long a log went on from a record through a position, up to Grace.
-// Its clock may have stepped between any two records, so the longest pause doesn't count.
+// Its clock may have stepped between any two records, so the longest pause doesn't count, and no other for more than a quarter of Grace.
 func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error) {
 	const fewRecords = 256
 	log, last := shown.Log, time.Unix(0, shown.Time)
@@ -130,7 +130,7 @@ func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error
 		} else if time.Unix(0, e.Time).Before(last) { // it has stepped back, and proves no more
 			break
 		}
-		pause := time.Unix(0, e.Time).Sub(last)
+		pause := min(time.Unix(0, e.Time).Sub(last), Grace/4)
 		total, longest, last, from = total+pause, max(longest, pause), time.Unix(0, e.Time), next+1
 	}
 	return min(total-longest, Grace), nil

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"hash/maphash"
@@ -8,14 +9,16 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // requireWholeStatesCompared refuses to agree on a whole state that starts blind, and was never held against another's.
 // Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
 func (d *decision) requireWholeStatesCompared() error {
-	if err := cmp.Or(d.refuseHashlessMerges(), d.requireExplainedSnapshots()); err != nil {
+	if err := cmp.Or(d.refuseHashlessMerges(), d.requireExplainedSnapshots(), d.requireIdleStatesEqual()); err != nil {
 		return err
 	}
 	sweptWhatIsGone := d.report.Background.Examined > 0 && !d.extent.Intact()
@@ -67,6 +70,37 @@ func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
 		}
 	}
 	return err
+}
+
+// requireIdleStatesEqual refuses to agree on a whole state that has had no event, and has another hash than a peer's first event found.
+// The judge compares hashes only at events that both sides have.
+func (d *decision) requireIdleStatesEqual() error {
+	ends, err := d.lineUp()
+	if err != nil || len(ends) == 0 || ends[0].cut.Size() > 0 {
+		return err
+	}
+	busiest := ends[len(ends)-1].life.Root()
+	if whole, err := busiest.Whole(); !whole || busiest.Blind() || busiest.Size > 0 {
+		return err
+	}
+	var first *timeline.Entry
+	for first, err = range busiest.Log.Scan(busiest.FirstRecord(), busiest.End) {
+		if err != nil || first.Kind == history.Event {
+			break
+		}
+	}
+	if err != nil || first == nil || first.Kind != history.Event {
+		return err
+	}
+	for _, e := range slices.DeleteFunc(ends, func(e *end) bool { return e.cut.Size() > 0 }) {
+		last, err := d.retained(e.place())
+		if err != nil {
+			return err
+		} else if last != nil && last.Whole() && len(last.Changes) > 0 && !bytes.Equal(last.Changes[0].After, proof.ValueFound(first, history.WholeKey)) {
+			return earlier("replica %q has had no event, and has another hash than %q had before its first", last.Log.Replica, first.Log.Replica)
+		}
+	}
+	return nil
 }
 
 // refuseHashlessMerges refuses to agree on a whole state whose last record may be a merge, and gives no hash. Any source fits that.

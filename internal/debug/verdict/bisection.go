@@ -271,9 +271,12 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 }
 
 // standsOutsideWindow reports whether a split that bisection has found needs no full pass. It was judged as a page, on a window
-// that hides how its logs began and ended. So a skip stands only if it is far from any seal, and its own records rule out a late start.
+// that hides how its logs began and ended. So its own records must rule out a late start, and a skip must be far from any seal.
 func (in *inquiry) standsOutsideWindow(found *finding) (bool, error) {
 	f := in.newAnalysis(&findings{facts: &facts{input: &in.input}})
+	if doubt, err := f.gate.beganFromNoStoredState(found); doubt != nil || err != nil {
+		return false, err
+	}
 	lacks, err := f.lacks(found.Split)
 	if len(lacks) == 0 {
 		return err == nil, err

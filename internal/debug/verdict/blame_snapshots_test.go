@@ -155,6 +155,10 @@ func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 		before, _, _ := past("k=9", "", func(_, _, _ *actor) {})
 		p, a, b := past("", "k=9", func(_, _, _ *actor) {})
 		Equal(t, "the records", before.logged(), p.logged())
+		if form == "hash" { // a stored state leaves these records too, until some log rules that out
+			p.wantDoubts(t, "earlier; suspect drift [] between [0 1]")
+			p.actors[2].log("check", form)
+		}
 		p.wantEverywhere(t, "drift "+keys+" between [0 1]", a, b)
 
 		p, a, b = past("", "k=9", func(a, _, _ *actor) { a.log("check", form) })

@@ -137,3 +137,20 @@ func TestNoLaterFaultIsNamedOverAnEventThatNoSnapshotPrecedes(t *testing.T) {
 		})
 	}
 }
+
+func TestAWholeStateWithOnlyACheckIsCompared(t *testing.T) {
+	for _, peerChecks := range []bool{false, true} {
+		for drift, want := range map[string]string{"": "agree", "k=9": "earlier"} {
+			p, a, b := newPlay()
+			c := p.cast("c")
+			a.whole, b.whole, c.whole = true, true, true
+			b.secretly(drift)
+			if b.log("check", ""); peerChecks {
+				checkAll(a, c)
+			} else {
+				run(2, "n+1", a, c)
+			}
+			p.want(t, want)
+		}
+	}
+}

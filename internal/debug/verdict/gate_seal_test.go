@@ -76,10 +76,12 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 			p, a, b := holeBeforeASeal(time.Second + c.lasted)
 			if c.steadily {
 				p, a, b = newPlay()
-				run(4, "k+1", a, b)
+				run(1, "k+1", a, b)
 				a.make("k+1")
-				b.apply(a.make("j+1"), a.make("j+1"), a.make("j+1"))
-				p.spaceOut(c.lasted / 2)
+				for range 6 {
+					b.apply(a.make("j+1"))
+				}
+				p.spaceOut(c.lasted / 5)
 			}
 			c.then(a, b)
 			run(5, "n+1", a, b)

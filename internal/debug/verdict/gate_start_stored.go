@@ -47,7 +47,8 @@ func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
 		return true, nil
 	}
 	showsAPart := func(other *finding) bool {
-		return len(drift.Keys) == 0 && other.Left.Replica != "" && s.mayBePart(other, drift)
+		followsARecord := other.Kind == judge.Drift && other.Left.Replica != ""
+		return len(drift.Keys) == 0 && followsARecord && (other.Change == drift.Change || s.mayBePart(other, drift))
 	}
 	// A page's two hashes, or a later event, may show that a loader really differs from its source.
 	loaderDiffers := s.extent.At(drift.Shown()) != s.root && (len(s.States) > 0 || slices.ContainsFunc(s.all, showsAPart))

@@ -69,3 +69,24 @@ func TestAnExportKeepsThatAQuietLogsHoleHadLasted(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatStepsTwiceLeavesAParentItsGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, a, b := newPlay()
+		openEmpty(a, b)
+		parent := a.make("k+1")
+		run(3, "n+1", a, b)
+		for i, ahead := range []time.Duration{0, 0, 15 * time.Second, 30 * time.Second} {
+			b.records[i]["time"] = time.Now().Add(ahead)
+		}
+		src := p.capture()
+		src.SetTail(room, "b", source.Live)
+		time.AfterFunc(3*time.Second, func() {
+			b.apply(parent)
+			p.actors = []*actor{b}
+			p.captureMore(src, 4)
+			src.SetTail(room, "b", source.Live)
+		})
+		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+	})
+}

@@ -58,3 +58,21 @@ func TestAnEventThatThrowsInOneOrderIsAnOrderSplit(t *testing.T) {
 		p.want(t, "order a:1 with b:1 [sold]")
 	}
 }
+
+func TestARejectionConvictsNoRecordThatListsNoKey(t *testing.T) {
+	p, a, b := newPlay()
+	run(3, "j+1", a, b)
+	rejected, other := b.makeAs("ann", "j+0"), a.makeAs("kim", "j+1")
+	b.records[3]["before"], b.records[3]["after"] = object{}, object{}
+	a.apply(rejected)
+	b.apply(other)
+	p.rule = func(event reducer.Event, state reducer.State) error {
+		if event.ID == rejected.id {
+			return reducer.ErrRejected
+		}
+		return compute(event, state)
+	}
+	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Exhaustive: true}); report.Outcome == verdict.Split {
+		t.Errorf("a healthy room gets %s", gist(report))
+	}
+}

@@ -13,6 +13,7 @@ const (
 	OrDrift       Reading = "drift"        // a drift had taken the assumed keys out of the event's reach, and the event is innocent
 	OrReducer     Reading = "reducer"      // the reducer is wrong on this event, and the replicas that outnumber its side are right
 	OrDisputed    Reading = "disputed"     // two payloads have one effect, and a replica got the event wrong
+	OrUnheardRun  Reading = "unheard_run"  // the load is faithful, and its replica went wrong just before, in a run that wasn't captured
 	OrSharedFault Reading = "shared_fault" // the replicas that outvote it all went wrong alike, and it is sound
 )
 

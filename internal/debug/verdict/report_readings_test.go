@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
 )
 
@@ -182,4 +185,31 @@ func TestALaterCheckRulesOutTheDriftOfAnAssumedKey(t *testing.T) {
 	for _, c := range []*verdict.Culprit{ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit, p.sweep(t, p.capture()).Splits[0]} {
 		Equal(t, "the culprit", fmt.Sprintln(c.Kind, c.Replica, c.Readings, c.Assumed), "misapplied b [] false\n")
 	}
+}
+
+// Replica b loads wrongly, or loads faithfully after a run in which it repeated an event.
+func TestABadLoadThatNoPositionFollowsOnMayBeAnUnheardRun(t *testing.T) {
+	for named, want := range map[bool]string{false: "[drift unheard_run]", true: "[]"} {
+		p, a, b := newPlay()
+		run(3, "n+1", a, b)
+		b.restores(b, "n+1", "state", named)
+		Equal(t, "with positions by number", p.readings(t), "drift on b [n] between [3 4] []")
+		report := Must(verdict.Bisect(t.Context(), resumed{p.capture()}, verdict.Query{Room: room, Reducer: p.reducer()}))
+		Equal(t, "the readings", fmt.Sprint(report.Culprit.Readings), want)
+	}
+}
+
+// resumed has a run with automatic positions begin at each restore.
+type resumed struct{ *memory.Source }
+
+func (s resumed) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	for i, log := range head.Logs {
+		head.Logs[i].Resumes = log.Restores
+	}
+	return head, err
+}
+
+func (s resumed) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
 }

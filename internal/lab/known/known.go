@@ -18,18 +18,9 @@ var open = []issue{
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",
-	}, []string{
-		"unknown-order-of-fields-hides-a-misapplied-whole-state",
-	}},
-	{"A wrong culprit", []string{
-		"limits/unheard-repeat-is-a-drift-with-one-reading",
-		"known/unheard-repeat-is-called-drift",
-	}, []string{
+	}, nil},
+	{"A wrong culprit", nil, []string{
 		"split-is-named-across-a-pause-in-a-silence",
-		"later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired",
-		"stored-start-passes-for-a-skip-or-a-drift",
-		"two-clock-steps-turn-a-late-parent-into-a-skip",
-		"moved-field-blames-a-healthy-whole-state",
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
@@ -42,9 +33,7 @@ var open = []issue{
 	{"Needless refusals", []string{
 		"load/kill-just-after-a-cut-from-one-node-refuses-closed-rooms",
 		"stalls/replaced-server-refuses-every-closed-room",
-	}, []string{
-		"two-payloads-with-no-snapshot-are-refused",
-	}},
+	}, nil},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",

@@ -165,8 +165,6 @@ func (h *hearing) beganApart(c *verdict.Culprit) bool {
 			c.Replica == "" && slices.ContainsFunc(l.faults, func(f *fault) bool { return lost.covers(f.held) || lost.has(f.event) })
 	}
 	switch {
-	case h.showsAnUnhintedStart(c):
-		return true
 	case !h.reachesAnOldSnapshot(c) || !h.fitsDamage(c, lost):
 		return false
 	case h.anyPair(h.orderMatters):

@@ -30,7 +30,10 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if c.Kind == verdict.Order {
 		return h.recognizeOrder(c, e)
 	}
-	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && (!f.comes || h.growing()) })
+	faults := h.faults(func(f *fault) bool {
+		isItsOtherReading := f.kind == verdict.Misapplied && h.room.Whole > 0 && slices.Contains(c.Readings, verdict.OrDisputed)
+		return f.event == e && (h.isKind(f, c.Kind) || isItsOtherReading) && (!f.comes || h.growing())
+	})
 	if h.Merged && c.Healed != verdict.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}

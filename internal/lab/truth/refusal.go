@@ -35,7 +35,7 @@ func (h *hearing) mayRefuse() bool {
 	case source.Earlier:
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:
-		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook()
+		return h.sourceIsAGuess() || h.suspectMayBeShared() || h.snapshotShowsADriftThatAllTook() || h.crossedEndsMayBeLostToReplay()
 	case source.Disjoint:
 		bounded := !h.Since.IsZero() || !h.Until.IsZero()
 		return bounded || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
@@ -45,6 +45,27 @@ func (h *hearing) mayRefuse() bool {
 	default:
 		return false
 	}
+}
+
+// crossedEndsMayBeLostToReplay reports whether a whole state applied an event that another lacks before one that it has,
+// while a fault or a lost snapshot may keep replay from comparing the two. That rules out `agree`, and withholds no split.
+func (h *hearing) crossedEndsMayBeLostToReplay() bool {
+	crosses := func(a, b *lineage) (crossed bool) {
+		for _, s := range a.steps {
+			if s.event == none || s.Moment == nil {
+				continue
+			} else if shared := a.counted.has(s.event) && b.counted.has(s.event) && b.held.has(s.event); !shared {
+				crossed = true
+			} else if crossed {
+				return true
+			}
+		}
+		return false
+	}
+	if h.room.Whole == 0 || h.report.Suspect != nil || len(h.visible()) > 0 || h.flawless() && h.seesStart() {
+		return false
+	}
+	return h.anyPair(func(p *pair) bool { return crosses(p.sides[0], p.sides[1]) || crosses(p.sides[1], p.sides[0]) })
 }
 
 // snapshotShowsADriftThatAllTook reports whether a restore is the first record to show a real drift, and no split is in view.

@@ -149,53 +149,6 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 	}
 }
 
-// showsAnUnhintedStart reports whether a drift is the state from before a log, which its lineage's first hash is the only record to show.
-// A log that began empty and drifted leaves the same records, so the report must give both readings.
-func (h *hearing) showsAnUnhintedStart(c *verdict.Culprit) bool {
-	givesBoth := slices.Contains(c.Readings, verdict.OrLateStart)
-	fromTheStart := c.Between != nil && c.Between[0] == 0
-	if !h.Unplaced || !givesBoth || !fromTheStart || h.showsALateStart() {
-		return false
-	}
-	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		hash := h.firstHash(l)
-		if hash == nil || c.Replica != "" && c.Replica != hash.Replica {
-			return false
-		}
-		if hash.Record.Pos != c.Positions[hash.Replica] || hash.Record.Pos != c.Between[1] {
-			return false
-		}
-		statesOneThere := func(other *lineage) bool {
-			theirs := h.firstHash(other)
-			return theirs != nil && h.cut(hash).covers(h.cut(theirs))
-		}
-		if all(h.compared, statesOneThere) { // none can have begun empty and stayed so
-			return false
-		}
-		began := h.stateAtCapture(l)
-		return len(began) > 0 && all(c.Keys, func(key string) bool { return began[key] != nil })
-	})
-}
-
-// hidesAnotherStart reports whether some lineage in use has no record of a hash, nor of one of some keys.
-func (h *hearing) hidesAnotherStart(keys []string) bool {
-	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		givesThem := len(keys) > 0 && all(keys, func(key string) bool { return h.gives(h.linked(l), key) })
-		return h.mayUse(l) && h.firstHash(l) == nil && !givesThem
-	})
-}
-
-// stateAtCapture returns what a lineage really held when a late capture of it began.
-func (h *hearing) stateAtCapture(l *lineage) sim.State {
-	state := sim.State{}
-	for _, s := range l.steps[:len(l.steps)-len(h.sinceCapture(l))] {
-		if s.Moment != nil {
-			state.Write(s.Writes)
-		}
-	}
-	return state
-}
-
 // opensUnequal reports whether a drift came just after one log's opening restore, and another opens with it and no "from".
 // Those are the records of two replicas that start unequal.
 func (h *hearing) opensUnequal(f *fault) bool {

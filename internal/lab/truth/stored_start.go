@@ -12,7 +12,11 @@ import (
 // is off by just as much, or none shows how it began. Sound replicas that began from one stored state leave the same records.
 func (h *hearing) suspectMayBeAStoredState() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || c.Between == nil || c.Between[0] != 0 {
+	if c == nil || c.Kind != verdict.Drift || c.Between == nil {
+		return false
+	} else if h.oneStoredStateFitsAllFirstHashes() {
+		return true
+	} else if c.Between[0] != 0 {
 		return false
 	} else if slices.ContainsFunc(h.compared, h.aloneShowsTheSuspect) {
 		return true
@@ -33,16 +37,37 @@ func (h *hearing) suspectMayBeAStoredState() bool {
 	return false
 }
 
-// aloneShowsTheSuspect reports whether the suspect lies at a check that is the first hash of a lineage with no opening restore,
-// and no lineage from another log shows that it began without the suspect's change.
+// oneStoredStateFitsAllFirstHashes reports whether the suspect lies at a lineage's first hash, all such hashes
+// hold the same beyond the work of their events, and no event lists one of the suspect's keys before them.
+func (h *hearing) oneStoredStateFitsAllFirstHashes() (atSuspect bool) {
+	c, surpluses := h.report.Suspect, map[history.StateHash]bool{}
+	for _, l := range h.compared {
+		var running history.StateHash
+		for _, s := range l.steps {
+			if !h.kept(s) {
+				continue
+			} else if !isEvent(s.Moment) {
+				surpluses[s.Record.Extra.State.Sub(running)], atSuspect = true, atSuspect || c.Positions[s.Replica] == s.Record.Pos
+				break
+			} else if slices.ContainsFunc(c.Keys, func(key string) bool { return s.Record.Change(key) != nil }) {
+				return false
+			}
+			running = running.After(s.Record)
+		}
+	}
+	return atSuspect && len(surpluses) == 1 && !surpluses[history.StateHash{}]
+}
+
+// aloneShowsTheSuspect reports whether the suspect lies at a check or a restore that is the first hash of a lineage with no opening restore,
+// and no lineage without that record shows that it began without the suspect's change.
 func (h *hearing) aloneShowsTheSuspect(l *lineage) bool {
 	c, first, hash := h.report.Suspect, h.firstCaptured(l), h.firstHash(l)
-	if hash == nil || first == hash || hash.Record.Kind != history.Check || c.Positions[hash.Replica] != hash.Record.Pos {
+	if hash == nil || first == hash || isEvent(hash) || c.Positions[hash.Replica] != hash.Record.Pos {
 		return false
 	}
 	return !slices.ContainsFunc(h.compared, func(other *lineage) bool {
 		theirs := h.firstCaptured(other)
-		if theirs == nil || theirs == first {
+		if theirs == nil || h.firstHash(other) == hash {
 			return false
 		}
 		opensEmpty := !isEvent(theirs) && theirs.Record.Extra.State == history.StateHash{}

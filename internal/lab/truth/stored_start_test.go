@@ -12,7 +12,7 @@ import (
 )
 
 // Replica a begins empty and drifts, or both begin from a stored state that only a's check shows.
-func TestAStoredStateThatOnlyAFirstHashShowsIsADriftWithBothReadings(t *testing.T) {
+func TestAStoredStateThatOnlyAFirstHashShowsIsNoDrift(t *testing.T) {
 	x, use, check := write(id("x", 1), "add", "j"), write(id("y", 1), "add", "k"), sim.Act{Kind: sim.Inspect}
 	empty, stored, stray := sim.Act{Kind: sim.Open}, sim.Act{Kind: sim.Open, Payload: use.Payload}, sim.Act{Kind: sim.Mutate, Payload: use.Payload}
 	view := begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)
@@ -20,37 +20,14 @@ func TestAStoredStateThatOnlyAFirstHashShowsIsADriftWithBothReadings(t *testing.
 	drifts, healthy := enact([]sim.Act{empty, x, stray, check}, empty, x), enact([]sim.Act{stored, x, check}, stored, x)
 	expect.Equal(t, "the records", string(capturedLines(healthy, view)), string(capturedLines(drifts, view)))
 
-	passes := func(room *sim.Reality, key, replica string, readings ...verdict.Reading) bool {
-		report := driftIn(key, replica, 0, 3, map[string]history.Pos{"a": 3})
+	passes := func(room *sim.Reality, readings ...verdict.Reading) bool {
+		report := driftIn("k", "a", 0, 3, map[string]history.Pos{"a": 3})
 		report.Culprit.Readings = readings
 		return isNotWrong(t, truth.NewJudge(room).Check(&report, view))
 	}
-	const both = verdict.OrLateStart
-	expect.Equal(t, "where a drifts", passes(drifts, "k", "a", both), true)
-	expect.Equal(t, "where both had it", passes(healthy, "k", "a", both), true)
-	expect.Equal(t, "with one reading", passes(healthy, "k", "a"), false)
-	expect.Equal(t, "another key", passes(healthy, "j", "a", both), false)
-	expect.Equal(t, "another replica", passes(healthy, "k", "b", both), false)
-	expect.Equal(t, "if both began empty", passes(enact([]sim.Act{empty, x, check}, empty, x), "k", "a", both), false)
-	expect.Equal(t, "if both check", passes(enact([]sim.Act{stored, x, check}, stored, x, check), "k", "a", both), false)
-	expect.Equal(t, "if both find the value", passes(enact([]sim.Act{stored, x, check, use}, stored, x, use), "k", "a", both), false)
-}
-
-// Two first hashes that show one state are no split in any past, and one alone shows no healing.
-func TestAStoredStateExcusesNoOtherDrift(t *testing.T) {
-	x, check := write(id("x", 1), "add", "j"), sim.Act{Kind: sim.Inspect}
-	stored := sim.Act{Kind: sim.Open, Payload: write(id("y", 1), "add", "k").Payload}
-	passes := func(healed verdict.Healing, to history.Pos, b ...sim.Act) bool {
-		report := driftIn("k", "a", 0, to, map[string]history.Pos{"a": 3})
-		report.Culprit.Readings, report.Culprit.Healed = []verdict.Reading{verdict.OrLateStart}, healed
-		room := twoReplicas(sim.Style{Listed: true}, []sim.Act{stored, x, check}, b)
-		return isNotWrong(t, truth.NewJudge(room).Check(&report, begunAfter(map[string]history.Pos{"a": 1, "b": 1}, true)))
-	}
-	expect.Equal(t, "the twin's report", passes(verdict.Unhealed, 3, stored, x), true)
-	expect.Equal(t, "healed", passes(verdict.Healed, 3, stored, x), false)
-	expect.Equal(t, "another place", passes(verdict.Unhealed, 2, stored, x), false)
-	expect.Equal(t, "both check, healed", passes(verdict.Healed, 3, stored, x, check), false)
-	expect.Equal(t, "both check, healing unknown", passes(verdict.HealingUnknown, 3, stored, x, check), false)
+	expect.Equal(t, "where a drifts", passes(drifts), true)
+	expect.Equal(t, "where both had it", passes(healthy), false)
+	expect.Equal(t, "with that as a reading", passes(healthy, verdict.OrLateStart), false)
 }
 
 // Replica a drifts and b loads its state, or both begin from a stored state and b restarts.
