@@ -8,6 +8,6 @@
 
 **Fix.** A split that lasted when it expired stays unsettled while the judge sees no healing, both sides are in use, and no checks are equal.
 
-**Test.** `TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals`
+**Test.** `TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals`, and the script. That still showed after the first fix: its split was unsettled by the other log's expiry first, and so no longer known to have lasted.
 
 **Cost.** If it heals with no record, its alert fires until the replicas log checks.

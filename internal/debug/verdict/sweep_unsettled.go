@@ -31,8 +31,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
 		case was.Healed == Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was):
-			lasting := was.outline()
-			lasting.Healed, l.Unsettled = Unhealed, append(l.Unsettled, lasting)
+			l.Unsettled = append(l.Unsettled, was.unsettled())
 		case was.Healed == Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(f.all, was.mayBe) && f.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, was.outline())
@@ -40,7 +39,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
 		case isBlind() || f.stillSuspects(was):
 			if !f.checkedEqualAfter(was) {
-				l.Unsettled = append(l.Unsettled, was.outline())
+				l.Unsettled = append(l.Unsettled, was.unsettled())
 			}
 		case was.Kind == Skipped && !slices.ContainsFunc(f.all, was.mayBe):
 			l.Withdrawn = append(l.Withdrawn, was.outline())
@@ -82,6 +81,13 @@ func (a *analysis) hasArrived(c *Culprit) bool {
 // outline has no key or value, so it may outlast its records.
 func (c *Culprit) outline() *Culprit {
 	return &Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Time: c.Time, Healed: HealingUnknown}
+}
+
+// unsettled is an outline that has the split's healing as it was last listed.
+func (c *Culprit) unsettled() *Culprit {
+	outline := c.outline()
+	outline.Healed = c.Healed
+	return outline
 }
 
 // mayRestate reports whether a listed split may be an earlier one. A skip is one replica's own.

@@ -140,10 +140,10 @@ func TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals(t *testing.T
 			for n := 2; n <= 40; n++ {
 				w.listedAfter(t, fmt.Sprintf("p:%d y+1", n), fmt.Sprintf("p:%d y+1", n))
 			}
-			w.Expire(room, "a", 32)
-			w.Expire(room, "b", 32)
-			for range 2 {
-				Equal(t, "it is listed once it has expired", w.listedAfter(t, "", "").Unexplained != "", true)
+			for _, replica := range []string{"a", "b", "b"} {
+				w.Expire(room, replica, 32)
+				listing := w.listedAfter(t, "", "")
+				Equal(t, "it is listed as a split, and as differing", []bool{len(listing.Splits) > 0, listing.Unexplained != ""}, []bool{replica == "a", replica == "b"})
 			}
 			Equal(t, "after "+mend, w.listedAfter(t, "check", mend).Unexplained, "")
 		})
