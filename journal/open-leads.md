@@ -26,13 +26,9 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
 - `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
-- A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
-- By reading: `findSilent` doesn't know of a disk that hangs.
 - After all nodes were restored from a backup, `bisect` once agreed over a lost split, while a recorder that had started since was paused. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` shows the limit behind it. The paused recorder wasn't played again.
 - After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks. By reading, its next visit withdraws that, within five minutes.
-- `replay` of a log that has wholly expired prints only a note and exits 0, where `bisect` refuses.
 - A reader that is frozen for seconds, probably while it connects, may be refused as `unavailable` with all nodes up (about 1 query of 40 that were frozen).
-- With no `members` lists, a replica whose only run is on a server that is cut off has no log. The two others get `agree` over its split, and nothing says that a recorder is silent.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
 - A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
@@ -78,17 +74,13 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 None of these was traced.
 
-- Fault schedule 1243210 failed once in 26 runs: a whole room was refused as `chain`, beside a twin writer.
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
-- After a gap expires, `cat` exits 0 with hashes that aren't the replica's. It once exited 0 over a missing middle run, beside seals and drains.
+- `cat` once exited 0 over a missing middle run, beside seals and drains.
 - Two hashes once agreed over a skip, perhaps one with no descendant.
 - `state` prints wrong hidden fields of a whole state after an ignored repeat. Replay of whole states ignores `threw`.
 - With `--until`, six generated rooms went from `healed: true` to `null`.
-- With replicas `a` and `a:3`, `a:3=HASH` picks the wrong one.
 - Bounded exports don't record overdue holes. Inherited holes at a seal, and `holeLasted`, still subtract two of a writer's times.
-- `judgeFresh` may skip a late opening during its second wait, and `roll.final` may be reused at a wider reach.
 - `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
-- Of two old recorders at one address, a paused one is excused by the other's successor.
 - A drained node that is off may block `status --wait`, refills and moves, and pages as `SplitpointNodeMissing`.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `admin drain` twice passed 60 s while recorders were cut off. A node logged an unreadable block file with no disk fault.
@@ -96,7 +88,7 @@ None of these was traced.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 - Masking goes by a value's type, and not by a list of what may be shown.
 
-Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; `checkSeals`, which flags no split whose ancestors a sealed log lacks; `checkSilence`, which never demands a refusal for a pause; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
+Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
 
 By reading, marks keep keys and values about an hour past their records, and their files an eighth of the retention more, which the manual's promise on expiry doesn't allow.
 

@@ -110,3 +110,16 @@ func TestARestoreOfAllNodesMayHaveLostAJoiner(t *testing.T) {
 		Equal(r.T, "the replicas that it offers", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, verdict.Agree)
 	})
 }
+
+func TestNoRoomOrReplicaIsDeniedAfterARestoreOfAllNodes(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.putAllBack(true)()
+		for _, q := range []verdict.Query{{Room: "new"}, {Room: "r", Replicas: []string{"a", "z"}}} {
+			q.Reducer = kv.Reducer{}
+			Equal(r.T, q.Room, Must(verdict.Bisect(r.soon(), r.reader, q)).Reason, source.Gap)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -102,5 +104,63 @@ func TestAHoleThatOpensDuringAWaitGetsItsWholeGrace(t *testing.T) {
 		time.AfterFunc(12*time.Second, func() { applyFound(open("b"), 2, 2) })
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 		time.Sleep(5 * time.Second)
+	})
+}
+
+func TestNoRefusalWaitsForAMemberThatLeftLongAgo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.moveAmongStrangers()
+		time.Sleep(20 * time.Second)
+		r.takesUnder(2*time.Second, "the refusal", func() { Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed") })
+	})
+}
+
+func TestADriftStandsBesideADeadRecorderIfTheClosedLogsHaveItsPast(t *testing.T) {
+	for events, want := range map[int]string{1: "refused unflushed", 3: "drift on b"} {
+		withCluster(t, 3, func(r *rig) {
+			home := r.amongStrangers()
+			logs := loadNew(home, "a", "b", "c")
+			for n := 2; n <= 4; n++ {
+				addOne(logs[0], n, n)
+				if applyFound(logs[1], n, n-1+n/3*50); n <= events {
+					addOne(logs[2], n, n)
+				}
+			}
+			Check(home.Close(r.soon()))
+			r.takesUnder(2*time.Second, "the answer", func() { Equal(r.T, "the answer", r.answer(r.reader), want) })
+		})
+	}
+}
+
+// slowOpenings shows one more log at each wait for a flush, and no more of that one than its first record.
+type slowOpenings struct {
+	source.Source
+	shown int
+}
+
+func (s *slowOpenings) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	head.Logs = head.Logs[:min(s.shown, len(head.Logs))]
+	if last := &head.Logs[len(head.Logs)-1]; len(head.Logs) == s.shown {
+		last.End, last.Chain = 1, Must(s.Read(ctx, room, []source.Range{{Replica: last.Replica, From: 1, To: 1}}))[0].ChainAt(1)
+	}
+	return head, err
+}
+
+func (s *slowOpenings) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	s.shown++
+	return s.Head(ctx, room)
+}
+
+func TestAnOpeningThatComesDuringTheSecondWaitIsWaitedFor(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		for replica, count := range map[string]int{"a": 2, "b": 2, "c": 2, "d": 99} {
+			log := Must(home.Log("r", replica))
+			addOne(log, 1, 1)
+			addOne(log, 2, count)
+		}
+		time.Sleep(3 * time.Second)
+		Equal(r.T, "the answer", r.answer(&slowOpenings{r.reader, 2}), "misapplied on d")
 	})
 }

@@ -65,6 +65,11 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 	if until.IsZero() && (log.Tail == source.Silent || log.Tail == source.Sealed) {
 		l.Notes = append(l.Notes, fmt.Sprintf("the log was never closed, so the replica may have gone on past position %d", log.End))
 	}
+	if first <= l.To && len(l.missing) == 0 && first > 1 {
+		if at, err := log.ProgressAt(first); err == nil && at.Blind { // the walk meets any failure
+			l.Notes = append(l.Notes, "an earlier gap leaves the hashes other than the replica's, until its next restore or check")
+		}
+	}
 	l.Notes = append(l.Notes, runNotes(log, first, part.Last(), part.Open)...)
 	return l, nil
 }

@@ -67,7 +67,7 @@ func Read(ctx context.Context, src source.Source, q Request, work func(*View) er
 			v.noteOvertaken(outcome)
 		case q.MayBeUnheard == nil || !q.MayBeUnheard(outcome):
 			return outcome
-		case !v.roll.final:
+		case !v.roll.final || v.roll.reach < source.Now:
 			if err := v.callWholeRoll(ctx); err != nil {
 				return err
 			}

@@ -174,3 +174,16 @@ func TestTheSilentAreAwaitedOnlyIfTheyWouldRefuse(t *testing.T) {
 		Equal(t, fmt.Sprint(c), source.SilenceOf(silent), c.silence)
 	}
 }
+
+func TestARollCallSpeaksForNoWiderReach(t *testing.T) {
+	s := newScripted()
+	transcript := Must(s.read(t, scope.Request{}, func(v *scope.View, head source.Head) error {
+		for _, reach := range []source.Reach{source.LastRun, source.Now, source.LastRun} {
+			if _, err := v.RuleOut(t.Context(), timeline.At(t.Context(), s, "", head), reach, source.SomeSilent, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	Equal(t, "the calls", transcript, "try muster muster")
+}

@@ -109,6 +109,8 @@ func (r *Report) Refuse(err error) bool {
 		refused = &refusal{reason: source.Erased}
 	case errors.Is(err, source.ErrUnheard): // nothing says whose records it has
 		refused = &refusal{reason: source.Unflushed, detail: err.Error()}
+	case errors.Is(err, source.ErrRestored):
+		refused = &refusal{reason: source.Gap, detail: err.Error()}
 	case errors.Is(err, source.ErrUnavailable):
 		refused = &refusal{reason: source.Unavailable, detail: err.Error()}
 		for _, replica := range r.Replicas {

@@ -212,7 +212,11 @@ func (in *inquiry) mayPrecedeCulprit(e *end) bool {
 	switch {
 	case c == nil || behind == nil || in.Quick:
 		return false
-	case c.ID == nil || e.cut == nil:
+	case c.ID == nil:
+		shown := c.shownAt()
+		past, err := in.extent.cutAt(shown.Replica, shown.Pos)
+		return err != nil || shown.Pos == 0 || e.cut == nil || !e.cut.Contains(past)
+	case e.cut == nil:
 		return true
 	default:
 		return behind.First != *c.ID && !e.cut.Has(e.cut.Origins().Dot(*c.ID))

@@ -3,6 +3,7 @@ package verdict
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
@@ -37,13 +38,19 @@ func (x *extent) allAreLoading(places []source.Missing) bool {
 	})
 }
 
-// awaitsMember reports whether a running replica lists a member that has no writer.
+// awaitsMember reports whether a running replica lists a member that has no writer, unless it has run without that one for longer than a loading takes.
 func awaitsMember(head source.Head) bool {
-	written := map[string]bool{}
+	isOld := func(t time.Time) bool { return !t.IsZero() && time.Since(t) > scope.Grace }
+	waking := slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Running && !isOld(l.Opened) })
+	settled := map[string]bool{}
 	for _, l := range head.Logs {
-		written[l.Replica] = l.Tail != source.Closed && !l.Inherited
+		if l.Tail == source.Closed {
+			settled[l.Replica] = !waking && isOld(l.Left)
+		} else {
+			settled[l.Replica] = !l.Inherited
+		}
 	}
-	return listsMember(head, func(member string) bool { return !written[member] })
+	return listsMember(head, func(member string) bool { return !settled[member] })
 }
 
 // listsMember reports whether a running replica lists a member of some sort.

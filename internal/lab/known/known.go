@@ -30,10 +30,6 @@ var open = []issue{
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
-	{"Needless refusals", []string{
-		"load/kill-just-after-a-cut-from-one-node-refuses-closed-rooms",
-		"stalls/replaced-server-refuses-every-closed-room",
-	}, nil},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",
