@@ -15,6 +15,6 @@
 | `log.restore` after `recorder.close()` keeps the old cut | It no longer does. | Read |
 | A failed restart of `record` drops what waited | Each such log gets a gap. | Ran its script |
 | `Watch` with slow rooms misses its interval | Checks come late, and `last_checks` says so. | Read |
-| `TestScripts/unread` once agreed at a load of 320 | It would be [a writer's buffer](bugs/agree-while-the-split-waits-in-the-writers-buffer.md), which is open. | Read |
+| `TestScripts/unread` once agreed at a load of 320 | [Fixed](bugs/writer-that-a-full-pipe-held-up-is-vouched-for.md) for stalls of up to 3 s | Ran |
 
 Those on Yjs rooms' verdicts, on a run that the nodes refuse, and on a recorder that names another's session weren't tried, and stay in [open leads](open-leads.md).

@@ -20,7 +20,10 @@ import (
 
 // A writer that a full pipe has held up needs a moment to fill it again. So after
 // a large read, an empty pipe counts only once it has been so for refillTime in all.
+// If the writer seems to be in the middle of its writing, it doesn't count for blockedTime.
 const (
+	fullPipe      = 60 << 10 // or nearly
+	blockedTime   = 3 * time.Second
 	largeRead     = 4096 // the least that a pipe holds
 	refillTime    = 100 * time.Millisecond
 	lookingPeriod = 2 * time.Millisecond
@@ -33,6 +36,7 @@ type input struct {
 	file   *os.File     // nil if the source is none
 	tally  *spool.Tally // nil unless its writer keeps one
 	size   int          // of the last read
+	carry  int          // of the reads just before, which had no room for more
 	alone  bool         // that wasn't the rest of a large write
 	marked bool         // that ended in its only empty line
 
@@ -42,6 +46,7 @@ type input struct {
 	begun   uint64    // those, and the one that had begun then
 	filled  time.Time // when it last came back from a large read
 	fed     time.Time // when it last had something to read
+	blocked bool      // it last found the pipe full, or whole pages in it
 	prompt  bool      // its writer has shown that it flushes
 }
 
@@ -77,6 +82,13 @@ func (in *input) Read(b []byte) (_ int, err error) {
 	in.waiting, in.fed = false, time.Now()
 	in.mu.Unlock()
 	in.size, err = in.source.Read(b)
+	found := in.carry + in.size
+	if in.carry = 0; in.size == len(b) {
+		in.carry = found
+	}
+	in.mu.Lock()
+	in.blocked = found >= fullPipe || found%largeRead == 0
+	in.mu.Unlock()
 	in.alone = time.Since(in.filled) >= refillTime
 	in.marked = in.size >= 2 && bytes.Index(b[:in.size], []byte("\n\n")) == in.size-2
 	return in.size, err
@@ -109,7 +121,8 @@ func (in *input) buffered() bool {
 func (in *input) drained(ctx context.Context) error {
 	for empty, begun := time.Duration(0), uint64(0); ; {
 		in.mu.Lock()
-		if empty < refillTime && in.waiting && !in.readable(0) {
+		blocked := in.blocked && time.Since(in.filled) < blockedTime
+		if empty < refillTime && !blocked && in.waiting && !in.readable(0) {
 			empty, begun = max(empty+lookingPeriod, time.Since(in.filled)), in.begun
 		}
 		drained := empty >= refillTime && in.done >= begun

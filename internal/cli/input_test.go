@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,5 +49,30 @@ func TestAnEmptyLineShowsAFlushAlsoAtTheEndOfALargeRead(t *testing.T) {
 			time.Sleep(2 * idleTime)
 			Equal(t, "buffered", in.buffered(), buffered)
 		})
+	}
+}
+
+func TestAWriterThatAFullPipeHeldUpGetsTimeToGoOn(t *testing.T) {
+	reading, writing, err := os.Pipe()
+	Check(err)
+	defer reading.Close()
+	in, taken := newInput(reading), make(chan struct{})
+	Must(writing.WriteString(strings.Repeat("\n", 2*largeRead)))
+	go func() {
+		Must(in.Next())
+		close(taken)
+		_, _ = in.Next()
+	}()
+	defer writing.Close()
+	defer time.AfterFunc(5*refillTime, func() { _, _ = writing.WriteString(likes(1, 1)) }).Stop()
+	began := time.Now()
+	Check(in.drained(t.Context()))
+	select {
+	case <-taken:
+	default:
+		if waited := time.Since(began); waited < blockedTime {
+			t.Errorf("it counts as drained after %v, before the writer's next line", waited)
+		}
+		<-taken
 	}
 }

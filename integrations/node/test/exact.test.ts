@@ -87,18 +87,22 @@ test("a replay that depends on the order of fields names no replica", async () =
   assert.equal(room.verdict("lobby.js"), "split disputed o:4");
 });
 
-test("a replay that gets a date as its JSON blames no healthy replica", async () => {
-  const room = newRoom("deadline");
+async function judgeHandIn(name: string, due: unknown): Promise<void> {
+  const room = newRoom(name);
   for (const replica of ["sound", "faulty"]) {
-    const state = { due: new Date(0) };
-    new Log(room.recorder, { room: "deadline", replica, state: (): Record<string, unknown> => state }).apply({ id: "o:1", payload: 1000 }, (event, state) => {
+    const state = { due };
+    new Log(room.recorder, { room: name, replica, state: (): Record<string, unknown> => state }).apply({ id: "o:1", payload: 1000 }, (event, state) => {
       deadline(event, state);
       if (replica === "faulty") state.set("late", false);
     });
   }
   await room.recorder.close();
   assert.match(room.verdict("deadline.js"), /^(split misapplied faulty|split disputed|refused)/);
-});
+}
+
+test("a replay that gets a date as its JSON blames no healthy replica", () => judgeHandIn("date", new Date(0)));
+
+test("nor does one that lacks a class's members", openBug("node-replay-of-a-date-blames-a-healthy-replica"), () => judgeHandIn("instance", Object.create({ valueOf: () => 0 })));
 
 test("a second log of a name ends the first, whose further events are gaps", async () => {
   for (const want of ["agree", "refused gap"]) {
