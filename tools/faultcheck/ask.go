@@ -30,7 +30,7 @@ func (p *probe) keepAsking(ctx context.Context, random *rand.Rand) {
 			{Command: "bisect"}, {Command: "bisect"}, {Command: "bisect"},
 			{Command: "bisect", Until: r.truth.Clean}, {Command: "bisect", Until: beyond},
 		}
-		p.ask(ctx, r.name, r.replicas[random.IntN(len(r.replicas))], questions[random.IntN(len(questions))])
+		p.ask(ctx, r.name, r.replicas[random.IntN(len(r.replicas))], questions[random.IntN(len(questions))], r.replicas...)
 	}
 }
 
@@ -54,8 +54,9 @@ func (p *probe) readBack(ctx context.Context) {
 	_ = asking.Wait()
 }
 
-// ask runs a's command as a new process, and logs what it gave.
-func (p *probe) ask(ctx context.Context, room, replica string, a answer) {
+// ask runs a's command as a new process, and logs what it gave. A bounded question names
+// all the replicas, since a room that lists none gets no agreement while any recorder is silent.
+func (p *probe) ask(ctx context.Context, room, replica string, a answer, all ...string) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	args := []string{a.Command, "--cluster", p.cluster, room, replica}
@@ -63,7 +64,7 @@ func (p *probe) ask(ctx context.Context, room, replica string, a answer) {
 		args[len(args)-1] = "--json"
 	}
 	if a.Until > 0 {
-		args = append(args, "--until", fmt.Sprintf("%s:%d", replica, a.Until))
+		args = append(append(args, all...), "--until", fmt.Sprintf("%s:%d", replica, a.Until))
 	}
 	cmd := exec.CommandContext(ctx, p.program, args...)
 	var stderr bytes.Buffer

@@ -21,6 +21,7 @@ var open = []issue{
 	}, nil},
 	{"A wrong culprit", nil, []string{
 		"split-is-named-across-a-pause-in-a-silence",
+		"unlisted-newcomer-hides-an-earlier-split",
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
