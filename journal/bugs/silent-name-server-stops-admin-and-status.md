@@ -11,3 +11,5 @@
 **Test.** The second half of `TestANodeIsReachedThoughItsNameTakesLongerThanAConnectionMay`, which fails with no lookup ahead, and the tester's script.
 
 **Cost.** None: the lookups were made anyway.
+
+**What failed on the way.** A model tester of the fix showed that one named node among addressed ones held up every command for 15 s. There is now no wait where a quorum needs no name: `TestAQuorumWithAddressesWaitsForNoName`.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"example.com/splitpoint/internal/cluster"
 )
 
 // dialTCP is the default Dialer. Looking up a name takes as long as the resolver's own settings allow,
@@ -44,24 +46,26 @@ func (c *Client) lookUp(ctx context.Context, host string) ([]string, error) {
 
 // LookUpAhead begins to look up all the nodes' names, and returns once a name server has answered for one, or has been given up.
 // A new process so spends the wait for a silent name server before its first call, which would blame that on the node.
+// It doesn't wait if a quorum needs no name.
 func (c *Client) LookUpAhead() {
-	nodes := c.view.Map().Nodes
-	ended, begun := make(chan struct{}, len(nodes)), false
-	for _, node := range nodes {
+	m := c.view.Map()
+	ended := make(chan struct{}, len(m.Nodes))
+	var unnamed []cluster.Node
+	for _, node := range m.Nodes {
 		host, _, _ := net.SplitHostPort(node.Addr) // dialing reports the error
 		if host == "" || net.ParseIP(host) != nil {
+			unnamed = append(unnamed, node)
 			continue
 		}
 		await := sync.OnceValues(func() ([]string, error) { return net.DefaultResolver.LookupHost(c.ctx, host) })
 		c.lookups.Store(host, await)
-		begun = true
 		go func() {
 			_, _ = await() // the same
 			ended <- struct{}{}
 			time.AfterFunc(connectTimeout, func() { c.lookups.Delete(host) }) // addresses change
 		}()
 	}
-	if begun {
+	if !m.IsQuorum(unnamed) && len(unnamed) < len(m.Nodes) {
 		<-ended
 	}
 }

@@ -64,3 +64,23 @@ func TestANodeIsReachedThoughItsNameTakesLongerThanAConnectionMay(t *testing.T) 
 	}
 	_, _ = hurried.lookUp(ctx, "b.test.") // so that no lookup outlasts the test
 }
+
+func TestAQuorumWithAddressesWaitsForNoName(t *testing.T) {
+	defer func(usual *net.Resolver) { net.DefaultResolver = usual }(net.DefaultResolver)
+	answer := make(chan struct{})
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		select {
+		case <-answer:
+		case <-time.After(20 * time.Second):
+			t.Error("it waits for the name server")
+		}
+		return new(nameServer), nil
+	}}
+	admin, _, err := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "a", Addr: "a.test.:1"}, {Name: "b", Addr: "127.0.0.1:2"}, {Name: "c", Addr: "127.0.0.1:3"}}})
+	Check(err)
+	client := NewClient(cluster.NewView(admin), ClientOptions{})
+	defer client.Close()
+	client.LookUpAhead()
+	close(answer)
+	_, _ = client.lookUp(t.Context(), "a.test.") // so that no lookup outlasts the test
+}
