@@ -156,3 +156,45 @@ func TestEmptyNodesThatWereAddedSinceABackupConfirmNoMap(t *testing.T) {
 		}
 	})
 }
+
+func TestGivingUpBothHoldersOfARunLeavesAGap(t *testing.T) {
+	for lost, want := range map[int]string{1: "misapplied on a", 2: "refused gap"} {
+		withCluster(t, 5, func(r *rig) {
+			r.retain(time.Hour)
+			r.unload("a", "b")
+			r.awaitWhole()
+			order := r.order("r")
+			r.kill(order[2:]...)
+			rec := r.recorder("next")
+			loadAndSplit(rec)
+			Check(rec.Close(r.soon()))
+			r.kill(order[:lost]...)
+			r.start(order[2:]...)
+			for _, name := range order[:lost] {
+				gone, _ := r.reader.Map().Node(name)
+				r.edit(membership.RemoveLost(gone))
+			}
+			r.awaitWhole()
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
+}
+
+func TestAFirstFolderTakesNoOldLossesForOneNewOne(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		first := r.hosts["n0"].config
+		r.retain(time.Hour)
+		r.unload("a", "b")
+		for _, name := range []string{"n3", "n4"} {
+			gone, _ := r.reader.Map().Node(name)
+			r.kill(name)
+			r.edit(membership.RemoveLost(gone))
+			r.awaitWhole()
+		}
+		r.kill("n0")
+		r.hosts["n0"].config = first
+		r.wipe("n0")
+		r.awaitWhole()
+		r.agreesUpToTheClose()
+	})
+}

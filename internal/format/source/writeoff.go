@@ -28,7 +28,7 @@ func (w WriteOff) Err() error {
 }
 
 // ErrRestored is the Err of a place that is Restored.
-var ErrRestored = errors.New("several nodes were emptied or put back from copies, so records that were saved may be lost")
+var ErrRestored = errors.New("several nodes were lost, emptied or put back from copies, so records that were saved may be lost")
 
 var errWrittenOff = errors.New("a recorder is sealed or has lost its spool, and may have held records that no node has heard of")
 

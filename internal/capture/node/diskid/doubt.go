@@ -67,9 +67,31 @@ func (w *Wear) NoteRestore(m *cluster.Map, now time.Time) error {
 	w.mu.Unlock()
 	return w.changeDoubt(func(d *doubt) {
 		if d.Lossy && mayHaveLost {
-			d.Restore = d.Restore.Merge(protocol.Restore{Lapse: protocol.Lapse{From: d.Since, Through: max(now.UnixMicro(), d.Restore.Through+1)}})
+			d.noteLapse(d.Since, now)
 		}
 	})
+}
+
+// NoteRemoval is for a map that has given up some nodes of the one before, which may be nil. The node had settled under the given version.
+func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64, now time.Time) error {
+	if before == nil || m.Lost == before.Lost {
+		return nil
+	}
+	lost := slices.DeleteFunc(cluster.Without(before.Nodes, cluster.Names(m.Nodes)...), func(n cluster.Node) bool { return n.State == cluster.Leaving })
+	if len(lost) == 0 {
+		return nil
+	}
+	if w.Lossy() {
+		lost = append(lost, cluster.Among(before.Nodes, w.name)...)
+	}
+	if !before.MayHoldAlone(lost, settled) {
+		return nil
+	}
+	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, now) })
+}
+
+func (d *doubt) noteLapse(from int64, now time.Time) {
+	d.Restore = d.Restore.Merge(protocol.Restore{Lapse: protocol.Lapse{From: from, Through: max(now.UnixMicro(), d.Restore.Through+1)}})
 }
 
 func (w *Wear) beginDoubt() error {
