@@ -25,17 +25,13 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 ## Logs and nodes
 
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
-- `status` says that the others have a silent node's rooms as soon as the map changes, while it still lists them as taking on that map.
-- After all nodes were restored from a backup, `bisect` once agreed over a lost split, while a recorder that had started since was paused. `TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone` shows the limit behind it. The paused recorder wasn't played again.
 - After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks. By reading, its next visit withdraws that, within five minutes.
-- A reader that is frozen for seconds, probably while it connects, may be refused as `unavailable` with all nodes up (about 1 query of 40 that were frozen).
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
 - A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
 - By reading: a skip is listed once its hole has lasted under a running writer, though an unheard run just before may have misapplied that event with no effect.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
-- A `drain` of the second node of four had not ended after 150 s, with a fault every 10 s. A fourth node beside three full ones freed no space in 35 s. With a dead disk, `remove` had not ended after 30 s, and `--lost` refuses while the node answers.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
 
 ## Connectors
@@ -54,7 +50,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 - A room that rests after a slow listing counts as swept, so `splits` says 0 s behind. A due hole ends that rest after 10 s, but one that no listing has seen yet may wait for ten times the last listing.
 - A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
-- A recorder with a prefix can still name any session as the one that it replaces, if it learns its ID.
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.
 
 ## Checkers that excuse too much
@@ -81,9 +76,7 @@ None of these was traced.
 - With `--until`, six generated rooms went from `healed: true` to `null`.
 - Bounded exports don't record overdue holes. Inherited holes at a seal, and `holeLasted`, still subtract two of a writer's times.
 - `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
-- A drained node that is off may block `status --wait`, refills and moves, and pages as `SplitpointNodeMissing`.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
-- `admin drain` twice passed 60 s while recorders were cut off. A node logged an unreadable block file with no disk fault.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 - Masking goes by a value's type, and not by a list of what may be shown.

@@ -60,15 +60,18 @@ func newAdminIssue(app *App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// The file comes first, since it is the likelier to fail.
-		if err := disk.WriteFile(path, config.Marshal()); err != nil {
+		// The key is written only once it is listed, since it works before. This tries the place.
+		if err := cmp.Or(disk.WriteFile(path, nil), os.Remove(path)); err != nil {
 			return err
 		}
 		err = a.change(func(m *cluster.Map) error { return m.Enrol(config.Credential()) })
 		if !slices.ContainsFunc(a.newest().Credentials, func(c cluster.Credential) bool { return c.ID == config.ID }) {
-			return errors.Join(cmp.Or(err, errors.New("the credential has been revoked meanwhile")), os.Remove(path))
+			return cmp.Or(err, errors.New("the credential has been revoked meanwhile"))
 		} else if err != nil { // a map that lists it is decided, and the file works before the nodes have that
 			fmt.Fprintln(a.Stderr, render.Line(err.Error()))
+		}
+		if err := disk.WriteFile(path, config.Marshal()); err != nil {
+			return err
 		}
 		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), config.Credential().Grant())
 		return nil

@@ -8,9 +8,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -57,4 +60,24 @@ func TestACredentialThatIsDecidedKeepsItsFile(t *testing.T) {
 	said, _ := command(t, "admin", "issue", alice, "--role", "reader", "--cluster", admin).CombinedOutput()
 	wantText(t, string(said), "the change is decided")
 	Equal(t, "the listed credential", Must(cluster.Load(admin)).Map.Credentials[0].ID, Must(cluster.Load(alice)).ID)
+}
+
+func TestACredentialHasNoFileUntilItIsListed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c, file := start(t, launch.Options{Dir: dir}), filepath.Join(t.TempDir(), "alice.json")
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	Check(os.RemoveAll(filepath.Join(c.Nodes[0].Dir, clusterdir.DataDir)))
+	Check(c.Nodes[0].Start()) // the command waits for it to catch up
+	issue, ended := command(t, "admin", "issue", file, "--role", "reader", "--cluster", filepath.Join(dir, "admin.json")), make(chan error, 1)
+	eventually(t, "it answers", func() bool {
+		out, _ := command(t, "status", "--cluster", c.File).Output()
+		return bytes.Contains(out, []byte("refilling"))
+	})
+	go func() { ended <- issue.Run() }()
+	for ; len(ended) == 0; time.Sleep(10 * time.Millisecond) {
+		key, _ := os.ReadFile(file)
+		Equal(t, "the bytes that a kill would leave", len(key), 0)
+	}
 }
