@@ -7,7 +7,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 )
 
-// unjudgedRepeats holds each repeat that the judge made nothing of against the lineages in use that are behind.
+// unjudgedRepeats holds each repeat that the judge made nothing of against the lineages that are behind, first those in use.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
 func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judge.Incident, _ error) {
 	// One that has left says nothing of whether it lasts.
@@ -22,10 +22,14 @@ func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judg
 		if c.extent.until != nil && !c.extent.until.Has(dot) { // its event lies past the range
 			continue
 		}
-		if found := c.known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) {
+		found := c.known[identify(split)]
+		if found != nil && slices.ContainsFunc(found.sightings, settles) {
 			continue
 		}
-		right, err := c.withoutRepeat(dot, places[split.ID])
+		right, err := c.withoutRepeat(c.inUse, dot, places[split.ID])
+		if right == nil && err == nil && found == nil {
+			right, err = c.withoutRepeat(c.strangersTo(split.At[0]), dot, places[split.ID])
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -44,6 +48,14 @@ func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judg
 		}
 	}
 	return unjudged, nil
+}
+
+// strangersTo returns the compared lineages of other replicas than a record's, but for those that only led to it.
+func (c *collector) strangersTo(at history.Place) []*end {
+	life := c.extent.At(at)
+	return slices.DeleteFunc(slices.Clone(c.extent.ends), func(e *end) bool {
+		return life == nil || e.life.Log == life.Log || life.Through(at.Pos, e.place())
+	})
 }
 
 // completeRepeats gives each duplicate the other keys that it changed, if they still differ from a lineage that it was held against.

@@ -116,9 +116,9 @@ func (f *facts) runsIntoAGap(at history.Place) bool {
 	})
 }
 
-// withoutRepeat returns a lineage in use that has a record of an event and none of its repeats, or nil.
-func (f *facts) withoutRepeat(dot history.Dot, repeats []history.Place) (*end, error) {
-	for _, e := range f.inUse {
+// withoutRepeat returns one of some lineages that has a record of an event and none of its repeats, or nil.
+func (f *facts) withoutRepeat(among []*end, dot history.Dot, repeats []history.Place) (*end, error) {
+	for _, e := range among {
 		root := e.life.Root()
 		if root.FollowsGap() || slices.ContainsFunc(repeats, func(at history.Place) bool { return e.life.Through(e.stop(), at) }) {
 			continue

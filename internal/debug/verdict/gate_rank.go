@@ -193,7 +193,7 @@ func (g *gate) doubtMaskedRepeats(first *finding) (*refusal, error) {
 		} else if older {
 			continue
 		}
-		if sound, err := g.withoutRepeat(dot, places[repeat.ID]); err != nil {
+		if sound, err := g.withoutRepeat(g.inUse, dot, places[repeat.ID]); err != nil {
 			return nil, err
 		} else if sound == nil {
 			continue

@@ -28,3 +28,16 @@ func TestARepeatedBatchRanksByItsFirstEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestAResyncFromTheRepeaterHidesNoDuplicate(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	run(1, "k+100", a, b)
+	b.make("k+7")
+	twice := a.make("k+1")
+	b.apply(twice, twice)
+	b.log("check", "state")
+	a.restores(b, "", "state", true)
+	run(1, "k+1", a, b)
+	p.want(t, "duplicate a:1 on b [k] healed")
+}
