@@ -11,7 +11,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - `TestRoomsThatAreSweptAsTheyExpire/many_faults`, seed 105: a drift that has healed is named with `healed` unknown.
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
-- The sweeper doesn't list the difference that `checkListings` refuses. Nor did it list a drift that a check showed after expiry, in rooms that began late.
+- The sweeper doesn't list the difference that `checkListings` refuses.
 - `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
 - An export that was made without the reducer named another real skip than its source (1 of 1,431). One of a Yjs room once dropped its source's `lasting`.
 - `export --until` after a skip and 1,600 restarts took 25 s, against 4 s on d583ae0. `show` takes 10 s on a log with 3,000 restores.
@@ -25,7 +25,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 ## Logs and nodes
 
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
-- After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks. By reading, its next visit withdraws that, within five minutes.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
 - A page whose hash wasn't found took up to 22 s while its two recorders failed in turn. By reading, the search and the room's own verdict each wait.
@@ -44,11 +43,9 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - By reading, `Finding.explains` may take a drift for another of the same log, which was posted and listed as lasting until that visit. The new one is then listed, but not posted.
 - When an unheard run arrives, a room may be posted twice: a suspect and then the real culprit (10 of 15 suspects), a second suspect (2 of 15 in another run), or the same skip again (15 and 9 of 40, on an overloaded machine).
 - A drift between two runs with no restore is a suspect, whose `suspect.replica` may be a healthy one with an unheard run there.
-- Two skips and a drift went unposted under a retention of 30 s. It wasn't reproduced.
 
 ## Incidents and privacy
 
-- A room that rests after a slow listing counts as swept, so `splits` says 0 s behind. A due hole ends that rest after 10 s, but one that no listing has seen yet may wait for ten times the last listing.
 - A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.
 
@@ -61,7 +58,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## From the closing runs
 
-- In [the independent check](independent-check.md#with-the-queue-bundles-merging-and-the-stored-feed), a split in a busy room with 53 restores was unlisted after 71 s, while the sweeper reported little lag. The guess is `restAfterListing`.
 - What keeps nodes busy for minutes after [a whole fleet's day](closing-runs.md#six-nodes-of-six-cores-in-three-zones) has ended wasn't profiled.
 - A node that lagged while the big room was recorded stored half as much again as its peers.
 
@@ -79,10 +75,7 @@ None of these was traced.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
-- Masking goes by a value's type, and not by a list of what may be shown.
 
 Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
-
-By reading, marks keep keys and values about an hour past their records, and their files an eighth of the retention more, which the manual's promise on expiry doesn't allow.
 
 Shown, with no test yet: two last checks with no hash that list one set in two orders refuse a healthy room (`agree_snapshots.go`). Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.

@@ -17,6 +17,9 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// ErrNoEvent says that an event is in none of the records that could be read.
+var ErrNoEvent = errors.New("no replica's saved history has the event")
+
 // Event is what became of one event on each replica.
 type Event struct {
 	ID       history.ID `json:"id"`
@@ -147,7 +150,7 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		}
 	}
 	if !known {
-		return nil, errors.Join(fmt.Errorf("no replica's saved history has the event %q", id), Lacking(missing))
+		return nil, errors.Join(fmt.Errorf("%w %q", ErrNoEvent, id), Lacking(missing))
 	}
 	return event, nil
 }

@@ -47,6 +47,7 @@ func TestAWrongQuestionIsNeverTakenForAnother(t *testing.T) {
 		"bisect?room=doc-42&until=":              400,
 		"bisect?room=doc-42&until=%zz":           400,
 		"bisect?room=doc-42&hash=ab":             400,
+		"show?room=doc-42&event=nobody:1":        404,
 		"bisect?room=doc-42&hash=ab&hash=cd":     422,
 		"bisect?room=../doc-42":                  404,
 		"bisect?room=doc-42&replica=a&replica=z": 404,

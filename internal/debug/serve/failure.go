@@ -72,7 +72,7 @@ func (s *Server) explain(err error) *failure {
 		return &failure{http.StatusServiceUnavailable, "The nodes can't be reached", text, "Ask again when they are back: splitpoint status says which are down."}
 	case inspect.IsRefusal(err):
 		return &failure{http.StatusConflict, "Refused: history is missing", text, "The room's report says which ranges can be asked about."}
-	case errors.Is(err, source.ErrNoRoom) || errors.Is(err, timeline.ErrNoReplica):
+	case errors.Is(err, source.ErrNoRoom) || errors.Is(err, timeline.ErrNoReplica) || errors.Is(err, inspect.ErrNoEvent):
 		return &failure{http.StatusNotFound, "Not captured", text, "Check the name, which must be exact."}
 	case errors.Is(err, context.Canceled):
 		return &failure{http.StatusServiceUnavailable, "Interrupted", "the server is stopping", "Ask again in a few seconds."}

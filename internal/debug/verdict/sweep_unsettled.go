@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -115,7 +116,8 @@ func (a *analysis) outlastsItsRecords(was *Culprit) bool {
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
-		return was.mayBe(found) && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
+		mayBeIt := was.mayBe(found) || was.Kind == Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
+		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
 	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
 }

@@ -149,3 +149,20 @@ func TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals(t *testing.T
 		})
 	}
 }
+
+func TestAnExpiredSkipKeepsItsRoomListedUntilItHeals(t *testing.T) {
+	for _, mend := range [][2]string{{"p:41 x=5", "p:41 x=5"}, {"check", "from a:41"}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("a: p:1 x=1, p:2 x=2\nb: p:1 x=1")
+			for n := 3; n <= 40; n++ {
+				Equal(t, "splits", len(w.listedAfter(t, fmt.Sprintf("p:%d y+1", n), fmt.Sprintf("p:%d y+1", n)).Splits), 1)
+			}
+			w.Expire(room, "a", 32)
+			w.Expire(room, "b", 32)
+			for range 2 {
+				Equal(t, "it is listed once it has expired", w.listedAfter(t, "", "").Unexplained != "", true)
+			}
+			Equal(t, "after "+mend[1], w.listedAfter(t, mend[0], mend[1]).Unexplained, "")
+		})
+	}
+}
