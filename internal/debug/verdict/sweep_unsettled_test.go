@@ -14,10 +14,10 @@ import (
 
 // listedAfter plays more of a room, and returns what a new sweeper then lists from the marks.
 func (w *world) listedAfter(t *testing.T, a, b string) verdict.Listing {
-	for replica, steps := range map[string]string{"a": a, "b": b} {
+	for i, steps := range []string{a, b} { // in this order, since b may load what a has
 		if steps != "" {
 			for step := range strings.SplitSeq(steps, ", ") {
-				w.play(replica, step)
+				w.play([]string{"a", "b"}[i], step)
 			}
 		}
 	}
