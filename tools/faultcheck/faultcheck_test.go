@@ -162,6 +162,26 @@ func TestOnlyARecorderThatIsCutOffExcusesTheRefusalOfAClosedRoom(t *testing.T) {
 	}
 }
 
+func TestAKillExcusesARefusalOnlyUntilItsSpoolIsSent(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	refusal := &report{Outcome: "refused", Reason: "unflushed", Detail: goneOn, Missing: []missing{{Replica: "a", From: 2}}}
+	for asked, want := range map[int64]bool{5: true, 15: false, 25: true} {
+		findings := judge([]entry{
+			{Room: "closed", Truth: &truth{Writer: live}},
+			{Room: "other", Truth: &truth{Writer: silent}},
+			{At: at(1), Room: "closed", Replica: "a", Sent: &line{Pos: 1}},
+			{At: at(2), Room: "closed", Replica: "a", Saved: 1},
+			{At: at(2), Room: "other", Replica: "a", Saved: 1},
+			{At: at(10), Room: "other", Killed: true},
+			{At: at(20), Room: "other", SpoolSent: true},
+			{At: at(asked + 1), Room: "closed", Answer: &answer{Command: "bisect", Began: at(asked), Exit: 3, Report: refusal}},
+		}, phases{{}})
+		if got := slices.ContainsFunc(findings, func(f finding) bool { return f.kind == needless }); got != want {
+			t.Errorf("asked at %d: %v", asked, findings)
+		}
+	}
+}
+
 func TestOnlyASkipOnASilentRecorderMayBeListedWithoutItsEvent(t *testing.T) {
 	for _, c := range []struct {
 		writer  string

@@ -134,7 +134,7 @@ func judge(entries []entry, phases phases) (findings []finding) {
 	if len(rooms) == 0 {
 		findings = append(findings, finding{kind: failure, text: "the log has no rooms"})
 	}
-	cuts, kills := cutsOf(rooms), killsOf(rooms)
+	cuts, kills := cutsOf(rooms), killsOf(entries)
 	for _, e := range entries {
 		if a := e.Answer; a != nil {
 			q := question{answer: a, room: rooms[e.Room], replica: e.Replica, ended: e.At, outage: phases.outage(a.Began, e.At) > 0}
@@ -174,16 +174,14 @@ func cutsOf(rooms map[string]*roomStory) (cuts [][2]time.Time) {
 	return cuts
 }
 
-// killsOf returns from when to when a recorder that was to be killed may have been dead, with its spool unsent.
-func killsOf(rooms map[string]*roomStory) (kills [][2]time.Time) {
-	for _, r := range rooms {
-		for _, log := range r.logs {
-			switch n := len(log.saved); {
-			case n > 0 && r.Writer == silent:
-				kills = append(kills, [2]time.Time{log.saved[n-1].at, log.saved[n-1].at.AddDate(1, 0, 0)})
-			case n > 0 && r.Writer == resumed:
-				kills = append(kills, [2]time.Time{log.saved[0].at, log.saved[n-1].at})
-			}
+// killsOf returns from when to when a recorder was dead, with its spool unsent. One whose spool is never sent excuses nothing.
+func killsOf(entries []entry) (kills [][2]time.Time) {
+	killed := map[string]time.Time{}
+	for _, e := range entries {
+		if at, dead := killed[e.Room]; dead && e.SpoolSent {
+			kills = append(kills, [2]time.Time{at, e.At})
+		} else if e.Killed {
+			killed[e.Room] = e.At
 		}
 	}
 	return kills

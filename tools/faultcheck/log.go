@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const logFormat = 2
+const logFormat = 3
 
 // entry is a line of the log, which is gzipped JSON lines. The first has only
 // Format, and each other has one of the fields after Replica.
@@ -21,12 +21,14 @@ type entry struct {
 	Room    string    `json:"room,omitempty"`
 	Replica string    `json:"replica,omitempty"`
 
-	Truth   *truth   `json:"truth,omitempty"`
-	Sent    *line    `json:"sent,omitempty"`
-	Saved   uint64   `json:"saved,omitempty"`
-	Answer  *answer  `json:"answer,omitempty"`
-	Listing *listing `json:"listing,omitempty"`
-	Failure string   `json:"failure,omitempty"` // of a recorder
+	Truth     *truth   `json:"truth,omitempty"`
+	Sent      *line    `json:"sent,omitempty"`
+	Saved     uint64   `json:"saved,omitempty"`
+	Answer    *answer  `json:"answer,omitempty"`
+	Listing   *listing `json:"listing,omitempty"`
+	Failure   string   `json:"failure,omitempty"`    // of a recorder
+	Killed    bool     `json:"killed,omitempty"`     // is the room's recorder, just after this entry
+	SpoolSent bool     `json:"spool_sent,omitempty"` // of the one that was killed
 }
 
 // answer is a command and what it gave.

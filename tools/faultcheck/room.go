@@ -98,6 +98,7 @@ func (o op) apply(id string, before *kv) *kv {
 // applies all of the round's in an order of its own.
 type room struct {
 	name     string
+	spool    string // if it is piped
 	replicas []string
 	rounds   [][]line
 	truth    truth

@@ -68,6 +68,7 @@ func run(ctx context.Context, o options, enough <-chan time.Time, path string) (
 	}
 	if err == nil {
 		p.writeAndAsk(ctx, enough)
+		p.endSilences(ctx)
 		p.awaitHeldSkips(ctx)
 	}
 	for _, r := range p.recorders {

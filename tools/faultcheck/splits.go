@@ -35,7 +35,7 @@ func (p *probe) keepListing(ctx context.Context) {
 	}
 }
 
-// awaitHeldSkips is for when no recorder is cut off any more. It goes on listing
+// awaitHeldSkips is for when no recorder is cut off or silent any more. It goes on listing
 // until the skips that the cuts held back are named, or the judge can call them overdue.
 func (p *probe) awaitHeldSkips(ctx context.Context) {
 	held := func(r *room) bool {
@@ -100,7 +100,7 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			}
 		}
 	}
-	cuts := append(cutsOf(rooms), killsOf(rooms)...)
+	cuts := append(cutsOf(rooms), killsOf(entries)...)
 	slices.SortFunc(cuts, func(a, b [2]time.Time) int { return a[0].Compare(b[0]) })
 	overdue := func(from, to time.Time) bool { return to.Sub(from)-phases.outage(from, to) > maxUnlisted }
 	for name, r := range rooms {

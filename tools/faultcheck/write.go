@@ -25,18 +25,35 @@ func (p *probe) write(ctx context.Context, r *room) error {
 		return err
 	}
 	lines := slices.Concat(r.rounds...)
-	if r.truth.Writer == resumed {
+	switch r.spool = spool; r.truth.Writer {
+	case piped:
+		return p.pipe(ctx, spool, lines, nil)
+	case resumed:
 		if err := p.pipe(ctx, spool, lines[:len(lines)/2], func(saved map[string]uint64) bool { return len(saved) > 0 }); err != nil {
 			return err
 		}
-	}
-	if r.truth.Writer != silent {
-		return p.pipe(ctx, spool, lines, nil)
+		return p.succeed(ctx, r, lines)
 	}
 	last := r.rounds[len(r.rounds)-1]
 	return p.pipe(ctx, spool, lines, func(saved map[string]uint64) bool {
 		return !slices.ContainsFunc(last, func(l line) bool { return saved[l.Replica] < l.Pos })
 	})
+}
+
+// succeed runs a recorder on the spool of one that was killed.
+func (p *probe) succeed(ctx context.Context, r *room, lines []line) error {
+	defer p.log.add(entry{Room: r.name, SpoolSent: true})
+	return p.pipe(ctx, r.spool, lines, nil)
+}
+
+// endSilences sends the spools that are left. From then on no kill excuses the refusal of another room.
+func (p *probe) endSilences(ctx context.Context) {
+	defer p.working.Wait()
+	for _, r := range p.rooms {
+		if r.truth.Writer == silent {
+			p.working.Go(func() { p.failed(r.name, p.succeed(ctx, r, nil)) })
+		}
+	}
 }
 
 // pipe sends lines through `splitpoint record`. With killWhen, it leaves the
@@ -74,9 +91,10 @@ func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen f
 	saved, killed := map[string]uint64{}, false
 	for acks := bufio.NewScanner(stdout); acks.Scan(); {
 		var ack entry
-		p.failed(lines[0].Room, json.Unmarshal(acks.Bytes(), &ack))
+		p.failed("", json.Unmarshal(acks.Bytes(), &ack))
 		p.log.add(ack)
-		if saved[ack.Replica] = ack.Saved; killWhen != nil && killWhen(saved) {
+		if saved[ack.Replica] = ack.Saved; !killed && killWhen != nil && killWhen(saved) {
+			p.log.add(entry{Room: ack.Room, Killed: true})
 			killed = true
 			kill()
 		}
