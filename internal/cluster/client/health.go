@@ -142,17 +142,23 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 // AwaitWhole returns once the cluster has every copy of all that was saved
 // before the call or, with the last Health that it saw, once ctx ends.
 func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
+	damaged := false
 	for began := time.Now(); err == nil; err = wait.For(ctx, 100*time.Millisecond) {
 		health, err := c.health(ctx, time.Since(began), time.Since(began), map[string]error{})
 		if err != nil {
 			return last, err
 		}
-		if last = health; health.Whole {
+		wasDamaged := damaged
+		if damaged = slices.ContainsFunc(health.Nodes, holdsDamage); wasDamaged && !damaged {
+			began = time.Now() // no earlier comparison has seen the records that can be read again
+		} else if last = health; health.Whole {
 			return last, nil
 		}
 	}
 	return last, err
 }
+
+func holdsDamage(n NodeHealth) bool { return n.Status != nil && len(n.Status.Damage) > 0 }
 
 // comparisonTimeout allows for one round of repair that gives way to capture.
 const comparisonTimeout = time.Minute
