@@ -6,10 +6,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -26,7 +28,10 @@ type outing struct {
 	events     uint64
 }
 
-const outingRoom = "outing"
+const (
+	outingRoom = "outing"
+	newcomers  = "new" // begins their names
+)
 
 // traveller is one of its replicas.
 type traveller struct {
@@ -44,6 +49,19 @@ type held struct {
 }
 
 func (h held) clone() held { return held{maps.Clone(h.values), h.applied} }
+
+// playOuting runs checkAskingAgain alone, on a schedule's cluster.
+func playOuting(s *schedule, broken sabotage, spools string, told *story) tally {
+	s.retention = cluster.DefaultRetention
+	w, end := startWorld(s, broken, spools, told)
+	ctx, cancel := context.WithTimeout(w.ctx, 2*mostRecovery)
+	defer cancel()
+	nodes := w.connect(readerMachine)
+	w.checkAskingAgain(ctx, broken.source(nodes), w.addKnownServer(ctx, "stranger"))
+	nodes.Close()
+	end()
+	return w.tally
+}
 
 // checkAskingAgain asks while a recorder is cut off, lets it return, and asks again. Nothing happens
 // in between, so each first answer must have been the same, or a refusal.
@@ -65,8 +83,20 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 		w.violate(liveness, "%s can't flush once it is back: %v", away.name, err)
 	}
 	for i, again := range o.askAll(ctx, src, queries) {
+		if blamesANewcomer(first[i], again) {
+			queries[i].Replicas = first[i].Replicas
+			again = o.askAll(ctx, src, queries[i:i+1])[0]
+			w.countAnswer("a newcomer had split earlier")
+		}
 		w.checkSameAnswer(first[i], again)
 	}
+}
+
+// blamesANewcomer reports whether a split has given way to that of a replica which nothing had pointed to.
+// It must still be the earliest among the others: see journal/bugs/unlisted-newcomer-hides-an-earlier-split.md.
+func blamesANewcomer(first, again *verdict.Report) bool {
+	return first.Culprit != nil && again.Culprit != nil &&
+		strings.HasPrefix(again.Culprit.Replica, newcomers) && !slices.Contains(first.Replicas, again.Culprit.Replica)
 }
 
 func (w *world) checkSameAnswer(first, again *verdict.Report) {
@@ -130,7 +160,7 @@ func (o *outing) step() {
 	case dice < 7:
 		o.unload(t)
 	case dice < 8 && o.members == nil:
-		newcomer := &traveller{name: fmt.Sprint("new", len(o.travellers)), stored: t.clone()}
+		newcomer := &traveller{name: fmt.Sprint(newcomers, len(o.travellers)), stored: t.clone()}
 		o.travellers = append(o.travellers, newcomer)
 		o.load(newcomer, o.away, t.held)
 	case t.on == o.home:

@@ -38,6 +38,8 @@ type drive struct {
 	fuse int    // so many changes from now,
 	blow func() // this is called in the midst of one
 
+	stutter int // so many more calls fail in this hiccup
+
 	beginsMerge func() // if set, it is called as a merge creates its file
 }
 
@@ -49,6 +51,7 @@ type ailments struct {
 	crowded   int           // the disk reports no free space
 	badSyncs  int           // half of the syncs fail
 	badAccess int           // a fifth of the reads and writes fail
+	hiccups   int           // block files can't be opened or read, for a few calls in a row
 }
 
 type extent struct {
@@ -64,6 +67,21 @@ func (d *drive) change(f func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f()
+}
+
+// stutters reports whether a call that opens or reads a file meets a hiccup.
+func (d *drive) stutters(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hiccups == 0 || path.Ext(name) != ".blocks" {
+		return false
+	}
+	if d.stutter > 0 {
+		d.stutter--
+	} else if d.random.IntN(3) == 0 {
+		d.stutter = oneOf(d.random, 1, 2, 4, 10)
+	}
+	return d.stutter > 0
 }
 
 // afterPowerCut returns what the disk would hold, with a share of the unsynced pages.
@@ -217,6 +235,9 @@ func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...
 }
 
 func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if m.drive.stutters(name) {
+		return nil, syscall.EIO
+	}
 	f, err := m.MemFS.Open(name)
 	return m.wrap(name, f, err)
 }
@@ -326,7 +347,7 @@ func (f *file) Read(b []byte) (int, error) {
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	d, bad := f.mount.drive, false
-	if d.change(func() { bad = d.badAccess > 0 && d.random.IntN(5) == 0 }); bad {
+	if d.change(func() { bad = d.badAccess > 0 && d.random.IntN(5) == 0 }); bad || d.stutters(f.name) {
 		return 0, syscall.EIO
 	}
 	if good := f.readable(int(offset), len(b)); good < len(b) {

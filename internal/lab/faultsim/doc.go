@@ -15,6 +15,7 @@
 //	outage_test.go                    a whole zone that fails, or loses its disks
 //	healing_test.go                   a second fault, once the cluster has got over the first by itself
 //	cursors_test.go                   restarts on stored feeds and sweepers' places
+//	meetings_test.go, guest_test.go   ordinary things that meet, and the recorders that time them
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	again_test.go                     an answer during a cut, against the one after it
 //	world_test.go, recovery_test.go   one schedule, from start to end
@@ -47,15 +48,19 @@
 //     change of map, an erasure or an expiry. Or it has missed the bundle, or a follower rots or restarts.
 //   - From 900,000,001, for `TestMergingSchedules`: one of the first four kinds, in which a period ends and
 //     is merged. Every node that may be faulty is killed at some step of that, often with its power.
+//   - From 1,000,000,001, for `TestMeetingSchedules`: one of fifteen meetings in turn, and up to four random
+//     faults. They are aimed at the edge of retention, passing read errors, time bounds, emptied or rolled-back
+//     nodes beside a dead one, reboots, old cluster files, and commands that are interrupted or give up the zones.
 //
-// With `-bundles` the recorders of every schedule send bundles.
+// With `-bundles` the recorders of every schedule send bundles. With `-only-again` a schedule has no faults of
+// its own, and only asks again after a cut.
 //
 // What the checkers demand:
 //
 //   - Promise 1: at an acknowledgement, a power cut would leave the record on two disks, and once the cluster
 //     is whole, on three. No read that begins later is told that it is missing or has expired before its
 //     time, or gets another writer's unacknowledged record in its place. What a recorder accepted is saved in
-//     the end, unless its spool was lost.
+//     the end, unless its spool was lost. A late record is kept for a retention from when it could first arrive.
 //   - Promise 2: every copy holds what was sent, in the order of applying, and a replay gives the hashes of a
 //     replay of that.
 //   - Promise 3: a verdict names the earliest planted bug in its range, and nothing else. A lead is a planted

@@ -49,9 +49,11 @@ func hasAZoneOfOne(m *cluster.Map) bool {
 	return slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return active[n.Zone] == 1 })
 }
 
+func (s *spell) waiting(reasons []string) { s.detail("the admin waits: %v", reasons) }
+
 func (s *spell) move(edit membership.Edit) *cluster.Map {
 	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
-		return membership.Move(ctx, admin, edit, func(reasons []string) { s.detail("the admin waits: %v", reasons) })
+		return membership.Move(ctx, admin, edit, s.waiting)
 	})
 }
 
@@ -61,8 +63,9 @@ func (s *spell) change(edit membership.Edit) *cluster.Map {
 	})
 }
 
-func (s *spell) addNode() {
-	name := nodeName(s.nodes)
+func (s *spell) addNode() { s.addNodeNamed(nodeName(s.nodes)) }
+
+func (s *spell) addNodeNamed(name string) {
 	config := Must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
 	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Zone: s.zoneOf(name), Credential: config.ID}))))
 }

@@ -147,10 +147,15 @@ func (s *spell) ask() {
 	}
 }
 
-// wipe empties a node's disk. No other node may lack data then.
-func (s *spell) wipe(h *host) (resume func()) {
+// choose makes a node the victim.
+func (s *spell) choose(h *host) {
 	s.host = h
 	s.locked(func() { s.victim = slices.Index(s.hosts, h) })
+}
+
+// wipe empties a node's disk. No other node may lack data then.
+func (s *spell) wipe(h *host) (resume func()) {
+	s.choose(h)
 	return s.swapDisk(vfs.NewCrashableMem(), s.chance())
 }
 
@@ -371,8 +376,7 @@ func (s *spell) disturbExpiry() {
 // readErrors spoils sectors for good, under a node that has the split and then starts again.
 func (s *spell) readErrors() {
 	hosts := s.shuffled()
-	s.host = hosts[0]
-	s.locked(func() { s.victim = slices.Index(s.hosts, s.host) })
+	s.choose(hosts[0])
 	mend := s.confine(hosts)
 	if s.randomFor("passing read errors").IntN(3) == 0 { // on both holders, as from a storage network. That loses nothing.
 		restart := s.killTarget(true)

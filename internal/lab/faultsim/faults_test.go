@@ -20,6 +20,8 @@ type kind struct {
 	expires  bool   // it needs a short retention
 	numbered bool   // its target gives positions
 	once     string // a schedule has at most one fault with this word
+
+	arrange func(*schedule, *rand.Rand) // if set, it makes the cluster that the fault needs
 }
 
 var kinds = []kind{

@@ -27,14 +27,14 @@ func (c *clock) now() time.Time { return time.Now().Add(time.Duration(c.skew.Loa
 // host is a machine that runs a node whenever no fault holds it down.
 type host struct {
 	*world
-	name    string
-	drive   *drive
-	clock   clock
-	witness vfs.File // its memory
+	name  string
+	drive *drive
+	clock clock
 
 	// These are guarded by world.mu.
 	config  *cluster.Config // with the last map that it stored
 	vote    []byte
+	witness vfs.File // its memory
 	running *process
 	stop    context.CancelFunc
 	holds   int
@@ -44,12 +44,14 @@ type host struct {
 func (w *world) addHost(config *cluster.Config) *host {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	h := &host{world: w, name: config.Name, config: config, witness: Must(vfs.NewMem().OpenReadWrite("witness", ""))}
+	h := &host{world: w, name: config.Name, config: config, witness: newMemory()}
 	h.drive = &drive{random: w.randomFor("disk of " + h.name), fs: vfs.NewCrashableMem(), lying: w.sabotage.lyingDisks}
 	w.hosts = append(w.hosts, h)
 	h.start()
 	return h
 }
+
+func newMemory() vfs.File { return Must(vfs.NewMem().OpenReadWrite("witness", "")) }
 
 // memoryOf is a machine's, as one process has it.
 type memoryOf struct {
@@ -71,10 +73,11 @@ func (h *host) start() {
 	}
 	ctx, stop := context.WithCancel(h.ctx)
 	p, config, vote := &process{machine: h.name}, h.config, h.vote
+	memory := memoryOf{h.witness, p}
 	h.running, h.stop = p, stop
 	h.background.Go(func() {
 		defer stop()
-		err := h.serve(ctx, p, config, vote)
+		err := h.serve(ctx, p, config, vote, memory)
 		if err != nil && !p.dead.Load() {
 			h.note("%s exits: %v", h.name, err)
 			_ = wait.For(h.ctx, time.Second)
@@ -90,7 +93,7 @@ func (h *host) start() {
 }
 
 // serve does as host.RunNode does.
-func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vote []byte) error {
+func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vote []byte, memory memoryOf) error {
 	view := cluster.NewView(config)
 	save := func(keep func()) error {
 		h.mu.Lock()
@@ -105,7 +108,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	voter := Must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
-		Memory: h.memory, Witness: memoryOf{h.witness, p}, Logger: h.logger(p),
+		Memory: h.memory, Witness: memory, Logger: h.logger(p),
 	})
 	if err != nil {
 		return err
@@ -177,6 +180,11 @@ func (h *host) crash(changes int) (resume func()) {
 func (h *host) powerOff(percentKept int) (powerOn func()) {
 	resume, mend := h.halt(false), h.network.cut(isolating(h.name)...)
 	h.drive.swap(h.drive.afterPowerCut(percentKept))
+	if h.reboots {
+		h.mu.Lock()
+		h.witness = newMemory()
+		h.mu.Unlock()
+	}
 	return func() { mend(); resume() }
 }
 

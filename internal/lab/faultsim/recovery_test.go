@@ -81,7 +81,7 @@ func (w *world) recover() bool {
 	}
 	w.note("the cluster is whole")
 	w.mu.Lock()
-	w.lostAt, w.rotten = time.Time{}, false
+	w.lostAt, w.rotten, w.unreadable, w.zonesGivenUp = time.Time{}, false, false, false
 	audit := w.audit(operator.Map().HomeCount())
 	for _, l := range w.ledgers() {
 		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }
@@ -125,7 +125,7 @@ func (w *world) checkEveryRoom(when string) {
 	nodes := w.connect(readerMachine)
 	defer nodes.Close()
 	src := w.sabotage.source(nodes)
-	w.writeOffTornSpools(ctx, nodes)
+	w.writeOffHarmedSpools(ctx, nodes)
 	for _, r := range w.rooms {
 		whole := true
 		for _, l := range r.logs {
@@ -149,23 +149,18 @@ func (w *world) checkEveryRoom(when string) {
 	}
 }
 
-// writeOffTornSpools does what an operator must for a recorder whose spool a power cut has left unreadable.
-func (w *world) writeOffTornSpools(ctx context.Context, nodes *client.Client) {
+// writeOffHarmedSpools does as `seal --silent-for` does, but only for the recorders whose own spools were torn or lost.
+func (w *world) writeOffHarmedSpools(ctx context.Context, nodes *client.Client) {
 	w.mu.Lock()
-	var torn []string
-	for _, s := range w.servers {
-		if s.torn {
-			torn = append(torn, s.name)
-		}
-	}
+	harmed := slices.Clone(w.harmed)
 	w.mu.Unlock()
-	if len(torn) == 0 {
+	if len(harmed) == 0 || nodes.Muster(ctx, w.rooms[0].name, source.Now) == nil {
 		return
 	}
+	time.Sleep(mostLag + time.Second)
 	absent, _ := nodes.Absent(ctx, 0) // a failure shows as a refusal
-	if dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp || !slices.Contains(torn, e.About.Name) }); len(dead) > 0 {
-		w.note("writing off %d recorders: %v", len(dead), nodes.Excuse(ctx, dead))
-	}
+	dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !slices.Contains(harmed, life{e.About.Name, e.About.Since}) })
+	w.note("writing off %d recorders: %v", len(dead), nodes.Excuse(ctx, dead))
 }
 
 // checkOwed looks for all that a recorder accepted and had no excuse to lose, and reports whether the log is whole.

@@ -64,6 +64,10 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
 	}
+	domains := min(copies, zoneCount)
+	if w.zonesGivenUp {
+		domains = 1
+	}
 	w.tally.Audits++
 	return func() {
 		holders := map[copyOf][]string{}
@@ -87,7 +91,7 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 				if rotten || !e.first.After(lostAt) {
 					counted = append(slices.DeleteFunc(slices.Clone(held), func(name string) bool { return name == victim }), victim)
 				}
-				scarce := len(counted) < copies || w.countDomains(counted) < min(copies, zoneCount)
+				scarce := len(counted) < copies || w.countDomains(counted) < domains
 				if before(e.acked, ackedBy.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
 					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d",
 						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies)
@@ -105,6 +109,11 @@ func (w *world) eachOnDisk(fs *vfs.MemFS, visit func(copyOf)) error {
 		return err
 	}
 	defer s.Close()
+	if w.hiccups { // a block that could not be read counts as damaged until a scrub has read it
+		if _, err := s.Scrub(context.Background(), 0); err != nil {
+			return err
+		}
+	}
 	for _, r := range w.rooms {
 		held, err := s.Room(r.name)
 		if err != nil {
@@ -154,7 +163,7 @@ func (w *world) checkMissing(l *ledger, m source.Missing, asked time.Time) {
 		to = l.end()
 	}
 	switch {
-	case m.Reason == source.Unavailable || (m.Reason == source.Chain && l.contested):
+	case m.Reason == source.Unavailable || (m.Reason == source.Chain && (l.contested || w.unreadable)):
 	case m.Reason == source.Expired:
 		if pos := l.lowest(m.From, to, func(e *entry) bool { return !e.acked.IsZero() && !w.mayHaveExpired(e, time.Now()) }); pos > 0 {
 			w.violate(promise1, "%v at %d has expired before its time", l, pos)

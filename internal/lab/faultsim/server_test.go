@@ -1,8 +1,10 @@
 package faultsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,8 +27,16 @@ type server struct {
 	recorder *recorder.Recorder // nil while it is down
 	running  *process
 	onSaved  map[*recorder.Log]func(history.Pos)
-	torn     bool // its spool has been through a power cut
-	endNoted bool // its last recorder had been stopped by then
+	torn     bool            // its spool has been through a power cut
+	endNoted bool            // its last recorder had been stopped by then
+	owners   map[string]life // of the files in its spool, as its last recorder was killed
+	life     life
+}
+
+// life is one recorder, as the nodes know it.
+type life struct {
+	server string
+	since  int64
 }
 
 // writer is a replica that feeds its log to a server's recorder.
@@ -55,6 +65,7 @@ type run struct {
 func (s *server) start() {
 	p := &process{machine: s.name}
 	s.running, s.onSaved = p, map[*recorder.Log]func(history.Pos){}
+	s.life = life{s.name, time.Now().UnixNano()}
 	alive := func(f func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -129,8 +140,19 @@ func (s *server) kill() bool {
 	s.mu.Unlock()
 	if dying != nil {
 		hook.Kill(dying)
+		s.noteOwners()
 	}
 	return dying != nil
+}
+
+func (s *server) noteOwners() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owners := map[string]life{}
+	for name := range s.spoolFiles() {
+		owners[name] = cmp.Or(s.owners[name], s.life)
+	}
+	s.owners = owners
 }
 
 // own needs world.mu.
@@ -154,6 +176,7 @@ func (s *server) restart(random *rand.Rand, spoolIntact bool) {
 		}
 	}
 	if !spoolIntact {
+		s.harmed = slices.AppendSeq(s.harmed, maps.Values(s.owners))
 		for _, w := range s.writers {
 			w.contested = w.contested || slices.Contains(w.tailsOn, s)
 		}

@@ -47,31 +47,47 @@ type world struct {
 	mu                 sync.Mutex // never held across a wait, which would stop the fake clock
 	hosts              []*host
 	writers            []*writer
+	harmed             []life          // the recorders whose spools were torn or lost before they were sent
 	audits             []time.Duration // when the next ones are due
 	lostAt             time.Time       // when the victim last lost data
 	raised             time.Time       // when the retention became longer than any schedule
 	rotten, everRotten bool
+	unreadable         bool // all copies of a record may pass for damaged, until the cluster is whole again
 	removedAsLost      bool // is the victim
 	erased             bool // is erasedRoom
+	zonesGivenUp       bool // by the operator, until the cluster is whole again
 	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
 	burst     chan struct{} // closed by the next burst of records
 	tally     tally
 }
 
-// play runs a schedule: work and faults, then recovery, then the loss of one more node or zone.
-func play(s *schedule, broken sabotage, spools string, told *story) tally {
+func startWorld(s *schedule, broken sabotage, spools string, told *story) (w *world, end func()) {
 	ctx, stop := context.WithCancel(context.Background())
-	w := &world{schedule: s, story: told, sabotage: broken, ctx: ctx, network: newNetwork(s.randomFor("network")), tally: newTally()}
+	w = &world{schedule: s, story: told, sabotage: broken, ctx: ctx, network: newNetwork(s.randomFor("network")), tally: newTally()}
 	time.Sleep(s.beginsAt)
 	w.startCluster()
 	w.startServers(spools)
 	if s.sweeping {
 		w.background.Go(w.sweep)
 	}
+	return w, func() {
+		for _, server := range w.servers {
+			server.kill()
+		}
+		for _, h := range w.hosts {
+			h.halt(false)
+		}
+		stop()
+		w.background.Wait()
+	}
+}
 
+// play runs a schedule: work and faults, then recovery, then the loss of one more node or zone.
+func play(s *schedule, broken sabotage, spools string, told *story) tally {
+	w, end := startWorld(s, broken, spools, told)
 	var faults sync.WaitGroup
-	troubled, calm := context.WithCancel(ctx)
+	troubled, calm := context.WithCancel(w.ctx)
 	for i, f := range s.faults {
 		w.tally.Faults[f.name]++
 		spell := &spell{world: w, fault: f, host: w.hosts[f.node], random: s.randomFor(fmt.Sprint("fault ", i))}
@@ -121,14 +137,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		w.checkBesideASilentStranger()
 	}
 
-	for _, server := range w.servers {
-		server.kill()
-	}
-	for _, h := range w.hosts {
-		h.halt(false)
-	}
-	stop()
-	w.background.Wait()
+	end()
 	return w.tally
 }
 

@@ -37,6 +37,9 @@ func newZonedSchedule(seed uint64) *schedule {
 
 // zoned holds of a quarter of the schedules that are aimed at leads.
 func (s *schedule) zoned() bool {
+	if s.seed >= firstMeeting {
+		return s.inZones
+	}
 	if s.seed >= firstLeads {
 		return s.seed%4 == 0
 	}

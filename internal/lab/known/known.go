@@ -28,6 +28,9 @@ var open = []issue{
 		"resent-record-changes-its-captured-time",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
 	}},
+	{"Early expiry", nil, []string{
+		"repeat-expires-by-its-first-arrival",
+	}},
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
