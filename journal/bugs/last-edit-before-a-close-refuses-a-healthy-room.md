@@ -6,8 +6,8 @@
 
 **Cause.** Peers that hold a replica's later events are [the sign of a missing run](agree-though-peers-hold-the-replicas-later-events.md).
 
-**Fix.** An event that a peer applied before the close was made by the known run. Every close now tells its time, where only those with `members` did.
+**Fix.** An event that a peer applied in the second before the close, by its recorder's stamp, was made by the known run. The first form took any earlier time, and so agreed beside a slow clock: `TestAPeersSlowClockMakesNoEchoOfALaterEvent`. Every close now tells its time, where only those with `members` did.
 
 **Test.** `TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt`, and the tester's script. The test gained 5 ms before the close: with none, its records and times were those of a run that went on.
 
-**Cost.** If no peer has the edit until after the close, nothing tells it from an unheard run, and the refusal stays, with both readings.
+**Cost.** If no peer has the edit until after the close, or the host gives the times, nothing tells it from an unheard run, and the refusal stays, with both readings.

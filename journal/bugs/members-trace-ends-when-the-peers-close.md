@@ -6,7 +6,7 @@
 
 **Cause.** `listerOf` counted only running peers.
 
-**Fix.** A peer also counts if it still changed over 10 s after the member's writer had left, by the nodes' clocks. Exports keep those times.
+**Fix.** A peer also counts if it still changed over 10 s after the member's writer had left, by the nodes' clocks. Exports keep those times. The first form believed a host's fast clock: `TestAPeersFastClockOutlastsNoMember`.
 
 **Test.** `TestAListedMembersMissingRunStaysInDoubtOnceItsPeersClose`, and the tester's script.
 

@@ -114,3 +114,40 @@ func TestAListedMembersMissingRunStaysInDoubtOnceItsPeersClose(t *testing.T) {
 		Equal(r.T, "before that, once a had closed", closed, "refused unflushed")
 	})
 }
+
+// applyAt is applyOwnKey for a host that gives positions and times.
+func applyAt(log *recorder.Log, seq uint64, at time.Time) {
+	id := history.ID{Origin: "b", Seq: seq}
+	Check(log.Append(&recorder.Event{
+		Pos: history.Pos(seq), Time: at, ID: id, Payload: fmt.Appendf(nil, `{"op":"add","key":"%v","n":1}`, id),
+		Changes: []history.Change{{Key: id.String(), After: []byte(`{"count":1}`)}},
+	}))
+}
+
+func TestAPeersSlowClockMakesNoEchoOfALaterEvent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+		applyAt(a, 1, time.Now().Add(-time.Hour))
+		applyAt(b, 1, time.Now())
+		time.Sleep(3 * time.Second)
+		Check(b.Close())
+		time.Sleep(15 * time.Second)
+		applyAt(a, 2, time.Now().Add(-time.Hour))
+		r.flush(home)
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+	})
+}
+
+func TestAPeersFastClockOutlastsNoMember(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		a, c := Must(home.Log("r", "a", "a", "c")), Must(home.Log("r", "c", "a", "c"))
+		applyAt(a, 1, time.Now().Add(time.Hour))
+		applyAt(c, 1, time.Now())
+		applyAt(a, 2, time.Now().Add(time.Hour))
+		time.Sleep(time.Second)
+		Check(home.Close(r.soon()))
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}

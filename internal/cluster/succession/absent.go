@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -93,11 +94,22 @@ func (l *Log) Times(writeOffs []protocol.WriteOff) (given, left time.Time) {
 		if recorded := time.Unix(0, last.Last.Time); !last.Closed && recorded.After(given) { // only a close brings Lasted up to date
 			given = recorded
 		}
+		if closed := last.closedAt(); !closed.IsZero() && closed.Before(given) {
+			given = closed
+		}
 	}
 	if newest := l.Newest(); !newest.written() {
-		left = time.UnixMicro(max(newest.lastOpen(), newest.sealedAt(writeOffs)))
+		left = cmp.Or(newest.closedAt(), time.UnixMicro(max(newest.lastRecord(), newest.sealedAt(writeOffs))))
 	}
 	return given, left
+}
+
+// closedAt is when its host closed a run, whatever times that gave its records. The zero time is unknown.
+func (r *Run) closedAt() time.Time {
+	if r.OpenFor() == 0 {
+		return time.Time{}
+	}
+	return protocol.TimeOf(cmp.Or(r.Began, r.Epoch)).Add(r.OpenFor())
 }
 
 // sealedAt is when a run that ends at a seal was sealed, in Unix microseconds. If the seal doesn't say, that is when its recorder was written off.
