@@ -55,7 +55,6 @@ type host struct {
 	memory   int64               // if set, less than is usual
 	noMuster bool                // it lacks that call, as a node of cfadaba does
 	dialled  func(net.Conn)      // if set, is given each connection to it
-	stopping bool                // it has been told to, and isn't killed
 	full     atomic.Bool
 	stalled  atomic.Bool
 	node     *node.Node // nil while down
@@ -166,9 +165,6 @@ func (r *rig) start(names ...string) {
 		h.stop = func() {
 			cancel()
 			serving.Wait()
-			if h.stopping {
-				n.NoteStop()
-			}
 			h.fs, h.config = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 0}), h.config.WithMap(view.Map())
 			_ = n.Close()
 		}
@@ -183,13 +179,6 @@ func (r *rig) kill(names ...string) {
 			h.node = nil
 		}
 	}
-}
-
-// stop is kill for a node that has been told to end.
-func (r *rig) stop(name string) {
-	r.hosts[name].stopping = true
-	r.kill(name)
-	r.hosts[name].stopping = false
 }
 
 func (r *rig) readyWithin(limit time.Duration, name string) bool {

@@ -116,7 +116,7 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 	case status.Unbegun:
 		return "is empty, and has met no node with a past. If the cluster is new, run `admin begin`"
 	case status.Unwitnessed:
-		return "catching up with no witness of its last life, as after its machine's restart, which needs all its peers"
+		return "catching up after its machine's restart, which needs all its peers"
 	case !status.Ready:
 		return "catching up"
 	case !status.Settled:

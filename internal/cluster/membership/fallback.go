@@ -30,8 +30,8 @@ func fallBack(base, earlier *cluster.Map, promised tally) (*cluster.Map, error) 
 		return earlier, nil
 	}
 	next := fallbackMap(base, earlier)
-	if up := cluster.Among(base.Nodes, promised.granted...); len(up) < len(base.Nodes)-1 || len(staying(up, next)) < len(up) {
-		return nil, errNeedsAdmin // the node that it gives up has come back, and may hold the last copies
+	if len(staying(base.Nodes, next)) < len(base.Nodes) {
+		return nil, errNeedsAdmin // the node that it gives up may have come back since
 	}
 	return next, nil
 }

@@ -21,13 +21,14 @@ type Confirmation struct {
 // Restore is the time whose records may have been lost, since two domains were emptied or put back from copies at once.
 type Restore struct {
 	Lapse
-	Cleared int64 // the Through of the last one that has lost nothing, by an admin's word
-	Earlier Lapse `cbor:",omitzero"` // covers those before it that no such word has cleared
+	Cleared    int64 // the Through of the last one that has lost nothing, by an admin's word
+	Earlier    Lapse `cbor:",omitzero"`  // covers those before it that no such word has cleared
+	ClearedAll int64 `cbor:",omitempty"` // as Cleared, by a word that was given twice, and is of the earlier ones too
 }
 
 // Standing lists the times that no admin has cleared.
 func (r Restore) Standing() (lapses []Lapse) {
-	if r.Earlier.Through > 0 {
+	if r.Earlier.Through > r.ClearedAll {
 		lapses = append(lapses, r.Earlier)
 	}
 	if r.Through > r.Cleared {
@@ -45,6 +46,7 @@ func (r Restore) Merge(other Restore) Restore {
 		r, other = other, r
 	}
 	r.Cleared, r.Earlier = max(r.Cleared, other.Cleared), cover(r.Earlier, other.Earlier)
+	r.ClearedAll = max(r.ClearedAll, other.ClearedAll)
 	switch {
 	case other.Through <= max(r.Cleared, r.Earlier.Through):
 	case other.Through <= max(r.From, r.Through-oneRestore.Microseconds()):

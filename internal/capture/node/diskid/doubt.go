@@ -29,11 +29,13 @@ func (w *Wear) Lossy() bool { return w.doubt.Load().Lossy }
 
 // hearDoubt takes in a peer's answer.
 func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply, ready bool) {
+	var joined bool
 	hasPast := ready || !reply.Unfilled || reply.Own.Generation > 0
 	w.meet(name, func(c *contact) {
+		joined = w.judged
 		c.knowsMap, c.lossy = c.knowsMap || (hasPast && !reply.MapInDoubt), c.lossy || reply.Lossy
 	})
-	inherits := reply.MapInDoubt && w.Unused() && !w.Announced() // a node that has yet to join has no other word on the map
+	inherits := reply.MapInDoubt && w.Unused() && !joined // a node that has yet to join has no other word on the map
 	isKnown := (inherits || w.MapInDoubt()) && w.peersKnowMap(w.view.Map())
 	_ = w.changeDoubt(func(d *doubt) { // the next life hears the same
 		d.Open, d.Restore = (d.Open || inherits) && !isKnown, d.Restore.Merge(reply.Restore)
@@ -54,6 +56,10 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
 		if d.Open = false; word.NothingLost {
+			if d.Restore.Cleared == d.Restore.Through && w.confirmed {
+				d.Restore.ClearedAll = d.Restore.Through
+			}
+			w.confirmed = true
 			d.Restore.Cleared = d.Restore.Through
 		}
 	})
@@ -61,6 +67,9 @@ func (w *Wear) Confirm(word protocol.Confirmation) error {
 
 // NoteRestore is for a node that is behind and has heard all its peers.
 func (w *Wear) NoteRestore(m *cluster.Map, now time.Time) error {
+	if self, _ := m.Node(w.name); !takesRecords(m, self) {
+		return nil
+	}
 	partners := w.Partners(m)
 	w.mu.Lock()
 	mayHaveLost := len(partners) == 0 || slices.ContainsFunc(partners, func(n cluster.Node) bool { return w.contacts[n.Name].lossy })

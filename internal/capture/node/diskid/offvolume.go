@@ -1,46 +1,21 @@
 package diskid
 
 import (
+	"context"
 	"io"
-	"slices"
+	"time"
 
-	"example.com/splitpoint/internal/capture/node/internal/meta"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// A volume that goes back to a snapshot takes every witness on it along. So a disk is proven only by a witness off
-// the volume, and no life acknowledges anything before that witness knows of it. A disk has one at a time:
-//
-//   - The machine's memory.
-//   - If the node was stopped while a peer was down, most of the peers that were up. The disk names them.
-//
-// A life that finds neither needs all its partners, and tells them all of itself.
-//
-// Below witnessLevel an older program may have run, which heeds none of this. A proof then also takes a peer that
-// has run since an earlier life. For a disk which that program used last, such a peer is all the proof there is.
-const witnessLevel cluster.Level = 2
+// A volume that goes back to a snapshot takes every witness on it along. So a disk is proven only by one
+// that is off the volume, and that saw its last life end: the machine's memory, or a peer that heard it stop.
+// A proxy ends a connection as a stop does, so no peer counts that the disk has gone on without (NoteSilences).
 
 // Memory is a few bytes that outlast a node's process, and that its machine forgets when it restarts.
 type Memory interface {
 	io.ReaderAt
 	io.WriterAt
-}
-
-// life is stored under meta.Life.
-type life struct {
-	Generation uint64
-	Witnesses  []string // if it has stopped, and left them in the memory's place
-}
-
-// contact is what has passed between the node and a peer in this life.
-type contact struct {
-	heard    bool // the peer has shown its wear
-	outlived bool // it had heard an earlier life, and has run ever since
-	vouched  bool // it has answered, with a past of its own
-	knowsMap bool // and has no doubt of its map
-	lossy    bool // it has said so
-	told     bool // it knows this life's generation
 }
 
 // recall takes the word of the machine's memory, which may be nil. One of an earlier life has missed what came since.
@@ -49,106 +24,68 @@ func (w *Wear) recall(memory Memory) (shown protocol.Wear) {
 		content := encodeWear(protocol.Wear{})
 		size, _ := memory.ReadAt(content, 0) // then it is no witness
 		shown = decodeWear(content[:size])
-		w.recalled = shown != protocol.Wear{} && shown.Generation >= w.atStart.Generation
-		w.announced.Store(w.recalled)
+		w.proven.Store(shown != protocol.Wear{} && shown.Generation >= w.atStart.Generation)
 	}
 	return shown
 }
 
 // memorize needs w.mu. A disk that is in doubt must stay so through a restart.
 func (w *Wear) memorize(now protocol.Wear) (err error) {
-	if w.memory != nil && w.announced.Load() {
+	if w.memory != nil && (w.judged || w.proven.Load()) {
 		_, err = w.memory.WriteAt(encodeWear(now), 0)
 	}
 	return err
 }
 
-// Partners lists the peers with which the node could save a record.
-func (w *Wear) Partners(m *cluster.Map) []cluster.Node {
-	self, _ := m.Node(w.name)
-	candidates := protocol.Candidates(m, 0)
-	return slices.DeleteFunc(cluster.Without(m.Nodes, w.name), func(peer cluster.Node) bool {
-		takesRecords := slices.ContainsFunc(candidates, func(n cluster.Node) bool { return n.State == peer.State })
-		return !takesRecords || !m.MayHoldAlone([]cluster.Node{self, peer}, m.Lost)
-	})
+// Proven reports whether a witness has spoken that would know if the volume had been rolled back.
+func (w *Wear) Proven() bool { return w.proven.Load() }
+
+// hearingGap is a few of the pauses between a peer's calls, and less than a connection takes to time out.
+const hearingGap = 3 * time.Second
+
+// hearing is what the node has heard of one life of a peer.
+type hearing struct {
+	generation uint64
+	connection <-chan struct{} // closed at its end
+	last       time.Time
+	resumed    time.Time // after the last gap, when old calls may have been read late
+	stopped    bool
 }
 
-// Proven reports whether a witness has spoken that would know if the volume had been rolled back.
-func (w *Wear) Proven(m *cluster.Map) bool {
+// Hear notes a peer's call on a connection, and reports whether the node had heard that peer's last life to its stop.
+func (w *Wear) Hear(connection context.Context, name string, shown protocol.Wear) (heardItStop bool) {
+	w.touch(name)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if m.Level < witnessLevel && len(m.Nodes) > 2 && !w.isOutlived() {
-		return false
+	h := w.hearings[name]
+	if shown == (protocol.Wear{}) {
+		return h != nil && h.stopped && h.generation == w.peers[name].Generation
 	}
-	return w.recalled || w.isBelieved(m) || w.mostWitnesses(func(c contact) bool { return c.vouched })
-}
-
-// The next three need w.mu.
-
-func (w *Wear) isOutlived() bool {
-	for _, c := range w.contacts {
-		if c.outlived {
-			return true
-		}
+	if h = w.hear(name, shown); h.connection != connection.Done() {
+		h.connection = connection.Done()
+		context.AfterFunc(connection, func() { w.hearHangUp(name, connection.Done()) })
 	}
 	return false
 }
 
-func (w *Wear) isBelieved(m *cluster.Map) bool {
-	return m.Level < witnessLevel && w.last.Generation != w.atStart.Generation && w.isOutlived()
+// hear notes a peer's call or answer. It needs w.mu.
+func (w *Wear) hear(name string, shown protocol.Wear) *hearing {
+	h := w.hearings[name]
+	if h == nil || h.generation != shown.Generation {
+		h = &hearing{generation: shown.Generation}
+		w.hearings[name] = h
+	} else if time.Since(h.last) > hearingGap {
+		h.resumed = time.Now()
+	}
+	h.last, h.stopped = time.Now(), false
+	return h
 }
 
-func (w *Wear) mostWitnesses(have func(contact) bool) bool {
-	others := slices.DeleteFunc(slices.Clone(w.last.Witnesses), func(name string) bool { return have(w.contacts[name]) })
-	return w.last.Generation == w.atStart.Generation && 2*len(others) < len(w.last.Witnesses)
-}
-
-// Announced reports whether this life is known to every witness that could prove the disk as it was found.
-func (w *Wear) Announced() bool { return w.announced.Load() }
-
-// Announce is Announced, after a look at the peers that have been told.
-func (w *Wear) Announce(m *cluster.Map) bool {
+// hearHangUp notes the end of a peer's connection or, with nil, that it has refused a call.
+func (w *Wear) hearHangUp(name string, connection <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.announced.Load() {
-		return true
+	if h := w.hearings[name]; h != nil && (connection == nil || connection == h.connection) {
+		h.stopped = h.stopped || (time.Since(h.last) < hearingGap && h.last.Sub(h.resumed) > hearingGap)
 	}
-	toldAll := w.caughtUp && !slices.ContainsFunc(w.Partners(m), func(n cluster.Node) bool { return !w.contacts[n.Name].told })
-	if !toldAll && !w.isBelieved(m) && !w.mostWitnesses(func(c contact) bool { return c.told }) {
-		return false
-	}
-	w.announced.Store(true)
-	_ = w.memorize(w.most) // or it is as after the machine's restart
-	return true
-}
-
-// Stop is for a node that will acknowledge nothing more. If it was doing without some partners, its next life may too.
-func (w *Wear) Stop(m *cluster.Map, down []string) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	partners := w.Partners(m)
-	up, spared := cluster.Without(partners, down...), cluster.Among(partners, down...)
-	isSound := w.caughtUp && w.announced.Load() && w.store.Err() == nil
-	if !isSound || len(up) == 0 || len(spared) == 0 || m.MaySave(spared) {
-		return nil
-	}
-	if err := w.memorize(protocol.Wear{}); err != nil {
-		return err
-	}
-	w.memory = nil
-	return meta.Save(w.store, meta.Life, life{w.generation, cluster.Names(up)})
-}
-
-// Hear notes what a peer has shown, and reports whether it had shown any wear before in this life of the node.
-func (w *Wear) Hear(name string, shown protocol.Wear) (heardItRun bool) {
-	w.meet(name, func(c *contact) { heardItRun, c.heard = c.heard, c.heard || shown != protocol.Wear{} })
-	return heardItRun
-}
-
-func (w *Wear) meet(name string, change func(*contact)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	c := w.contacts[name]
-	change(&c)
-	w.contacts[name] = c
 }

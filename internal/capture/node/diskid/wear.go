@@ -38,21 +38,22 @@ type Wear struct {
 	log   *slog.Logger
 
 	// These are read without mu, each by the method of its name.
-	behind, belied, announced, unpurged, hasFilledWitness atomic.Bool
+	behind, belied, proven, unpurged, hasFilledWitness atomic.Bool
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
-	setBack  bool // as in Folder: falling behind is then no sign of a copy
-	doubting sync.Mutex
-	doubt    atomic.Pointer[doubt] // replaced whole, under doubting
+	setBack   bool // as in Folder: falling behind is then no sign of a copy
+	doubting  sync.Mutex
+	confirmed bool                  // an admin has told this very node that nothing was lost, and not only its peers
+	doubt     atomic.Pointer[doubt] // replaced whole, under doubting
 
 	mu          sync.Mutex
 	file        disk.File
 	stamp       stamp
 	memory      Memory // or nil
-	recalled    bool   // it has proved the disk
 	atStart     protocol.Wear
-	last        life // as it was found
+	outlived    []string // as under meta.Outlived
+	noWitnesses []string // the same, as it was found
 	generation  uint64
 	most        protocol.Wear            // that any witness has seen
 	reborn      protocol.Wear            // see Reincarnate
@@ -61,6 +62,7 @@ type Wear struct {
 	caughtUp    bool                     // and the disk has a new generation
 	peers       map[string]protocol.Wear // the most that each has shown
 	answered    map[string]bool          // the peers that have said, in this life, how worn they knew the disk
+	hearings    map[string]*hearing
 	contacts    map[string]contact
 }
 
@@ -80,7 +82,7 @@ func decodeWear(b []byte) protocol.Wear {
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
 func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, contacts: map[string]contact{}}
+	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
@@ -95,9 +97,10 @@ func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
 	if w.generation, err = meta.Load[uint64](s, meta.Generation); err != nil {
 		return nil, err
 	}
-	if w.last, err = meta.Load[life](s, meta.Life); err != nil {
+	if w.outlived, err = meta.Load[[]string](s, meta.Outlived); err != nil {
 		return nil, err
 	}
+	w.noWitnesses = w.outlived
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
 	w.know(w.name, w.atStart)
 	// An operator deletes the file to say that the volume was rolled back. A new one may get the old one's inode.
@@ -259,10 +262,7 @@ func (w *Wear) Renew() error {
 	}
 	w.judged = true
 	next := max(w.generation, w.most.Generation) + 1
-	if w.behind.Load() || w.atStart == (protocol.Wear{}) { // all know its new incarnation, or there is no disk to go back to
-		w.announced.Store(true)
-	}
-	if err := errors.Join(w.store.NoteMeta(meta.Life, protocol.Encode(life{Generation: next})), meta.Save(w.store, meta.Generation, next)); err != nil {
+	if err := meta.Save(w.store, meta.Generation, next); err != nil {
 		return err
 	}
 	w.generation, w.caughtUp = next, true

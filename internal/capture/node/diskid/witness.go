@@ -30,16 +30,22 @@ type Word struct {
 
 // Exchange shows a peer this node's wear, and takes in what the peer knows.
 func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
-	shown := w.Shown(peer.Name())
-	reply, err := calls.Ask(ctx, peer, protocol.Witness, shown)
+	asked := time.Now()
+	reply, err := calls.Ask(ctx, peer, protocol.Witness, w.Shown(peer.Name()))
 	if err != nil {
+		if ctx.Err() == nil && time.Since(asked) < calls.Patience/2 { // refused, and not lost in a cut
+			w.hearHangUp(peer.Name(), nil)
+		}
 		return Word{}, err
 	} else if reply.Unproven {
 		return Word{}, errors.Join(ErrUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
+	w.touch(peer.Name())
 	if reply.Own != (protocol.Wear{}) {
 		_, err = w.Witness(peer.Name(), reply.Own)
-		w.Hear(peer.Name(), reply.Own)
+		w.mu.Lock()
+		w.hear(peer.Name(), reply.Own)
+		w.mu.Unlock()
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -54,13 +60,9 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	if reply.Votes != nil {
 		ready = *reply.Votes
 	}
-	if err == nil {
-		w.meet(peer.Name(), func(c *contact) {
-			cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
-			c.outlived = c.outlived || cannotSay || (reply.HeardItRun && shown == protocol.Wear{})
-			c.vouched = c.vouched || ready || !reply.Unfilled
-			c.told = c.told || shown.Generation > w.atStart.Generation
-		})
+	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
+	if err == nil && (cannotSay || (reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation)) {
+		w.proven.Store(true)
 	}
 	w.hearDoubt(peer.Name(), &reply, ready)
 	return Word{Ready: ready, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err

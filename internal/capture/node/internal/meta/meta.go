@@ -9,7 +9,7 @@ import (
 // The keys, with the types of their values.
 const (
 	Generation = "generation" // uint64: grows each time that the node has caught up; zero while it is behind
-	Life       = "life"       // the last generation that a program of level 2 began, and whom it left as witnesses
+	Outlived   = "outlived"   // a list: the peers that have fallen silent while it ran
 	Settled    = "settled"    // uint64: the map under which it last had all its rooms
 	Purged     = "purged"     // int64: how many tombstones the disk is known to be clear of. An old disk has an older count.
 	Doubt      = "doubt"      // whether all nodes may have been put back from copies, and when

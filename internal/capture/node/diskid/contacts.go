@@ -1,0 +1,65 @@
+package diskid
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/capture/node/internal/meta"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// contact is what has passed between the node and a peer in this life.
+type contact struct {
+	last     time.Time // its last call or answer
+	knowsMap bool      // it has answered with a past of its own, and no doubt of its map
+	lossy    bool      // it has said so
+}
+
+func (w *Wear) meet(name string, change func(*contact)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := w.contacts[name]
+	change(&c)
+	w.contacts[name] = c
+}
+
+// Partners lists the peers with which the node could save a record.
+func (w *Wear) Partners(m *cluster.Map) []cluster.Node {
+	self, _ := m.Node(w.name)
+	return slices.DeleteFunc(cluster.Without(m.Nodes, w.name), func(peer cluster.Node) bool {
+		return !takesRecords(m, peer) || !m.MayHoldAlone([]cluster.Node{self, peer}, m.Lost)
+	})
+}
+
+func takesRecords(m *cluster.Map, node cluster.Node) bool {
+	return slices.ContainsFunc(protocol.Candidates(m, 0), func(n cluster.Node) bool { return n.State == node.State })
+}
+
+// touch notes a peer's call or answer.
+func (w *Wear) touch(name string) {
+	var returned bool
+	w.meet(name, func(c *contact) { c.last, returned = time.Now(), slices.Contains(w.outlived, name) })
+	if returned {
+		w.NoteSilences()
+	}
+}
+
+// NoteSilences has the disk name the peers that this life has gone on without. What those heard end wasn't its stop.
+func (w *Wear) NoteSilences() {
+	peers := cluster.Names(cluster.Without(w.view.Map().Nodes, w.name))
+	w.mu.Lock()
+	silent := slices.DeleteFunc(peers, func(name string) bool {
+		if last := w.contacts[name].last; !last.IsZero() {
+			return time.Since(last) < hearingGap
+		}
+		return !slices.Contains(w.outlived, name)
+	})
+	same := slices.Equal(silent, w.outlived) || w.store.NoteMeta(meta.Outlived, protocol.Encode(silent)) != nil
+	if !same {
+		w.outlived = silent
+	}
+	if w.mu.Unlock(); !same {
+		_ = w.store.SyncMeta() // a store that fails acknowledges nothing more
+	}
+}
