@@ -2,34 +2,28 @@
 
 Node a starts beside c, while b is down. Its volume may have gone back to a snapshot, and lack what it saved with b. May it vote?
 
-## What failed
+It does if its machine's memory has the disk's wear, or if c heard it stop and the disk hasn't gone on without c. Each of those witnesses can miss a whole life that the other one allowed.
 
-The first answer was "yes, if the machine's memory has the disk's wear, or c heard a stop". Both are guesses. A proxy closes a connection as a stop does. And each witness can miss a whole life that the other one allowed.
+## What failed: one witness at a time
 
-## One witness at a time
+A witness proves something only if no life can acknowledge without its knowledge. So a disk was given just one: the memory or, after a SIGTERM beside a dead peer, the peers that were up. A life with neither told all its peers before it acknowledged. Below level 2 the memory also needed a peer that had run throughout.
 
-A witness proves something only if no life can acknowledge without its knowledge. Two witnesses that each suffice can't both have that property, unless every life needs both. So a disk has one:
+That ended the three known losses, and was undone within the hour. A model tester showed that it stopped a cluster with two sound nodes of three:
 
-- The machine's memory, as a rule.
-- If the node is told to stop while a partner is down, it blanks that memory, and names on its disk the partners that are up. Most of them take the memory's place.
+- after an orderly shutdown, if the wrong node failed to start;
+- if one node died while another's pod was replaced;
+- below level 2, if two nodes restarted together beside a dead one.
 
-A life that has neither tells all its partners before it acknowledges. No message was added, and no connection's end means anything.
-
-| Restart of a | Before | Now |
-| --- | --- | --- |
-| Its process, beside any one dead node | Ready | Ready |
-| Its pod or machine, by SIGTERM, beside a node that has been dead for 2 s | Ready | Ready |
-| The same, but killed, or the other node dies meanwhile | Ready | Waits |
-| Stopped while b is down, and started while b is up and c is down | Ready | Waits |
-| Its machine, while only nodes of its own zone are down | Waited, after a power cut | Ready |
-| Below level 2: a and c both restart, while b is down | Ready | Waits |
-
-Each new wait is the twin of a past with a loss. It ends when the missing node starts, or is removed as lost.
+Those take one fault. The losses take four, and a restore that skips the manual's step.
 
 ## What no program can tell
 
-**An older program's life.** It writes nothing off its volume, and acknowledges once it has heard any one peer. Take two pasts below level 2. In the first, b dies, and a restarts. In the second, c is cut off at those moments; a runs the older program and saves with b; b dies, and a's volume goes back. Then a's disk, its memory, and all that c has heard are the same in both. Refusing both would stop every restart and upgrade beside a dead node, and `admin upgrade` needs that node. From level 2 no such program can open the folder.
+In each row a's disk, its memory and all that c has heard are the same in both pasts. All else happened on b, or on the part of a's volume that was undone. So a program either votes in both or waits in both, unless it forbids the life in the middle, which is itself a restart beside one silent node.
 
-**A memory that goes back too,** with the snapshot of a whole machine. That is the twin of a pause. So is, in a cluster of two with its peer down, a volume that has run on another machine and comes back rolled back: only that peer knows.
+| Must work | Loses records |
+| --- | --- |
+| c hears a stop, and b dies. a returns on a new pod. | c hears a stop, and is cut off. a runs again and saves with b. b dies, and a returns rolled back, on a new pod. |
+| All stop, and b stays down. | c stops. a runs elsewhere, or as an older release, and saves with b. b dies, and a returns rolled back, to the memory that it had left. |
+| b dies, and a's pod is killed. | A proxy closes c's connections as a's volume is copied. a saves with b. b dies, and a returns on that copy. |
 
 **A first folder.** A first start reads the folder that `init` wrote, an empty memory, and peers in the same state. So does a start on the same day after every first node has lost its disk and its machine. No fact can differ, since all that was ever written is gone or out of reach. Only a word from outside could, which is `admin begin`. Asking for it on the first day too would break the released steps for a new cluster.

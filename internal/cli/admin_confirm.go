@@ -19,7 +19,8 @@ admin.json, or else first repeat the changes that were made since the backup.
 
 Any two such nodes of different zones may have saved records alone, so answers that those
 could change are refused as "gap". If the copies were made after the nodes' last stop, or
-another node had all, --nothing-lost ends that.`,
+another node had all, --nothing-lost ends that. It speaks of the last such time. Given
+a second time, it speaks of all earlier ones too.`,
 		Example: "  splitpoint admin confirm --cluster ./prod/admin.json",
 		Args:    cobra.NoArgs,
 	}, func(a *admin, _ []string) error {

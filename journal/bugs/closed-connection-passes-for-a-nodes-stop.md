@@ -6,8 +6,8 @@
 
 **Cause,** by reading. `Wear.Hear` takes a connection that ends within 3 s of its last call for the end of that life. So c says that it heard a stop, which proves a's disk.
 
-**Fix.** That guess is deleted. A node that is told to stop says so on its own disk, which has [one witness at a time](../proving-a-disk.md).
+**Fix.** A node notes on its disk each peer that has been silent for 3 s. Such a peer's word proves nothing of that disk.
 
 **Test.** `TestAConnectionThatAProxyClosesProvesNoDisk`, which failed before. The tester's script no longer shows the bug.
 
-**Cost.** A pod that is killed beside a dead node waits for that node.
+**Cost, and what is left.** A flush of the index when a peer goes or returns. A copy from those 3 s, or from before the cut with no write since, still passes: [it is the twin of a killed pod](../proving-a-disk.md#what-no-program-can-tell).

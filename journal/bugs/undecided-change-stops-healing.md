@@ -10,4 +10,4 @@
 
 **Test.** `TestAnInterruptedChangeDoesNotStopHealing`, which failed before.
 
-**Cost, and what is left.** Each change signs two permits. Until the next change, whoever has a node's credential could put the dropping map in force; so none is signed for a removal or a revocation. Healing still waits for an admin if the command was an older release's, or would give up a node that has come back, since that may hold last copies.
+**Cost, and what is left.** Each change signs two permits. Until the next change, whoever has a node's credential could put the dropping map in force; so none is signed for a removal or a revocation. Healing still waits for an admin if the command was an older release's, or takes a node out, since that may have come back.

@@ -132,6 +132,8 @@ func TestAnAdminsWordOnAMoveClearsNoEarlierRestore(t *testing.T) {
 			r.confirm(word)
 			Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
 		}
+		r.confirm(protocol.Confirmation{NothingLost: true})
+		r.agreesUpToTheClose()
 	})
 }
 
@@ -194,6 +196,19 @@ func TestAFirstFolderTakesNoOldLossesForOneNewOne(t *testing.T) {
 		r.kill("n0")
 		r.hosts["n0"].config = first
 		r.wipe("n0")
+		r.awaitWhole()
+		r.agreesUpToTheClose()
+	})
+}
+
+func TestAnEmptiedNodeThatHeldNothingMakesNoLossAGap(t *testing.T) {
+	withCluster(t, 4, func(r *rig) {
+		r.edit(membership.Drain("n3"))
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.kill("n0", "n3")
+		r.wipe("n0")
+		r.wipe("n3")
 		r.awaitWhole()
 		r.agreesUpToTheClose()
 	})

@@ -151,10 +151,10 @@ func TestAnAdminsProposalLeavesAFallbackThatNoReaderIsShown(t *testing.T) {
 	})
 }
 
-func TestAHealerGivesUpNoNodeThatHasComeBack(t *testing.T) {
+func TestAHealerGivesUpNoNode(t *testing.T) {
 	withStandIns(t, 6, missingN0, func(s *standIns) {
 		s.healAfter(time.Minute)
-		s.interrupt(RemoveLost(s.node("n1")), "n2", "n3", "n4", "n5")
+		s.interrupt(RemoveLost(s.node("n0")), "n2", "n3", "n4", "n5")
 		s.stop["n0"]()
 		_, err := s.look()
 		Equal(t, "it waits for an admin", errors.Is(err, errNeedsAdmin), true)

@@ -10,7 +10,8 @@ type issue struct {
 
 var open = []issue{
 	{"Loss after a rollback or a restore", nil, []string{
-		"older-program-hides-a-life-from-a-cut-off-peer",
+		"memory-that-missed-a-life-proves-a-rolled-back-disk",
+		"peer-that-missed-a-life-proves-a-rolled-back-disk",
 		"first-folders-begin-anew-within-a-day",
 	}},
 	{"A false `agree` over missing records", nil, []string{
