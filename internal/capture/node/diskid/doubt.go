@@ -56,10 +56,10 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
 		if d.Open = false; word.NothingLost {
-			if d.Restore.Cleared == d.Restore.Through && w.confirmed {
+			if w.confirmed == d.Restore.Through {
 				d.Restore.ClearedAll = d.Restore.Through
 			}
-			w.confirmed = true
+			w.confirmed = d.Restore.Through
 			d.Restore.Cleared = d.Restore.Through
 		}
 	})

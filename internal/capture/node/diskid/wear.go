@@ -44,7 +44,7 @@ type Wear struct {
 
 	setBack   bool // as in Folder: falling behind is then no sign of a copy
 	doubting  sync.Mutex
-	confirmed bool                  // an admin has told this very node that nothing was lost, and not only its peers
+	confirmed int64                 // the Cleared that an admin has given this very node, and not only its peers
 	doubt     atomic.Pointer[doubt] // replaced whole, under doubting
 
 	mu          sync.Mutex

@@ -3,6 +3,7 @@ package diskid
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
@@ -61,7 +62,8 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 		ready = *reply.Votes
 	}
 	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
-	if err == nil && (cannotSay || (reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation)) {
+	heardTheStop := reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation && !slices.Contains(w.noWitnesses, peer.Name())
+	if err == nil && (cannotSay || heardTheStop) {
 		w.proven.Store(true)
 	}
 	w.hearDoubt(peer.Name(), &reply, ready)
