@@ -153,7 +153,7 @@ func TestMaskingCoversTheOtherPlacesOfAHash(t *testing.T) {
 		before := "null"
 		for i, count := range counts {
 			after := fmt.Sprintf(`{"count":%d}`, count*90210000)
-			fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":%d,"id":"p:%[2]d","payload":{"op":"add","key":"k","n":90210000,"note":"SECRET"},"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, i+1, before, after)
+			fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":%d,"id":"p:%[2]d","time":"2026-03-01T00:00:00Z","payload":{"op":"add","key":"k","n":90210000,"note":"SECRET"},"before":{"k":%s},"after":{"k":%s}}`+"\n", replica, i+1, before, after)
 			before = after
 		}
 	}

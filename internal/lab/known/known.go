@@ -32,6 +32,7 @@ var open = []issue{
 	{"Early expiry", nil, []string{
 		"repeat-expires-by-its-first-arrival",
 	}},
+	{"Alerts", nil, nil},
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
