@@ -48,6 +48,8 @@ So that was not taken. `bench week --seed 5522` had 108 of 109 pages right at ea
 | Seeds 6103 to 6105 | 530 of 542 | 549 of 560 | |
 | Seed 6103, with no hashes, in rooms that follow the guide | 74 of 77 | | 37 of 76 |
 
+With the guess at a kill deleted too, and the later fixes, those three seeds had 523 of 538 right: 0.6 points fewer, which so few pages can't resolve.
+
 `bench week --names pod`, seeds 6101 and 6102, has 1,507 pages. None was wrong.
 
 | | Right | Change |
