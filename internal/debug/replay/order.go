@@ -81,6 +81,36 @@ func equalButForRounding(x, y []byte) bool {
 	return bytes.Equal(numeral.ReplaceAll(x, nil), numeral.ReplaceAll(y, nil)) && slices.EqualFunc(numeral.FindAll(x, -1), numeral.FindAll(y, -1), near)
 }
 
+// allOrders is how many there are of six fields.
+const allOrders = 720
+
+// RarelyDependsOnOrder reports whether a keyed record's replay changes with an order of fields that Check's sample misses.
+// Each object of up to six fields comes in all its orders. That is too many calls for any record but a culprit's.
+func (r *Replayer) RarelyDependsOnOrder(e *timeline.Entry) (bool, error) {
+	if e.Whole() {
+		return false, nil
+	}
+	keys := slices.Clone(e.Changes)
+	for i := range keys {
+		keys[i].After = keys[i].Before
+	}
+	var reach reach
+	if understood, err := r.call(e, keys, &reach); !understood || !reach.ordered {
+		return false, err
+	}
+	orders := make([]fieldOrder, allOrders)
+	for n := range orders {
+		nth := func(fields [][]byte) {
+			for i, digits := 0, n; i < len(fields); i++ {
+				j := i + digits%(len(fields)-i)
+				fields[i], fields[j], digits = fields[j], fields[i], digits/(len(fields)-i)
+			}
+		}
+		orders[n] = fieldOrder{nth, nth}
+	}
+	return r.varies(e, keys, orders...)
+}
+
 // wholeDependsOnOrder is dependsOnOrder for an event that a resolved whole state doesn't reproduce. A snapshot's fields are sorted.
 // A state that the reducer left has them in its own order, which the recorded hash bears out as far as it goes by order.
 func (r *Replayer) wholeDependsOnOrder(e *timeline.Entry, s *wholeState) (bool, error) {

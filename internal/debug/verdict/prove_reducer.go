@@ -117,6 +117,23 @@ func (d *describer) tryOnOthers(found *finding, reproduced int) error {
 	return nil
 }
 
+// tryAllOrders refuses a culprit that only the reducer shows, if that goes by the order of fields.
+func (d *describer) tryAllOrders(c *Culprit, claim *proof.Claim) error {
+	if c.Kind != Misapplied || c.Witnessed {
+		return nil
+	}
+	e, err := d.retained(claim.At[1])
+	if e == nil {
+		return err
+	}
+	if depends, err := d.replayer.RarelyDependsOnOrder(e); !depends || err != nil {
+		return err
+	}
+	r := undecided("the outcome of event %s goes by the order of an object's fields, which records don't keep", e.ID)
+	r.suspect = c
+	return r
+}
+
 // soundAgainst returns the records of a misapplied event on the lineages that really came to differ from the suspect's, and have no split of their own.
 func (d *describer) soundAgainst(found *finding) (records []history.Place) {
 	for _, s := range found.sightings {
