@@ -58,18 +58,43 @@ func (d *decision) requireWholeStatesCompared() error {
 // requireCrossedEndsReplayed refuses to agree on two whole states whose last events cross, unless replay brings both to the same events.
 // No two records compare those, so an unknown replay there would hide any fault.
 func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
-	if whole, err := pair[0].life.Whole(); err != nil || !whole {
-		return err
+	common := pair[0].cut.Intersect(pair[1].cut)
+	if d.extent.until != nil {
+		common = common.Intersect(d.extent.until)
 	}
-	p, err := d.construct(pair, allEvents, (*history.Cut).Clone)
-	for side, at := range p.at {
-		if state := at.Keys[history.WholeKey]; err == nil && state != nil && state.Status == replay.Unsure {
+	for side, e := range pair {
+		if whole, err := e.life.Whole(); err != nil {
+			return err
+		} else if !whole {
+			continue
+		}
+		at, err := d.replayer.HashAt(e.life.Life, common, e.pos)
+		if err = cmp.Or(err, at.Rebase(e.life.Life)); err != nil {
+			return err
+		} else if state := at.Keys[history.WholeKey]; state != nil && state.Status == replay.Unsure {
 			return undecided("the last events of replicas %q and %q cross, and replay can't follow %q up to position %d: no kept snapshot precedes that, "+
 				"or the reducer doesn't give its hashes, as when they go by the order of fields. It is settled once both have the same events",
-				p.lives[0].Begins.Replica, p.lives[1].Begins.Replica, p.lives[side].Begins.Replica, at.Pos)
+				pair[0].life.Begins.Replica, pair[1].life.Begins.Replica, e.life.Begins.Replica, at.Pos)
+		} else if at.Sure && common.Contains(e.cut) {
+			if err := d.requireLikeExpired(at, pair[1-side], common); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
+}
+
+// requireLikeExpired holds a whole state against the last hash of a live log with the same events, if no record of that is left.
+func (d *decision) requireLikeExpired(at replay.AtCut, other *end, events *history.Cut) error {
+	log := other.life.Log
+	if log.End == 0 || log.Expired < log.End || log.Tail != source.Live || !events.Contains(other.cut) {
+		return nil
+	}
+	last, err := log.ProgressAt(log.End)
+	if err != nil || last.State == at.Hash {
+		return err
+	}
+	return d.blameRetention(earlier("replica %q has no record left, and isn't known to have the hash of %q: a check on it settles that", log.Replica, at.Replica))
 }
 
 // requireIdleStatesEqual refuses to agree on a whole state that has had no event, and has another hash than a peer's first event found.

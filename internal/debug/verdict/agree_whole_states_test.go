@@ -6,6 +6,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func TestWholeStatesThatNeverMatchPastRetentionGetNoAgreement(t *testing.T) {
@@ -45,4 +46,37 @@ func TestASnapshotPastRetentionLetsWholeStatesBeCompared(t *testing.T) {
 	src.Expire(room, "a", 16)
 	src.Expire(room, "b", 16)
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+}
+
+func TestLateLogsOfWholeStatesAgreeOverNoUnknownReplay(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(5, "n+1", a, b)
+	beginCapture(a, b)
+	run(2, "n+1", a, b)
+	crossing := a.make("n+1")
+	b.make("k+1")
+	b.apply(crossing)
+	p.want(t, "agree")
+	for _, replica := range p.actors {
+		delete(replica.records[0]["whole"].(object), "state")
+	}
+	p.want(t, "undecided")
+}
+
+func TestOneWholeHashIsHeldAgainstALogThatHasWhollyExpired(t *testing.T) {
+	for drift, want := range map[string]string{"": "agree", "n=9": "expired"} {
+		p, a, b := newPlay()
+		a.whole, b.whole = true, true
+		openEmpty(a, b)
+		run(63, "n+1", a, b)
+		b.secretly(drift)
+		b.log("check", "")
+		src := p.capture()
+		for _, replica := range []string{"a", "b"} {
+			Equal(t, "the last to expire", src.Expire(room, replica, 64), 64)
+			src.SetTail(room, replica, source.Live)
+		}
+		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
+	}
 }
