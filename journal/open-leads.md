@@ -18,7 +18,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - With a named pair and `--until`, three of a tester's splits that d583ae0 called healed no longer are.
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
-- In a log with no opening restore, a child that was applied before capture, and whose parent came late, is named as skipped if no record hints at a late start.
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
@@ -68,8 +67,7 @@ None of these was traced.
 
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
 - `cat` once exited 0 over a missing middle run, beside seals and drains.
-- Two hashes once agreed over a skip, perhaps one with no descendant.
-- `state` prints wrong hidden fields of a whole state after an ignored repeat. Replay of whole states ignores `threw`.
+- `state` prints wrong hidden fields of a whole state after an ignored repeat.
 - With `--until`, six generated rooms went from `healed: true` to `null`.
 - Bounded exports don't record overdue holes. Inherited holes at a seal, and `holeLasted`, still subtract two of a writer's times.
 - `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
@@ -77,6 +75,6 @@ None of these was traced.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 
-Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck; truth's allowance for `late_start`. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
+Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
 
-Shown, with no test yet: two last checks with no hash that list one set in two orders refuse a healthy room (`agree_snapshots.go`). Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.
+Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.

@@ -13,3 +13,5 @@
 **Cost and what is left.** Those loads are still judged pair by pair, so the work grows by about their cube, and a thousand still take too long.
 
 **To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/verdict -run 'TestOpenBugLoadsThatMigrate'`. On a crowded machine 25 loads took 0.2 s, and 100 took 11 s.
+
+A profile puts 72% of the time in `Pass.retire`, which judges each ended lane against each other, over all their unmatched steps.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -74,7 +75,7 @@ func TestOneWholeHashIsHeldAgainstALogThatHasWhollyExpired(t *testing.T) {
 		b.log("check", "")
 		src := p.capture()
 		for _, replica := range []string{"a", "b"} {
-			Equal(t, "the last to expire", src.Expire(room, replica, 64), 64)
+			Equal(t, "the last to expire", src.Expire(room, replica, 64), history.Pos(64))
 			src.SetTail(room, replica, source.Live)
 		}
 		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
