@@ -4,7 +4,7 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
-[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and [What the fixes cost](cost-of-the-fixes.md) their price.
+[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and the `leads-` files how the others ended. [Some scripts are left out](scripts-left-out.md), and [What the fixes cost](cost-of-the-fixes.md) has their price.
 
 Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
 
