@@ -4,7 +4,7 @@
 
 | Lead | Outcome |
 | --- | --- |
-| A rolled-back volume hides a record | Fixed, but for [twins](proving-a-disk.md#what-no-program-can-tell). Ran. |
+| A rolled-back volume hides a record | Narrowed. Two bugs stay open, as [twins](proving-a-disk.md#what-no-program-can-tell). Ran. |
 | A restore of all loses runs with no gap, also beside a paused recorder | Fixed. Ran their scripts. |
 | A short rollback escapes a live recorder | Fixed. Ran its script. |
 | A first folder answers from an empty disk | Fixed after the first day. [Open](bugs/first-folders-begin-anew-within-a-day.md) within it, with no fix. Ran. |

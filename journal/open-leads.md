@@ -32,6 +32,8 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
 - By reading: an open or numbered log's records are dated by its writer's clock. A wrong one may put an `--until` before a silence that it lies in, or a `--since` position after a seal that it precedes.
+- By reading: after two drains, nodes that have all missed the second can be a quorum of the map before it. Cut off together, they would expire by its retention.
+- By reading: a node that purged for an erasure which the healers then dropped has too high a count of tombstones, and may say too soon that it has finished the next.
 
 ## Connectors
 

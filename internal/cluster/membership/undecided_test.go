@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,5 +60,24 @@ func TestAnInterruptedLossIsDroppedOnceItsNodeIsBack(t *testing.T) {
 		s.stop["n1"]()
 		m := Must(Change(s.ctx, s.admin, RemoveLost(nodes[1])))
 		Equal(t, "the nodes", cluster.Names(m.Nodes), []string{"n0", "n2", "n3", "n4"})
+	})
+}
+
+func TestAnAdminWhoseMoveWasDroppedMeanwhileMakesItAgain(t *testing.T) {
+	withStandIns(t, 6, missingN0, func(s *standIns) {
+		s.healAfter(time.Minute)
+		base, once := s.admin.View().Map(), new(sync.Once)
+		s.admin.View().Persist(func(chosen *cluster.Map) error {
+			once.Do(func() { // while the admin is paused
+				dropping := fallbackMap(base, chosen)
+				Check(s.admin.View().Config().Authority.Sign(dropping))
+				for _, h := range s.healers {
+					Check(h.Nodes.View().Adopt(dropping.Signed()))
+				}
+			})
+			return nil
+		})
+		Check(s.move(SetCopies(4)))
+		Equal(t, "copies", s.admin.View().Map().Copies, 4)
 	})
 }
