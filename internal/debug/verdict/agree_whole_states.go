@@ -58,7 +58,13 @@ func (d *decision) requireWholeStatesCompared() error {
 // requireCrossedEndsReplayed refuses to agree on two whole states whose last events cross, unless replay brings both to the same events.
 // No two records compare those, so an unknown replay there would hide any fault.
 func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
-	common := pair[0].cut.Intersect(pair[1].cut)
+	had := func(e *end) *history.Cut {
+		if e.life.Root().Attached { // its holes may lie before its log
+			return e.cut.Filled()
+		}
+		return e.cut
+	}
+	common := had(pair[0]).Intersect(had(pair[1]))
 	if d.extent.until != nil {
 		common = common.Intersect(d.extent.until)
 	}
