@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -16,6 +17,7 @@ func TestAMemberThatClosedInAYoungHoleIsBlamedOnlyOnceNoRunningPeerListsIt(t *te
 		home, parent := r.recorder("home"), history.ID{Origin: "parent", Seq: 1}
 		Must(home.Log("r", "a", "a", "b"))
 		b := Must(home.Log("r", "b", "a", "b"))
+		Check(b.Restore(&recorder.State{Cut: map[string]uint64{}}))
 		addFirstOf(home, "a", "root")
 		addFirstOf(home, "b", "root")
 		addFirstOf(home, "a", "parent", history.ID{Origin: "root", Seq: 1})

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -18,6 +19,7 @@ func TestASilentLogsHoleIsASuspectOnlyIfItsRecordsShowItToLast(t *testing.T) {
 				addFirstOf(home, "a", origin, history.ID{Origin: parent, Seq: 1})
 				addFirstOf(away, "b", origin, history.ID{Origin: parent, Seq: 1})
 			}
+			Check(Must(away.Log("r", "b")).Restore(&recorder.State{Cut: map[string]uint64{}}))
 			addFirstOf(home, "a", "root")
 			addFirstOf(away, "b", "root")
 			addFirstOf(home, "a", "parent", history.ID{Origin: "root", Seq: 1})
