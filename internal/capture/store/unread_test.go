@@ -45,6 +45,27 @@ func TestAFileThatCouldNotBeReadIsNotReclaimed(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatAScrubLosesToAPassingFaultIsPutBackByTheNext(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := newTripwire(), packtest.NewLog("r", "a", 1, 10)
+		m := openMerging(t, fs, 1)
+		put(t, m.Store, l.Run(1, 1, 10))
+		Check(m.Flush(t.Context()))
+		Check(m.leaveToScrub(m.shelf.list()[0].id))
+		var opened atomic.Int64
+		fs.set(func(op errorfs.Op) error { // the scrub reads the file, and then can't check its entries
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".blocks") && opened.Add(1) > 1 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		Equal(t, "damaged blocks", Must(m.Scrub(t.Context(), 0)).DamagedBlocks, int64(1))
+		fs.clear()
+		Must(m.Scrub(t.Context(), 0))
+		wantWhole(t, m.Store, l, 1)
+	})
+}
+
 func TestAScrubFindsEntriesWhoseFileIsForgotten(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		m := openMerging(t, vfs.NewMem(), 1)
