@@ -2,7 +2,7 @@
 
 **Status: open.** Found by the fault simulation's test of asking again.
 
-**How it shows.** In a room with no `members` list, a replica's only run is on a server that is cut off, and goes wrong. `bisect` names a later split of the known replicas, which is real, and the earlier one once the server is back.
+**How it shows.** In a room with no `members` list, a replica's only run is on a server that is cut off, and goes wrong. `bisect` names a later split of the known replicas, which is real, and the earlier one once the server is back. It does the same if the newcomer has since loaded a sound state on a server that answers.
 
 **Cause.** An unknown replica is suspected only for `agree`.
 

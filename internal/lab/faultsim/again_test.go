@@ -1,12 +1,12 @@
 package faultsim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -28,10 +28,7 @@ type outing struct {
 	events     uint64
 }
 
-const (
-	outingRoom = "outing"
-	newcomers  = "new" // begins their names
-)
+const outingRoom = "outing"
 
 // traveller is one of its replicas.
 type traveller struct {
@@ -40,6 +37,9 @@ type traveller struct {
 	on   *server
 	held
 	stored held // what it had when it last left home
+
+	unknown        bool   // it began on the server that is cut off, and is in that run
+	unknownThrough uint64 // the last event of that run
 }
 
 // held is a state, with the number of events that made it.
@@ -83,8 +83,8 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 		w.violate(liveness, "%s can't flush once it is back: %v", away.name, err)
 	}
 	for i, again := range o.askAll(ctx, src, queries) {
-		if blamesANewcomer(first[i], again) {
-			queries[i].Replicas = first[i].Replicas
+		for first[i].Culprit != nil && gist(first[i]) != gist(again) && o.blamesANewcomer(again) {
+			queries[i].Replicas = slices.DeleteFunc(again.Replicas, func(name string) bool { return name == again.Culprit.Replica })
 			again = o.askAll(ctx, src, queries[i:i+1])[0]
 			w.countAnswer("a newcomer had split earlier")
 		}
@@ -92,20 +92,23 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 	}
 }
 
-// blamesANewcomer reports whether a split has given way to that of a replica which nothing had pointed to.
-// It must still be the earliest among the others: see journal/bugs/unlisted-newcomer-hides-an-earlier-split.md.
-func blamesANewcomer(first, again *verdict.Report) bool {
-	return first.Culprit != nil && again.Culprit != nil &&
-		strings.HasPrefix(again.Culprit.Replica, newcomers) && !slices.Contains(first.Replicas, again.Culprit.Replica)
+// blamesANewcomer reports whether a split lies in the first run of a replica that began on the server that was cut off.
+// The first answer need only be the earliest among the others: see journal/bugs/unlisted-newcomer-hides-an-earlier-split.md.
+func (o *outing) blamesANewcomer(r *verdict.Report) bool {
+	c := r.Culprit
+	return c != nil && c.Kind == verdict.Misapplied && slices.ContainsFunc(o.travellers, func(t *traveller) bool {
+		return t.name == c.Replica && c.ID.Seq <= t.unknownThrough
+	})
+}
+
+func gist(r *verdict.Report) string {
+	if c := r.Culprit; c != nil {
+		return fmt.Sprint(c.Kind, c.ID, c.Replica)
+	}
+	return string(r.Outcome)
 }
 
 func (w *world) checkSameAnswer(first, again *verdict.Report) {
-	gist := func(r *verdict.Report) string {
-		if c := r.Culprit; c != nil {
-			return fmt.Sprint(c.Kind, c.ID, c.Replica)
-		}
-		return string(r.Outcome)
-	}
 	switch {
 	case first.Outcome == verdict.Refused:
 		w.countAnswer("refused, and then " + string(again.Outcome))
@@ -160,7 +163,7 @@ func (o *outing) step() {
 	case dice < 7:
 		o.unload(t)
 	case dice < 8 && o.members == nil:
-		newcomer := &traveller{name: fmt.Sprint(newcomers, len(o.travellers)), stored: t.clone()}
+		newcomer := &traveller{name: fmt.Sprint("new", len(o.travellers)), stored: t.clone(), unknown: true}
 		o.travellers = append(o.travellers, newcomer)
 		o.load(newcomer, o.away, t.held)
 	case t.on == o.home:
@@ -184,10 +187,13 @@ func (o *outing) unload(t *traveller) {
 	if Check(t.log.Close()); t.on == o.home {
 		t.stored = t.clone()
 	}
-	t.log = nil
+	t.log, t.unknown = nil, false
 }
 
 func (o *outing) load(t *traveller, on *server, from held) {
+	if t.unknown && maps.EqualFunc(from.values, t.values, bytes.Equal) {
+		t.unknownThrough = 0 // its snapshot shows what that run did
+	}
 	o.unload(t)
 	o.note("%s/%s loads %d events on %s, and lists %v", outingRoom, t.name, from.applied, on.name, o.members)
 	t.on, t.held, t.log = on, from.clone(), Must(on.recorder.Log(outingRoom, t.name, o.members...))
@@ -204,7 +210,9 @@ func (o *outing) advance(wrong *traveller) {
 	o.events++
 	for _, t := range slices.DeleteFunc(slices.Clone(o.travellers), func(t *traveller) bool { return t.log == nil }) {
 		for t.applied < o.events {
-			t.applied++
+			if t.applied++; t.unknown {
+				t.unknownThrough = t.applied
+			}
 			id, key, value := history.ID{Origin: origin, Seq: t.applied}, fmt.Sprint("k", t.applied), 1
 			if t == wrong && t.applied == o.events {
 				value = 0

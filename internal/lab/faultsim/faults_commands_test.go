@@ -2,6 +2,7 @@ package faultsim
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -23,6 +24,15 @@ func (s *spell) command(step func(context.Context, *wire.Client) (*cluster.Map, 
 		}
 		return step(ctx, admin)
 	})
+}
+
+// changeDuring makes a change, and undoes a fault only if that takes long: a node whose machine has restarted needs all its peers.
+func (s *spell) changeDuring(undo func(), edit membership.Edit) (m *cluster.Map, undoOnce func()) {
+	undoOnce = sync.OnceFunc(undo)
+	if len(s.faults) > 1 {
+		defer time.AfterFunc(mostRecovery/3, undoOnce).Stop()
+	}
+	return s.change(edit), undoOnce
 }
 
 // attempt runs a command once. It may fail.
@@ -102,11 +112,11 @@ func (s *spell) interruptAMove() {
 // loseADrainedNode does as `drain` and `remove --lost` do. The node may die with a split that it has yet to hand off.
 func (s *spell) loseADrainedNode() {
 	hosts := s.shuffled()
-	h, mend := hosts[0], s.confine(hosts)
-	node, _ := s.change(membership.Drain(h.name)).Node(h.name)
+	h := hosts[0]
+	m, mend := s.changeDuring(s.confine(hosts), membership.Drain(h.name))
+	node, _ := m.Node(h.name)
 	if s.chance() {
 		mend()
-		mend = func() {}
 		s.command(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
 			return admin.View().Map(), membership.AwaitDrained(ctx, admin, h.name, s.waiting)
 		})

@@ -117,6 +117,9 @@ func (s *server) failed(err error) {
 			w.at(failure.Pos).inGap = true
 			return true
 		}
+		if errors.Is(err, recorder.ErrInGap) && s.unreadable && !unacked(w.at(failure.Pos)) { // it was sent again, and no copy can be read
+			w.contested = true
+		}
 		return w.contested
 	})
 	if !expected && (failure.Room != erasedRoom || !errors.Is(err, recorder.ErrErased)) && (!failure.Recovered || !s.torn) {
@@ -149,6 +152,9 @@ func (s *server) noteOwners() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	owners := map[string]life{}
+	if !before(s.running.firstSaved, time.Now().Add(-patience)) { // only the folder may know yet which spools it has sent
+		maps.Copy(owners, s.owners)
+	}
 	for name := range s.spoolFiles() {
 		owners[name] = cmp.Or(s.owners[name], s.life)
 	}
