@@ -16,6 +16,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: No sweeper is at work, so splits go unnoticed and verdicts get slower.
+      - alert: SplitpointSweeperDown
+        expr: up == 0 and on (job, instance) last_over_time(splitpoint_sweeper_stalled[7d])
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The sweeper {{ $labels.instance }} is down. If no other may read its rooms, their splits go unnoticed."
       - alert: SplitpointSweeperLag
         expr: splitpoint_sweeper_lag_seconds > 60
         for: 10m

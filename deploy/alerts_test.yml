@@ -14,6 +14,18 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: one tenant's sweeper dies beside another's
+    interval: 1m
+    input_series:
+      - {series: 'splitpoint_node_sweepers{job="s",instance="node"}', values: 2x5 1x25}
+      - {series: 'splitpoint_sweeper_stalled{job="s",instance="acme"}', values: 0x5 stale}
+      - {series: 'up{job="s",instance="acme"}', values: 1x5 0x25}
+      - {series: 'up{job="s",instance="no sweeper"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SplitpointSweeperDown", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="acme"}', value: 1}]
+
   - name: a split pages for ten minutes, and not again after a failed scrape or a restart
     interval: 1m
     input_series:

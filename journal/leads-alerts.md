@@ -15,7 +15,7 @@
 | Marks are discarded when a waiting event expires | [Open as a cost](bugs/stretch-that-outlasts-retention-is-swept-again.md). A skip's room now stays listed. Doing that for all kinds said that equal replicas differ, after two like migrations, and was undone. | Ran |
 | A healed second incident on one event, or a drift that `Finding.explains` takes for an older one, gets no post | Unsettled. That event or log has paged already. | Read |
 | A suspect and then its culprit are both posted | Unsettled. A tester showed it, and the manual gives each a post. | Read |
-| No rule fires for one tenant's dead sweeper | True: the nodes' gauge counts all prefixes. `splits` says so, and exits 3. Not fixed. | Read |
+| No rule fires for one tenant's dead sweeper | [Fixed](bugs/no-rule-fires-for-a-tenants-dead-sweeper.md) | Ran, as a test |
 | Slow proofs pile up in the archivist | Four more can begin in each 30 s. Not tried. | Read |
 | Dropped cases stay in the files for up to an hour | True, and now in the manual | Read |
 | A wrong reducer's late start; `checkListings`; Yjs loads; changed groups; budgets of kept incidents; drifts that are posted twice in late rooms | Not tried | |

@@ -107,3 +107,22 @@ func TestAnAlertThatHealedBeforeAnOutageResolvesInIt(t *testing.T) {
 		a.want(t, "after its least time", 0, 1)
 	})
 }
+
+func TestAlertsOutlastARestartOfBothSidesInAnOutage(t *testing.T) {
+	OpenBug(t, "alerts-are-lost-if-both-sides-restart-in-an-outage")
+	withWorld(t, func(w *world) {
+		a := w.addAskable()
+		_, crash := w.startSweeper()
+		w.split("lasts")
+		time.Sleep(promise)
+		for _, stop := range w.stop {
+			stop()
+		}
+		crash()
+		time.Sleep(2 * rosterTTL)
+		a.restart(nil)
+		w.startSweeper()
+		time.Sleep(2*rosterTTL + 2*repeatEvery)
+		a.want(t, "while the nodes are down", 1, 0)
+	})
+}

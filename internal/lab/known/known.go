@@ -32,7 +32,10 @@ var open = []issue{
 	{"Early expiry", nil, []string{
 		"repeat-expires-by-its-first-arrival",
 	}},
-	{"Alerts", nil, nil},
+	{"Alerts", nil, []string{
+		"skips-are-listed-late-through-deploys",
+		"alerts-are-lost-if-both-sides-restart-in-an-outage",
+	}},
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
