@@ -23,6 +23,8 @@ type Style struct {
 	Unaware bool    // a cut gives only each origin's last applied event, and says nothing of skipped ones
 	Members bool    // the replicas that haven't left are declared
 	OwnHash bool    // each event carries the product's own hash
+	// OwnHashOnChecks has each check carry the product's own hash, whether or not events do.
+	OwnHashOnChecks bool `json:",omitzero"`
 	// TwoBuilds has each replica that misapplies an event run a second build, which
 	// always does that. The reducer is then both builds.
 	TwoBuilds bool
@@ -169,10 +171,10 @@ func (a *actor) do(act Act) bool {
 	case Mutate:
 		a.commit(a.drift(act))
 	case Inspect:
-		a.check(nil)
+		a.check(nil, act)
 	case Save:
 		if a.Checked {
-			a.check(a.statedCut())
+			a.check(a.statedCut(), act)
 		}
 		a.snapshots[act.Snapshot] = standing{maps.Clone(a.state), a.cut.Clone(), a.last, history.Place{Replica: a.Replica, Pos: a.pos}}
 	case Load:
@@ -221,7 +223,7 @@ func (a *actor) apply(act Act) {
 		m.Record.Changes = m.Writes[len(m.Writes)-1:]
 	}
 	if a.OwnHash {
-		extra.OwnHash = a.state.hash().Add(history.KeyHash(Unrecorded, a.state[Unrecorded])).String()
+		extra.OwnHash = a.state.OwnHash()
 	}
 	if extra.Build != "" || extra.Whole || extra.OwnHash != "" {
 		m.Record.Extra = &extra
@@ -287,11 +289,13 @@ func (a *actor) drift(act Act) *Moment {
 	return m
 }
 
-func (a *actor) check(cut []byte) {
+func (a *actor) check(cut []byte, act Act) {
 	if a.Whole == 0 { // there each event's hashes say as much
 		m := &Moment{Record: &history.Record{Kind: history.Check, Extra: &history.Extra{Cut: cut}}}
 		a.commit(m)
-		a.describe(m.Record)
+		if a.describe(m.Record, act); a.OwnHashOnChecks {
+			m.Record.Extra.OwnHash = a.state.OwnHash()
+		}
 	}
 }
 
@@ -303,11 +307,11 @@ func (a *actor) restore(saved standing, act Act) {
 		m.Migrates = act.Migrates
 	}
 	m.Record = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: a.statedCut()}}
-	if a.From && saved.place.Pos > 0 {
+	if (a.From || act.Traced) && saved.place.Pos > 0 {
 		m.Record.Extra.From = saved.place
 	}
 	a.commit(m)
-	a.describe(m.Record)
+	a.describe(m.Record, act)
 }
 
 // open gives the stored keys as writes that change nothing, since no replica ever lacked them.
@@ -322,7 +326,7 @@ func (a *actor) open(act Act) {
 	}
 	m.Record = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: a.statedCut()}}
 	a.commit(m)
-	a.describe(m.Record)
+	a.describe(m.Record, act)
 }
 
 func (a *actor) statedCut() []byte {
@@ -333,10 +337,10 @@ func (a *actor) statedCut() []byte {
 }
 
 // describe makes a record a statement of the whole state.
-func (a *actor) describe(r *history.Record) {
+func (a *actor) describe(r *history.Record, act Act) {
 	switch x := r.Extra; {
 	case a.Whole == 0:
-		if x.State, x.Listed = a.state.hash(), a.Listed; a.Listed {
+		if x.State, x.Listed = a.state.RecordedHash(), a.Listed || act.Listed; x.Listed {
 			r.Changes = a.state.listed()
 		}
 	case a.Listed:
@@ -348,7 +352,13 @@ func (a *actor) describe(r *history.Record) {
 	}
 }
 
-func (s State) hash() (hash history.StateHash) {
+// OwnHash is the product's own hash, which covers the Unrecorded key too.
+func (s State) OwnHash() string {
+	return s.RecordedHash().Add(history.KeyHash(Unrecorded, s[Unrecorded])).String()
+}
+
+// RecordedHash is the state hash that a check gives.
+func (s State) RecordedHash() (hash history.StateHash) {
 	for key, value := range s {
 		if key != Unrecorded {
 			hash = hash.Add(history.KeyHash(key, value))
@@ -393,6 +403,6 @@ func (r *Reality) Opening(after history.Place) history.Record {
 		}
 	}
 	restore := history.Record{Kind: history.Restore, Pos: after.Pos, Time: path[0].Record.Time, Extra: &history.Extra{Cut: a.statedCut()}}
-	a.describe(&restore)
+	a.describe(&restore, Act{})
 	return restore
 }

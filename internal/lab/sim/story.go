@@ -34,6 +34,8 @@ type Act struct {
 	Snapshot int    `json:",omitzero"`  // joins each Load to its Save
 	// Migrates says that a Load's payload is a change that every loader is meant to make.
 	Migrates bool `json:",omitzero"`
+	// Traced and Listed do for this act's record alone what a Style's From and Listed do for all.
+	Traced, Listed bool `json:",omitzero"`
 }
 
 // ActKind is what an act does.

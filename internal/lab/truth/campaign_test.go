@@ -106,6 +106,10 @@ const (
 	merging        circumstance = "with a merge"
 	listed         circumstance = "of the sweeper"
 	amongStrangers circumstance = "among silent strangers"
+	byHashes       circumstance = "by two real hashes"
+	ofReaders      circumstance = "of the readers"
+	skewed         circumstance = "with skewed clocks"
+	inFlight       circumstance = "with records in flight"
 )
 
 // capture puts the logs in a source, and sweeps them on the way.
@@ -465,6 +469,11 @@ func (t *trial) paged() (view truth.View, found bool) {
 	if !t.style.From && len(t.Lives) > 0 { // as in narrowed
 		return view, false
 	}
+	return t.anyPage()
+}
+
+// anyPage is paged for any room.
+func (t *trial) anyPage() (view truth.View, found bool) {
 	share, needed := t.Float64(), map[*sim.Moment]bool{}
 	for _, replica := range t.shuffled(nil)[:2] {
 		events := slices.DeleteFunc(t.room.Log(replica), func(r history.Record) bool { return r.Kind != history.Event })

@@ -325,7 +325,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if c.ID != nil {
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
-	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c)) {
+	if (h.room.OwnHash || h.room.OwnHashOnChecks) && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c)) {
 		return []split{{}}, nil
 	}
 	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
@@ -443,13 +443,13 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 	})
 }
 
-// ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.
+// ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before a record whose own hash could show it.
 // On a replica that is named, it did so by the end of the place that is given.
 func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		at := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
 		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool {
-			return isEvent(s.Moment) && (c.Replica == "" || s.Replica == c.Replica && c.Between != nil && s.Record.Pos == c.Between[1])
+			return ownHash(s.Moment) != "" && (c.Replica == "" || s.Replica == c.Replica && c.Between != nil && s.Record.Pos == c.Between[1])
 		})
 	})
 }

@@ -94,7 +94,9 @@ func onAFakeClock(t *testing.T, check func(context.Context) *failure) (failed *f
 }
 
 // TestNewRooms is the whole campaign: each scenario's rooms, in each aspect.
-func TestNewRooms(t *testing.T) {
+func TestNewRooms(t *testing.T) { examineAll(t, aspects, scenarios, newRoom) }
+
+func examineAll(t *testing.T, aspects map[string]aspect, scenarios []scenario, newRoom func(scenario, uint64) *trial) {
 	for name, examine := range aspects {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,141 @@
+package truth_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// A style holds for a whole room. Real hosts have habits besides: each checks by its own timer and before it
+// closes, moves while its room is idle, and gives a "from" or a listing with some records and not with others.
+
+// roomWithHabits is a scenario's room with any of those.
+func roomWithHabits(s scenario, seed uint64) *trial {
+	t := newTrial(s, seed)
+	if t.IntN(3) == 0 {
+		t.restartWhileIdle(t.story)
+	}
+	if t.anyStyle(); t.IntN(4) == 0 {
+		t.anyFeatures()
+	}
+	t.style.OwnHashOnChecks = t.style.Whole == 0 && (t.style.OwnHash || t.IntN(2) == 0)
+	t.style.OwnHash = t.style.OwnHash && t.IntN(2) == 0
+	for i := range t.story {
+		if part := &t.story[i]; len(part.Acts) > 0 && t.IntN(4) > 0 {
+			part.Acts = t.checkByTimer(part.Acts)
+		}
+	}
+	if t.anyStart(); t.IntN(2) == 0 {
+		t.styleEachRecord()
+	}
+	t.goesOn = true
+	return t
+}
+
+// newSnapshot returns a number that no act has.
+func newSnapshot(story sim.Story) (number int) {
+	for _, part := range story {
+		for _, a := range part.Acts {
+			number = max(number, a.Snapshot+1)
+		}
+	}
+	return number
+}
+
+// restartWhileIdle has one replica load its own state up to three times, with no event between. Each may become a move.
+func (p *plan) restartWhileIdle(story sim.Story) {
+	part := &story[p.IntN(len(story))]
+	if len(part.Acts) == 0 {
+		return
+	}
+	at := pick(p, 1+p.IntN(len(part.Acts)), len(part.Acts))
+	for range 1 + p.IntN(3) {
+		number := newSnapshot(story)
+		part.Acts = slices.Insert(part.Acts, at, sim.Act{Kind: sim.Save, Snapshot: number}, sim.Act{Kind: sim.Load, Snapshot: number})
+	}
+}
+
+// checkByTimer adds a check after about every so many acts, at times two in a row, and perhaps one at the end.
+func (p *plan) checkByTimer(acts []sim.Act) (checked []sim.Act) {
+	every := max(pick(p, 3, 10, 40), len(acts)/40)
+	for i, a := range acts {
+		checked = append(checked, a)
+		if p.IntN(every) == 0 || (i == len(acts)-1 || acts[i+1].Kind == sim.Save) && p.IntN(2) == 0 {
+			checked = append(checked, slices.Repeat([]sim.Act{{Kind: sim.Inspect}}, pick(p, 1, 1, 2))...)
+		}
+	}
+	return checked
+}
+
+func (t *trial) styleEachRecord() {
+	t.style.From, t.style.Listed = false, t.style.Listed && t.style.Whole > 0
+	for _, part := range t.story {
+		for i := range part.Acts {
+			if a := &part.Acts[i]; a.Kind == sim.Load || a.Kind == sim.Save || a.Kind == sim.Inspect {
+				a.Traced, a.Listed = a.Kind == sim.Load && t.IntN(3) > 0, t.IntN(3) == 0
+			}
+		}
+	}
+}
+
+// resyncSoonAfterAFault has one replica load another's snapshot, a few acts after either went wrong. It goes on with the events that it then lacks.
+func (p *plan) resyncSoonAfterAFault(story sim.Story) {
+	faulty, at := p.Faults[0].Replicas[0], int(p.Faults[0].Event)
+	sides := []int{faulty, (faulty + 1 + p.IntN(len(story)-1)) % len(story)}
+	if p.IntN(3) == 0 {
+		slices.Reverse(sides)
+	}
+	lender, loader, number := &story[sides[0]], &story[sides[1]], newSnapshot(story)
+	near := func(part *sim.Part) int { return min(len(part.Acts), max(1, at-2+p.IntN(pick(p, 6, 20)))) }
+	taken, left := near(lender), near(loader)
+	held := lender.Acts[:taken:taken]
+	var rest []sim.Act
+	for i, a := range loader.Acts {
+		same := func(b sim.Act) bool { return b.Kind == sim.Apply && b.ID == a.ID }
+		if i < left {
+			a.Time = 0
+		}
+		if a.Kind == sim.Apply && !slices.ContainsFunc(held, same) && !slices.ContainsFunc(rest, same) {
+			rest = append(rest, a)
+		}
+	}
+	lender.Acts = slices.Concat(held, []sim.Act{{Kind: sim.Save, Snapshot: number}}, lender.Acts[taken:])
+	loader.Acts = slices.Concat(loader.Acts[:left], []sim.Act{{Kind: sim.Load, Snapshot: number}}, rest)
+}
+
+// aftermaths are scenarios in which something soon covers a fault up.
+var aftermaths = []scenario{
+	{"a resync soon after a fault", anything, func(p *plan) {
+		p.small()
+		p.Keys, p.Repeats, p.CheckEvery, p.edit = pick(p, 1, 5, 30), 0, 0, p.resyncSoonAfterAFault
+		p.fault(p.event())
+	}},
+	{"a fault that is overwritten", anything, func(p *plan) {
+		p.small()
+		p.upheaval()
+		f := p.fault(p.event())
+		f.Kind, f.Key, f.Add, f.Heal = pick(p, sim.Drift, sim.Content, sim.Skipped, sim.Misapplied), "own", false, 1+p.Uint64N(10)
+	}},
+}
+
+// questions are the aspects that only rooms with habits have.
+var questions = map[string]aspect{
+	"by_hashes": enacted((*trial).examineByHashes),
+	"readers": enacted(func(t *trial, ctx context.Context) *failure {
+		return worse(t.askReaders(ctx, t.whole), t.askReaders(ctx, t.retained()))
+	}),
+	"skewed": enacted(func(t *trial, ctx context.Context) *failure {
+		return t.askSkewed(ctx, pick(t.plan, t.whole, t.retained()))
+	}),
+	"in_flight": enacted((*trial).examineInFlight),
+}
+
+func TestRoomsWithHabits(t *testing.T) {
+	all := maps.Clone(aspects)
+	maps.Copy(all, questions)
+	hasLargeCuts := func(s scenario) bool { return s.name == "thousands of origins" }
+	examineAll(t, all, slices.DeleteFunc(slices.Concat(scenarios, aftermaths), hasLargeCuts), roomWithHabits)
+}

@@ -1,0 +1,59 @@
+package truth
+
+import (
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// ownHash returns the product's own hash that a moment's record gives, if any.
+func ownHash(m *sim.Moment) string {
+	if m == nil || m.Record == nil || m.Record.Extra == nil {
+		return ""
+	}
+	return m.Record.Extra.OwnHash
+}
+
+// statedHashes returns what a record says of its whole state: our hash and the product's, each empty if it isn't given.
+func statedHashes(m *sim.Moment) [2]string {
+	if isEvent(m) || m.Record.Whole() {
+		return [2]string{"", ownHash(m)}
+	}
+	return [2]string{m.Record.Extra.State.String(), ownHash(m)}
+}
+
+// checkStatedHashes rejects "agree" where two replicas really held the same events, and stated unequal hashes.
+// It knows no fault, match or lineage in use, and so shares none of their allowances.
+func (h *hearing) checkStatedHashes() *Mistake {
+	if h.report.Outcome != verdict.Agree || !h.Since.IsZero() || !h.seesEnd() || h.Unplaced {
+		return nil
+	}
+	type subject struct {
+		held string
+		sort int
+	}
+	stated := map[subject][]*sim.Moment{}
+	for _, l := range h.compared {
+		held := new(events)
+		for _, s := range l.steps {
+			if isEvent(s.Moment) {
+				held.add(h.numbers[s.Record.ID])
+			}
+			if !h.kept(s) || s.Replica != l.replica {
+				continue
+			}
+			for sort, hash := range statedHashes(s.Moment) {
+				if hash == "" {
+					continue
+				}
+				of := subject{string(held.bits.Bytes()), sort}
+				for _, other := range stated[of] {
+					if other.Replica != s.Replica && statedHashes(other)[sort] != hash {
+						return mistake("agree over unequal hashes", "%s:%d and %s:%d", other.Replica, other.Record.Pos, s.Replica, s.Record.Pos)
+					}
+				}
+				stated[of] = append(stated[of], s.Moment)
+			}
+		}
+	}
+	return nil
+}
