@@ -163,8 +163,9 @@ func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture 
 		if err != nil {
 			return fail(t.room, view, "an error", "%v\nasked: %s", err, how)
 		}
-		for _, named := range append([]*verdict.Culprit{report.Culprit, report.Lasting, report.Lead, report.Suspect}, listing.Splits...) {
-			if named != nil {
+		splits := append([]*verdict.Culprit{report.Culprit, report.Lasting, report.Lead, report.Suspect}, listing.Splits...)
+		for i, named := range splits {
+			if named != nil && !slices.Contains(splits[:i], named) {
 				unshift(named)
 			}
 		}

@@ -267,7 +267,11 @@ func (l *lineage) has(f *fault) bool {
 	if f.kind == verdict.Skipped {
 		return l.hasLike(f)
 	}
-	return slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment == f.planted })
+	return l.passes(f.planted)
+}
+
+func (l *lineage) passes(m *sim.Moment) bool {
+	return slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment == m })
 }
 
 // find returns the fault as this lineage has it, if the same record shows it.
@@ -317,12 +321,17 @@ func (j *Judge) findLineages() {
 		for _, m := range restores {
 			if from := m.Record.Extra.From; from == (history.Place{Replica: l.replica, Pos: last.Record.Pos}) {
 				l.inUse, l.mayBeInUse, l.heirs = false, false, append(l.heirs, m)
-			} else if from.Pos == 0 && m.Replica != l.replica && j.cut(m).equal(l.counted) {
+			} else if m.Replica != l.replica && (from.Pos == 0 && j.cut(m).equal(l.counted) || from.Replica == l.replica && j.onlyChecksFollow(from)) {
 				l.inUse = false
 			}
 		}
 		l.continued, l.inUse = !l.inUse, l.inUse && !l.unstated()
 	}
+}
+
+// onlyChecksFollow reports whether a log has no event or restore after a place, as when it checks before it closes.
+func (j *Judge) onlyChecksFollow(at history.Place) bool {
+	return all(j.room.Log(at.Replica)[at.Pos:], func(r history.Record) bool { return r.Kind == history.Check })
 }
 
 // cut returns the events that a moment's state holds, and their ancestors.

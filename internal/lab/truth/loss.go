@@ -109,6 +109,9 @@ func (h *hearing) surelyHeld(l *lineage, some *events) *events {
 	for _, e := range some.list() {
 		skippedElsewhere := slices.ContainsFunc(h.lineages, func(other *lineage) bool { return other.counted.has(e) && !other.held.has(e) })
 		mayLackIt := func(s step) bool { return h.passesForALoadWithout(s.Moment, e) }
+		if h.Unplaced && !h.kept(l.steps[l.at[e]]) { // no cut tells of it
+			continue
+		}
 		if !skippedElsewhere || !slices.ContainsFunc(l.steps, mayLackIt) {
 			held.add(e)
 		}

@@ -240,7 +240,7 @@ func (t *trial) askByHashes(ctx context.Context, view truth.View) *failure {
 		failed.Miss = got.Alert == nil || got.Alert.Meaning != inspect.NotFound
 		return failed.asked(byHashes)
 	}
-	found := truth.View{States: got.Alert.States()}
+	found := truth.View{States: got.Alert.States(), Hashed: true}
 	for i, at := range found.States {
 		if hashAt(at) != hashAt(view.States[i]) && !hasDrifted(t.lastMoment(at.Replica)) && !hasDrifted(t.room.At(view.States[i])) {
 			return fail(t.room, view, "a hash is found in another state", "%v", at).asked(byHashes)

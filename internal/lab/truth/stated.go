@@ -47,7 +47,7 @@ func (h *hearing) checkStatedHashes() *Mistake {
 				}
 				of := subject{string(held.bits.Bytes()), sort}
 				for _, other := range stated[of] {
-					if other.Replica != s.Replica && statedHashes(other)[sort] != hash {
+					if other.Replica != s.Replica && statedHashes(other)[sort] != hash && !descends(other, s.Moment) && !descends(s.Moment, other) {
 						return mistake("agree over unequal hashes", "%s:%d and %s:%d", other.Replica, other.Record.Pos, s.Replica, s.Record.Pos)
 					}
 				}
@@ -56,4 +56,9 @@ func (h *hearing) checkStatedHashes() *Mistake {
 		}
 	}
 	return nil
+}
+
+// descends reports whether one moment's state came of another's. A copy never held the earlier of the two, so no replicas differed.
+func descends(m, from *sim.Moment) bool {
+	return m != nil && (m == from || descends(m.Prev, from))
 }

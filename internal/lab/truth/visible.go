@@ -137,7 +137,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Duplicate:
 		// A copy that says nothing but its cut may as well have been taken after the repeat.
 		blank := other.unstated() && other.counted.equal(f.held) && twin.Replica != other.replica
-		return (other.counted.covers(f.held) || other.inUse) && !blank
+		return (other.counted.covers(f.held) || other.inUse || h.aloneRepeats(f, twin)) && !blank
 	case verdict.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
 		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
@@ -149,6 +149,12 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
 		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
+}
+
+// aloneRepeats reports whether no other replica repeats an event, and one of them recorded it once. That one needn't have come as far.
+func (h *hearing) aloneRepeats(f *fault, once *sim.Moment) bool {
+	return h.seesAll() && once.Replica != f.planted.Replica && !f.lineage.passes(once) &&
+		len(h.faults(func(g *fault) bool { return g.kind == f.kind && g.event == f.event && g.planted != f.planted })) == 0
 }
 
 // linkHasExpired reports whether only expired records make a skipped event an ancestor of any that its lineage applied.
@@ -283,10 +289,17 @@ func (h *hearing) inView(m *sim.Moment) bool {
 		}
 	}
 	afterSince := h.Since.IsZero() || h.Since.Replica == "" && r.Time > h.Since.Time.UnixNano() || h.Since.Replica != "" && !h.cutAt(h.Since).has(h.numbers[r.ID])
-	beforeUntil := h.Until.IsZero() || h.Until.Replica == "" && r.Time < h.Until.Time.UnixNano() || h.Until.Replica != "" && h.cutAt(h.Until).has(h.numbers[r.ID])
 	// A bound's own log may apply an event of that cut on the other side of it, after a rollback.
-	own := (h.Since.Replica != m.Replica || r.Pos >= h.Since.Pos) && (h.Until.Replica != m.Replica || r.Pos <= h.Until.Pos)
-	return afterSince && beforeUntil && own
+	return afterSince && (h.Since.Replica != m.Replica || r.Pos >= h.Since.Pos) && h.precedesUntil(m)
+}
+
+// precedesUntil reports whether an event's record is surely not past the range's end.
+func (h *hearing) precedesUntil(m *sim.Moment) bool {
+	r := m.Record
+	if h.Until.Replica == "" {
+		return h.Until.IsZero() || r.Time < h.Until.Time.UnixNano()
+	}
+	return h.cutAt(h.Until).has(h.numbers[r.ID]) && (h.Until.Replica != m.Replica || r.Pos <= h.Until.Pos)
 }
 
 func (h *hearing) cutAt(b verdict.Bound) *events {
