@@ -193,8 +193,7 @@ func (h *healer) stayer(found *finding, s sighting, side int) *end {
 }
 
 func (h *healer) bothSidesStay(found *finding, s sighting) bool {
-	stays := func(side int) bool { return h.stayer(found, s, side) != nil || h.outOfSight(s.incident.Sides[side]) }
-	if stays(0) && stays(1) {
+	if h.stayer(found, s, 0) != nil && h.stayer(found, s, 1) != nil {
 		return true
 	}
 	surelyInUse := func(i *judge.Incident, side int) bool {

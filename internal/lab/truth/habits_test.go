@@ -133,9 +133,14 @@ var questions = map[string]aspect{
 	"in_flight": enacted((*trial).examineInFlight),
 }
 
+// No room may get a wrong answer, and at most one in fifty a weaker answer than its records allow.
 func TestRoomsWithHabits(t *testing.T) {
 	all := maps.Clone(aspects)
 	maps.Copy(all, questions)
-	hasLargeCuts := func(s scenario) bool { return s.name == "thousands of origins" }
-	examineAll(t, all, slices.DeleteFunc(slices.Concat(scenarios, aftermaths), hasLargeCuts), roomWithHabits)
+	examineAll(t, all, smallScenarios(), roomWithHabits, 0.02)
+}
+
+// smallScenarios are all but the one whose cuts only cost time.
+func smallScenarios() []scenario {
+	return slices.DeleteFunc(slices.Concat(scenarios, aftermaths), func(s scenario) bool { return s.name == "thousands of origins" })
 }

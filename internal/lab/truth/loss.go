@@ -199,20 +199,28 @@ func (h *hearing) reachesAnOldSnapshot(c *verdict.Culprit) bool {
 // passesForBehind reports whether a lineage had an event before its records begin, of which they never hear, and that another's hold.
 // They are then also the records of one that is behind by that event, and already differed.
 func (h *hearing) passesForBehind() bool {
-	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		heard := map[string]uint64{}
-		for _, s := range l.steps {
-			if h.kept(s) && isEvent(s.Moment) {
-				for _, id := range append(slices.Clip(s.Record.Parents), s.Record.ID) {
-					heard[id.Origin] = max(heard[id.Origin], id.Seq)
-				}
+	captured := func(e int) bool {
+		return slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return h.kept(step{m, e}) })
+	}
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool { return slices.ContainsFunc(h.heldUnheard(l).list(), captured) })
+}
+
+// heldUnheard returns the events that a lineage holds, and that no kept record of its events names or follows.
+func (h *hearing) heldUnheard(l *lineage) *events {
+	heard, unheard := map[string]uint64{}, new(events)
+	for _, s := range l.steps {
+		if h.kept(s) && isEvent(s.Moment) {
+			for _, id := range append(slices.Clip(s.Record.Parents), s.Record.ID) {
+				heard[id.Origin] = max(heard[id.Origin], id.Seq)
 			}
 		}
-		return slices.ContainsFunc(l.held.list(), func(e int) bool {
-			id := h.events[e].id
-			return heard[id.Origin] < id.Seq && slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return h.kept(step{m, e}) })
-		})
-	})
+	}
+	for _, e := range l.held.list() {
+		if id := h.events[e].id; heard[id.Origin] < id.Seq {
+			unheard.add(e)
+		}
+	}
+	return unheard
 }
 
 // linked returns the steps that the records show to be a lineage's. Nothing ties a log that lacks its opening restore to its source.

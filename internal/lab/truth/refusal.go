@@ -20,6 +20,11 @@ func (h *hearing) checkRefusal() *Mistake {
 		}
 		return nil
 	}
+	for _, m := range r.Missing {
+		if m.Reason == source.Expired && (m.To == nil || *m.To > h.Expired[m.Replica]) {
+			return mistake("a refusal for records that haven't expired", "%s from %d", m.Replica, m.From)
+		}
+	}
 	if !h.mayRefuse() {
 		return miss("a needless refusal as "+string(r.Reason), "%s", r.Detail)
 	}
@@ -31,7 +36,7 @@ func (h *hearing) mayRefuse() bool {
 	case source.Gap:
 		return len(h.Gaps) > 0 && !h.Merged
 	case source.Expired:
-		return h.mayHaveDifferedBefore()
+		return len(h.Expired) > 0 && !h.Late && h.mayHaveDifferedBefore()
 	case source.Earlier:
 		return h.mayHaveDifferedBefore() || h.startIsUnknown() || h.mayEndInAHashlessMerge()
 	case source.Undecided:

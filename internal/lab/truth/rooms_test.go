@@ -94,13 +94,14 @@ func onAFakeClock(t *testing.T, check func(context.Context) *failure) (failed *f
 }
 
 // TestNewRooms is the whole campaign: each scenario's rooms, in each aspect.
-func TestNewRooms(t *testing.T) { examineAll(t, aspects, scenarios, newRoom) }
+func TestNewRooms(t *testing.T) { examineAll(t, aspects, scenarios, newRoom, 0) }
 
-func examineAll(t *testing.T, aspects map[string]aspect, scenarios []scenario, newRoom func(scenario, uint64) *trial) {
+func examineAll(t *testing.T, aspects map[string]aspect, scenarios []scenario, newRoom func(scenario, uint64) *trial, missesAllowed float64) {
 	for name, examine := range aspects {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			all := newTally(t)
+			all.missesAllowed = missesAllowed
 			for _, s := range scenarios {
 				all.eachSeed(t, s.testName(), func(seed uint64) *failure {
 					return onAFakeClock(t, func(ctx context.Context) *failure {

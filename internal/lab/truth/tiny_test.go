@@ -431,7 +431,7 @@ func (f *family) ask(ctx context.Context, room *sim.Reality, view truth.View) *f
 
 // These tiny rooms once failed.
 func TestPinnedTinyRooms(t *testing.T) {
-	for name, numbers := range map[string][]uint64{"retention_restore": {989876056, 69489253}} {
+	for name, numbers := range map[string][]uint64{"retention_restore": {989876056, 69489253}, "gap_restore": {712024120}} {
 		f := families[slices.IndexFunc(families, func(f family) bool { return f.name == name })]
 		for _, number := range numbers {
 			if failed := f.examine(t.Context(), f.schedules(), number); failed != nil {

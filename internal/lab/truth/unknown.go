@@ -31,6 +31,8 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 	switch {
 	case !h.seesStart() && h.hasRestores(), h.Late:
 		return true // its wrong side may go on in a log whose start is lost
+	case len(h.Gaps) > 0 && !h.Merged:
+		return true // no record past a gap has a known cut
 	case h.Merged && (h.mergeHides(c.Keys) || h.mergeWrites(c.Keys)):
 		return true
 	case s.fault != nil && !s.fault.lineage.inUse && h.hasABlankMember():
