@@ -171,7 +171,11 @@ func (a *actor) do(act Act) bool {
 	case Mutate:
 		a.commit(a.drift(act))
 	case Inspect:
-		a.check(nil, act)
+		var cut []byte
+		if act.Traced {
+			cut = a.statedCut()
+		}
+		a.check(cut, act)
 	case Save:
 		if a.Checked {
 			a.check(a.statedCut(), act)

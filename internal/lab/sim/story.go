@@ -34,7 +34,7 @@ type Act struct {
 	Snapshot int    `json:",omitzero"`  // joins each Load to its Save
 	// Migrates says that a Load's payload is a change that every loader is meant to make.
 	Migrates bool `json:",omitzero"`
-	// Traced and Listed do for this act's record alone what a Style's From and Listed do for all.
+	// Traced and Listed do for this act's record alone what a Style's From and Listed do for all. A check that is Traced gives its cut.
 	Traced, Listed bool `json:",omitzero"`
 }
 

@@ -180,3 +180,28 @@ func (p *plan) migrate(oneIsOdd bool) {
 		}
 	}
 }
+
+// resyncSoonAfterAFault has one replica load another's snapshot, a few acts after either went wrong. It goes on with the events that it then lacks.
+func (p *plan) resyncSoonAfterAFault(story sim.Story) {
+	faulty, at := p.Faults[0].Replicas[0], int(p.Faults[0].Event)
+	sides := []int{faulty, (faulty + 1 + p.IntN(len(story)-1)) % len(story)}
+	if p.IntN(3) == 0 {
+		slices.Reverse(sides)
+	}
+	lender, loader, number := &story[sides[0]], &story[sides[1]], newSnapshot(story)
+	near := func(part *sim.Part) int { return min(len(part.Acts), max(1, at-2+p.IntN(pick(p, 6, 20)))) }
+	taken, left := near(lender), near(loader)
+	held := lender.Acts[:taken:taken]
+	var rest []sim.Act
+	for i, a := range loader.Acts {
+		same := func(b sim.Act) bool { return b.Kind == sim.Apply && b.ID == a.ID }
+		if i < left {
+			a.Time = 0
+		}
+		if a.Kind == sim.Apply && !slices.ContainsFunc(held, same) && !slices.ContainsFunc(rest, same) {
+			rest = append(rest, a)
+		}
+	}
+	lender.Acts = slices.Concat(held, []sim.Act{{Kind: sim.Save, Snapshot: number}}, lender.Acts[taken:])
+	loader.Acts = slices.Concat(loader.Acts[:left], []sim.Act{{Kind: sim.Load, Snapshot: number}}, rest)
+}

@@ -24,7 +24,7 @@ func roomWithHabits(s scenario, seed uint64) *trial {
 	t.style.OwnHashOnChecks = t.style.Whole == 0 && (t.style.OwnHash || t.IntN(2) == 0)
 	t.style.OwnHash = t.style.OwnHash && t.IntN(2) == 0
 	for i := range t.story {
-		if part := &t.story[i]; len(part.Acts) > 0 && t.IntN(4) > 0 {
+		if part := &t.story[i]; len(part.Acts) > 0 && t.IntN(2) == 0 {
 			part.Acts = t.checkByTimer(part.Acts)
 		}
 	}
@@ -75,50 +75,10 @@ func (t *trial) styleEachRecord() {
 	for _, part := range t.story {
 		for i := range part.Acts {
 			if a := &part.Acts[i]; a.Kind == sim.Load || a.Kind == sim.Save || a.Kind == sim.Inspect {
-				a.Traced, a.Listed = a.Kind == sim.Load && t.IntN(3) > 0, t.IntN(3) == 0
+				a.Traced, a.Listed = t.IntN(3) > 0, t.IntN(3) == 0
 			}
 		}
 	}
-}
-
-// resyncSoonAfterAFault has one replica load another's snapshot, a few acts after either went wrong. It goes on with the events that it then lacks.
-func (p *plan) resyncSoonAfterAFault(story sim.Story) {
-	faulty, at := p.Faults[0].Replicas[0], int(p.Faults[0].Event)
-	sides := []int{faulty, (faulty + 1 + p.IntN(len(story)-1)) % len(story)}
-	if p.IntN(3) == 0 {
-		slices.Reverse(sides)
-	}
-	lender, loader, number := &story[sides[0]], &story[sides[1]], newSnapshot(story)
-	near := func(part *sim.Part) int { return min(len(part.Acts), max(1, at-2+p.IntN(pick(p, 6, 20)))) }
-	taken, left := near(lender), near(loader)
-	held := lender.Acts[:taken:taken]
-	var rest []sim.Act
-	for i, a := range loader.Acts {
-		same := func(b sim.Act) bool { return b.Kind == sim.Apply && b.ID == a.ID }
-		if i < left {
-			a.Time = 0
-		}
-		if a.Kind == sim.Apply && !slices.ContainsFunc(held, same) && !slices.ContainsFunc(rest, same) {
-			rest = append(rest, a)
-		}
-	}
-	lender.Acts = slices.Concat(held, []sim.Act{{Kind: sim.Save, Snapshot: number}}, lender.Acts[taken:])
-	loader.Acts = slices.Concat(loader.Acts[:left], []sim.Act{{Kind: sim.Load, Snapshot: number}}, rest)
-}
-
-// aftermaths are scenarios in which something soon covers a fault up.
-var aftermaths = []scenario{
-	{"a resync soon after a fault", anything, func(p *plan) {
-		p.small()
-		p.Keys, p.Repeats, p.CheckEvery, p.edit = pick(p, 1, 5, 30), 0, 0, p.resyncSoonAfterAFault
-		p.fault(p.event())
-	}},
-	{"a fault that is overwritten", anything, func(p *plan) {
-		p.small()
-		p.upheaval()
-		f := p.fault(p.event())
-		f.Kind, f.Key, f.Add, f.Heal = pick(p, sim.Drift, sim.Content, sim.Skipped, sim.Misapplied), "own", false, 1+p.Uint64N(10)
-	}},
 }
 
 // questions are the aspects that only rooms with habits have.

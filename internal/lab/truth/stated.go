@@ -24,7 +24,7 @@ func statedHashes(m *sim.Moment) [2]string {
 // checkStatedHashes rejects "agree" where two replicas really held the same events, and stated unequal hashes.
 // It knows no fault, match or lineage in use, and so shares none of their allowances.
 func (h *hearing) checkStatedHashes() *Mistake {
-	if h.report.Outcome != verdict.Agree || !h.Since.IsZero() || !h.seesEnd() || h.Unplaced {
+	if h.report.Outcome != verdict.Agree || !h.Since.IsZero() || !h.seesEnd() {
 		return nil
 	}
 	type subject struct {
@@ -33,12 +33,13 @@ func (h *hearing) checkStatedHashes() *Mistake {
 	}
 	stated := map[subject][]*sim.Moment{}
 	for _, l := range h.compared {
-		held := new(events)
+		held, placed := new(events), !h.Unplaced
 		for _, s := range l.steps {
 			if isEvent(s.Moment) {
 				held.add(h.numbers[s.Record.ID])
 			}
-			if !h.kept(s) || s.Replica != l.replica {
+			placed = placed || h.kept(s) && !isEvent(s.Moment) && len(s.Record.Extra.Cut) > 0
+			if !placed || !h.kept(s) || s.Replica != l.replica {
 				continue
 			}
 			for sort, hash := range statedHashes(s.Moment) {

@@ -227,9 +227,9 @@ func (h *hearing) driftsAlone(f *fault, other *lineage) bool {
 	})
 }
 
-// wellInside reports whether nothing is lost but two lineages' first records, and a fault came after all their events.
+// wellInside reports whether nothing is lost but two lineages' first and last records, and a fault lies well between those.
 func (h *hearing) wellInside(f *fault, other *lineage) bool {
-	if !h.Since.IsZero() || !h.Until.IsZero() || len(h.Gaps) > 0 || h.Unplaced || h.room.Product != (sim.KV{}) {
+	if !h.Since.IsZero() || !h.wellBeforeUntil(f) || len(h.Gaps) > 0 || h.Unplaced || h.room.Product != (sim.KV{}) {
 		return false
 	}
 	lost := new(events)
@@ -250,6 +250,15 @@ func (h *hearing) wellInside(f *fault, other *lineage) bool {
 	}
 	last, held := f.lastUse()
 	return f.plainly() && held.covers(lost) && !lost.has(last.event)
+}
+
+// wellBeforeUntil reports whether a range has no early end, or every record of a lineage's events lies before it, through the first after a fault.
+func (h *hearing) wellBeforeUntil(f *fault) bool {
+	steps := f.lineage.steps
+	next := slices.IndexFunc(steps[f.step+1:], func(s step) bool { return s.Moment != nil && s.event != none })
+	return h.Until.IsZero() || next >= 0 && all(steps[:f.step+next+2], func(s step) bool {
+		return (!isEvent(s.Moment) || h.precedesUntil(s.Moment)) && (s.event == none || all(h.events[s.event].moments, h.precedesUntil))
+	})
 }
 
 // mayRestart returns the record before a restore that has no "from", if its log stood at the same cut there.
