@@ -208,7 +208,7 @@ func (h *hearing) passesForBehind() bool {
 // heldUnheard returns the events that a lineage holds, and that no kept record of its events names or follows.
 func (h *hearing) heldUnheard(l *lineage) *events {
 	heard, unheard := map[string]uint64{}, new(events)
-	for _, s := range l.steps {
+	for _, s := range h.linked(l) {
 		if h.kept(s) && isEvent(s.Moment) {
 			for _, id := range append(slices.Clip(s.Record.Parents), s.Record.ID) {
 				heard[id.Origin] = max(heard[id.Origin], id.Seq)

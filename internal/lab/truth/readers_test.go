@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
@@ -229,7 +230,7 @@ func (t *trial) askByHashes(ctx context.Context, view truth.View) *failure {
 		search.Hashes[i], findable = fmt.Sprint(at.Replica, "=", hashAt(at)), findable && (t.style.OwnHash || !hasDrifted(t.room.At(at)))
 	}
 	got, err := inspect.AnswerPage(ctx, expect.Must(t.capture(ctx, view, pick(t.plan, unswept, swept))), search, query(t.room, truth.View{}))
-	if err != nil {
+	if err != nil && (findable || !strings.Contains(err.Error(), "is nowhere in")) {
 		return fail(t.room, view, "an error", "%v", err).asked(byHashes)
 	}
 	if got.Alert == nil || got.Alert.Hashes[0].Pos == 0 || got.Alert.Hashes[1].Pos == 0 {
@@ -242,7 +243,7 @@ func (t *trial) askByHashes(ctx context.Context, view truth.View) *failure {
 	}
 	found := truth.View{States: got.Alert.States(), Hashed: true}
 	for i, at := range found.States {
-		if hashAt(at) != hashAt(view.States[i]) && !hasDrifted(t.lastMoment(at.Replica)) && !hasDrifted(t.room.At(view.States[i])) {
+		if hashAt(at) != hashAt(view.States[i]) && !hasDrifted(t.room.At(at)) && !hasDrifted(t.room.At(view.States[i])) {
 			return fail(t.room, view, "a hash is found in another state", "%v", at).asked(byHashes)
 		}
 	}
