@@ -110,11 +110,34 @@ func OpenedHole(log *timeline.Log, id history.ID) (bool, error) {
 			return false, err
 		}
 		if !first.Cut.Has(dot) && last.Cut.Reaches(dot) {
-			return true, nil
+			if claimed, err = copiedALastingHole(life, first.Cut, dot); !claimed || err != nil {
+				return true, err
+			}
 		}
 		claimed = claimed || life.Start == timeline.Restored && first.Cut.Has(dot)
 	}
 	return !claimed, nil
+}
+
+// copiedALastingHole reports whether a life began with a hole that the replica which its `from` names never filled either.
+func copiedALastingHole(life *timeline.Life, began *history.Cut, hole history.Dot) (bool, error) {
+	if life.Start != timeline.Restored || !began.Reaches(hole) {
+		return false, nil
+	}
+	restore, err := life.Log.At(life.Base)
+	if err != nil {
+		return false, err
+	}
+	donor, err := life.Log.Room.Log(restore.Extra.From.Replica)
+	if err != nil || donor == life.Log {
+		return false, nil //nolint:nilerr // it names no other log
+	}
+	lender := lifeAt(donor, restore.Extra.From.Pos)
+	if lender == nil {
+		return false, nil
+	}
+	last, err := lender.Last()
+	return err == nil && !last.Cut.Has(hole), err
 }
 
 func lifeAt(log *timeline.Log, pos history.Pos) *timeline.Life {

@@ -208,22 +208,50 @@ func TestAnAlertFiresHoweverLongNobodyTookIt(t *testing.T) {
 	})
 }
 
+// One Alertmanager can be asked what fires, and the other can't. One of two splits heals during the outage.
 func TestASweeperRepeatsOnlyWhatItKnowsToHold(t *testing.T) {
 	withWorld(t, func(w *world) {
-		a := w.addAlertmanager()
+		askable, mute := w.addAskable(), w.addAlertmanager()
+		w.hooks = append(w.hooks, nil)
 		w.startSweeper()
-		w.split("r")
-		time.Sleep(promise)
+		w.split("lasts")
+		w.list(verdict.Unhealed)
+		time.Sleep(2 * leastAlertFor)
 		for _, stop := range w.stop {
 			stop()
 		}
 		time.Sleep(alertLease / 2)
-		a.want(t, "by its lease", 1, 0)
-		a.wantRepeated(t, 0, "while another sweeper may have the room", 0, 0)
+		mute.want(t, "by their leases", 2, 0)
+		askable.wantRepeated(t, 0, "where nobody else can have resolved them", 2, 0)
+		mute.wantRepeated(t, 0, "while another sweeper may have the rooms", 0, 0)
+		w.list(verdict.Healed)
 		for i := range w.stop {
 			w.startNode(i)
 		}
-		a.wantRepeated(t, promise, "once the nodes answer", 1, 0)
+		time.Sleep(promise + repeatEvery)
+		mute.want(t, "once the nodes answer", 1, 1)
+		askable.want(t, "once the nodes answer", 1, 1)
+	})
+}
+
+func TestASweeperThatComesBackRepeatsNothingBeforeItsVisit(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a, way := w.addAlertmanager(), new(link)
+		w.startOn(way.connect(w))
+		w.list(verdict.Unhealed)
+		time.Sleep(2 * leastAlertFor)
+		way.cutFrom(w.admin.Map.Nodes...)
+		_, _, stop := w.startStoppable()
+		w.list(verdict.Healed)
+		time.Sleep(promise + repeatEvery)
+		stop()
+		visitEnds := time.Now().Add(promise + 2*repeatEvery)
+		w.change("r", func(r *counters) { r.trouble = func() { time.Sleep(time.Until(visitEnds)) } })
+		way.cutFrom()
+		for range resolvedFor / time.Second {
+			time.Sleep(time.Second)
+			a.want(t, "once another has resolved it", 0, 1)
+		}
 	})
 }
 

@@ -24,8 +24,7 @@ func (h *healer) seenToLast(found *finding) bool {
 		return false
 	}
 	shows := func(effect *finding) bool { // own hashes may stay apart for any other key
-		ofOneKey := found.Kind == judge.Drift && found.ID.Seq != 0
-		return (effect.Kind != judge.OwnDrift || !ofOneKey) && h.seenToLast(effect)
+		return effect.Kind != judge.OwnDrift && h.seenToLast(effect)
 	}
 	return slices.ContainsFunc(found.effects, shows) || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		if !h.damage.unmended(found, s) || h.masked(found, s) || h.mayBeNoMatch(s.incident) || h.sourceMayShare(found) {
@@ -64,9 +63,13 @@ func (h *healer) masked(found *finding, s sighting) bool {
 
 // lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.
 // That replica may have come to the same state by itself, once the damage was overwritten.
+// Such a link goes by recorded states, so it carries no difference of own hashes that were last compared before it.
 func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 	linked := func(side int) bool {
 		shownIn := h.extent.At(s.At[side])
+		if s.Kind == judge.OwnDrift {
+			shownIn = cmp.Or(h.extent.At(s.incident.By[side]), shownIn)
+		}
 		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != shownIn; life = life.Source {
 			if life.Inferred && life.Source != nil && !life.Restarts() {
 				return true
@@ -75,7 +78,12 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 		return false
 	}
 	healed := func(other sighting) bool { return other.incident.Healed() }
-	if !slices.ContainsFunc(s.unhealedSides(), linked) || !slices.ContainsFunc(found.sightings, healed) {
+	switch {
+	case !slices.ContainsFunc(s.unhealedSides(), linked):
+		return false
+	case s.Kind == judge.OwnDrift:
+		return true
+	case !slices.ContainsFunc(found.sightings, healed):
 		return false
 	}
 	isAnother := func(split *judge.Split) bool { return h.bySplit[split] != found }
@@ -115,7 +123,7 @@ func (h *healer) movesHashes(other *finding, s sighting) bool {
 	if other.Kind != judge.Drift && other.Kind != judge.Duplicate {
 		return false
 	} else if s.Kind == judge.OwnDrift { // the own hashes keep no trace of an earlier one
-		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.leadsTo(at, other.Shown()) })
+		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return at == other.Shown() || h.leadsTo(at, other.Shown()) })
 	}
 	onASide := func(side history.Place) bool { return h.extent.At(side).Through(side.Pos, other.Shown()) }
 	return other.load == nil || slices.ContainsFunc(s.incident.Sides[:], onASide) // loads are compared with each other

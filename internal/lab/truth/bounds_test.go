@@ -40,19 +40,25 @@ var forgeries = map[string]func(*trial, *verdict.Report) bool{
 	},
 }
 
-// sights are the ways to see only a part of a room, each with the percentage of every forgery that the judge must reject,
-// and that of its rooms which the debugger may refuse for their start.
+type percents = map[string]int
+
+// sights are the ways to see a room, each with the share of every forgery that the judge must reject, and that of its
+// rooms which the debugger may refuse for their start. Some forgeries are true, or are so in another past.
 var sights = map[string]struct {
 	view       func(*trial) truth.View
-	caught     map[string]int
+	caught     percents
 	mostDoubts int
 }{
-	"whole":              {func(t *trial) truth.View { return t.whole }, nil, 0},
-	"until":              {(*trial).untilLate, nil, 0},
-	"retained":           {(*trial).retained, nil, 0},
-	"past_a_gap":         {(*trial).pastAGap, nil, 0},
-	"late_with_restores": {func(t *trial) truth.View { return begunAfter(t.lateView().Expired, false) }, nil, 0},
-	"late_with_none":     {func(t *trial) truth.View { return begunAfter(t.lateView().Expired, true) }, nil, 0},
+	"whole":              {func(t *trial) truth.View { return t.whole }, percents{"agree": 93, "healed": 82, "refusal": 93, "replica": 96, "behind": 100}, 4},
+	"until":              {(*trial).untilLate, percents{"agree": 36, "healed": 22, "refusal": 93, "replica": 95, "behind": 100}, 4},
+	"retained":           {(*trial).retained, percents{"agree": 84, "healed": 82, "refusal": 22, "replica": 100, "behind": 100}, 33},
+	"past_a_gap":         {(*trial).pastAGap, percents{"agree": 92, "healed": 77, "refusal": 4, "replica": 100, "behind": 100}, 46},
+	"late_with_restores": {lateSight(false), percents{"agree": 77, "healed": 78, "refusal": 12, "replica": 100, "behind": 100}, 31},
+	"late_with_none":     {lateSight(true), percents{"agree": 92, "healed": 85, "refusal": 0, "replica": 100, "behind": 100}, 74},
+}
+
+func lateSight(unplaced bool) func(*trial) truth.View {
+	return func(t *trial) truth.View { return begunAfter(t.lateView().Expired, unplaced) }
 }
 
 func (t *trial) untilLate() truth.View {

@@ -231,7 +231,9 @@ func (t *trial) askByHashes(ctx context.Context, view truth.View) *failure {
 	}
 	got, err := inspect.AnswerPage(ctx, expect.Must(t.capture(ctx, view, pick(t.plan, unswept, swept))), search, query(t.room, truth.View{}))
 	if err != nil && (findable || !strings.Contains(err.Error(), "is nowhere in")) {
-		return fail(t.room, view, "an error", "%v", err).asked(byHashes)
+		failed := fail(t.room, view, "an error", "%v", err)
+		failed.Miss = !findable && strings.Contains(err.Error(), "a state that had drifted")
+		return failed.asked(byHashes)
 	}
 	if got.Alert == nil || got.Alert.Hashes[0].Pos == 0 || got.Alert.Hashes[1].Pos == 0 {
 		if !findable {

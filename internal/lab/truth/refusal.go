@@ -209,7 +209,7 @@ func (h *hearing) checkSuspect() *Mistake {
 	case verdict.Skipped:
 		lacked := slices.ContainsFunc(h.compared, func(l *lineage) bool { return !slices.ContainsFunc(h.linked(l), recorded) })
 		mayHaveLoadedTheHole := slices.ContainsFunc(h.room.Moments[c.Replica], func(m *sim.Moment) bool { return h.passesForALoadWithout(m, e) })
-		fits = h.endsEarly() || lacked || mayHaveLoadedTheHole
+		fits = h.endsEarly() || lacked || h.cameLate(c, e) || mayHaveLoadedTheHole
 	case verdict.Duplicate:
 		fits = slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == c.Replica && m.Record.Changed() })
 	default:
