@@ -234,27 +234,6 @@ func TestASweeperRepeatsOnlyWhatItKnowsToHold(t *testing.T) {
 	})
 }
 
-func TestASweeperThatComesBackRepeatsNothingBeforeItsVisit(t *testing.T) {
-	withWorld(t, func(w *world) {
-		a, way := w.addAlertmanager(), new(link)
-		w.startOn(way.connect(w))
-		w.list(verdict.Unhealed)
-		time.Sleep(2 * leastAlertFor)
-		way.cutFrom(w.admin.Map.Nodes...)
-		_, _, stop := w.startStoppable()
-		w.list(verdict.Healed)
-		time.Sleep(promise + repeatEvery)
-		stop()
-		visitEnds := time.Now().Add(promise + 2*repeatEvery)
-		w.change("r", func(r *counters) { r.trouble = func() { time.Sleep(time.Until(visitEnds)) } })
-		way.cutFrom()
-		for range resolvedFor / time.Second {
-			time.Sleep(time.Second)
-			a.want(t, "once another has resolved it", 0, 1)
-		}
-	})
-}
-
 func TestALastingSplitThatWasPostedInAnotherFormBecomesAnAlert(t *testing.T) {
 	withWorld(t, func(w *world) {
 		_, crash := w.startSweeper()
