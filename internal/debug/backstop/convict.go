@@ -129,14 +129,10 @@ func copiedALastingHole(life *timeline.Life, began *history.Cut, hole history.Do
 		return false, err
 	}
 	donor, err := life.Log.Room.Log(restore.Extra.From.Replica)
-	if err != nil || donor == life.Log {
-		return false, nil //nolint:nilerr // it names no other log
+	if err != nil || donor == life.Log || len(donor.Lacks(restore.Extra.From.Pos, donor.End)) > 0 {
+		return false, nil //nolint:nilerr // it names no other log that can be read
 	}
-	lender := lifeAt(donor, restore.Extra.From.Pos)
-	if lender == nil {
-		return false, nil
-	}
-	last, err := lender.Last()
+	last, err := donor.ProgressAt(donor.End)
 	return err == nil && !last.Cut.Has(hole), err
 }
 

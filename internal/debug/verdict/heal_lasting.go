@@ -63,7 +63,7 @@ func (h *healer) masked(found *finding, s sighting) bool {
 
 // lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.
 // That replica may have come to the same state by itself, once the damage was overwritten.
-// Such a link goes by recorded states, so it carries no difference of own hashes that were last compared before it.
+// Unless the restore gives an own hash, such a link carries no difference of own hashes that were last compared before it.
 func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 	linked := func(side int) bool {
 		shownIn := h.extent.At(s.At[side])
@@ -71,7 +71,7 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 			shownIn = cmp.Or(h.extent.At(s.incident.By[side]), shownIn)
 		}
 		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != shownIn; life = life.Source {
-			if life.Inferred && life.Source != nil && !life.Restarts() {
+			if life.Inferred && life.Source != nil && !life.Restarts() && (s.Kind != judge.OwnDrift || h.ownHash(life.Begins) == "") {
 				return true
 			}
 		}
@@ -123,7 +123,9 @@ func (h *healer) movesHashes(other *finding, s sighting) bool {
 	if other.Kind != judge.Drift && other.Kind != judge.Duplicate {
 		return false
 	} else if s.Kind == judge.OwnDrift { // the own hashes keep no trace of an earlier one
-		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return at == other.Shown() || h.leadsTo(at, other.Shown()) })
+		return slices.ContainsFunc(s.At[:], func(at history.Place) bool {
+			return h.leadsTo(at, other.Shown()) || at == other.Shown() && other.ID.Seq == 0 // a check's own hash holds the drift that it shows
+		})
 	}
 	onASide := func(side history.Place) bool { return h.extent.At(side).Through(side.Pos, other.Shown()) }
 	return other.load == nil || slices.ContainsFunc(s.incident.Sides[:], onASide) // loads are compared with each other

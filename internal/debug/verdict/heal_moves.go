@@ -38,13 +38,15 @@ func (h *healer) mayOpenWith(heir *lineage.Life, e *end) bool {
 
 // mayShareOwnHash reports whether a restore's own hash doesn't rule out that it is the state at some place.
 func (h *healer) mayShareOwnHash(state, restore history.Place) bool {
-	ownHash := func(at history.Place) string {
-		record, _ := h.retained(at) // one that is unread rules nothing out
-		if record == nil || record.Extra == nil {
-			return ""
-		}
-		return record.Extra.OwnHash
-	}
-	left, loaded := ownHash(state), ownHash(restore)
+	left, loaded := h.ownHash(state), h.ownHash(restore)
 	return left == "" || loaded == "" || left == loaded
+}
+
+// ownHash returns that of a record, or nothing if it gives none or can't be read.
+func (h *healer) ownHash(at history.Place) string {
+	record, _ := h.retained(at)
+	if record == nil || record.Extra == nil {
+		return ""
+	}
+	return record.Extra.OwnHash
 }
