@@ -64,15 +64,3 @@ func TestAnOutcomeThatFewOrdersGiveConvictsNoRecord(t *testing.T) {
 		s.Set("won", strconv.AppendBool(nil, string(word) == "planet"))
 	}), Unknown)
 }
-
-func TestAThrowConvictsNoRecordOfAWholeState(t *testing.T) {
-	record := Must(new(lines.Parser).Parse([]byte(`{"room":"r","replica":"a","pos":1,"id":"a:1","parents":[],"payload":1,"whole":{"before":"h","after":"h1","state":1}}`))).Record
-	for hash, want := range map[string]Verdict{`"h"`: Unknown, `"h1"`: Right} {
-		throws := reducer.Func("throws", func(event reducer.Event, state reducer.State) error {
-			*event.Threw = true
-			state.Set(HashKey, []byte(hash))
-			return nil
-		})
-		Equal(t, hash, Must(New(throws).Verify(&timeline.Entry{Record: &record})), want)
-	}
-}

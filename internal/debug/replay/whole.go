@@ -110,9 +110,6 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 	}
 	r.shelf.ordered = r.shelf.ordered || reach.ordered
 	hash, err := canonical(e.ID, keys[1].After)
-	if reach.threw && bytes.Equal(s.hash, e.Changes[0].Before) && !bytes.Equal(hash, e.Changes[0].After) {
-		return Value{Status: Unsure, Threw: true}, err
-	}
 	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
 }
 

@@ -78,6 +78,11 @@ func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
 		if err = cmp.Or(err, at.Rebase(e.life.Life)); err != nil {
 			return err
 		} else if state := at.Keys[history.WholeKey]; state != nil && state.Status == replay.Unsure {
+			if known, err := d.followsCrossing(e.life, at.Pos, common); err != nil {
+				return err
+			} else if known { // as past an event that the replica rejected
+				continue
+			}
 			return undecided("the last events of replicas %q and %q cross, and replay can't follow %q up to position %d: no kept snapshot precedes that, "+
 				"or the reducer doesn't give its hashes, as when they go by the order of fields. It is settled once both have the same events",
 				pair[0].life.Begins.Replica, pair[1].life.Begins.Replica, e.life.Begins.Replica, at.Pos)
@@ -88,6 +93,31 @@ func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
 		}
 	}
 	return nil
+}
+
+// followsCrossing reports whether replay says right or wrong of each of a life's events, from its first outside a cut through a position.
+func (d *decision) followsCrossing(life *lineage.Life, through history.Pos, cut *history.Cut) (bool, error) {
+	then, err := life.Log.ProgressAt(through)
+	if err != nil {
+		return false, err
+	}
+	outside := then.Cut.CountOutside(cut)
+	for e, err := range life.Log.Backward(life.FirstRecord(), through) {
+		if err != nil {
+			return false, err
+		} else if e.Kind != history.Event {
+			continue
+		}
+		if replayed, err := d.replayer.Verify(e); err != nil || replayed == replay.Unknown {
+			return false, err
+		} else if !cut.Has(e.Dot) {
+			outside--
+		}
+		if outside == 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // requireLikeExpired holds a whole state against the last hash of a live log with the same events, if no record of that is left.

@@ -8,6 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer"
 )
 
 func TestWholeStatesThatNeverMatchPastRetentionGetNoAgreement(t *testing.T) {
@@ -80,4 +81,20 @@ func TestOneWholeHashIsHeldAgainstALogThatHasWhollyExpired(t *testing.T) {
 		}
 		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), want)
 	}
+}
+
+func TestAnEventThatAllRejectRefusesNoCrossingEnds(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(5, "n+1", a, b)
+	rejected := a.make("nothing")
+	b.make("k+1")
+	b.apply(rejected)
+	p.rule = func(event reducer.Event, state reducer.State) error {
+		if event.ID == rejected.id {
+			return reducer.ErrRejected
+		}
+		return compute(event, state)
+	}
+	p.want(t, "agree")
 }

@@ -158,8 +158,11 @@ func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 		if form == "hash" { // a stored state leaves these records too, until some log rules that out
 			p.wantDoubts(t, "earlier; suspect drift [] between [0 1]")
 			p.actors[2].log("check", form)
+			p.want(t, "drift [] between [0 1]")
+			p.want(t, "earlier", verdict.Query{States: []history.Place{a.end(), b.end()}}) // that log is no part of the page
+		} else {
+			p.wantEverywhere(t, "drift [k] between [0 1]", a, b)
 		}
-		p.wantEverywhere(t, "drift "+keys+" between [0 1]", a, b)
 
 		p, a, b = past("", "k=9", func(a, _, _ *actor) { a.log("check", form) })
 		p.wantEverywhere(t, "drift on b "+keys+" between [0 1]", a, b)

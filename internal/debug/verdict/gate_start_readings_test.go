@@ -204,4 +204,5 @@ func TestALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
 	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); report.Outcome == verdict.Split {
 		t.Errorf("a healthy room gets %s", gist(report))
 	}
+	p.want(t, "earlier", verdict.Query{States: []history.Place{a.end(), b.end()}})
 }

@@ -50,8 +50,8 @@ func (s *startSearch) aPeerBeganOtherwise(drift *finding) (bool, error) {
 		followsARecord := other.Kind == judge.Drift && other.Left.Replica != ""
 		return len(drift.Keys) == 0 && followsARecord && (other.Change == drift.Change || s.mayBePart(other, drift))
 	}
-	// A page's two hashes, or a later event, may show that a loader really differs from its source.
-	loaderDiffers := s.extent.At(drift.Shown()) != s.root && (len(s.States) > 0 || slices.ContainsFunc(s.all, showsAPart))
+	// A later event may show that a loader really differs from its source.
+	loaderDiffers := s.extent.At(drift.Shown()) != s.root && slices.ContainsFunc(s.all, showsAPart)
 	if loaderDiffers || slices.ContainsFunc(s.extent.Lives, restoresNothing) {
 		return true, nil
 	} else if differ, err := s.firstHashesDiffer(); differ || err != nil {
