@@ -1,9 +1,12 @@
 # Testers' scripts that are left out
 
-Each demands what the product now refuses on purpose. Each passed once with the one step added that the changelog asks of users.
+Each demands what the product now refuses on purpose. The first four passed once with what they lack added.
 
 | Script | What it lacks | Why |
 | --- | --- | --- |
 | D28 | `--give-up-zones` on its drain | No change ends saving in two zones unasked. |
 | L26 | `admin begin` | Empty nodes from an older release's `init` can't tell a first start from a total loss. |
 | F18, `page-command` | `SPLITPOINT_REDUCER` in its shell | An alert quotes no reducer's command, which may hold secrets. |
+| C20 | A real wait of two minutes, in place of records that are dated back | Waits go by the nodes' clocks. |
+| V24 | An opening restore | A healthy room that began from a stored state gives the same lines, so it is refused. |
+| V18 | Leave for a second reading | It forbids `drift`, which now comes with the reading `unheard_run`. |

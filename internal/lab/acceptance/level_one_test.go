@@ -12,16 +12,21 @@ import (
 )
 
 func inEachSetOfLevelOne(t *testing.T, check func(t *testing.T, set string)) {
-	for _, name := range []string{"v8-early", "v8"} {
+	for _, name := range []string{"v8-early", "v8", "v9"} {
 		t.Run(name, func(t *testing.T) { check(t, "testdata/"+name) })
 	}
 }
 
 func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
+	checkLodgedSections(t, "testdata/v8")
+	checkLodgedSections(t, "testdata/v9")
+}
+
+func checkLodgedSections(t *testing.T, set string) {
 	followers := 0
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		dir := t.TempDir()
-		Check(os.CopyFS(dir, os.DirFS("testdata/v8/lodged/"+name)))
+		Check(os.CopyFS(dir, os.DirFS(set+"/lodged/"+name)))
 		s := Must(store.Open(store.Options{Dir: dir, Name: name}))
 		if s.Stats().LodgedBytes > 0 {
 			followers++
@@ -33,9 +38,14 @@ func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
 	Equal(t, "nodes with lodged sections", followers, 2)
 }
 
-func TestAMapWithTheSettingsOfLevelOne(t *testing.T) {
-	m := Must(cluster.Load("testdata/v8/lodged/reader.json")).Map
-	Equal(t, "level", m.Level, cluster.Level(1))
+func TestAMapWithTheSettingsOfEachLevel(t *testing.T) {
+	checkSettings(t, "testdata/v8", 1)
+	checkSettings(t, "testdata/v9", 2)
+}
+
+func checkSettings(t *testing.T, set string, level cluster.Level) {
+	m := Must(cluster.Load(set + "/lodged/reader.json")).Map
+	Equal(t, "level", m.Level, level)
 	Equal(t, "bundles", m.Bundles, true)
 	Equal(t, "seal, heal and keep", []time.Duration{m.SealAfter, m.HealAfter, m.KeepCases}, []time.Duration{15 * time.Minute, time.Hour, 30 * 24 * time.Hour})
 	alice := m.Credentials[slices.IndexFunc(m.Credentials, func(c cluster.Credential) bool { return c.Name == "alice" })]
