@@ -140,6 +140,8 @@ func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Si
 		return 0, err
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
 		return source.SomeSilent, nil
+	case life.Guessed || life.Contested: // no record at hand has made the state that it loads
+		return source.SomeSilent, nil
 	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
 		return in.extent.Room.RefusingUntraced(), nil
 	default:
