@@ -84,9 +84,13 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 	}
 	for i, again := range o.askAll(ctx, src, queries) {
 		for first[i].Culprit != nil && gist(first[i]) != gist(again) && o.blamesANewcomer(again) {
+			w.countAnswer("a newcomer had split earlier")
+			if again.Culprit.Replica == first[i].Culprit.Replica { // no question leaves out just one run
+				again = first[i]
+				break
+			}
 			queries[i].Replicas = slices.DeleteFunc(again.Replicas, func(name string) bool { return name == again.Culprit.Replica })
 			again = o.askAll(ctx, src, queries[i:i+1])[0]
-			w.countAnswer("a newcomer had split earlier")
 		}
 		w.checkSameAnswer(first[i], again)
 	}

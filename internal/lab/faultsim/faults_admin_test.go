@@ -3,7 +3,6 @@ package faultsim
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// administer repeats a change of the map until it is made, or is refused since it would give up the zones.
+// administer repeats a change of the map until it is made.
 func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.Map, error)) *cluster.Map {
 	admin := s.connect(adminMachine)
 	defer admin.Close()
@@ -27,10 +26,6 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 			s.note("the map is at version %d", m.Version)
 			return m
 		}
-		if errors.Is(err, membership.ErrGivesUpZones) && s.zoned() && hasAZoneOfOne(admin.Map()) {
-			s.note("the change is refused: %v", err)
-			return admin.Map()
-		}
 		if wait.For(ctx, time.Second) != nil {
 			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
 			return admin.Map()
@@ -38,30 +33,42 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 	}
 }
 
-// hasAZoneOfOne reports whether some zone is down to its last active node.
-func hasAZoneOfOne(m *cluster.Map) bool {
-	active := map[string]int{}
+// apply is administer for an edit. It may be refused only if it would itself give up the zones.
+func (s *spell) apply(edit membership.Edit, by func(context.Context, *wire.Client, membership.Edit) (*cluster.Map, error)) *cluster.Map {
+	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+		givesUp := false
+		m, err := by(ctx, admin, func(next *cluster.Map) error {
+			err := edit(next)
+			givesUp = s.zoned() && min(next.Copies, activeZones(next)) < zoneCount
+			return err
+		})
+		if givesUp && errors.Is(err, membership.ErrGivesUpZones) {
+			s.note("the change is refused: %v", err)
+			return admin.View().Map(), nil
+		}
+		return m, err
+	})
+}
+
+func activeZones(m *cluster.Map) int {
+	zones := map[string]bool{}
 	for _, node := range m.Nodes {
 		if node.State == cluster.Active {
-			active[node.Zone]++
+			zones[node.Zone] = true
 		}
 	}
-	return slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return active[n.Zone] == 1 })
+	return len(zones)
 }
 
 func (s *spell) waiting(reasons []string) { s.detail("the admin waits: %v", reasons) }
 
 func (s *spell) move(edit membership.Edit) *cluster.Map {
-	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+	return s.apply(edit, func(ctx context.Context, admin *wire.Client, edit membership.Edit) (*cluster.Map, error) {
 		return membership.Move(ctx, admin, edit, s.waiting)
 	})
 }
 
-func (s *spell) change(edit membership.Edit) *cluster.Map {
-	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
-		return membership.Change(ctx, admin, edit)
-	})
-}
+func (s *spell) change(edit membership.Edit) *cluster.Map { return s.apply(edit, membership.Change) }
 
 func (s *spell) addNode() { s.addNodeNamed(nodeName(s.nodes)) }
 

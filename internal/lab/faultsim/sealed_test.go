@@ -10,7 +10,7 @@ import (
 
 // checkSeals demands that no agreement rests on a sealed log, nor a split whose ancestors that lacks.
 // It reports whether a refusal is for just such logs' unknown ends.
-// One with a suspect may leave out those that have its ancestors, and no others.
+// One with a suspect may leave out those that have its ancestors, and no others. It is needless if all have got past the suspect.
 func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -25,11 +25,24 @@ func (w *world) checkSeals(r *room, report *verdict.Report) bool {
 			w.violate(promise4, "the log of %s is sealed short of the split's ancestors, but %s gets: %s", log.Replica, r.name, describe(report))
 		}
 	}
+	if report.Suspect != nil && !slices.ContainsFunc(sealed, func(log verdict.Log) bool { return !r.hasAllThrough(report.Suspect, log) }) {
+		return false
+	}
 	named := func(log verdict.Log) bool {
 		return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
 	}
 	due := slices.DeleteFunc(sealed, func(log verdict.Log) bool { return !named(log) && r.hasAncestorsOf(report.Suspect, log) })
 	return report.Reason == source.Gap && len(due) > 0 && len(due) == len(report.Missing) && !slices.ContainsFunc(due, func(log verdict.Log) bool { return !named(log) })
+}
+
+// hasAllThrough reports whether a log holds every event that a split's replica had applied by then.
+func (r *room) hasAllThrough(split *verdict.Culprit, log verdict.Log) bool {
+	i := slices.Index(r.replicas, split.Replica)
+	if i < 0 || split.ID == nil {
+		return false
+	}
+	blamed, own := r.logs[i], r.logs[slices.Index(r.replicas, log.Replica)]
+	return !slices.ContainsFunc(blamed.entries[:blamed.places[*split.ID]], func(e entry) bool { return own.places[e.record.ID] > log.To })
 }
 
 // hasAncestorsOf reports whether there is a split, and a log holds all the ancestors of its event, if it has one.
