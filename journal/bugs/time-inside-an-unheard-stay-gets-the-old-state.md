@@ -6,8 +6,8 @@
 
 **Cause.** The next run's first record passed for proof that the range had ended.
 
-**Fix.** A pause that a silent or written-off recorder may have filled is missing from a range that ends in it.
+**Fix.** A pause that a silent recorder may have filled is missing from a range that ends in it.
 
 **Test.** The last part of `TestNoStateIsReadAcrossARunThatMayBeUnheard`, which fails without the fix.
 
-**Cost.** Such a time is refused in any room while a recorder is silent, and after its seal.
+**Cost.** Such a time is refused in any room while a recorder is silent.

@@ -24,7 +24,9 @@ func TestASealsGapOutlastsAnEndAndShowsToEveryReader(t *testing.T) {
 		addOne(Must(dead.Log("r", "b")), 1, 1)
 		r.flush(dead)
 		crash(dead)
-		time.Sleep(15 * time.Second)
+		time.Sleep(time.Second)
+		lost := source.Bound{Time: time.Now()}
+		time.Sleep(14 * time.Second)
 		Must(r.client(r.admin).Seal(r.soon(), protocol.LogID{Room: "r", Replica: "b"}))
 		lacks := func() string {
 			r.flush(home)
@@ -35,10 +37,10 @@ func TestASealsGapOutlastsAnEndAndShowsToEveryReader(t *testing.T) {
 		Equal(r.T, "after an end", lacks(), "2 on (gap)")
 		Check(Must(home.Log("r", "b")).Restore(counterAt(1, 1)))
 		Equal(r.T, "after a load", lacks(), "2 on (gap)")
-		for since, refused := range map[source.Bound]bool{{}: true, {Replica: "b", Pos: 2}: false} {
-			list := Must(inspect.List(Must(inspect.Open(r.soon(), r.reader, "r")), "b", since, source.Bound{}))
+		for bounds, refused := range map[[2]source.Bound]bool{{}: true, {lost, {}}: true, {{}, lost}: true, {{Replica: "b", Pos: 2}, {}}: false} {
+			list := Must(inspect.List(Must(inspect.Open(r.soon(), r.reader, "r")), "b", bounds[0], bounds[1]))
 			err := list.Walk(true, inspect.Walk, func(*timeline.Entry, history.StateHash) error { return nil })
-			Equal(r.T, fmt.Sprint("refused since ", since), inspect.IsRefusal(err), refused)
+			Equal(r.T, fmt.Sprint("refused between ", bounds), inspect.IsRefusal(err), refused)
 		}
 	})
 }
@@ -72,4 +74,26 @@ func TestNoStateIsReadAcrossARunThatMayBeUnheard(t *testing.T) {
 			Equal(r.T, fmt.Sprint("up to the stay it is refused, with ", err), inspect.IsRefusal(err), cutOff)
 		})
 	}
+}
+
+func TestAStrangersSealGetsAReaderOnlyANote(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, stranger := r.recorder("home"), r.recorder("stranger")
+		r.save(stranger, "other", 1, 1, "x")
+		r.unload("a", "b")
+		time.Sleep(time.Second)
+		closed := source.Bound{Time: time.Now()}
+		crash(stranger)
+		time.Sleep(15 * time.Second)
+		Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "other", Replica: "a"}))
+		Check(Must(home.Log("r", "a")).Restore(counterAt(1, 1)))
+		r.flush(home)
+		time.Sleep(15 * time.Second)
+		Check(inspect.Read(r.soon(), r.reader, "r", func(_ *scope.View, room *timeline.Room) error {
+			list := Must(inspect.List(room, "a", source.Bound{Replica: "a", Pos: 1}, closed))
+			Equal(r.T, "the refusal", list.Walk(true, inspect.Walk, func(*timeline.Entry, history.StateHash) error { return nil }), nil)
+			Equal(r.T, "notes", len(list.Notes), 1)
+			return nil
+		}))
+	})
 }

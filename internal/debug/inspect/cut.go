@@ -81,7 +81,7 @@ func notesWithin(ranges []*scope.Range, replica string) ([]string, error) {
 			if err != nil {
 				return nil, err
 			}
-			last, open = min(last, part.Last()), open && part.Open
+			last, open = min(last, part.Last()+pauseAt(bounds.Until)), open && part.Open
 		}
 	}
 	return runNotes(log, 1, last, open), nil

@@ -50,7 +50,7 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 		return nil, err
 	}
 	l := &Listing{From: first, To: part.Last(), log: log, open: until.IsZero()}
-	l.missing = scope.Sort(slices.Concat(part.Missing, scope.SealedEnds(log.Log, first, l.To)))
+	l.missing = scope.Sort(slices.Concat(part.Missing, scope.SealedEnds(log.Log, first-pauseAt(since), l.To)))
 	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
 		r.From = max(r.From, first)
 		if n := len(l.ranges); n > 0 && l.ranges[n-1].To+1 == r.From {
@@ -70,8 +70,16 @@ func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Li
 			l.Notes = append(l.Notes, "an earlier gap leaves the hashes other than the replica's, until its next restore or check")
 		}
 	}
-	l.Notes = append(l.Notes, runNotes(log, first, part.Last(), part.Open)...)
+	l.Notes = append(l.Notes, runNotes(log, first, part.Last()+pauseAt(until), part.Open)...)
 	return l, nil
+}
+
+// pauseAt is 1 for a time, which takes in some of the pause between two records, and 0 for any other bound.
+func pauseAt(b source.Bound) history.Pos {
+	if b.Time.IsZero() {
+		return 0
+	}
+	return 1
 }
 
 // runNotes says what is in doubt about the runs that make up a range of a log. An open range takes in whatever follows the log.

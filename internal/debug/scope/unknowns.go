@@ -32,10 +32,11 @@ func Tears(l source.Log, from, to history.Pos) (missing []source.Missing) {
 }
 
 // unheardAt returns the place before a position, if a run that no node has heard of may lie there.
+// A seal is an operator's word that its recorder held none, so that gets only a note.
 func unheardAt(l source.Log, pos history.Pos) []source.Missing {
 	place := source.Range{Replica: l.Replica, From: pos}
 	switch {
-	case slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == pos }):
+	case slices.ContainsFunc(l.WrittenOff, func(w source.WriteOff) bool { return w.Pos == pos && w.Restored }):
 		return []source.Missing{{Range: place, Reason: source.Gap}}
 	case slices.Contains(l.Unproved, pos):
 		return []source.Missing{{Range: place, Reason: source.Unflushed}}
