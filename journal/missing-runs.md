@@ -56,6 +56,6 @@ With the guess at a kill deleted too, and the later fixes, those three seeds had
 | --- | --- | --- |
 | At 11e9f129 | 1,491 | |
 | With no guess at a kill | 1,455 | 2.4 points fewer, where one was allowed |
-| The same, with records that bear their simulated hours | 1,485 | 0.4 points fewer |
+| The same, with records that bear their simulated hours, which [an open bug](bugs/one-clock-step-convicts-a-late-parent-on-a-page.md) takes for age | 1,485 | 0.4 points fewer |
 
 The guess was deleted all the same, since a wrong answer outranks a refusal. An hour of the week lasts 200 ms, so a hole of two days passed for one under 10 s, and `TestWeek` demanded an answer that only the guess gave. Its records now bear their hours. Its gate of 99% is unchanged, and those two full weeks miss it, with 98.7% and 98.9%: nobody seals their killed pods.

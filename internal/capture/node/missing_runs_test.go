@@ -257,3 +257,21 @@ func TestAKillProvesNoSkipOnAPage(t *testing.T) {
 		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Refused)
 	})
 }
+
+func TestAStepOfAClockProvesNoSkipOnAPage(t *testing.T) {
+	OpenBug(t, "one-clock-step-convicts-a-late-parent-on-a-page")
+	withCluster(t, 3, func(r *rig) {
+		home, silent := r.recorder("home"), r.recorder("silent")
+		logs := loadNew(home, "a", "b")
+		time.Sleep(5 * time.Second)
+		crash(silent)
+		time.Sleep(15 * time.Second)
+		addOne(logs[0], 2, 2)
+		addOne(logs[0], 3, 3)
+		applyFound(logs[1], 3, 1)
+		Check(logs[1].Check(&recorder.State{Values: counterAt(0, 2).Values, Time: time.Now().Add(30 * time.Second)}))
+		Check(home.Close(r.soon()))
+		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 3}}}
+		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Refused)
+	})
+}

@@ -138,3 +138,17 @@ func TestQuickNamesNoYoungHoleAtTheEndOfASealedLog(t *testing.T) {
 	src.SetTail(room, "b", source.Sealed)
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Quick: true})), "gap")
 }
+
+func TestASkipThatFewRecordsShowForLongIsNamedAfterASeal(t *testing.T) {
+	OpenBug(t, "old-skip-in-a-quiet-room-is-refused-after-a-seal")
+	p, a, b := newPlay()
+	run(2, "k+1", a, b)
+	a.make("k+1")
+	for range 5 {
+		b.apply(a.make("j+1"))
+	}
+	p.spaceOut(11 * time.Second)
+	failOver(a, b)
+	run(5, "n+1", a, b)
+	Equal(t, "the outcome", ask(t, sealedAfter{p.capture(), []history.Pos{7}}, verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+}

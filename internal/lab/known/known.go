@@ -22,6 +22,7 @@ var open = []issue{
 	}, nil},
 	{"A wrong culprit", nil, []string{
 		"split-is-named-across-a-pause-in-a-silence",
+		"one-clock-step-convicts-a-late-parent-on-a-page",
 		"unlisted-newcomer-hides-an-earlier-split",
 		"rare-order-of-fields-blames-a-healthy-replica",
 	}},
@@ -39,6 +40,7 @@ var open = []issue{
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
+	{"A skip before a seal", nil, []string{"old-skip-in-a-quiet-room-is-refused-after-a-seal"}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",
