@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -151,7 +152,7 @@ func (s *server) kill() bool {
 func (s *server) noteOwners() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	owners := map[string]life{}
+	owners := map[string]life{fmt.Sprint(s.life): s.life}         // an idle one has no file
 	if !before(s.running.firstSaved, time.Now().Add(-patience)) { // only the folder may know yet which spools it has sent
 		maps.Copy(owners, s.owners)
 	}
