@@ -80,3 +80,18 @@ None of these was traced.
 Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
 
 Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.
+
+## From the testers of the later fixes
+
+None of these was traced.
+
+- With a reducer that holds states, a split room of 106,000 records a log took 85 s, and the sweeper hadn't listed its second split.
+- Under faults two suggested queries were refused, and once an export, apparently during a move. `unheard` often names position 1 and hides the real place.
+- After a restore of all nodes, `rooms` says "whole" and `verify ROOM` exits 0 where `bisect` says `gap`, and a few rooms were `disjoint`.
+- With a revoked credential, `splits` blamed an unreachable node. `replicas` and `dump` write no access line.
+- In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
+- Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
+- Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.
+- An old session that is sent again with its `end` line closes a later run that crashed, and the room agrees.
+- A reducer that rejects an unknown event sides with a replica that wrongly ignored it, with only the second reading `reducer`.
+- A tester's generator got three agreements over planted faults in about 6,000 rooms, and one page named a drift for a misapplied event. It may be at fault itself.

@@ -10,4 +10,4 @@
 
 **Test.** `TestALogOfACrowdSharesItsBlockWithFewOthers` and `TestAMergeJoinsNoCrowdInOneBlock` fail without the bound. Only the script shows the other two parts: it still failed with the bound alone.
 
-**Cost.** A room of more than 64 live replicas stores an event once for each 64 of them. Blocks of earlier releases stay as large as they are.
+**Cost.** A room of more than 64 live replicas stores an event once for each 64 of them: with 300, a tester saw 1.5 to 2 times the space. Full blocks of a crowd are not merged. Blocks of earlier releases stay as large as they are.
