@@ -75,6 +75,7 @@ None of these was traced.
 - `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
+- Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 
 Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.

@@ -10,4 +10,4 @@
 
 **Test.** "a replay that gets a date as its JSON blames no healthy replica", which failed without the fix.
 
-**Cost.** A second run for events with such texts, and `disputed` in place of `misapplied` where the two differ. Still open: a class's getter or `valueOf`, which a replay lacks (the test "nor does one that lacks a class's members" is marked so), and a mix of Dates and such texts. Only a mark on the record could tell of those.
+**Cost.** A second run for events that [are marked as having had a Date](iso-text-refuses-a-misapplied-event.md), and `disputed` in place of `misapplied` where the two differ. Still open: a class's getter or `valueOf`, which a replay lacks (the test "nor does one that lacks a class's members" is marked so), and a mix of Dates and such texts. Only a mark on the record could tell of those.

@@ -8,6 +8,16 @@ export function toJSON(value: unknown): string {
   return JSON.stringify(value);
 }
 
+/** Reports whether a value that `toJSON` has taken holds an object that is recorded as a `Date` is. */
+export function holdsDate(value: unknown): boolean {
+  if (typeof value !== "object" || value === null) return false;
+  if (!("toJSON" in value && typeof value.toJSON === "function")) return (Array.isArray(value) ? value : Object.values(value)).some(holdsDate);
+  const form = (value as { toJSON(): unknown }).toJSON();
+  return isDateText(form) || holdsDate(form);
+}
+
+export const isDateText = (value: unknown): value is string => typeof value === "string" && value.length === 24 && new Date(value).toJSON() === value;
+
 function demandJSON(value: unknown, depth: number): void {
   if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return;
   if (typeof value !== "object") throw new Error(`it holds ${typeof value === "number" ? value : `a value of type ${typeof value}`}`);

@@ -110,6 +110,8 @@ export class Recorder implements Sink {
   #program: { input: Outlet; kill: () => void; talks: boolean } | undefined;
   /** That of the last program, also while none runs. */
   #tally: Tally | undefined;
+  /** That of the last spool, which counts again if its successor fails before it has one. */
+  #formerTally: Tally | undefined;
   #running: Promise<void>;
   #finished: Promise<void> | undefined;
   #restart: NodeJS.Timeout | undefined;
@@ -241,6 +243,7 @@ export class Recorder implements Sink {
       await this.#endInput();
     }
     this.#tally?.close();
+    this.#formerTally?.close();
     process.off("exit", this.#handOver);
   }
 
@@ -309,7 +312,8 @@ export class Recorder implements Sink {
   async #runProgram(): Promise<void> {
     const tally = new Tally(this.#lines);
     this.#tally?.set(0); // those lines tell of all that the last program missed
-    this.#tally?.close();
+    this.#formerTally?.close();
+    this.#formerTally = this.#tally;
     this.#tally = tally;
     const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path };
     const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
@@ -370,7 +374,6 @@ export class Recorder implements Sink {
     // What still waits would follow the lost lines with no gap before it.
     this.#program?.input.abandon();
     this.#program = undefined;
-    this.#tally?.unname();
     this.#batch = "";
     this.#held = [];
     this.#heldBytes = this.#lines = this.#lastHistoryLine = 0;
@@ -386,6 +389,14 @@ export class Recorder implements Sink {
       this.#pauseMs = Math.min(2 * this.#pauseMs, longestPauseMs);
       for (const listener of this.lossListeners) listener();
     }
+    if (this.#tally?.unname()) this.#returnToFormerTally();
     this.report(error);
+  }
+
+  #returnToFormerTally(): void {
+    this.#tally?.close();
+    this.#tally = this.#formerTally;
+    this.#formerTally = undefined;
+    if (this.#lines > 0) this.#tally?.set(Number.MAX_SAFE_INTEGER);
   }
 }

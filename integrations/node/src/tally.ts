@@ -27,12 +27,13 @@ export class Tally {
     }
   }
 
-  /** A program that has taken the file has given it another name, which stays. */
-  unname(): void {
+  /** Reports whether no program has taken the file. One that has, has given it another name, which stays. */
+  unname(): boolean {
     try {
       unlinkSync(this.path);
+      return true;
     } catch {
-      // It was taken, or never made.
+      return false; // it was taken, or never made
     }
   }
 

@@ -87,22 +87,32 @@ test("a replay that depends on the order of fields names no replica", async () =
   assert.equal(room.verdict("lobby.js"), "split disputed o:4");
 });
 
-async function judgeHandIn(name: string, due: unknown): Promise<void> {
+async function judgeHandIn(name: string, due: unknown, wrong = false): Promise<string> {
   const room = newRoom(name);
   for (const replica of ["sound", "faulty"]) {
     const state = { due };
     new Log(room.recorder, { room: name, replica, state: (): Record<string, unknown> => state }).apply({ id: "o:1", payload: 1000 }, (event, state) => {
       deadline(event, state);
-      if (replica === "faulty") state.set("late", false);
+      if (replica === "faulty") state.set("late", wrong);
     });
   }
   await room.recorder.close();
-  assert.match(room.verdict("deadline.js"), /^(split misapplied faulty|split disputed|refused)/);
+  const verdict = room.verdict("deadline.js");
+  assert.match(verdict, /^(split misapplied faulty|split disputed|refused)/);
+  return verdict;
 }
 
-test("a replay that gets a date as its JSON blames no healthy replica", () => judgeHandIn("date", new Date(0)));
+test("a replay that gets a date as its JSON blames no healthy replica", async () => {
+  await judgeHandIn("date", new Date(0));
+});
 
-test("nor does one that lacks a class's members", openBug("node-replay-of-a-date-blames-a-healthy-replica"), () => judgeHandIn("instance", Object.create({ valueOf: () => 0 })));
+test("nor does one that lacks a class's members", openBug("node-replay-of-a-date-blames-a-healthy-replica"), async () => {
+  await judgeHandIn("instance", Object.create({ valueOf: () => 0 }));
+});
+
+test("a time that was a text all along isn't taken for a date", async () => {
+  assert.equal(await judgeHandIn("text", new Date(0).toJSON(), true), "split misapplied faulty o:1");
+});
 
 test("a second log of a name ends the first, whose further events are gaps", async () => {
   for (const want of ["agree", "refused gap"]) {

@@ -5,30 +5,34 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Log, Recorder } from "../src/index.js";
-import { folder, program, signalRecord, startCluster, until, withPid } from "./rig.js";
+import { folder, openBug, program, signalRecord, startCluster, until, withPid } from "./rig.js";
 
 const idles = `load("other"); await new Promise((resolve) => (onSaved = resolve));`;
 const holdsARun = `${idles} signalRecord("SIGSTOP"); load("large", { k: "x".repeat(4 << 20) }); load("r");`;
 const diesWithRecord = `${idles} signalRecord("SIGSTOP"); load("r"); await new Promise((resolve) => setTimeout(resolve, 100)); signalRecord("SIGKILL");`;
+const restartsAs = (script: string) => `${diesWithRecord} options.program += ".next"; writeFileSync(options.program, "#!/bin/sh\\n${script}", { mode: 0o700 });`;
 
-for (const [name, life, want] of [
+for (const [name, life, want, options = {}] of [
   ["idle", idles, "agree"],
   ["holding", holdsARun, "refused"],
   ["unread", diesWithRecord, "refused"],
+  ["failing to restart record", `${restartsAs("exit 7")} await new Promise((resolve) => { setInterval(() => {}, 1000); options.onError = ({ message }) => message.endsWith("with 7") && resolve(); });`, "refused"],
+  ["restarting record", `${restartsAs("kill $PPID")} await new Promise(() => setInterval(() => {}, 1000));`, "refused", openBug("failed-restart-of-record-wipes-the-tally")],
   ["idle with record", `${idles} signalRecord("SIGKILL");`, "agree"],
   ["left without record", `${diesWithRecord.replace('"r"', '"unread"')} await new Promise((resolve) => (onSaved = resolve)); await recorder.close().catch(() => {});`, "agree"],
 ] as const) {
-  test(`a closed room's answer, after the kill of a server that is ${name}`, async (t) => {
+  test(`a closed room's answer, after the kill of a server that is ${name}`, options, async (t) => {
     const dir = join(folder, name);
     const { source } = await startCluster(t, dir);
     // It returns once record, which shares the server's standard error, has ended too.
     const serve = (code: string) => spawnSync("sh", ["-c", `"$0" --input-type=module -e "$1"; kill -CONT $(cat "$2")`, process.execPath, `
-      import { readFileSync } from "node:fs";
+      import { readFileSync, writeFileSync } from "node:fs";
       import { Log, Recorder } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
       let onSaved;
       const program = ${JSON.stringify(withPid)};
       const signalRecord = (signal) => process.kill(Number(readFileSync(program + ".pid")), signal);
-      const recorder = new Recorder(${JSON.stringify([...source, "--spool", join(dir, "spool")])}, { program, onSaved: () => onSaved?.() });
+      const options = { program, onSaved: () => onSaved?.() };
+      const recorder = new Recorder(${JSON.stringify([...source, "--spool", join(dir, "spool")])}, options);
       const load = (room, state = {}, replica = "a") => new Log(recorder, { room, replica, state: () => state });
       ${code}`, `${withPid}.pid`]);
     const outcome = () => (JSON.parse(spawnSync(program, ["bisect", "r", "--json", ...source], { encoding: "utf8" }).stdout) as { outcome: string }).outcome;

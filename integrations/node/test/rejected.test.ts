@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { Rejected, type Event, type Log } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { guarded } from "./guarded.js";
-import { newRoom } from "./rig.js";
+import { newRoom, openBug } from "./rig.js";
 
 const bump = (id: string, key = "other", parents: string[] = [], n = 1) => ({ id, parents, payload: { key, n } });
 
@@ -169,4 +169,18 @@ test("a snapshot holds a rejected event that came before its rejected parent", a
   const { cut } = JSON.parse(await log.snapshot()) as { cut: object };
   await room.recorder.close();
   assert.deepEqual(cut, { x: 1, y: 1 });
+});
+
+test("a rejection whose key is then written names the faulty replica", openBug("late-rejection-blames-the-reducer"), async () => {
+  const verdicts = [];
+  for (const [payload, applier, rejecter] of [[-5, "faulty", "sound"], [5, "sound", "faulty"]] as const) {
+    const room = newRoom(`late on ${rejecter}`);
+    const [a, b] = [room.open(applier), room.open(rejecter)];
+    a.log.apply({ id: "u:1", payload }, (_, state) => { state.set("k", { count: payload }); });
+    assert.throws(() => { b.log.apply({ id: "u:1", payload }, (event, state) => { guarded({ ...event, payload: -5 }, state); }); }, Rejected);
+    for (const { log } of [a, b]) log.apply({ id: "w:1", payload: 20 }, guarded);
+    await room.recorder.close();
+    verdicts.push(room.verdict("guarded.js"));
+  }
+  assert.deepEqual(verdicts, ["split misapplied faulty u:1", "split misapplied faulty u:1"]);
 });

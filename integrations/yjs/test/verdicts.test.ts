@@ -303,3 +303,32 @@ test("a document that was stored with no place may drift before its first event"
   });
   assert.deepEqual([culprit?.kind, culprit?.replica], ["drift", "b"]);
 });
+
+test("a document whose last check throws gets a gap, and the recorder closes the others", async () => {
+  const report = await verdictOn("beside", (recorder) => {
+    const shape: Record<string, unknown> = {};
+    for (const [room, value] of [["cyclic", shape], ["beside", 1]] as const) {
+      const members = join(recorder, room, [1, 2], { onError: () => undefined });
+      members[0]?.doc.getMap("map").set("k", value);
+      settle(members);
+    }
+    shape.view = { shape };
+  });
+  assert.deepEqual([brief(report), brief(bisect("cyclic", local("beside")))], ["agree", "refused gap"]);
+});
+
+test("the recorder closes a log that has only listed its members", async () => {
+  const report = await verdictOn("unedited", (recorder) => {
+    for (const { replica } of join(recorder, "unedited", [1, 2])) replica.setMembers(["a", "b"]);
+  });
+  assert.equal(brief(report), "agree");
+});
+
+test("the members are listed again when lines may have been lost", () => {
+  const lines: string[] = [];
+  const lossListeners = new Set<() => void>();
+  join({ write: (line) => lines.push(line) > 0, lossListeners }, "room", [1])[0]?.replica.setMembers(["a", "c"]);
+  lines.length = 0;
+  for (const listener of lossListeners) listener();
+  assert.match(lines.join(), /"members":\["a","c"\]/);
+});

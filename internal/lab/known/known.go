@@ -16,6 +16,7 @@ var open = []issue{
 	}},
 	{"A false `agree` over missing records", nil, []string{
 		"agree-while-the-split-waits-in-the-writers-buffer",
+		"failed-restart-of-record-wipes-the-tally",
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",
@@ -29,6 +30,7 @@ var open = []issue{
 	{"Other wrong answers", nil, []string{
 		"resent-record-changes-its-captured-time",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
+		"late-rejection-blames-the-reducer",
 	}},
 	{"Early expiry", nil, []string{
 		"repeat-expires-by-its-first-arrival",
