@@ -114,6 +114,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The generator](generator.md) | How is the truth known for 400 million events? |
 | [The oracle](oracle.md) | What did 100,000 rooms catch in the first core? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |
+| [Rooms with habits](rooms-with-habits.md) | Which blind spots did the campaign lose, what does its judge still let through, and what did it find? |
 | [The wider campaign](wider-campaign.md) | What do late captures, blank logs, migrations and strangers show, and which allowances did the judge lose? |
 | [Skips, ranges and ranking](skips-and-ranking.md) | Why did rooms with nothing lost still get wrong answers? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |

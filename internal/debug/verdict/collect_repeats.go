@@ -9,6 +9,7 @@ import (
 
 // unjudgedRepeats holds each repeat that the judge made nothing of against the lineages that are behind, first those in use.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
+// One that was left speaks only against a lone repeater: where all that stayed repeated it, so might that have.
 func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judge.Incident, _ error) {
 	// One that has left says nothing of whether it lasts.
 	settles := func(s sighting) bool { return s.incident.Healed() || c.owners(s.incident, 1-s.Side).inUse }
@@ -27,7 +28,8 @@ func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judg
 			continue
 		}
 		right, err := c.withoutRepeat(c.inUse, dot, places[split.ID])
-		if right == nil && err == nil && found == nil {
+		elsewhere := func(at history.Place) bool { return at.Replica != split.At[0].Replica }
+		if right == nil && err == nil && found == nil && !slices.ContainsFunc(places[split.ID], elsewhere) {
 			right, err = c.withoutRepeat(c.strangersTo(split.At[0]), dot, places[split.ID])
 		}
 		if err != nil {

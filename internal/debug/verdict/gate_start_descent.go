@@ -3,6 +3,7 @@ package verdict
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -36,7 +37,8 @@ func (s *startSearch) captureAfterOpening() error {
 	return nil
 }
 
-// earlyEvents returns those that the root applies until its own clock is a hole's grace past its first record.
+// earlyEvents returns those that the root applies until it has surely run for a hole's grace. Its clock may have
+// stepped, so pauses count as in scope.ProvedAge, and one that is negative as none.
 func (s *startSearch) earlyEvents() (*history.Cut, error) {
 	if s.root.End < s.root.FirstRecord() {
 		return history.NewCut(s.origins), nil
@@ -45,11 +47,16 @@ func (s *startSearch) earlyEvents() (*history.Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	later, err := s.root.Log.SeekTime(timeOf(first).Add(holeGrace))
-	if err != nil {
-		return nil, err
+	last := first
+	for total, longest := time.Duration(0), time.Duration(0); total-longest < holeGrace && last.Pos < s.root.End; {
+		next, err := s.root.Log.At(min(last.Pos+1+(last.Pos-first.Pos)/8, s.root.End)) // in growing strides
+		if err != nil {
+			return nil, err
+		}
+		pause := min(max(timeOf(next).Sub(timeOf(last)), 0), holeGrace/4)
+		total, longest, last = total+pause, max(longest, pause), next
 	}
-	then, err := s.root.Log.ProgressAt(min(max(later-1, first.Pos), s.root.End))
+	then, err := s.root.Log.ProgressAt(last.Pos)
 	if err != nil {
 		return nil, err
 	}

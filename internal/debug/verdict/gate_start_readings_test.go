@@ -206,3 +206,31 @@ func TestALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
 	}
 	p.want(t, "earlier", verdict.Query{States: []history.Place{a.end(), b.end()}})
 }
+
+// skipByAClock asks about a skip after some events, in logs with automatic positions and no opening restore.
+func skipByAClock(t *testing.T, before int, clock func(record time.Duration) time.Duration) string {
+	p, a, b := newPlay()
+	run(before, "n+1", a, b)
+	a.makeAs("v", "cold=1")
+	run(2, "n+1", a, b)
+	for _, replica := range p.actors {
+		for i, record := range replica.records {
+			record["time"] = time.Unix(1.7e9, 0).Add(clock(time.Duration(i)))
+		}
+	}
+	src := p.capture()
+	src.Automatic = true
+	return gist(ask(t, src, verdict.Query{Reducer: p.reducer()}))
+}
+
+func TestNoStepOfAClockDecidesWhetherASkipIsNamed(t *testing.T) {
+	setBack := func(n time.Duration) time.Duration { return n*1e9 - min(n, 1)*3600e9 }
+	setOn := func(n time.Duration) time.Duration { return n*1e7 + min(n, 1)*15e9 }
+	Equal(t, "a minute in", skipByAClock(t, 60, setBack), "skipped v:1 on b [cold]")
+	Equal(t, "20 ms in", skipByAClock(t, 2, setOn), "earlier")
+}
+
+func TestASkipFarIntoALogWithNoTimesIsNamed(t *testing.T) {
+	OpenBug(t, "clock-decides-whether-a-skip-is-named")
+	Equal(t, "the answer", skipByAClock(t, 300, func(time.Duration) time.Duration { return 0 }), "skipped v:1 on b [cold]")
+}

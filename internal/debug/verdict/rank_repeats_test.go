@@ -41,3 +41,20 @@ func TestAResyncFromTheRepeaterHidesNoDuplicate(t *testing.T) {
 	run(1, "k+1", a, b)
 	p.want(t, "duplicate a:1 on b [k] healed")
 }
+
+func TestARepeatThatAllApplyIsNoSplitAfterAResync(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	openEmpty(a, b, c)
+	twice := a.make("k+1")
+	c.apply(twice)
+	b.apply(twice, a.make("k+1"))
+	a.log("check", "state")
+	c.restores(a, "", "state", true)
+	run(50, "k+1", a, b, c)
+	for _, replica := range []*actor{a, b, c} {
+		replica.apply(twice)
+	}
+	run(5, "k+1", a, b, c)
+	p.want(t, "agree")
+}

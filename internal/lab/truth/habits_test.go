@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -95,12 +96,49 @@ var questions = map[string]aspect{
 
 // No room may get a wrong answer, and at most one in fifty a weaker answer than its records allow.
 func TestRoomsWithHabits(t *testing.T) {
+	examineAll(t, allAspects(), smallScenarios(), roomWithHabits, 0.02)
+}
+
+func allAspects() map[string]aspect {
 	all := maps.Clone(aspects)
 	maps.Copy(all, questions)
-	examineAll(t, all, smallScenarios(), roomWithHabits, 0.02)
+	return all
 }
 
 // smallScenarios are all but the one whose cuts only cost time.
 func smallScenarios() []scenario {
 	return slices.DeleteFunc(slices.Concat(scenarios, aftermaths), func(s scenario) bool { return s.name == "thousands of origins" })
+}
+
+type pinnedRoom struct {
+	aspect, scenario string
+	seed             uint64
+}
+
+func examinePinned(t *testing.T, pins ...pinnedRoom) {
+	all := smallScenarios()
+	for _, pin := range pins {
+		s := all[slices.IndexFunc(all, func(s scenario) bool { return s.testName() == pin.scenario })]
+		failed := onAFakeClock(t, func(ctx context.Context) *failure { return allAspects()[pin.aspect](roomWithHabits(s, pin.seed), ctx) })
+		if failed != nil {
+			t.Errorf("%v: %s", pin, failed.String())
+		}
+	}
+}
+
+func TestAnOrderSplitWaitsForTheFlush(t *testing.T) {
+	examinePinned(t, pinnedRoom{"in_flight", "merge_bug_here_and_there", 45000013}, pinnedRoom{"in_flight", "a_merge_bug_among_lives", 45000001})
+}
+
+func TestOpenRoomsWithHabits(t *testing.T) {
+	expect.OpenBug(t, "rare-wrong-answers-in-rooms-with-habits")
+	examinePinned(t,
+		pinnedRoom{"whole", "a_fault_on_a_board", 45000009},
+		pinnedRoom{"whole", "merge_bug_on_a_key_that_takes_every_write", 45000020},
+		pinnedRoom{"whole", "a_run_of_skipped_events", 45000016},
+		pinnedRoom{"late_with_none", "heals", 45000018},
+		pinnedRoom{"listed", "a_fault_in_a_whole_state", 45000019},
+		pinnedRoom{"skewed", "healthy_lives", 45000008},
+		pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014},
+	)
 }

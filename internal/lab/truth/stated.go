@@ -22,7 +22,7 @@ func statedHashes(m *sim.Moment) [2]string {
 }
 
 // checkStatedHashes rejects "agree" where two replicas really held the same events, and stated unequal hashes.
-// It knows no fault, match or lineage in use, and so shares none of their allowances.
+// It knows no match or lineage in use, and so shares none of their allowances.
 func (h *hearing) checkStatedHashes() *Mistake {
 	if h.report.Outcome != verdict.Agree || !h.Since.IsZero() || !h.seesEnd() {
 		return nil
@@ -48,7 +48,7 @@ func (h *hearing) checkStatedHashes() *Mistake {
 				}
 				of := subject{string(held.bits.Bytes()), sort}
 				for _, other := range stated[of] {
-					if other.Replica != s.Replica && statedHashes(other)[sort] != hash && !descends(other, s.Moment) && !descends(s.Moment, other) {
+					if statedHashes(other)[sort] != hash && h.witnessAgainstEachOther(other, s.Moment) {
 						return mistake("agree over unequal hashes", "%s:%d and %s:%d", other.Replica, other.Record.Pos, s.Replica, s.Record.Pos)
 					}
 				}
@@ -57,6 +57,16 @@ func (h *hearing) checkStatedHashes() *Mistake {
 		}
 	}
 	return nil
+}
+
+// witnessAgainstEachOther reports whether two moments are of two replicas' own states. If both replicas drift or
+// repeat an event, they may be wrong alike, and one hash lie before that and the other after.
+func (h *hearing) witnessAgainstEachOther(x, y *sim.Moment) bool {
+	both := func(kind sim.Kind) bool {
+		has := func(m *sim.Moment) bool { return m.Fault == kind }
+		return slices.ContainsFunc(h.room.Moments[x.Replica], has) && slices.ContainsFunc(h.room.Moments[y.Replica], has)
+	}
+	return x.Replica != y.Replica && !descends(x, y) && !descends(y, x) && !both(sim.Drift) && !both(sim.Duplicate)
 }
 
 // descends reports whether one moment's state came of another's. A copy never held the earlier of the two, so no replicas differed.

@@ -1,0 +1,13 @@
+# A clock decides whether a skip is named
+
+**Found by** a model tester of this round's fixes. It came with [the refusal of early skips](stored-start-passes-for-a-skip-or-a-drift.md).
+
+**How it showed.** In a log with automatic positions and no opening restore, a step forward got a replica named for what a late start explains. After a step back, or with no times, a skip 300 events in was refused as `earlier`.
+
+**Cause.** The log's first 10 seconds were found by one seek from its first record.
+
+**Fix.** Pauses are added up: none for more than 2.5 s, a negative one as none, and the longest left out. `TestNoStepOfAClockDecidesWhetherASkipIsNamed` shows it.
+
+**Cost.** A log's first six records always count as early.
+
+**Still open.** A complete file with no times seems to take no time, so such a skip is refused anywhere in it, unless it has positions or an opening restore. Counting records instead would convict a healthy replica in a busy room, and undoing the refusal would do so in any, so neither was done. The test is `TestASkipFarIntoALogWithNoTimesIsNamed`.
