@@ -54,8 +54,8 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 ## Checkers that excuse too much
 
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
-- It doesn't judge `healed` under `--until`, past a gap, or after a drifted snapshot with no `from`. Nor does it judge `behind` in a late capture with no restores.
-- It excuses an unknown `healed` beside a blank member, and no test bounds that. It doesn't time a hole that an early listing posts.
+- That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` most forged answers still pass.
+- It doesn't time a hole that an early listing posts.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
 
 ## From the closing runs

@@ -30,6 +30,8 @@ var open = []issue{
 	{"Other wrong answers", nil, []string{
 		"resent-record-changes-its-captured-time",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
+		"rare-wrong-answers-in-rooms-with-habits",
+		"clock-decides-whether-a-skip-is-named",
 		"late-rejection-blames-the-reducer",
 	}},
 	{"Early expiry", nil, []string{
