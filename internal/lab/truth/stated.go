@@ -1,6 +1,8 @@
 package truth
 
 import (
+	"slices"
+
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
