@@ -40,6 +40,7 @@ The package and its generator were copied into that commit, with no change to th
 | W22 | `whole/a_run_that_is_applied_again_after_late_parents` 51 | The same |
 | W3 | `by_hashes/after_a_drift` 96 | The loader is named after its source's two checks, but with no `from`. |
 | W7 | `whole/after_a_bad_load` 65 | A drift is placed after a restore that already had it, but the loader is the guilty one. |
+| W19 | Several | Its refusal, as a miss. Some rooms still get that today. |
 
 It also found answers given before the flush, and `agree` over a late log's healed split. One room of `readers` ran for over three minutes there on a crowded machine, which ended that run. Scenarios were written with W8, W13, W15, W17 and W25 in mind, and none of those was seen.
 
