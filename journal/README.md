@@ -119,6 +119,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Skips, ranges and ranking](skips-and-ranking.md) | Why did rooms with nothing lost still get wrong answers? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
+| [Faults that meet](faults-that-meet.md) | Does it find the losses that take two ordinary things at once? |
 | [Capture's faults on the released code](against-the-release.md) | Does each test fail without its fix? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The fleet's day](the-fleets-day.md) | How many pages get their answer through deploys and sick servers, and why do the rest miss? |

@@ -78,7 +78,7 @@ None of these was traced.
 - Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
 
-Second readers found these checkers too easy, and they are unchanged: `killsOf` in faultcheck. The fault simulation never clears a machine's memory, and calls neither `PlanLoss` nor `Drain`.
+A second reader found truth's `checkSilence` [still too easy](faults-that-meet.md#a-second-reading-of-the-checkers). The fault simulation left [three leads on read errors](faults-that-meet.md#in-todays-code).
 
 Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.
 

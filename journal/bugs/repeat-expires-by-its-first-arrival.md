@@ -3,7 +3,7 @@
 **Open.** **Found by** the fault simulation's repeats at the edge of retention. It was not tried on real processes.
 
 **How it shows.** With a retention of 20 s, positions 11-20 are given again while the nodes still hold them. They are
-acknowledged, and read as expired 9 to 12 s later. The host may never have had the first acknowledgement.
+acknowledged, and read as expired as little as 9 s later. The host may never have had the first acknowledgement.
 
 **Cause** (read). The nodes only compare a repeat, and make sure of two copies. Those keep their time of arrival.
 

@@ -1,6 +1,6 @@
 # A scrub forgot the entry that it had just lost
 
-**Found by** the fault simulation's read errors while reclaiming, in 3 of 150 runs of seed 1000000228. It was not tried on real processes.
+**Found by** the fault simulation's read errors while reclaiming, in 3 of about 150 runs of seed 1000000228. It was not tried on real processes.
 
 **How it showed.** After passing read errors on all nodes, acknowledged records stayed damaged for good, though their
 block was sound. The cluster never became whole.
