@@ -39,6 +39,7 @@ var premises = []premise{
 	(*gate).lackedItAtTheStart,
 	(*gate).beganEmpty,
 	(*gate).sourceBeganEmpty,
+	(*gate).unnamedSourceBeganEmpty,
 	(*gate).beganFromNoStoredState,
 	(*gate).noRedelivery,
 	(*gate).matchedInTruth,

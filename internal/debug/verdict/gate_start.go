@@ -133,11 +133,56 @@ func (s *startSearch) atFirstSnapshot(drift *finding) (bool, error) {
 	if drift.Kind != judge.Drift || len(drift.Keys) > 0 || life.Begins != drift.Shown() || life.Source != s.root {
 		return false, nil
 	}
+	return s.precedesFirstHash(life.From.Pos)
+}
+
+func (s *startSearch) precedesFirstHash(pos history.Pos) (bool, error) {
 	check, _, err := s.firstHash()
 	if check == nil {
 		return err == nil, err
 	}
-	return check.Pos > life.From.Pos, err
+	return check.Pos > pos, err
+}
+
+// unnamedSourceBeganEmpty is the premise of own hashes that have never been equal since a restore with no `from`.
+// Before its first hash, the seeming source had just the restore's events only if it began empty.
+func (g *gate) unnamedSourceBeganEmpty(found *finding) (*refusal, error) {
+	if found.Kind != judge.OwnDrift || found.Agreed[0] != found.Agreed[1] {
+		return nil, nil
+	}
+	if equal, err := g.checkedAlike(found); equal || err != nil {
+		return nil, err
+	}
+	for _, at := range found.At {
+		s := g.searchStart(at)
+		if s == nil || g.extent.At(found.Agreed[0]) != s.root {
+			continue
+		}
+		if assumed, err := s.linkAssumesTheStart(g.extent.At(at)); err != nil {
+			return nil, err
+		} else if assumed {
+			return s.doubtEmpty(found)
+		}
+	}
+	return nil, nil
+}
+
+// linkAssumesTheStart reports whether a life goes back to the root by another log's restore, which names no source,
+// and is placed before the root's first hash.
+func (s *startSearch) linkAssumesTheStart(life *lineage.Life) (bool, error) {
+	for life != nil && life.Source != s.root {
+		life = life.Source
+	}
+	if life == nil {
+		return false, nil
+	}
+	if sure, err := surelyFromRoot(life); sure || err != nil {
+		return false, err
+	}
+	if whole, err := s.root.Whole(); whole || err != nil { // each such record has a hash
+		return false, err
+	}
+	return s.precedesFirstHash(life.From.Pos)
 }
 
 // noRedelivery is the premise that a split's records are of first deliveries. If the replica had applied an event before its log began,

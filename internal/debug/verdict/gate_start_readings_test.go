@@ -234,3 +234,45 @@ func TestASkipFarIntoALogWithNoTimesIsNamed(t *testing.T) {
 	OpenBug(t, "clock-decides-whether-a-skip-is-named")
 	Equal(t, "the answer", skipByAClock(t, 300, func(time.Duration) time.Duration { return 0 }), "skipped v:1 on b [cold]")
 }
+
+func TestOwnHashesOfLateLogsConvictNoReplicaThatOpensWithARestore(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	toA, fromA := b.make("t+1"), a.make("z+1")
+	c.apply(toA)
+	beginCapture(a, b, c)
+	deliver := func(d deed, actors ...*actor) {
+		for _, to := range actors {
+			to.apply(d)
+			to.own("%s", to.hash())
+		}
+	}
+	a.log("restore", "state")
+	a.own("%s", a.hash())
+	deliver(fromA, b, c)
+	deliver(toA, a)
+	for _, key := range "tzy" {
+		d := a.make("%c+1", key)
+		a.own("%s", a.hash())
+		deliver(d, b, c)
+	}
+	for _, each := range p.actors {
+		each.log("check", "state")
+		each.own("%s", each.hash())
+	}
+	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "earlier")
+}
+
+func TestARepeatFromBeforeTheLogsOfWholeStatesIsNoSkipOfThePeer(t *testing.T) {
+	for want, repeated := range map[string]bool{"earlier; suspect skipped u:1 on b [*]": true, "skipped u:1 on b [*] []": false} {
+		p, a, b := newPlay()
+		a.whole, b.whole = true, true
+		if first := a.makeAs("u", "z+9"); repeated {
+			b.apply(first)
+			beginCapture(a, b)
+			a.apply(first)
+		}
+		run(6, "n+1", a, b)
+		Equal(t, "the answer", p.readings(t), want)
+	}
+}

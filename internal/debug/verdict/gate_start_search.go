@@ -171,6 +171,8 @@ func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
 		return false, err
 	} else if event.Whole() && s.extent.At(alike).Root().Blind() { // no record says which hash the empty state has
 		return false, nil
+	} else if again, err := s.mayRepeatAWholeStart(event, alike); again || err != nil {
+		return false, err
 	} else if !event.Changed() || s.capturedLate() {
 		alike = history.Place{}
 	}
@@ -189,6 +191,23 @@ func (s *startSearch) valuesShowTheLack(skip *finding) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// mayRepeatAWholeStart reports whether a whole state's record may be a duplicate of an event that its log began with.
+// Its first snapshot rules that out only if it plainly holds nothing.
+func (g *gate) mayRepeatAWholeStart(event *timeline.Entry, at history.Place) (bool, error) {
+	s := g.searchStart(at)
+	if s == nil || !event.Whole() || event.Kind != history.Event {
+		return false, nil
+	}
+	if again, err := s.mayBeDuplicate(event); !again || err != nil {
+		return false, err
+	}
+	first, err := g.retained(s.root.Place(s.root.FirstRecord()))
+	if first == nil || !first.Whole() {
+		return err == nil, err
+	}
+	return !slices.Contains([]string{`{}`, `[]`, `""`, `null`, `0`}, string(first.Extra.Snapshot)), nil
 }
 
 // gives reports whether a state that surely goes back to the root has a record of a key, before a place or after it.
