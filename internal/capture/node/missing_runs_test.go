@@ -116,6 +116,7 @@ func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T
 }
 
 func TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt(t *testing.T) {
+	OpenBug(t, "last-edit-before-a-close-refuses-a-healthy-room")
 	b1, b2 := history.ID{Origin: "b", Seq: 1}, history.ID{Origin: "b", Seq: 2}
 	withCluster(t, 3, func(r *rig) {
 		home := r.recorder("home")

@@ -51,7 +51,7 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 			refusing := onlyListed
 			switch lost := l.WriteOffAt(pos); {
 			case !in.mayChangeTheReport(l, pos):
-			case lost != nil && lost.Restored && !in.opensEmpty(l.Log, pos):
+			case lost != nil && lost.Restored && !in.opensEmpty(l.Log, pos) && !in.joinsNewRoom(l.Log, pos):
 				refusing = source.SomeSilent
 			case slices.Contains(l.Unproved, pos) || slices.Contains(l.Unvouched, pos):
 				refusing, err = in.refusingPause(l.Log, pos)
@@ -104,6 +104,16 @@ func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Sil
 func (in *inquiry) opensEmpty(log *timeline.Log, pos history.Pos) bool {
 	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
 	return pos == 1 && life != nil && life.Size == 0
+}
+
+// joinsNewRoom reports whether a position is a log's first, in a room with no run from
+// before a restore of all nodes, and loads a snapshot whose `from` names a record at hand.
+func (in *inquiry) joinsNewRoom(log *timeline.Log, pos history.Pos) bool {
+	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
+	if pos != 1 || life == nil || life.Source == nil || life.Inferred || !in.extent.Room.Undone.Through.IsZero() {
+		return false
+	}
+	return in.opensEmpty(life.Root().Log, 1)
 }
 
 // ranWithout reports whether, over a grace before a log went on at a position, a peer had applied an event outside its cut.

@@ -81,10 +81,15 @@ func (in *inquiry) standsStill(l *comparedLog) bool {
 
 // lastChange is the time of a log's last record but for checks, which a server goes on making of a state that it has left behind.
 func lastChange(l *timeline.Log) time.Time {
+	return timeOfLast(l, func(record *timeline.Entry) bool { return record.Kind != history.Check })
+}
+
+// timeOfLast is the time of a log's last record that counts, or zero if none is at hand.
+func timeOfLast(l *timeline.Log, counts func(*timeline.Entry) bool) time.Time {
 	for pos := l.End; pos > l.Expired; pos-- {
 		if record, err := l.At(pos); err != nil {
 			break
-		} else if record.Kind != history.Check {
+		} else if counts(record) {
 			return timeOf(record)
 		}
 	}

@@ -53,7 +53,7 @@ func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
 func (in *inquiry) missRestored(runs []unheardRun) error {
 	places := refusedBy(source.SomeSilent, slices.DeleteFunc(slices.Clone(runs), func(run unheardRun) bool {
 		lost := in.lostRunAt(run.Missing)
-		return lost == nil || !lost.Restored
+		return lost == nil || !lost.Restored || in.joinsNewRoom(lost.log, lost.Pos)
 	}))
 	if len(places) == 0 {
 		return in.missUndoneJoiners()

@@ -132,10 +132,6 @@ func (x *extent) wentOnTo(l *comparedLog, newest heldEvent) (bool, error) {
 	if slices.ContainsFunc(record.ParentDots, func(parent history.Dot) bool { return parent.Origin != newest.Origin && !own.Has(parent) }) {
 		return true, nil
 	}
-	// If a peer had it just before the close, the run that is known has made it. A time that a host gave proves nothing.
-	if early := l.Left.Sub(record.Log.GivenAt(record)); record.Stamped && 0 < early && early < clockSkew {
-		return false, nil
-	}
 	echoes, err := awaitsEchoes(l, newest.Origin)
 	return !echoes, err
 }

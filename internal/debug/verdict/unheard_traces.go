@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -75,7 +77,7 @@ func (in *inquiry) takesInSeal(l *comparedLog, seal history.Pos) (bool, error) {
 		return false, err
 	}
 	first, err := in.extent.bounds.First(l.Log)
-	wentOnInRange := seal < l.End && in.Since.Replica == ""
+	wentOnInRange := seal < l.End && in.Since.Replica == "" && (l.LastSealed.IsZero() || in.beganBy(l.LastSealed))
 	return first <= seal || seal == 0 && in.Since.IsZero() || wentOnInRange || in.beganInPause(l.Log, seal+1), err
 }
 
@@ -100,18 +102,42 @@ func (in *inquiry) missMembers() error {
 // listerOf returns a replica that lists another as a member, and runs, or went on without that one. Or else it returns nil.
 func (x *extent) listerOf(replica string) *comparedLog {
 	for _, peer := range x.logs {
-		if slices.Contains(peer.Members, replica) && (peer.Running || x.outlasted(peer, replica)) {
+		if slices.Contains(peer.Members, replica) && (peer.Running || x.outlasted(peer, replica) && !x.droppedSince(peer, replica)) {
 			return peer
 		}
 	}
 	return nil
 }
 
-// outlasted reports whether a log still changed over a grace after a replica's last writer had left.
+// outlasted reports whether a log still gained events over a grace after a replica's last writer had left.
 func (x *extent) outlasted(l *comparedLog, replica string) bool {
 	other, err := x.Room.Log(replica)
 	if err != nil || other.Left.IsZero() || l.Given.Sub(other.Left) <= scope.Grace {
 		return false
 	}
-	return l.Given.Add(lastChange(l.Log).Sub(l.Time)).Sub(other.Left) > scope.Grace
+	gained := x.lastGain(l)
+	if l.Opened.After(other.Left) && gained.Sub(other.Time).Abs() <= scope.Grace { // the two ended together, and were imported apart
+		return false
+	}
+	return l.Given.Add(gained.Sub(l.Time)).Sub(other.Left) > scope.Grace
+}
+
+// lastGain is the time of a log's last event, or of a later restore that may have brought some.
+func (x *extent) lastGain(l *comparedLog) time.Time {
+	return timeOfLast(l.Log, func(record *timeline.Entry) bool {
+		if record.Kind != history.Restore {
+			return isEvent(record)
+		}
+		before, err := x.cutAt(l.Replica, record.Pos-1)
+		after, afterErr := x.cutAt(l.Replica, record.Pos)
+		return err != nil || afterErr != nil || !before.Contains(after)
+	})
+}
+
+// droppedSince reports whether a later list than a log's has neither its replica nor another. Both have then left.
+func (x *extent) droppedSince(l *comparedLog, replica string) bool {
+	return slices.ContainsFunc(x.Room.Logs, func(later *timeline.Log) bool {
+		return (later.Running || later.Given.After(l.Given)) && len(later.Members) > 0 &&
+			!slices.Contains(later.Members, replica) && !slices.Contains(later.Members, l.Replica)
+	})
 }

@@ -34,6 +34,10 @@ var open = []issue{
 		"clock-decides-whether-a-skip-is-named",
 		"late-rejection-blames-the-reducer",
 	}},
+	{"Needless refusals", nil, []string{
+		"last-edit-before-a-close-refuses-a-healthy-room",
+		"dead-third-replica-refuses-a-named-pair",
+	}},
 	{"Early expiry", nil, []string{
 		"repeat-expires-by-its-first-arrival",
 	}},

@@ -1,0 +1,13 @@
+# A `--since` after a seal was refused once the log went on
+
+**Found by.** A model tester of this round's fixes, one of which caused it.
+
+**How it showed.** A sealed log was loaded again 14 s later. A `--since` between the two was refused as `gap`.
+
+**Cause.** A seal counted as inside the range whenever the log's next record was, whatever its own time.
+
+**Fix.** A head says when a log's latest seal was made. That must not precede the range, as for a seal at a log's end.
+
+**Test.** `TestASealBeforeTheRangeRefusesNothing`, and the tester's script.
+
+**Cost.** Exports, and seals from before `admin upgrade`, don't have that time, so by reading they still refuse.
