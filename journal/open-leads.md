@@ -96,3 +96,10 @@ None of these was traced.
 - An old session that is sent again with its `end` line closes a later run that crashed, and the room agrees.
 - A reducer that rejects an unknown event sides with a replica that wrongly ignored it, with only the second reading `reducer`.
 - A tester's generator got three agreements over planted faults in about 6,000 rooms, and one page named a drift for a misapplied event. It may be at fault itself.
+
+A second reader found these too easy, and they are unchanged:
+
+- In the judge of real states, `checkAgainst` drops most checks where two sources merely share a cut. `ofAPart` lets a late parent be a `skipped` culprit. Any kind but `order` passes with the reading `disputed`. `onlyChecksFollow` doesn't match the checks with the snapshot.
+- `TestARangeThatEndsInsideALogWaitsForNoRecorder` now names its replicas, and asserts nothing of the query without them.
+- `TestNoEventPrecedesAFirstPositionThatIsGivenByNumber` demands blame in a healthy past. The audit of the limits allows that, and the contract doesn't.
+- The manual's limit on rollbacks cites no test, and leaves out a peer that saw an earlier stop.

@@ -32,7 +32,10 @@ func Equal(t *testing.T, what string, got, want any) {
 // name in journal/bugs is still open. It runs only with SPLITPOINT_OPEN_BUGS=1 in the environment.
 func OpenBug(t *testing.T, name string) {
 	t.Helper()
-	if os.Getenv("SPLITPOINT_OPEN_BUGS") != "1" {
+	if !ShowsOpenBugs() {
 		t.Skipf("expected to fail: journal/bugs/%s.md", name)
 	}
 }
+
+// ShowsOpenBugs reports whether tests are to fail on the bugs that are known to be open.
+func ShowsOpenBugs() bool { return os.Getenv("SPLITPOINT_OPEN_BUGS") == "1" }

@@ -14,7 +14,10 @@ import (
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
-func TestALogOfACrowdSharesItsBlockWithFewOthers(t *testing.T) {
+func TestALogOfACrowdSharesItsBlockWithFewOthers(t *testing.T) { bubble(t, checkACrowdsBlocks) }
+
+// checkACrowdsBlocks needs a clock that stands still, since drafts also end with age.
+func checkACrowdsBlocks(t *testing.T) {
 	const records = 5
 	s := openOn(t, vfs.NewMem())
 	logs := make([]*packtest.Log, 10*crowd)

@@ -83,7 +83,7 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 		w.violate(liveness, "%s can't flush once it is back: %v", away.name, err)
 	}
 	for i, again := range o.askAll(ctx, src, queries) {
-		for first[i].Culprit != nil && gist(first[i]) != gist(again) && o.blamesANewcomer(again) {
+		for !ShowsOpenBugs() && first[i].Culprit != nil && gist(first[i]) != gist(again) && o.blamesANewcomer(again) {
 			w.countAnswer("a newcomer had split earlier")
 			if again.Culprit.Replica == first[i].Culprit.Replica { // no question leaves out just one run
 				again = first[i]
