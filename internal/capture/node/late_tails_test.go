@@ -64,24 +64,30 @@ func TestALateTailHasEachBlockAfterItCopiedOnce(t *testing.T) {
 }
 
 func TestSparesAcknowledgeOnlyALateTailThatTheHomesKeep(t *testing.T) {
-	for late, want := range map[time.Duration]history.Pos{retention * 9 / 10: 15, retention * 3 / 2: 10} {
-		withCluster(t, 5, func(r *rig) {
-			old := r.recorder("old")
-			r.save(old, "r", 1, 10, "x")
-			r.cut("old", "*")
-			give(old, "r", 11, 15, "x")
-			r.record("r", 16, 20, "y")
-			time.Sleep(late)
-			r.cut("old", r.order("r")[:3]...)
-			r.mend("old", "*")
-			_ = old.Flush(r.soon())
-			log := Must(old.Log("r", "a"))
-			Equal(r.T, "saved and lost", fmt.Sprint(log.Saved(), old.Stats().Lost), fmt.Sprint(want, 15-want))
-			if time.Sleep(retention - time.Minute); want == 15 {
-				r.expect("r", "expired1-10 x11-15 y16-20 closed")
-			}
-		})
-	}
+	checkALateTailOnSpares(t, retention*3/2, 10)
+}
+
+func TestSparesAcknowledgeALateTailWithinTheRetention(t *testing.T) {
+	checkALateTailOnSpares(t, retention*9/10, 15)
+}
+
+func checkALateTailOnSpares(t *testing.T, late time.Duration, want history.Pos) {
+	withCluster(t, 5, func(r *rig) {
+		old := r.recorder("old")
+		r.save(old, "r", 1, 10, "x")
+		r.cut("old", "*")
+		give(old, "r", 11, 15, "x")
+		r.record("r", 16, 20, "y")
+		time.Sleep(late)
+		r.cut("old", r.order("r")[:3]...)
+		r.mend("old", "*")
+		_ = old.Flush(r.soon())
+		log := Must(old.Log("r", "a"))
+		Equal(r.T, "saved and lost", fmt.Sprint(log.Saved(), old.Stats().Lost), fmt.Sprint(want, 15-want))
+		if time.Sleep(retention - time.Minute); want == 15 {
+			r.expect("r", "expired1-10 x11-15 y16-20 closed")
+		}
+	})
 }
 
 // giveAgain has 11-20 reach n0 alone, and expire there. Then the others save records from 11 on, and n0 returns.
