@@ -124,6 +124,9 @@ func (g *gate) sinceEqualHashes(at [2]history.Place) (apart [2][]*timeline.Entry
 // firstUnreplayed returns the first event that both sides applied, and whose record on one replay can't reach, or nil.
 // Where they began with one hash, the other's state may stand for its own.
 func (g *gate) firstUnreplayed(own, theirs []*timeline.Entry, among *history.Cut) (*timeline.Entry, error) {
+	for len(own) > 0 && len(theirs) > 0 && sameWholeStep(own[0], theirs[0]) {
+		own, theirs = own[1:], theirs[1:]
+	}
 	if len(theirs) == 0 {
 		return nil, nil
 	}
@@ -149,4 +152,10 @@ func (g *gate) firstUnreplayed(own, theirs []*timeline.Entry, among *history.Cut
 		}
 	}
 	return nil, nil
+}
+
+// sameWholeStep reports whether two records are of one event, and found and left the same hashes. It then parted nobody.
+func sameWholeStep(x, y *timeline.Entry) bool {
+	return x.Dot == y.Dot && len(x.Changes) > 0 && len(y.Changes) > 0 &&
+		slices.Equal(x.Changes[0].Before, y.Changes[0].Before) && slices.Equal(x.Changes[0].After, y.Changes[0].After)
 }

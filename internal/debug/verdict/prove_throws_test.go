@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"testing"
 
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -75,4 +76,29 @@ func TestARejectionConvictsNoRecordThatListsNoKey(t *testing.T) {
 	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Exhaustive: true}); report.Outcome == verdict.Split {
 		t.Errorf("a healthy room gets %s", gist(report))
 	}
+}
+
+func TestOpenBugEventsThatRejectEachOtherAreAnOrderSplit(t *testing.T) {
+	OpenBug(t, "two-sales-of-the-last-item-are-never-named")
+	p, a, b := newPlay()
+	usual := p.rule
+	var ifSold error
+	p.rule = func(event reducer.Event, keys reducer.State) error {
+		if keys.Get("j") != nil {
+			return ifSold
+		}
+		return usual(event, keys)
+	}
+	x, y := a.make("j+4"), b.make("j+3")
+	a.apply(y)
+	b.apply(x)
+	recorded := p.rule
+	ifSold, p.rule = reducer.ErrRejected, func(event reducer.Event, keys reducer.State) error {
+		err := recorded(event, keys)
+		if err != nil && event.Threw != nil {
+			*event.Threw = true
+		}
+		return err
+	}
+	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
 }

@@ -36,6 +36,10 @@ var open = []issue{
 	}},
 	{"Needless refusals", nil, []string{
 		"last-edit-before-a-close-refuses-a-healthy-room",
+		"two-sales-of-the-last-item-are-never-named",
+		"peers-snapshots-dont-keep-a-busy-room-from-refusal",
+		"idle-whole-room-is-refused-once-a-log-expires",
+		"skip-of-a-whole-state-exits-2",
 		"dead-third-replica-refuses-a-named-pair",
 	}},
 	{"Early expiry", nil, []string{
