@@ -1,15 +1,13 @@
 # A repeat is acknowledged, and expires by its first arrival
 
-**Open.** **Found by** the fault simulation's repeats at the edge of retention. It was not tried on real processes.
+**Found by.** The fault simulation's repeats at the edge of retention.
 
-**How it shows.** With a retention of 20 s, positions 11-20 are given again while the nodes still hold them. They are
-acknowledged, and read as expired as little as 9 s later. The host may never have had the first acknowledgement.
+**How it showed.** With a retention of 20 s, positions 11-20 were given again while the nodes still held them. They were acknowledged, and read as expired as little as 9 s later. The host may never have had the first acknowledgement.
 
-**Cause** (read). The nodes only compare a repeat, and make sure of two copies. Those keep their time of arrival.
+**Cause.** The nodes only compared a repeat, and made sure of two copies. Those kept their time of arrival.
 
-**Why it is open.** A fix was designed and not built: a mark in the run's claim, with `Expiry.Postpone`. That holds
-back all of a run's due records, so a host that repeats steadily would keep a run for ever. A fix needs to postpone
-from a position on, and marks that lapse.
+**Fix.** Before it answers, the comparing node saves a renewal in the run's claim: a position and the end of the current period. It then compares again, since some records may have expired meanwhile. Expiry cuts a run no further than its lowest live renewal, and postpones the rest. A claim keeps the latest 144 renewals, which span a retention. A renewal is an empty jump, as a seal is, so no format changed; nodes of eaa506e6 carry it and don't heed it. An earlier design held back the whole run, which a host that repeats steadily would have kept for ever.
 
-**Test.** `TestOpenBugARepeatExpiresByItsFirstArrival`. Without `-renew-repeats` the simulation demands a whole
-retention only of a repeat that was saved anew.
+**Test.** `TestARepeatIsKeptForARetentionFromItsAcknowledgement`, seen to fail without the fix. `TestAHostThatKeepsRepeatingKeepsOnlyWhatItRepeats` and `TestRenewalsAreBoundedAndMergeInAnyOrder` guard the fix itself. The simulation now demands a whole retention of every repeat.
+
+**Cost.** A log's first repeat in a period takes one more commit and a second comparison. Renewed blocks are copied once when their file is due. Not measured.

@@ -59,6 +59,9 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 		if err := n.lodging.OpenForPoll(c.Log.Room, hears); err != nil {
 			return nil, err
 		}
+		if len(c.Claim.Renewals()) > 0 {
+			n.store.AwaitCut(c.Log.Room)
+		}
 		if held[i], err = n.rooms.HoldingSince(c.Log.Room, &c.Log.Replica, c.Since); err != nil {
 			return nil, err
 		}

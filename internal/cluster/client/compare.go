@@ -3,32 +3,68 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 )
 
-// Compare checks records that were given again against those that the nodes hold. The recorder
-// acknowledges those that are the same, unless it is to write them, so two domains must hold each.
+// Compare checks records that were given again against those that the nodes hold. The recorder acknowledges
+// those that are the same, unless it is to write them, so two domains must hold each for a whole retention more.
 func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
+	reply, renewals, err := c.compare(ctx, request)
+	if err != nil || len(renewals) == 0 {
+		return reply, err
+	}
+	if err := c.PutClaims(ctx, renewals); err != nil {
+		return protocol.CompareReply{}, err
+	}
+	reply, _, err = c.compare(ctx, request) // some may have expired meanwhile
+	return reply, err
+}
+
+// compare also returns the renewals that its reply still needs.
+func (c *Client) compare(ctx context.Context, request protocol.CompareRequest) (_ protocol.CompareReply, renewals []protocol.LogClaim, _ error) {
 	v, err := c.look(ctx, request.Log.Room, whole)
 	if err != nil {
-		return protocol.CompareReply{}, err
+		return protocol.CompareReply{}, nil, err
 	}
 	log := succession.Find(v.logs, request.Log.Replica)
 	if log == nil {
-		return protocol.CompareReply{}, fmt.Errorf("no log of replica %q", request.Log.Replica)
+		return protocol.CompareReply{}, nil, fmt.Errorf("no log of replica %q", request.Log.Replica)
 	}
 	reply, err := log.Compare(ctx, roomStore{c, v.room}, request, v.level == everyone)
 	if err != nil || request.Filling {
-		return reply, err
+		return reply, nil, err
 	}
+	period := history.Period(c.Map().Retention)
+	at := time.Now().Truncate(period).Add(period)
 	same := succession.Between(request.From+history.Pos(reply.Expired), request.From+history.Pos(reply.Same)-1)
 	for _, p := range log.Pieces {
 		if err := c.secure(ctx, v, request.Log, p.Run, c.scarce(p, same)); err != nil {
-			return protocol.CompareReply{}, err
+			return protocol.CompareReply{}, nil, err
+		}
+		if stored := p.Stored(same); len(stored) > 0 {
+			if renewal := (protocol.Renewal{After: stored[0].From - 1, At: at}).Claim(p.Run.Epoch); !c.isSaved(v, request.Log.Replica, renewal) {
+				renewals = append(renewals, protocol.LogClaim{Log: request.Log, Claim: renewal, Since: protocol.NoRuns})
+			}
 		}
 	}
-	return reply, nil
+	return reply, renewals, nil
+}
+
+// isSaved reports whether the nodes that have a claim suffice to save it.
+func (c *Client) isSaved(v *view, replica string, claim protocol.Claim) bool {
+	m := c.Map()
+	return m.MaySave(slices.DeleteFunc(slices.Clone(m.Nodes), func(node cluster.Node) bool {
+		return !slices.ContainsFunc(v.answers, func(a succession.Answer) bool {
+			return a.Node == node.Name && slices.ContainsFunc(a.Logs, func(log protocol.Log) bool {
+				run := log.Run(claim.Epoch)
+				return log.Replica == replica && run != nil && run.Claim.Includes(claim)
+			})
+		})
+	}))
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -92,6 +93,22 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 		}
 	}
 	return results, nil
+}
+
+// PutClaims saves what nodes and operators say of runs.
+func (c *Client) PutClaims(ctx context.Context, claims []protocol.LogClaim) error {
+	for batch := range slices.Chunk(claims, protocol.MaxBatch) {
+		results, err := c.putClaims(ctx, batch, stored, stored)
+		if err != nil {
+			return err
+		}
+		for _, r := range results {
+			if !r.Done() {
+				return fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
+			}
+		}
+	}
+	return nil
 }
 
 // Declare saves what writers say about their runs.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -64,7 +63,7 @@ func (c *Client) seal(ctx context.Context, id protocol.LogID, only []protocol.Se
 	if len(claims) == 0 {
 		return 0, ErrAlive
 	}
-	if err := c.PutSeals(ctx, claims); err != nil {
+	if err := c.PutClaims(ctx, claims); err != nil {
 		return 0, err
 	}
 	if log, err = c.wholeLog(ctx, id, whole); err != nil {
@@ -77,20 +76,6 @@ func (c *Client) seal(ctx context.Context, id protocol.LogID, only []protocol.Se
 		}
 	}
 	return log.End, nil
-}
-
-// PutSeals saves claims that make or lift seals.
-func (c *Client) PutSeals(ctx context.Context, claims []protocol.LogClaim) error {
-	results, err := c.putClaims(ctx, claims, stored, stored)
-	if err != nil {
-		return err
-	}
-	for _, r := range results {
-		if !r.Done() {
-			return fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
-		}
-	}
-	return nil
 }
 
 // LastGone returns the latest of the recorders that have left a log open, and don't answer for it.

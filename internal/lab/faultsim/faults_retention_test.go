@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 )
@@ -69,29 +68,22 @@ func (s *spell) sendRepeats() {
 		mend = s.apart(names(s.host), rest)
 	}
 	for _, e := range edges {
-		e.sent = time.Now()
 		appendEvents(e.log, lateFrom, lateTo, 0)
 		time.Sleep(time.Second)
 	}
 	time.Sleep(between(s.random, shortRetention/2, shortRetention))
 	sent := time.Now()
 	for _, e := range edges {
+		e.sent = sent
 		e.log = appendEvents(second.open(e.room, "a"), lateFrom, lateTo, 0)
 	}
 	s.linger(2 * patience)
-	for _, e := range edges {
-		// Otherwise they may only be compared with the first copies: see TestOpenBugARepeatExpiresByItsFirstArrival.
-		if savedAnew := confined && e.log.Saved() == lateTo; savedAnew || *renewRepeats {
-			e.sent = sent
-		}
-	}
 	mend()
 	s.checkRetained(edges)
 }
 
-func TestOpenBugARepeatExpiresByItsFirstArrival(t *testing.T) {
-	OpenBug(t, "repeat-expires-by-its-first-arrival")
-	if o := runApart(t, firstMeeting+1, "-renew-repeats"); len(o.Violations) > 0 {
+func TestARepeatIsKeptForAWholeRetention(t *testing.T) {
+	if o := runApart(t, firstMeeting+1); len(o.Violations) > 0 {
 		t.Error(o.Violations)
 	}
 }

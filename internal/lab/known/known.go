@@ -42,9 +42,6 @@ var open = []issue{
 		"skip-of-a-whole-state-exits-2",
 		"dead-third-replica-refuses-a-named-pair",
 	}},
-	{"Early expiry", nil, []string{
-		"repeat-expires-by-its-first-arrival",
-	}},
 	{"Alerts", nil, []string{
 		"skips-are-listed-late-through-deploys",
 		"alerts-are-lost-if-both-sides-restart-in-an-outage",

@@ -59,5 +59,5 @@ func (s *Silence) liftSeals(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.MaxLag/2)
 	defer cancel()
-	return s.Nodes.PutSeals(ctx, lifts)
+	return s.Nodes.PutClaims(ctx, lifts)
 }

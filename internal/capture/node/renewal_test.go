@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARepeatIsKeptForARetentionFromItsAcknowledgement(t *testing.T) {
+	const retention = 2 * time.Minute
+	withCluster(t, 3, func(r *rig) {
+		r.retain(retention)
+		r.record("r", 1, 20, "x")
+		r.record("r", 21, 30, "y")
+		time.Sleep(retention * 9 / 10)
+		r.record("r", 11, 15, "x")
+		time.Sleep(retention)
+		r.expect("r", "expired1-10 x11-20 y21-30 closed")
+		for _, name := range r.names() {
+			if held := r.holds(name, "r"); held != 20 {
+				t.Errorf("%s holds %d records", name, held)
+			}
+		}
+		time.Sleep(retention)
+		r.expect("r", "expired1-30 closed")
+	})
+}
+
+func TestAHostThatKeepsRepeatingKeepsOnlyWhatItRepeats(t *testing.T) {
+	const retention = time.Minute
+	withCluster(t, 3, func(r *rig) {
+		r.retain(retention)
+		rec := r.recorder("steady")
+		for pos := 1; pos <= 40; pos++ {
+			r.save(rec, "r", max(pos-1, 1), pos, "x")
+			time.Sleep(retention / 10)
+		}
+		if held := r.holds("n0", "r"); held < 10 || held > 20 {
+			t.Error(held, "records are held:", r.describe(r.reader, "r"))
+		}
+	})
+}
