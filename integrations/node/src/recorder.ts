@@ -110,7 +110,7 @@ export class Recorder implements Sink {
   #program: { input: Outlet; kill: () => void; talks: boolean } | undefined;
   /** That of the last program, also while none runs. */
   #tally: Tally | undefined;
-  /** That of the last spool, which counts again if its successor fails before it has one. */
+  /** That of the last spool, which counts until its successor has one. */
   #formerTally: Tally | undefined;
   #running: Promise<void>;
   #finished: Promise<void> | undefined;
@@ -269,6 +269,7 @@ export class Recorder implements Sink {
   /** Once the program knows of a log, our death leaves that one unclosed, and bears on no other. */
   #sendOpening(): void {
     this.#opening = false;
+    this.#formerTally?.set(Number.MAX_SAFE_INTEGER);
     this.#tally?.set(this.#program ? this.#lines : Number.MAX_SAFE_INTEGER);
     this.#flush();
   }
@@ -310,8 +311,7 @@ export class Recorder implements Sink {
   }
 
   async #runProgram(): Promise<void> {
-    const tally = new Tally(this.#lines);
-    this.#tally?.set(0); // those lines tell of all that the last program missed
+    const tally = new Tally(this.#lines, this.#tally); // those lines tell of all that the last program missed
     this.#formerTally?.close();
     this.#formerTally = this.#tally;
     this.#tally = tally;

@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { closeSync, openSync, unlinkSync, writeSync } from "node:fs";
+import { closeSync, openSync, readSync, unlinkSync, writeSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 
@@ -10,13 +10,20 @@ export class Tally {
   readonly path = join(process.platform === "linux" ? "/dev/shm" : tmpdir(), `splitpoint-tally-${randomUUID()}`);
   #fd: number | undefined;
 
-  constructor(line: number) {
+  /** The program ends the former tally once this one counts in its place. */
+  constructor(line: number, former?: Tally) {
     try {
-      this.#fd = openSync(this.path, "wx", 0o600);
-      writeSync(this.#fd, String(line).padStart(digits, "0") + "0".repeat(digits));
+      this.#fd = openSync(this.path, "wx+", 0o600);
+      writeSync(this.#fd, String(line).padStart(digits, "0") + "0".repeat(digits) + (former ? former.#spool() : ""));
     } catch {
       this.close(); // the program then assumes the worst
     }
+  }
+
+  /** Gives what the program that took the file has added, to name its spool. */
+  #spool(): string {
+    const name = Buffer.alloc(64);
+    return this.#fd === undefined ? "" : name.toString("utf8", 0, readSync(this.#fd, name, 0, name.length, 2 * digits));
   }
 
   set(line: number): void {

@@ -16,7 +16,6 @@ var open = []issue{
 	}},
 	{"A false `agree` over missing records", nil, []string{
 		"agree-while-the-split-waits-in-the-writers-buffer",
-		"failed-restart-of-record-wipes-the-tally",
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",

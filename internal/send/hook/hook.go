@@ -12,18 +12,27 @@ import (
 )
 
 var (
-	open  = slot.Open.(func(pump.Input, uplink.Destination, recorder.Options) (*recorder.Recorder, error))
+	open  = slot.Open.(func(pump.Input, string, uplink.Destination, recorder.Options) (*recorder.Recorder, error))
 	inner = slot.Inner.(func(*recorder.Recorder) *pump.Recorder)
 )
 
 // Open is recorder.Open with a destination, which the recorder closes. Nil stands for Options.Cluster.
 func Open(to uplink.Destination, options recorder.Options) (*recorder.Recorder, error) {
-	return open(pump.Host, to, options)
+	return open(pump.Host, "", to, options)
 }
 
 // OpenFor is Open for any kind of input.
 func OpenFor(input pump.Input, to uplink.Destination, options recorder.Options) (*recorder.Recorder, error) {
-	return open(input, to, options)
+	return open(input, "", to, options)
+}
+
+// OpenTallied is OpenFor with the path of a host's tally, which may be empty. The caller closes the tally.
+func OpenTallied(input pump.Input, tally string, to uplink.Destination, options recorder.Options) (*recorder.Recorder, *spool.Tally, error) {
+	r, err := open(input, tally, to, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return r, inner(r).Tally(), nil
 }
 
 // Kill stops a recorder at once, and leaves its spool as a killed process does.
@@ -40,9 +49,6 @@ func SetRelay(r *recorder.Recorder, relay pump.Relay) { inner(r).SetRelay(relay)
 
 // TagNextRun is pump.Recorder's.
 func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }
-
-// TakeTally is pump.Recorder's.
-func TakeTally(r *recorder.Recorder, path string) *spool.Tally { return inner(r).TakeTally(path) }
 
 // LimitEndedRuns is pump.Recorder's.
 func LimitEndedRuns(r *recorder.Recorder, most int) { inner(r).LimitEndedRuns(most) }

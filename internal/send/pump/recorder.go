@@ -19,6 +19,7 @@ import (
 type Options struct {
 	Destination uplink.Destination // the recorder closes it
 	Input       Input
+	Tally       string // the path of the host's spool.Tally, if it keeps one
 
 	Name, Spool        string
 	SpoolBytes         int64
@@ -48,6 +49,7 @@ const (
 type Recorder struct {
 	options Options
 	spool   *spool.Spool
+	tally   *spool.Tally
 	pump    *pump
 	lost    atomic.Uint64
 	missed  atomic.Bool // the host has said that it has missed events
@@ -83,6 +85,7 @@ func Open(options Options) (*Recorder, error) {
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
+	r.tally = r.spool.TakeTally(options.Tally)
 	r.pump = newPump(r)
 	place := r.spool.Place()
 	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano(), Mounts: place.Mounts, Folder: place.Folder, Name: options.Name}

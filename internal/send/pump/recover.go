@@ -88,6 +88,7 @@ func (p *pump) mayAdopt() bool {
 func (p *pump) awaitAcceptance() {
 	select {
 	case <-p.link.Clock.Set():
+		p.recorder.tally.Relieve()
 	case <-p.ctx.Done():
 	}
 }

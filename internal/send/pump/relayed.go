@@ -24,8 +24,8 @@ func (r *Recorder) Bereave() {
 	r.spool.MarkPartial()
 }
 
-// TakeTally is the spool's.
-func (r *Recorder) TakeTally(path string) *spool.Tally { return r.spool.TakeTally(path) }
+// Tally returns that of Options.Tally, or nil. The caller closes it.
+func (r *Recorder) Tally() *spool.Tally { return r.tally }
 
 // Relay is what stands between a recorder and such a host. Its functions must not wait, and may be nil.
 type Relay struct {

@@ -2,17 +2,28 @@ package spool
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
+	"sync"
 )
 
 // Tally is a file that a recorder shares with a host in another process. It outlives a kill of both, as the
-// segment does, and shows whether a log's opening was still on its way. It has two numbers of 16 decimal digits:
+// segment does, and shows whether a log's opening was still on its way. It has two numbers of 16 decimal digits, and a token in hex:
 //
-//	| the last line that opens a log, which the host writes | the last line that is in the spool |
-type Tally struct{ file *os.File }
+//	| the last line that opens a log, which the host writes | the last line that is in the spool | the spool |
+//
+// A host whose recorder died tells the next one of all that it missed, and copies the dead one's token into the new tally.
+type Tally struct {
+	file   *os.File
+	former string // the path of that one's tally, if any
+	retold uint64 // the line by which the host has told of all
+	relief sync.Once
+}
 
 const tallyDigits = 16
 
@@ -30,14 +41,34 @@ func (s *Spool) TakeTally(path string) *Tally {
 	if err != nil {
 		return nil
 	}
-	_ = os.Rename(path, s.segment.token.tallyPath()) // or else it serves only us
-	return &Tally{file}
+	t, own := &Tally{file: file}, s.segment.token
+	if text, _ := io.ReadAll(file); len(text) == 2*tallyDigits+2*len(own) {
+		var former token
+		_, badToken := hex.Decode(former[:], text[2*tallyDigits:])
+		if t.retold, err = strconv.ParseUint(string(text[:tallyDigits]), 10, 64); err == nil && badToken == nil {
+			t.former = former.tallyPath()
+		}
+	}
+	_, _ = file.WriteAt(hex.AppendEncode(nil, own[:]), 2*tallyDigits) // or else no successor relieves it
+	_ = os.Rename(path, own.tallyPath())                              // or else it serves only us
+	return t
+}
+
+// Relieve ends the former tally. Call it once this one counts in its place: the nodes know of us, or the spool has what was retold.
+func (t *Tally) Relieve() {
+	if t != nil && t.former != "" {
+		t.relief.Do(func() { _ = os.Remove(t.former) }) // an adopter may have been quicker
+	}
 }
 
 // Take notes that the lines up to one are in the spool.
 func (t *Tally) Take(line uint64) {
-	if t != nil {
-		_, _ = t.file.WriteAt(fmt.Appendf(nil, "%0*d", tallyDigits, line), tallyDigits) // a lower number errs on the safe side
+	if t == nil {
+		return
+	}
+	_, _ = t.file.WriteAt(fmt.Appendf(nil, "%0*d", tallyDigits, line), tallyDigits) // a lower number errs on the safe side
+	if line >= t.retold {
+		t.Relieve()
 	}
 }
 
@@ -65,5 +96,5 @@ func (g *segment) hasShortTally() bool {
 		return false
 	}
 	defer file.Close()
-	return (&Tally{file}).Short()
+	return (&Tally{file: file}).Short()
 }
