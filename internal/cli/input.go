@@ -20,7 +20,7 @@ import (
 
 // A writer that a full pipe has held up needs a moment to fill it again. So after
 // a large read, an empty pipe counts only once it has been so for refillTime in all.
-// If the writer seems to be in the middle of its writing, it doesn't count for blockedTime.
+// If the writer seems to be in the middle of its writing, that takes blockedTime.
 const (
 	fullPipe      = 60 << 10 // or nearly
 	blockedTime   = 3 * time.Second
@@ -44,6 +44,7 @@ type input struct {
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
 	done    uint64    // the lines that were dealt with when it last waited
 	begun   uint64    // those, and the one that had begun then
+	emptied time.Time // when it last began to wait
 	filled  time.Time // when it last came back from a large read
 	fed     time.Time // when it last had something to read
 	blocked bool      // it last found the pipe full, or whole pages in it
@@ -67,7 +68,7 @@ func (in *input) is(types ...fs.FileMode) bool {
 func (in *input) Read(b []byte) (_ int, err error) {
 	in.tally.Take(in.Number() - 1)
 	in.mu.Lock()
-	in.waiting, in.done, in.begun = true, in.Number()-1, in.Number()-1
+	in.waiting, in.emptied, in.done, in.begun = true, time.Now(), in.Number()-1, in.Number()-1
 	if in.size >= largeRead {
 		in.filled = time.Now()
 	}
@@ -119,13 +120,15 @@ func (in *input) buffered() bool {
 // drained waits until every line that had begun before the call is dealt with.
 // That is never known of an input which has ended, since its writer may have died.
 func (in *input) drained(ctx context.Context) error {
-	for empty, begun := time.Duration(0), uint64(0); ; {
+	var empty float64 // the share of its time for which the pipe has been so
+	for begun, looked := uint64(0), time.Now(); ; {
 		in.mu.Lock()
-		blocked := in.blocked && time.Since(in.filled) < blockedTime
-		if empty < refillTime && !blocked && in.waiting && !in.readable(0) {
-			empty, begun = max(empty+lookingPeriod, time.Since(in.filled)), in.begun
+		if empty < 1 && in.waiting && !in.readable(0) {
+			lately := min(time.Since(looked), time.Since(in.emptied))
+			empty, begun = max(empty+in.share(max(lately, lookingPeriod)), in.share(time.Since(in.filled))), in.begun
 		}
-		drained := empty >= refillTime && in.done >= begun
+		drained := empty >= 1 && in.done >= begun
+		looked = time.Now()
 		in.mu.Unlock()
 		if drained {
 			return nil
@@ -134,4 +137,12 @@ func (in *input) drained(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// share returns what part a time is of that for which the pipe must be empty. It needs in.mu.
+func (in *input) share(empty time.Duration) float64 {
+	if in.blocked {
+		return empty.Seconds() / blockedTime.Seconds()
+	}
+	return empty.Seconds() / refillTime.Seconds()
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
 )
 
 func TestAWriterCountsAsBufferedUntilItFlushesAShortLine(t *testing.T) {
@@ -74,5 +76,31 @@ func TestAWriterThatAFullPipeHeldUpGetsTimeToGoOn(t *testing.T) {
 			t.Errorf("it counts as drained after %v, before the writer's next line", waited)
 		}
 		<-taken
+	}
+}
+
+func TestAWriterOfWholePagesIsDrainedThoughItNeverRestsForLong(t *testing.T) {
+	t.Parallel()
+	reading, writing, err := os.Pipe()
+	Check(err)
+	in := newInput(reading)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*blockedTime)
+	defer cancel()
+	page := strings.Repeat(" ", largeRead-len(likes(1, 1))) + likes(1, 1)
+	go func() {
+		defer writing.Close()
+		for err := error(nil); err == nil; err = wait.For(ctx, 2*refillTime) {
+			Must(writing.WriteString(page))
+		}
+	}()
+	Must(in.Next())
+	go func() {
+		defer reading.Close()
+		for err := error(nil); err == nil; {
+			_, err = in.Next()
+		}
+	}()
+	if err := in.drained(ctx); err != nil {
+		t.Errorf("it never counts as drained: %v", err)
 	}
 }

@@ -1,6 +1,6 @@
 # `bisect` agrees while a split waits in the buffer of the program that writes to `record`
 
-Status: fixed for a writer that never flushes; see the later fix
+Status: fixed for a writer that never flushes. [The rest has no fix](#why-the-rest-has-no-fix).
 
 **Found by:** a model tester who reproduced the project's known limits
 
@@ -29,3 +29,14 @@ Status: fixed for a writer that never flushes; see the later fix
 **To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/cli -run 'TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement'`. `TestAnAgreementEndsWhereAWritersBufferBegins` pins today's answer, and must go with a fix.
 
 **A second attempt.** Believing an idle writer only if its last write ended in an empty line is the one rule that covers this. Built so, four of 31 testers' scripts failed: a skip on an idle writer that flushes each line was no longer named, listed or posted. That is worse, so it wasn't kept.
+
+## Why the rest has no fix
+
+Replica b's writer flushes its first line, and then writes nothing to the pipe, which stays open.
+
+| Past | The answer that is promised |
+| --- | --- |
+| b applied the next event wrongly, and its line is in the buffer. | A refusal |
+| b never got that event. Its writer flushes each line, as eaa506e6's manual asks. | `agree`, with b `behind` |
+
+`record` reads the same bytes at the same times in both, and the nodes get the same messages. So whatever our programs kept, they would give one answer to both, and break one promise. The buffer is in another process's memory. Refusing both would break every program that follows the released manual, to protect one that doesn't. Only the writer can tell the pasts apart, and [one that answers questions](../../docs/recording.md#a-host-that-answers) does.
