@@ -92,6 +92,14 @@ func (m *Map) NoteLoss(n Node) {
 	m.Lost = m.Version
 }
 
+// GivenUpSince lists the nodes of an earlier map that may have been dropped without their copies.
+func (m *Map) GivenUpSince(before *Map) []Node {
+	inOneZone := m.LostZone != "" && before.Version >= m.LostElsewhere
+	return slices.DeleteFunc(Without(before.Nodes, Names(m.Nodes)...), func(n Node) bool {
+		return n.State == Leaving || inOneZone && n.Zone != m.LostZone
+	})
+}
+
 // AreEnoughHomes reports whether some nodes are homes enough to save every room's facts.
 func (m *Map) AreEnoughHomes(names []string) bool {
 	for p := range Partition(Partitions) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestGivingUpBothHoldersOfARunLeavesAGap`, which fails without the fix.
 
-**Cost.** After such a removal, answers that a lost run could change are refused until `admin confirm --nothing-lost`, or for a retention and a day. Only nodes that run at that moment note it.
+**Cost.** After such a removal, answers that a lost run could change are refused until `admin confirm --nothing-lost`, or for a retention and a day.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAdminsWordOnAMoveClearsNoEarlierRestore`.
 
-**Cost.** The command is no longer safe to repeat without thought.
+**Cost.** The command was no longer safe to repeat, so [`--ever` took its place](repeated-nothing-lost-clears-an-earlier-loss.md).

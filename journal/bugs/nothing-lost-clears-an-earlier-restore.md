@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAdminsWordOnAMoveClearsNoEarlierRestore`. It fails without the fix, and the tester's script no longer shows the bug.
 
-**Cost.** A move that wasn't cleared before the next one takes the command twice.
+**Cost.** A move that wasn't cleared before the next one takes `--ever`.

@@ -14,7 +14,7 @@ import (
 
 func (r *rig) confirm(word protocol.Confirmation) {
 	admin := r.client(r.admin)
-	for _, name := range r.names() {
+	for _, name := range cluster.Names(r.reader.Map().Nodes) {
 		Must(protocol.Confirm.Call(r.soon(), admin.Wire().Peer(name), word))
 	}
 }
@@ -133,6 +133,8 @@ func TestAnAdminsWordOnAMoveClearsNoEarlierRestore(t *testing.T) {
 			Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
 		}
 		r.confirm(protocol.Confirmation{NothingLost: true})
+		Equal(r.T, "the answer after a repeat", r.answer(r.reader), "refused gap")
+		r.confirm(protocol.Confirmation{NothingLost: true, Ever: true})
 		r.agreesUpToTheClose()
 	})
 }

@@ -16,6 +16,7 @@ var Confirm = method[Confirmation, None](247, "confirm", cluster.RoleAdmin, 64)
 // Confirmation is the request of Confirm.
 type Confirmation struct {
 	NothingLost bool // the copies had all that was ever saved
+	Ever        bool `cbor:",omitempty"` // at the earlier such times too
 }
 
 // Restore is the time whose records may have been lost, since two domains were emptied or put back from copies at once.
@@ -23,7 +24,7 @@ type Restore struct {
 	Lapse
 	Cleared    int64 // the Through of the last one that has lost nothing, by an admin's word
 	Earlier    Lapse `cbor:",omitzero"`  // covers those before it that no such word has cleared
-	ClearedAll int64 `cbor:",omitempty"` // as Cleared, by a word that was given twice, and is of the earlier ones too
+	ClearedAll int64 `cbor:",omitempty"` // as Cleared, by a word that is of the earlier ones too
 }
 
 // Standing lists the times that no admin has cleared.
@@ -37,8 +38,14 @@ func (r Restore) Standing() (lapses []Lapse) {
 	return lapses
 }
 
-// oneRestore is the most time between two nodes' notes of the same one.
-const oneRestore = time.Hour
+// notedSince returns the earliest Through of another node's note of the same loss. Copies show by their age
+// which earlier losses they take part in. A disk that is empty or gone doesn't, so only notes of the same moment count.
+func (r Restore) notedSince() int64 {
+	if r.From == 0 {
+		return r.Through - MaxLag.Microseconds()
+	}
+	return max(r.From, r.Through-time.Hour.Microseconds())
+}
 
 // Merge returns one that covers both.
 func (r Restore) Merge(other Restore) Restore {
@@ -49,7 +56,7 @@ func (r Restore) Merge(other Restore) Restore {
 	r.ClearedAll = max(r.ClearedAll, other.ClearedAll)
 	switch {
 	case other.Through <= max(r.Cleared, r.Earlier.Through):
-	case other.Through <= max(r.From, r.Through-oneRestore.Microseconds()):
+	case other.Through <= r.notedSince():
 		r.Earlier = cover(r.Earlier, other.Lapse)
 	default:
 		r.Lapse = cover(r.Lapse, other.Lapse)

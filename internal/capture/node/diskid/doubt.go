@@ -56,17 +56,16 @@ func (w *Wear) Restore() protocol.Restore { return w.doubt.Load().Restore }
 func (w *Wear) Confirm(word protocol.Confirmation) error {
 	return w.changeDoubt(func(d *doubt) {
 		if d.Open = false; word.NothingLost {
-			if w.confirmed == d.Restore.Through {
+			if word.Ever {
 				d.Restore.ClearedAll = d.Restore.Through
 			}
-			w.confirmed = d.Restore.Through
 			d.Restore.Cleared = d.Restore.Through
 		}
 	})
 }
 
 // NoteRestore is for a node that is behind and has heard all its peers.
-func (w *Wear) NoteRestore(m *cluster.Map, now time.Time) error {
+func (w *Wear) NoteRestore(m *cluster.Map) error {
 	if self, _ := m.Node(w.name); !takesRecords(m, self) {
 		return nil
 	}
@@ -76,17 +75,17 @@ func (w *Wear) NoteRestore(m *cluster.Map, now time.Time) error {
 	w.mu.Unlock()
 	return w.changeDoubt(func(d *doubt) {
 		if d.Lossy && mayHaveLost {
-			d.noteLapse(d.Since, now)
+			d.noteLapse(d.Since, w.now())
 		}
 	})
 }
 
 // NoteRemoval is for a map that has given up some nodes of the one before, which may be nil. The node had settled under the given version.
-func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64, now time.Time) error {
+func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64) error {
 	if before == nil || m.Lost == before.Lost {
 		return nil
 	}
-	lost := slices.DeleteFunc(cluster.Without(before.Nodes, cluster.Names(m.Nodes)...), func(n cluster.Node) bool { return n.State == cluster.Leaving })
+	lost := m.GivenUpSince(before)
 	if len(lost) == 0 {
 		return nil
 	}
@@ -96,7 +95,18 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64, now time.Time
 	if !before.MayHoldAlone(lost, settled) {
 		return nil
 	}
-	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, now) })
+	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })
+}
+
+// noteRebirth is for a peer that has lost its disk. What it saved with a node that has been given up may have had no other copy yet.
+func (w *Wear) noteRebirth(name string) error {
+	m := w.view.Map()
+	peer, _ := m.Node(name)
+	settled, err := meta.Load[uint64](w.store, meta.Settled)
+	if settled == 0 || !takesRecords(m, peer) || !m.MayHoldAlone([]cluster.Node{peer}, settled) { // a node that has yet to fill can't tell
+		return err
+	}
+	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })
 }
 
 func (d *doubt) noteLapse(from int64, now time.Time) {
@@ -114,13 +124,14 @@ func (w *Wear) beginDoubt() error {
 	})
 }
 
-// changeDoubt holds for this life even if it can't be stored.
+// changeDoubt holds for this life even if it can't be stored, which the next call tries again.
 func (w *Wear) changeDoubt(change func(*doubt)) error {
 	w.doubting.Lock()
 	defer w.doubting.Unlock()
 	next := *w.doubt.Load()
-	if change(&next); next == *w.doubt.Swap(&next) {
+	if change(&next); next == *w.doubt.Swap(&next) && w.unstored == nil {
 		return nil
 	}
-	return meta.Save(w.store, meta.Doubt, next)
+	w.unstored = meta.Save(w.store, meta.Doubt, next)
+	return w.unstored
 }

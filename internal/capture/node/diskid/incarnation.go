@@ -2,7 +2,6 @@ package diskid
 
 import (
 	"maps"
-	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -27,12 +26,12 @@ func (w *Wear) know(name string, shown protocol.Wear) {
 
 // Reincarnate is for a node that is behind, once every peer has told it of its earlier incarnations.
 // After a restore of all nodes none of them remembers the latest, which recorders do, so it counts from the time too.
-func (w *Wear) Reincarnate(now time.Time) {
+func (w *Wear) Reincarnate() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.reborn == (protocol.Wear{}) {
 		next := w.most.Incarnation() + 1
-		if second := now.Unix(); second > 0 && second < lastTimedIncarnation {
+		if second := w.now().Unix(); second > 0 && second < lastTimedIncarnation {
 			next = max(next, uint64(second))
 		}
 		w.reborn = protocol.Born(next)

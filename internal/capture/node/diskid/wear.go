@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,16 +37,17 @@ type Wear struct {
 	view  *cluster.View
 	store *store.Store
 	log   *slog.Logger
+	now   func() time.Time // the wall clock
 
 	// These are read without mu, each by the method of its name.
 	behind, belied, proven, unpurged, hasFilledWitness atomic.Bool
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
-	setBack   bool // as in Folder: falling behind is then no sign of a copy
-	doubting  sync.Mutex
-	confirmed int64                 // the Cleared that an admin has given this very node, and not only its peers
-	doubt     atomic.Pointer[doubt] // replaced whole, under doubting
+	setBack  bool // as in Folder: falling behind is then no sign of a copy
+	doubting sync.Mutex
+	unstored error                 // why the store lacks the doubt, under doubting
+	doubt    atomic.Pointer[doubt] // replaced whole, under doubting
 
 	mu          sync.Mutex
 	file        disk.File
@@ -80,9 +82,9 @@ func decodeWear(b []byte) protocol.Wear {
 }
 
 // OpenWear compares the folder's store with the witnesses on the node's own machine.
-func (f *Folder) OpenWear(s *store.Store, memory Memory) (*Wear, error) {
+func (f *Folder) OpenWear(s *store.Store, memory Memory, now func() time.Time) (*Wear, error) {
 	fs, dir := f.fs, f.dir
-	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
+	w := &Wear{name: f.name, view: f.view, store: s, log: f.log, now: now, setBack: f.setBack, peers: map[string]protocol.Wear{}, answered: map[string]bool{}, hearings: map[string]*hearing{}, contacts: map[string]contact{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range f.view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {

@@ -81,6 +81,11 @@ func (w *Wear) learnOfPast(witness string, shown protocol.Wear) error {
 
 // Witness returns the most wear that a peer has shown.
 func (w *Wear) Witness(name string, shown protocol.Wear) (protocol.Wear, error) {
+	if w.Incarnations()[name] < shown.Incarnation() {
+		if err := w.noteRebirth(name); err != nil {
+			w.log.Warn("can't record that records may have been lost", "error", err)
+		}
+	}
 	most, due, err := w.remember(name, shown)
 	if due {
 		// A node whose disk fails still serves its peers. It remembers while it runs, and is told again when it starts.
