@@ -21,11 +21,12 @@ func (m *Map) ChangesSince(before *Map) (changes []string) {
 
 // Deletes reports whether the map has the nodes delete something that the one before keeps, or gives up a node's copies.
 func (m *Map) Deletes(before *Map) bool {
-	isGone := func(n Node) bool {
-		now, _ := m.Node(n.Name)
-		return now.Credential != n.Credential
-	}
-	givesUp := m.Lost > before.Lost && slices.ContainsFunc(before.Nodes, isGone)
+	givesUp := slices.ContainsFunc(before.Nodes, func(n Node) bool {
+		if now, named := m.Node(n.Name); named {
+			return now.Credential != n.Credential
+		}
+		return m.Lost > before.Lost
+	})
 	return givesUp || m.Retention < before.Retention || m.KeepCases < before.KeepCases || m.Erased.Len() > before.Erased.Len()
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAHealerGivesUpNoNode`.
 
-**Cost.** Such a change stops healing until an admin decides it, which `status` asks for.
+**Cost.** Such a change [stopped healing](interrupted-removal-stops-healing.md), until healers could drop it.

@@ -93,3 +93,17 @@ func TestAnAdminsWordOnARemovalClearsNoEarlierRestore(t *testing.T) {
 		Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
 	})
 }
+
+func TestAnEmptiedNodeThatHeldNothingMakesNoRemovalAGap(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		r.edit(membership.Drain("n4"))
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.kill("n0")
+		r.wipe("n4")
+		time.Sleep(5 * time.Second)
+		r.edit(giveUp("n0"))
+		r.awaitWhole()
+		r.agreesUpToTheClose()
+	})
+}

@@ -128,7 +128,11 @@ func TestAConnectionThatAProxyClosesProvesNoDisk(t *testing.T) {
 		r.reboot("n1", "n0")
 		r.heal()
 		r.rollBack("n0", image)
-		time.Sleep(10 * time.Second)
-		r.expect("r", "unavailable")
+		for range 2 { // a restart doesn't clear the doubt
+			time.Sleep(10 * time.Second)
+			r.expect("r", "unavailable")
+			r.kill("n0")
+			r.start("n0")
+		}
 	})
 }

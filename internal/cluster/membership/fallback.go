@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"encoding/json"
 	"errors"
 
 	"example.com/splitpoint/internal/cluster"
@@ -12,10 +13,9 @@ import (
 var errNeedsAdmin = errors.New("an admin's change is undecided: run that command again, or `admin set`")
 
 // fallbackMap is the proposal itself, unless that deletes or moves rooms, which nobody would watch. It is then one that
-// outranks it and changes nothing. But no node is given a map by which it could undo its own removal.
+// outranks it and changes nothing.
 func fallbackMap(base, proposed *cluster.Map) *cluster.Map {
-	keepsNodes := len(staying(base.Nodes, proposed)) == len(base.Nodes)
-	if !keepsNodes || (proposed.PlacesAs(base.Version) && !proposed.Deletes(base)) {
+	if proposed.PlacesAs(base.Version) && !proposed.Deletes(base) {
 		return proposed
 	}
 	unchanged := base.Next()
@@ -25,13 +25,18 @@ func fallbackMap(base, proposed *cluster.Map) *cluster.Map {
 }
 
 // fallBack is what a healer proposes where the nodes have accepted an earlier proposal.
-func fallBack(base, earlier *cluster.Map, promised tally) (*cluster.Map, error) {
+func fallBack(base, earlier *cluster.Map, promised tally) *cluster.Map {
 	if promised.latest.Fallback == nil { // another healer's, or an older program's
-		return earlier, nil
+		return earlier
 	}
-	next := fallbackMap(base, earlier)
-	if len(staying(base.Nodes, next)) < len(base.Nodes) {
-		return nil, errNeedsAdmin // the node that it gives up may have come back since
+	return fallbackMap(base, earlier)
+}
+
+// entrusted returns those of some nodes that may have a proposal's fallback. None gets a map by which it could undo its own removal.
+func entrusted(nodes []cluster.Node, proposal json.RawMessage) []cluster.Node {
+	proposed := new(cluster.Map)
+	if json.Unmarshal(proposal, proposed) != nil {
+		return nil
 	}
-	return next, nil
+	return staying(nodes, proposed)
 }

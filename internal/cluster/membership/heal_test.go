@@ -156,8 +156,25 @@ func TestAHealerGivesUpNoNode(t *testing.T) {
 		s.healAfter(time.Minute)
 		s.interrupt(RemoveLost(s.node("n0")), "n2", "n3", "n4", "n5")
 		s.stop["n0"]()
-		_, err := s.look()
-		Equal(t, "it waits for an admin", errors.Is(err, errNeedsAdmin), true)
+		Must(s.look()) // which drops the change
+		Equal(t, "absent", Must(s.look()), "n0")
+	})
+}
+
+func TestNoNodeIsGivenTheFallbackOfItsOwnRemoval(t *testing.T) {
+	withStandIns(t, 6, missingN0, func(s *standIns) {
+		s.healAfter(time.Minute)
+		s.stop["n4"]()
+		s.stop["n5"]() // so that n0 is needed
+		m := s.admin.View().Map()
+		s.admin.View().Persist(func(*cluster.Map) error { return errors.New("killed") })
+		_, _ = Change(s.ctx, s.admin, RemoveLost(s.node("n0")))
+		b := ballot{Format: formatAt(m.Level), Version: m.Version + 1, Number: 1 << 60}
+		for _, asker := range []string{"n0", "n2"} {
+			shown := Must(decode[vote](Must(s.healers[asker].Nodes.Peer("n1").Call(s.ctx, castVote, encode(b)))))
+			Equal(t, asker+" is shown it", shown.Fallback != nil, asker != "n0")
+			Equal(t, asker+" has it", s.healers[asker].Voter.shown.Load().Fallback != nil, asker != "n0")
+		}
 	})
 }
 

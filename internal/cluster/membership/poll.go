@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,14 @@ func (t tally) carries(base, next *cluster.Map) error {
 func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot, linger time.Duration) (t tally, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	answers := askAll(ctx, p.client, base.Nodes, castVote, encode(b))
+	keepers := entrusted(base.Nodes, b.Proposal)
+	answers := askEach(ctx, p.client, base.Nodes, castVote, func(node cluster.Node) []byte {
+		sent := b
+		if !slices.Contains(keepers, node) {
+			sent.Fallback = nil
+		}
+		return encode(sent)
+	})
 	var failures []error
 	for range base.Nodes {
 		a := <-answers
@@ -54,7 +62,7 @@ func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot, linger
 			p.highest = max(p.highest, v.Promised)
 			return t, errOutbid
 		default:
-			if v.Accepted > t.latest.Accepted {
+			if v.Accepted > t.latest.Accepted || v.Accepted == t.latest.Accepted && v.Fallback != nil {
 				t.latest = v
 			}
 			if t.granted = append(t.granted, a.node); !v.Unready {

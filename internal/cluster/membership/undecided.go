@@ -22,8 +22,7 @@ var ErrUndecided = errors.New("an interrupted change that deletes is undecided")
 // has it in force and its admin has had time to finish. The map that drops it outranks it, should it have been signed.
 func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, promised tally) (next *cluster.Map, ours bool, err error) {
 	if p.authority == nil {
-		next, err = fallBack(base, earlier, promised)
-		return next, false, err
+		return fallBack(base, earlier, promised), false, nil
 	}
 	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) {
 		return earlier, false, err

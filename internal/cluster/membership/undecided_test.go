@@ -63,6 +63,17 @@ func TestAnInterruptedLossIsDroppedOnceItsNodeIsBack(t *testing.T) {
 	})
 }
 
+func TestAnInterruptedReplacementIsDroppedOnceItsNodeIsBack(t *testing.T) {
+	withStandIns(t, 3, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+		nodes := s.admin.View().Map().Nodes
+		s.interrupt(Replace(nodes[0], "x:1", "x"), "n2")
+		s.stop["n1"]()
+		m, err := Change(s.ctx, s.admin, Replace(nodes[1], "y:1", "y"))
+		Equal(t, "the error", err, nil)
+		Equal(t, "the node that is back", m.Nodes[0], nodes[0])
+	})
+}
+
 func TestAnAdminWhoseMoveWasDroppedMeanwhileMakesItAgain(t *testing.T) {
 	withStandIns(t, 6, missingN0, func(s *standIns) {
 		s.healAfter(time.Minute)

@@ -49,7 +49,11 @@ func (w *Wear) touch(name string) {
 func (w *Wear) NoteSilences() {
 	peers := cluster.Names(cluster.Without(w.view.Map().Nodes, w.name))
 	w.mu.Lock()
+	inDoubt := !w.judged && !w.Proven()
 	silent := slices.DeleteFunc(peers, func(name string) bool {
+		if inDoubt && slices.Contains(w.noWitnesses, name) { // and so it must stay through a restart
+			return false
+		}
 		if last := w.contacts[name].last; !last.IsZero() {
 			return time.Since(last) < hearingGap
 		}

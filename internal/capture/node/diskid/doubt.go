@@ -89,8 +89,8 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64) error {
 	if len(lost) == 0 {
 		return nil
 	}
-	if w.Lossy() {
-		lost = append(lost, cluster.Among(before.Nodes, w.name)...)
+	if self, _ := before.Node(w.name); w.Lossy() && takesRecords(before, self) {
+		lost = append(lost, self)
 	}
 	if !before.MayHoldAlone(lost, settled) {
 		return nil
