@@ -57,10 +57,10 @@ func TestAnEmptyLineShowsAFlushAlsoAtTheEndOfALargeRead(t *testing.T) {
 func TestAWriterThatAFullPipeHeldUpGetsTimeToGoOn(t *testing.T) {
 	reading, writing, err := os.Pipe()
 	Check(err)
-	defer reading.Close()
 	in, taken := newInput(reading), make(chan struct{})
 	Must(writing.WriteString(strings.Repeat("\n", 2*largeRead)))
 	go func() {
+		defer reading.Close()
 		Must(in.Next())
 		close(taken)
 		_, _ = in.Next()
