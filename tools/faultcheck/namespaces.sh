@@ -12,6 +12,8 @@
 # The data goes under $TMPDIR. It exits 1 if a promise was broken.
 # shellcheck disable=SC2034,SC2329 # the schedules use them
 set -euo pipefail
+# Any mount namespace that others made meanwhile would keep a disk mounted through its power cut.
+[ -n "${OWN_MOUNTS-}" ] || OWN_MOUNTS=true exec unshare --mount "$0" "$@"
 spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
 spell=12                   # a fault outlasts the 10 s that capture may lag
 clients=9 spare=8          # a host's number is the last byte of its address
