@@ -85,7 +85,8 @@ const (
 )
 
 // fileSplits takes in the splits that a visit found. Those listed so far that it can't have seen stay as they are.
-func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.Listing, reach coverage) error {
+func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swept, reach coverage) error {
+	listing := swept.Listing
 	culprits, complete := listing.Splits, reach == wholly
 	s.mu.Lock()
 	f := s.files[room]
@@ -132,7 +133,8 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, listing verdict.L
 	if s.options.Delivery.enabled() && (left.madeWay || len(listing.Unsettled) > 0 || listing.Unexplained != "") {
 		left.listed = listed
 	}
-	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0
+	isPutOff := !swept.Due.IsZero() || !swept.Overdue.IsZero()
+	mayDiffer := reach == partly || (reach == byRecords || isPutOff) && len(listing.Withdrawn) == 0
 	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, left, mayDiffer)
 	for _, split := range fresh {

@@ -68,7 +68,7 @@ func TestSweepersOfOverlappingPrefixesEachListAndPost(t *testing.T) {
 		w.startSweeper()
 		time.Sleep(promise)
 		w.wantSplits("a/1")
-		Check(tenants.fileSplits(t.Context(), "a/1", verdict.Listing{}, wholly))
+		Check(tenants.fileSplits(t.Context(), "a/1", verdict.Swept{}, wholly))
 		time.Sleep(time.Second)
 		Equal(t, "splits once the tenant's sweeper sees none", len(w.survey().Splits), 1)
 		w.wantPosted("a/1 a:1", "a/1 a:1")

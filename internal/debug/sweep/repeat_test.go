@@ -329,3 +329,27 @@ func TestASplitThatLeavesTheListUnpostedIsPostedUnlessWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+// That is what a sweeper finds which has to make a room's marks anew.
+func TestAnAlertOutlastsAListingThatIsPutOff(t *testing.T) {
+	for _, putOff := range []func(*verdict.Swept){
+		func(s *verdict.Swept) { s.Due = time.Now().Add(time.Hour) },
+		func(s *verdict.Swept) { s.Overdue = time.Now() },
+	} {
+		withWorld(t, func(w *world) {
+			a := w.addAlertmanager()
+			w.startSweeper()
+			w.list(verdict.Unhealed)
+			time.Sleep(2 * leastAlertFor)
+			w.change("r", func(r *counters) {
+				r.found.Listing = verdict.Listing{}
+				putOff(&r.found)
+			})
+			time.Sleep(promise + repeatEvery)
+			a.want(t, "while the split may yet be listed", 1, 0)
+			w.change("r", func(r *counters) { r.found = verdict.Swept{} })
+			time.Sleep(promise + repeatEvery)
+			a.want(t, "once it isn't", 0, 1)
+		})
+	}
+}

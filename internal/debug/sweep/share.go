@@ -18,7 +18,7 @@ const lapseAfter = rosterTTL - 2*checkInEvery
 // shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
 // It returns the files of the rooms that no longer are.
 func (s *Sweeper) shareOut() (lost []*file) {
-	defer s.assure()
+	defer func() { lost = s.assure() }()
 	roster, m := s.tallyRoster(), s.options.Cluster.Map()
 	if roster == nil {
 		s.tallied = time.Time{}
@@ -58,24 +58,29 @@ func (s *Sweeper) shareOut() (lost []*file) {
 	for _, r := range s.rooms {
 		s.reassign(r)
 	}
-	for room, f := range s.files {
-		if !ours[cluster.PartitionOf(room)] {
-			lost = append(lost, f)
-			delete(s.files, room)
-		}
-	}
-	return lost
+	s.mayHaveLost = true
+	return nil
 }
 
 // isAssured reports whether most nodes have just confirmed the sweeper's share. It needs s.mu.
 func (s *Sweeper) isAssured() bool { return time.Since(s.assured) <= lapseAfter }
 
 // assure notes that most nodes answer. After a time in which they didn't, each file is stale until its room's next visit.
-func (s *Sweeper) assure() {
+// Only then does it give up the files of rooms that it has lost: in an outage each sweeper takes the others for abler, and none can read a ledger.
+func (s *Sweeper) assure() (lost []*file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.mostAnswer() {
-		return
+		return nil
+	}
+	if s.mayHaveLost {
+		s.mayHaveLost = false
+		for room, f := range s.files {
+			if !s.owned[cluster.PartitionOf(room)] {
+				lost = append(lost, f)
+				delete(s.files, room)
+			}
+		}
 	}
 	if !s.isAssured() {
 		for room, f := range s.files {
@@ -85,6 +90,7 @@ func (s *Sweeper) assure() {
 		}
 	}
 	s.assured = time.Now()
+	return lost
 }
 
 // bequeath sees that the nodes have the ledgers of rooms that have changed hands. They may not

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,5 +125,25 @@ func TestAlertsOutlastARestartOfBothSidesInAnOutage(t *testing.T) {
 		w.startSweeper()
 		time.Sleep(2*rosterTTL + 2*repeatEvery)
 		a.want(t, "while the nodes are down", 1, 0)
+	})
+}
+
+func TestTwoSweepersKeepTheirAlertsThroughAnOutage(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAskable()
+		w.startSweeper()
+		time.Sleep(checkInEvery / 2)
+		w.startSweeper()
+		for _, room := range strings.Split("abcdefgh", "") {
+			w.split(room)
+		}
+		time.Sleep(promise)
+		for _, stop := range w.stop[:2] {
+			stop()
+		}
+		time.Sleep(2 * rosterTTL)
+		a.restart(nil)
+		time.Sleep(2 * repeatEvery)
+		a.want(t, "after its restart", 8, 0)
 	})
 }
