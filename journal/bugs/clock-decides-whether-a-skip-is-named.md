@@ -10,4 +10,4 @@
 
 **Cost.** A log's first six records always count as early.
 
-**Still open.** A complete file with no times seems to take no time, so such a skip is refused anywhere in it, unless it has positions or an opening restore. Counting records instead would convict a healthy replica in a busy room, and undoing the refusal would do so in any, so neither was done. The test is `TestASkipFarIntoALogWithNoTimesIsNamed`.
+**What no fix can end.** A file with no times is stamped as it is read, so such a skip is refused anywhere in it, unless it has positions or an opening restore. A healthy replica in a busy room, which got the event ahead of its ancestors and just before capture began, writes the very same file. Counting records would convict it. `TestASkipInALogWithNoTimesHasTheRecordsOfALateStart` plays both pasts, and replaces a test that demanded the name in one of them, as the tester's script still does. The refusal gives the skip as its suspect.

@@ -1,7 +1,11 @@
 # A skip of a whole state exits 2
 
-**Open.** Found by a model tester of the fixes on verdicts. No fix was tried.
+**Found by** a model tester of the fixes on verdicts.
 
-**Cause,** by reading. With no snapshot `Checker.skipped` can't replay the event, and `contrast` takes that for no difference.
+**How it showed.** Once a room's snapshots had expired, a plain skip made `bisect` exit 2 with "the event changes nothing".
 
-**Test.** `TestOpenBugASkipNeedsNoSnapshot`, expected to fail.
+**Cause.** The judge's claim took the skipper's state from the replay of its previous event. With no snapshot that has no hash, so the checker didn't see that the peer's record began from the same one.
+
+**Fix.** The claim borrows the peer's value where the hashes are equal, as those of other kinds do.
+
+**Test.** `TestASkipNeedsNoSnapshot`, seen to fail without the fix. The tester's script passes.

@@ -1,7 +1,11 @@
 # Two sales of the last item are never named
 
-**Open.** Found by a model tester of the fixes on verdicts. No fix was tried.
+**Found by** a model tester of the fixes on verdicts.
 
-**Cause,** by reading. Each replica rejects whichever event comes second. `rejectedAlike` holds only if the record in hand changed nothing, so the other order's replay is unknown.
+**How it showed.** Each replica rejected whichever of two events came second. That `order` split was refused as `undecided` by key, and as `reducer` for whole states.
 
-**Test.** `TestOpenBugEventsThatRejectEachOtherAreAnOrderSplit`, expected to fail.
+**Cause.** A rejection with `"threw":true` counted only for a record that had changed nothing, so the other order's replay was unknown. Whole states never counted one, and held states weren't told of it.
+
+**Fix.** Such a rejection goes by the rule for any throw. On the record's inputs it must be what the record shows. On others it counts if the reducer reproduces the record.
+
+**Tests.** `TestEventsThatRejectEachOtherAreAnOrderSplit`, `TestAHeldStateOutlastsARejectionThatThrew` and `TestAHeldStatesRejectionSaysThatItThrew`, each seen to fail without the fix. The tester's script passes.

@@ -50,7 +50,7 @@ func (r *Reducer) Load(build string, state []byte) (reducer.Held, error) {
 			return nil, r.failure(given, err)
 		}
 	}
-	if err := h.send(given, appendValue([]byte(`"load":`), state), nil); err != nil {
+	if err := h.send(given, appendValue([]byte(`"load":`), state), nil, nil); err != nil {
 		h.Close()
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 		}
 		answer := []history.Change{{Key: "hashes"}, {Key: "own_hashes"}}
 		began := time.Now()
-		if err := h.ask(given, list, answer); err != nil {
+		if err := h.ask(given, list, answer, some[len(some)-1].Threw); err != nil {
 			if len(some) > 1 && time.Since(began) >= h.reducer.options.Timeout {
 				h.reducer.singly.Store(true)
 				return nil, reducer.ErrUnloaded
@@ -155,16 +155,16 @@ func (h *held) OwnHashes() [][]byte { return h.own }
 
 func (h *held) Save() ([]byte, error) {
 	answer := []history.Change{{Key: history.WholeKey}}
-	err := h.ask("a state to save", []byte(`"save":true`), answer)
+	err := h.ask("a state to save", []byte(`"save":true`), answer, nil)
 	return answer[0].After, err
 }
 
 func (h *held) Close() {
-	_ = h.ask("", dropMember, nil) // a copy that fails is gone, and the state with it
+	_ = h.ask("", dropMember, nil, nil) // a copy that fails is gone, and the state with it
 }
 
 // ask sends a request with one more member, and fills in the keys that its answer may have.
-func (h *held) ask(given string, member []byte, answer []history.Change) error {
+func (h *held) ask(given string, member []byte, answer []history.Change, threw *bool) error {
 	r, k := h.reducer, h.keeper
 	if k == nil {
 		return reducer.ErrUnloaded
@@ -175,14 +175,14 @@ func (h *held) ask(given string, member []byte, answer []history.Change) error {
 		h.keeper, k.abandoned = nil, append(k.abandoned, h.handle)
 		return reducer.ErrUnloaded
 	}
-	return h.send(given, member, answer)
+	return h.send(given, member, answer, threw)
 }
 
 // send is ask, for a caller that has the keeper's turn. It gives the turn up.
-func (h *held) send(given string, member []byte, answer []history.Change) error {
+func (h *held) send(given string, member []byte, answer []history.Change, threw *bool) error {
 	r, k := h.reducer, h.keeper
 	defer func() { <-k.turn }()
-	err := r.tell(k, h.handle, member, h.build, answer)
+	err := r.tell(k, h.handle, member, h.build, answer, reach{threw: threw})
 	for r.dropAbandoned(k) {
 	}
 	return r.failure(given, err)
@@ -198,15 +198,15 @@ func (r *Reducer) dropAbandoned(k *keeper) bool {
 	handle := k.abandoned[0]
 	k.abandoned = k.abandoned[1:]
 	r.mu.Unlock()
-	_ = r.tell(k, handle, dropMember, "", nil) // as in held.Close
+	_ = r.tell(k, handle, dropMember, "", nil, reach{}) // as in held.Close
 	return true
 }
 
 // tell makes one request of a keeper, whose turn the caller has.
-func (r *Reducer) tell(k *keeper, handle uint64, member []byte, build string, keys []history.Change) error {
+func (r *Reducer) tell(k *keeper, handle uint64, member []byte, build string, keys []history.Change, asked reach) error {
 	request := endRequest(append(fmt.Appendf(nil, `{"handle":%d,`, handle), member...), build)
 	wait := patience{open: r.options.Timeout, total: r.options.Timeout}
-	err := r.ask(k.child, func() error { return k.child.apply(request, keys, reach{}, wait) }, func() {
+	err := r.ask(k.child, func() error { return k.child.apply(request, keys, asked, wait) }, func() {
 		k.slow = true
 		close(k.stalled)
 	})

@@ -258,6 +258,20 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
+func TestAHeldStatesRejectionSaysThatItThrew(t *testing.T) {
+	r := New(t.Context(), Options{Command: `while read -r l; do case $l in
+		*'"events"'*) echo '{"rejected":"sold","threw":true}';;
+		*) echo '{"after":{},"holds":true}';;
+	esac; done`})
+	defer r.Close()
+	expect.Must(apply(r, "1"))
+	threw := false
+	_, err := expect.Must(r.Load("", []byte("1"))).Apply(reducer.Event{Payload: []byte("1"), Threw: &threw})
+	if !errors.Is(err, reducer.ErrRejected) || !threw {
+		t.Errorf("got %v, and threw is %t", err, threw)
+	}
+}
+
 func TestAHeldStateIsLostWithItsCopyOfTheCommand(t *testing.T) {
 	r := New(t.Context(), Options{Command: `while read -r l; do case $l in
 		*'"crash"'*) exit 1;;

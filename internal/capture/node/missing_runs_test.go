@@ -115,21 +115,34 @@ func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T
 	})
 }
 
-func TestAReplicaThatClosesBeforeItsLastEchoLeavesNoDoubt(t *testing.T) {
-	OpenBug(t, "last-edit-before-a-close-refuses-a-healthy-room")
+func TestNoNodeCanTellALastEchoFromAnUnheardRun(t *testing.T) {
 	b1, b2 := history.ID{Origin: "b", Seq: 1}, history.ID{Origin: "b", Seq: 2}
-	withCluster(t, 3, func(r *rig) {
-		home := r.recorder("home")
-		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
-		applyOwnKey(a, b1)
-		applyOwnKey(b, b1)
-		applyOwnKey(a, b2, b1)
-		time.Sleep(5 * time.Millisecond) // the echo is on its way
-		Check(b.Close())
-		Check(a.Close())
-		r.flush(home)
-		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "")
-	})
+	var known [2]string
+	for past, truth := range []string{"refused unflushed", "misapplied on b"} {
+		withCluster(t, 3, func(r *rig) {
+			r.cut("unheard", "*")
+			home := r.recorder("home")
+			a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+			applyOwnKey(a, b1)
+			applyOwnKey(b, b1)
+			applyOwnKey(a, b2, b1)
+			Check(b.Close())
+			Check(a.Close())
+			r.flush(home)
+			if time.Sleep(time.Second); past == 1 { // b moves, and its echo comes there
+				Check(Must(r.recorder("unheard").Log("r", "b")).Append(&recorder.Event{ID: b2, Parents: []history.ID{b1},
+					Payload: []byte(`{"op":"add","key":"b:2","n":1}`), Changes: []history.Change{{Key: "b:2", After: []byte(`{"count":9}`)}}}))
+			}
+			time.Sleep(time.Minute)
+			known[past] = r.allKnown()
+			Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+			r.says(r.reportOf(r.reader), "it went on in a run that isn't saved, or left before they came back to it")
+			r.heal()
+			time.Sleep(10 * time.Second)
+			Equal(r.T, "once all is heard", r.answer(r.reader), truth)
+		})
+	}
+	Equal(t, "what the nodes know", known[0], known[1])
 }
 
 func TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent(t *testing.T) {

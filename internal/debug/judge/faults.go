@@ -195,6 +195,7 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 			split.Keys, v.shared = changed, append(v.shared, split)
 		}
 	} else {
+		inputs[0], _ = c.borrow(inputs[0], e.inputs[other][0])
 		split.From, v.splits = c.given(e.keys, inputs), append(v.splits, split)
 	}
 	// Had it applied the event, it might have got it just as wrong.

@@ -13,3 +13,14 @@ func (s *State) LastChecks() map[history.Place]history.Pos {
 	}
 	return checks
 }
+
+// LastHashes returns the lineage.Hash of the last whole state that each lane's records gave, by the lane's place.
+func (s *State) LastHashes() map[history.Place]uint64 {
+	hashes := map[history.Place]uint64{}
+	for _, l := range s.lanes {
+		if l.Last != 0 {
+			hashes[l.At] = l.Last
+		}
+	}
+	return hashes
+}

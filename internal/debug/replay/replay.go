@@ -62,6 +62,7 @@ type memory struct {
 	outcomes outcomeCache
 	forest   *lineage.Forest // only once a restore has named no source
 	shelf    shelf
+	lent     map[place][]byte // see Borrowing
 }
 
 // New returns a replayer.
@@ -222,7 +223,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	}
 	var reach reach
 	understood, err := r.call(e, keys, &reach)
-	rejectedAlike := err == nil && reach.threw && !cmp.Or(e.Original, e).Changed() // the replica may have rejected it too
+	rejectedAlike := err == nil && reach.threw && !changedFrom(e, before) // a replica may reject it too
 	if !understood && !rejectedAlike {
 		return failed(len(before), Rejected), err
 	}
@@ -256,6 +257,15 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		r.standing.noteFailure(e, keys)
 	}
 	return after, nil
+}
+
+// changedFrom reports whether an event's record found some values, and changed them.
+func changedFrom(e *timeline.Entry, before []Value) bool {
+	record := cmp.Or(e.Original, e)
+	return record.Changed() && slices.EqualFunc(e.Changes, before, func(key history.Change, v Value) bool {
+		c := record.Change(key.Key)
+		return c == nil || bytes.Equal(c.Before, v.Seen)
+	})
 }
 
 // throwCounts reports whether what a replay left when it broke off is what a replica would have been left with. On the

@@ -76,6 +76,7 @@ func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most in
 		s = &wholeState{hashes: hashes{hash: s.hash}, text: text, exact: s.exact}
 	}
 	next := s.then(e)
+	next.event.Threw = new(bool)
 	understood, err := guard(e.ID, func() (err error) {
 		var guessed []*timeline.Entry // one of these may fail only because it meets a state that no replica had
 		if next.hashes = r.shelf.moves[r.shelf.move(next)]; next.hash == nil && !s.exact {
@@ -102,7 +103,8 @@ func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most in
 	})
 	switch {
 	case !understood:
-		return Value{Status: Rejected}, true, err
+		after, err = r.rejection(e, s, *next.event.Threw, err)
+		return after, true, err
 	case next.hash == nil:
 		return Value{Status: Unsure}, held, nil
 	}

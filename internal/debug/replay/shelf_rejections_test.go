@@ -11,6 +11,8 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+var errThrown = errors.Join(reducer.ErrRejected)
+
 // picky is a holder that first puts each event to a test.
 type picky struct {
 	holder
@@ -30,6 +32,9 @@ func (p picky) Load(build string, state []byte) (reducer.Held, error) {
 func (p pickyNumber) Apply(events ...reducer.Event) (hashes [][]byte, _ error) {
 	for _, event := range events {
 		if err := p.test(p.n, number(event.Payload)); err != nil {
+			if errors.Is(err, errThrown) {
+				*event.Threw = true
+			}
 			return nil, err
 		}
 		hashes = append(hashes, Must(p.heldNumber.Apply(event))...)
@@ -95,4 +100,16 @@ func TestTheStateAfterAnIgnoredEventIsTheOneBeforeIt(t *testing.T) {
 	state, _, err := r.State(Must(r.AfterKey(ignoringLog(t, a, 10)[9], 0)))
 	Check(err)
 	Equal(t, "the state", string(state), "18")
+}
+
+func TestAHeldStateOutlastsARejectionThatThrew(t *testing.T) {
+	a := &adder{}
+	log := ignoringLog(t, a, 10)
+	r := New(picky{holder{a}, func(state, _ int) error { return map[int]error{18: errThrown}[state] }})
+	Equal(t, "a recorded rejection", Must(r.Verify(log[9])), Right)
+	Equal(t, "one in another order", string(Must(r.ApplyWhole(BeforeKey(log[9], 0), log[0])).Seen), string(a.hash(18)))
+
+	r = New(picky{holder{a}, func(int, int) error { return errThrown }})
+	Equal(t, "of an event that the replica took", Must(r.Verify(log[0])), Wrong)
+	Equal(t, "and from another state", Must(r.ApplyWhole(WholeValue(a.hash(7), []byte("7")), log[0])).Status, Rejected)
 }

@@ -12,6 +12,7 @@ type AtCut struct {
 	history.Place // the last record that the cut needs
 	Hash          history.StateHash
 	Sure          bool // whether Hash can be compared
+	Rebased       bool // whether Rebase found a record of a whole state to go by
 	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
 	Keys map[string]*Projected
 	// Stray is set if an event may need keys at the cut which it doesn't list, so that any key may be wrong. Only StateAlong sets it.
@@ -29,6 +30,7 @@ func (at *AtCut) Rebase(life *timeline.Life) error {
 	if err != nil || !e.Whole() {
 		return err
 	}
+	at.Rebased = true
 	switch projected := at.Keys[history.WholeKey]; {
 	case projected != nil:
 		at.Hash = history.KeyHash(history.WholeKey, projected.Seen)

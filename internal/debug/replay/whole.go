@@ -106,11 +106,33 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: HashKey}}
 	var reach reach
 	if understood, err := r.call(e, keys, &reach); !understood {
-		return Value{Status: Rejected}, err
+		return r.rejection(e, s, reach.threw, err)
 	}
 	r.shelf.ordered = r.shelf.ordered || reach.ordered
 	hash, err := canonical(e.ID, keys[1].After)
 	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
+}
+
+// rejection returns what comes of an event that the reducer didn't take. If it threw, a replica would have kept its state.
+// That counts if it is what the record shows or, from another state, if the reducer reproduces the record.
+func (r *Replayer) rejection(e *timeline.Entry, s *wholeState, threw bool, err error) (Value, error) {
+	if !threw || err != nil {
+		return Value{Status: Rejected}, err
+	}
+	gave := s.value()
+	if !bytes.Equal(s.hash, e.Changes[0].Before) {
+		gave, err = r.applyWhole(e, BeforeKey(e, 0), nil)
+	}
+	if gave.Status != Sure || !bytes.Equal(gave.Seen, e.Changes[0].After) {
+		return Value{Status: Rejected}, err
+	}
+	return s.value(), err
+}
+
+// Borrowing returns a replayer for which an event found a state that was worked out elsewhere. The caller must close it.
+// It shares no memory with this one, since equal hashes may hide unequal states.
+func (r *Replayer) Borrowing(e *timeline.Entry, state []byte) *Replayer {
+	return &Replayer{memory: &memory{reducer: r.reducer, lent: map[place][]byte{placeOf(e): state}}}
 }
 
 // resolve returns a value's state in a form other than a record, or nil if that is unknown.
@@ -133,6 +155,8 @@ func (r *Replayer) resolve(v Value) (*wholeState, error) {
 		}
 		if e.Whole() && e.Extra.Snapshot != nil {
 			s = &wholeState{text: e.Extra.Snapshot}
+		} else if text, lent := r.lent[placeOf(e)]; lent {
+			s = &wholeState{text: text}
 		}
 		return s == nil
 	}

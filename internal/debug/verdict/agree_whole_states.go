@@ -10,7 +10,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
-	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -53,84 +52,6 @@ func (d *decision) requireWholeStatesCompared() error {
 		}
 	}
 	return nil
-}
-
-// requireCrossedEndsReplayed refuses to agree on two whole states whose last events cross, unless replay brings both to the same events.
-// No two records compare those, so an unknown replay there would hide any fault.
-func (d *decision) requireCrossedEndsReplayed(pair [2]*end) error {
-	had := func(e *end) *history.Cut {
-		if e.life.Root().Attached { // its holes may lie before its log
-			return e.cut.Filled()
-		}
-		return e.cut
-	}
-	common := had(pair[0]).Intersect(had(pair[1]))
-	if d.extent.until != nil {
-		common = common.Intersect(d.extent.until)
-	}
-	for side, e := range pair {
-		if whole, err := e.life.Whole(); err != nil {
-			return err
-		} else if !whole {
-			continue
-		}
-		at, err := d.replayer.HashAt(e.life.Life, common, e.pos)
-		if err = cmp.Or(err, at.Rebase(e.life.Life)); err != nil {
-			return err
-		} else if state := at.Keys[history.WholeKey]; state != nil && state.Status == replay.Unsure {
-			if known, err := d.followsCrossing(e.life, at.Pos, common); err != nil {
-				return err
-			} else if known { // as past an event that the replica rejected
-				continue
-			}
-			return undecided("the last events of replicas %q and %q cross, and replay can't follow %q up to position %d: no kept snapshot precedes that, "+
-				"or the reducer doesn't give its hashes, as when they go by the order of fields. It is settled once both have the same events",
-				pair[0].life.Begins.Replica, pair[1].life.Begins.Replica, e.life.Begins.Replica, at.Pos)
-		} else if at.Sure && common.Contains(e.cut) {
-			if err := d.requireLikeExpired(at, pair[1-side], common); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// followsCrossing reports whether replay says right or wrong of each of a life's events, from its first outside a cut through a position.
-func (d *decision) followsCrossing(life *lineage.Life, through history.Pos, cut *history.Cut) (bool, error) {
-	then, err := life.Log.ProgressAt(through)
-	if err != nil {
-		return false, err
-	}
-	outside := then.Cut.CountOutside(cut)
-	for e, err := range life.Log.Backward(life.FirstRecord(), through) {
-		if err != nil {
-			return false, err
-		} else if e.Kind != history.Event {
-			continue
-		}
-		if replayed, err := d.replayer.Verify(e); err != nil || replayed == replay.Unknown {
-			return false, err
-		} else if !cut.Has(e.Dot) {
-			outside--
-		}
-		if outside == 0 {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// requireLikeExpired holds a whole state against the last hash of a live log with the same events, if no record of that is left.
-func (d *decision) requireLikeExpired(at replay.AtCut, other *end, events *history.Cut) error {
-	log := other.life.Log
-	if log.End == 0 || log.Expired < log.End || log.Tail != source.Live || !events.Contains(other.cut) {
-		return nil
-	}
-	last, err := log.ProgressAt(log.End)
-	if err != nil || last.State == at.Hash {
-		return err
-	}
-	return d.blameRetention(earlier("replica %q has no record left, and isn't known to have the hash of %q: a check on it settles that", log.Replica, at.Replica))
 }
 
 // requireIdleStatesEqual refuses to agree on a whole state that has had no event, and has another hash than a peer's first event found.

@@ -263,7 +263,7 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 		if err != nil {
 			return err
 		}
-		if p.sure() && !p.equal() {
+		if p.sure() && !p.equal() && p.at[0].Rebased == p.at[1].Rebased {
 			return fmt.Errorf("%w: they show no split, but the state hashes differ", marks.ErrUnusable)
 		}
 	}

@@ -15,6 +15,7 @@ type passResult struct {
 	cuts       map[history.Place]*history.Cut // the events at each place where a lane was ended
 
 	lastChecks map[history.Place]history.Pos // the last check or restore before each of those places
+	lastHashes map[history.Place]uint64      // or the last hash of a whole state
 	lastLanes  []history.Place               // where the lanes stood that were left to be judged, once all was read
 	ignored    []pass.IgnoredEvent           // what late logs ignored, and may have had before
 	frontier   *frontier                     // nil unless the judge made haste

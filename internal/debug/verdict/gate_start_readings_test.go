@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -230,9 +231,29 @@ func TestNoStepOfAClockDecidesWhetherASkipIsNamed(t *testing.T) {
 	Equal(t, "20 ms in", skipByAClock(t, 2, setOn), "earlier")
 }
 
-func TestASkipFarIntoALogWithNoTimesIsNamed(t *testing.T) {
-	OpenBug(t, "clock-decides-whether-a-skip-is-named")
-	Equal(t, "the answer", skipByAClock(t, 300, func(time.Duration) time.Duration { return 0 }), "skipped v:1 on b [cold]")
+// A file with no times is stamped as it is read, as a busy room's records are.
+func TestASkipInALogWithNoTimesHasTheRecordsOfALateStart(t *testing.T) {
+	var records [2]string
+	for past, skips := range []bool{true, false} {
+		p, a, b := newPlay()
+		var deeds []deed
+		for range 300 {
+			deeds = append(deeds, a.make("n+1"))
+		}
+		if overtaking := a.makeAs("v", "cold=1"); !skips {
+			b.apply(overtaking)
+			beginCapture(b)
+		}
+		b.apply(append(deeds, a.make("n+1"))...)
+		Equal(t, "the states are equal", a.hash() == b.hash(), !skips)
+		records[past] = string(Must(json.Marshal([][]object{a.records, b.records})))
+		src := p.capture()
+		src.Automatic = true
+		report := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		Equal(t, "the answer", gist(report), "earlier")
+		Equal(t, "the suspect", gist(&verdict.Report{Outcome: verdict.Split, Culprit: report.Suspect}), "skipped v:1 on b [cold]")
+	}
+	Equal(t, "the records", records[0], records[1])
 }
 
 func TestOwnHashesOfLateLogsConvictNoReplicaThatOpensWithARestore(t *testing.T) {

@@ -32,32 +32,66 @@ func TestAnEventThatBothRecordedAlikeHidesNoDrift(t *testing.T) {
 	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
 }
 
-func TestOpenBugAPeersSnapshotServesCrossingEnds(t *testing.T) {
-	OpenBug(t, "peers-snapshots-dont-keep-a-busy-room-from-refusal")
-	p, a, b := levelWholeStates(5)
-	b.make("k+1")
-	b.apply(a.make("n+1"))
-	forgetSnapshots(b)
-	p.want(t, "agree")
-}
-
-func TestOpenBugAnIdleWholeStateAgreesWithAnExpiredLog(t *testing.T) {
-	OpenBug(t, "idle-whole-room-is-refused-once-a-log-expires")
-	p, a, _ := levelWholeStates(64)
-	a.log("check", "")
-	src := p.capture()
-	for _, replica := range []string{"a", "b"} {
-		src.Expire(room, replica, 64)
-		src.SetTail(room, replica, source.Live)
+func TestAPeersSnapshotServesCrossingEnds(t *testing.T) {
+	for _, sent := range []struct {
+		first, second, done string
+		agrees              bool
+	}{{"n+1", "n+2", "n+2", true}, {"n+1", "n+2", "n+3", false}, {"n+1", "n=2", "n=2", false}} {
+		p, a, b := newPlay()
+		c := p.cast("c")
+		a.whole, b.whole, c.whole = true, true, true
+		run(5, "n+1", a, b, c)
+		b.make("k+1")
+		second, first := c.make("%s", sent.second), a.make("%s", sent.first)
+		c.make("j+1")
+		c.apply(first)
+		b.botch(second, sent.done)
+		b.apply(first)
+		a.apply(second)
+		forgetSnapshots(b, c)
+		if sent.agrees {
+			p.want(t, "agree")
+		} else if ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == verdict.Agree {
+			t.Errorf("%v agrees", sent)
+		}
 	}
-	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
 }
 
-func TestOpenBugASkipNeedsNoSnapshot(t *testing.T) {
-	OpenBug(t, "skip-of-a-whole-state-exits-2")
+func TestASweptWholeStateIsHeldAgainstALogThatHasWhollyExpired(t *testing.T) {
+	for _, kind := range []string{"check", "restore", "event"} {
+		for _, drift := range []string{"", "n=9"} {
+			p, a, _ := levelWholeStates(64)
+			src := p.capture()
+			for _, replica := range []string{"a", "b"} {
+				src.SetTail(room, replica, source.Live)
+			}
+			p.sweep(t, src)
+			if a.secretly(drift); kind == "event" {
+				a.make("k+1")
+			} else {
+				a.log(kind, "")
+			}
+			if kind == "restore" { // or nothing would say where it came from
+				p.captureMore(src, 64)
+				p.sweep(t, src)
+			}
+			src.Expire(room, "a", 64)
+			src.Expire(room, "b", 64)
+			if kind != "restore" {
+				p.captureMore(src, 64)
+			}
+			report := ask(t, src, verdict.Query{Reducer: p.reducer()})
+			if agrees := report.Outcome == verdict.Agree; agrees != (drift == "") {
+				t.Errorf("a %s after drift %q: %s %s", kind, drift, gist(report), report.Detail)
+			}
+		}
+	}
+}
+
+func TestASkipNeedsNoSnapshot(t *testing.T) {
 	p, a, b := levelWholeStates(5)
 	a.make("k+3")
 	run(8, "n+1", a, b)
 	forgetSnapshots(a, b)
-	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+	p.want(t, "skipped a:1 on b [*]")
 }

@@ -3,7 +3,6 @@ package verdict_test
 import (
 	"testing"
 
-	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -78,27 +77,24 @@ func TestARejectionConvictsNoRecordThatListsNoKey(t *testing.T) {
 	}
 }
 
-func TestOpenBugEventsThatRejectEachOtherAreAnOrderSplit(t *testing.T) {
-	OpenBug(t, "two-sales-of-the-last-item-are-never-named")
-	p, a, b := newPlay()
-	usual := p.rule
-	var ifSold error
-	p.rule = func(event reducer.Event, keys reducer.State) error {
-		if keys.Get("j") != nil {
+func TestEventsThatRejectEachOtherAreAnOrderSplit(t *testing.T) {
+	for key, whole := range map[string]bool{"j": false, "*": true} {
+		p, a, b := newPlay()
+		a.whole, b.whole = whole, whole
+		run(3, "n+1", a, b)
+		var ifSold error
+		p.rule = func(event reducer.Event, keys reducer.State) error {
+			if words(event)[0][0] != 'j' || keys.Get("j") == nil {
+				return compute(event, keys)
+			} else if event.Threw != nil {
+				*event.Threw = true
+			}
 			return ifSold
 		}
-		return usual(event, keys)
+		x, y := a.make("j+4"), b.make("j+3")
+		a.apply(y)
+		b.apply(x)
+		ifSold = reducer.ErrRejected
+		p.want(t, "order a:1 with b:1 ["+key+"]")
 	}
-	x, y := a.make("j+4"), b.make("j+3")
-	a.apply(y)
-	b.apply(x)
-	recorded := p.rule
-	ifSold, p.rule = reducer.ErrRejected, func(event reducer.Event, keys reducer.State) error {
-		err := recorded(event, keys)
-		if err != nil && event.Threw != nil {
-			*event.Threw = true
-		}
-		return err
-	}
-	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
 }

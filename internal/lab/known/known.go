@@ -30,15 +30,9 @@ var open = []issue{
 		"resent-record-changes-its-captured-time",
 		"echo-of-like-drifts-hangs-on-where-cuts-meet",
 		"rare-wrong-answers-in-rooms-with-habits",
-		"clock-decides-whether-a-skip-is-named",
 		"late-rejection-blames-the-reducer",
 	}},
 	{"Needless refusals", nil, []string{
-		"last-edit-before-a-close-refuses-a-healthy-room",
-		"two-sales-of-the-last-item-are-never-named",
-		"peers-snapshots-dont-keep-a-busy-room-from-refusal",
-		"idle-whole-room-is-refused-once-a-log-expires",
-		"skip-of-a-whole-state-exits-2",
 		"dead-third-replica-refuses-a-named-pair",
 	}},
 	{"Alerts", nil, []string{
