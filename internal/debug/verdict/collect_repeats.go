@@ -9,7 +9,6 @@ import (
 
 // unjudgedRepeats holds each repeat that the judge made nothing of against the lineages that are behind, first those in use.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
-// One that was left speaks only against a lone repeater: where all that stayed repeated it, so might that have.
 func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judge.Incident, _ error) {
 	// One that has left says nothing of whether it lasts.
 	settles := func(s sighting) bool { return s.incident.Healed() || c.owners(s.incident, 1-s.Side).inUse }
@@ -28,9 +27,8 @@ func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judg
 			continue
 		}
 		right, err := c.withoutRepeat(c.inUse, dot, places[split.ID])
-		elsewhere := func(at history.Place) bool { return at.Replica != split.At[0].Replica }
-		if right == nil && err == nil && found == nil && !slices.ContainsFunc(places[split.ID], elsewhere) {
-			right, err = c.withoutRepeat(c.strangersTo(split.At[0]), dot, places[split.ID])
+		if right == nil && err == nil && found == nil {
+			right, err = c.withoutRepeat(c.strangersTo(split.At[0], places[split.ID]), dot, places[split.ID])
 		}
 		if err != nil {
 			return nil, err
@@ -53,11 +51,24 @@ func (c *collector) unjudgedRepeats(repeats []*judge.Incident) (unjudged []*judg
 }
 
 // strangersTo returns the compared lineages of other replicas than a record's, but for those that only led to it.
-func (c *collector) strangersTo(at history.Place) []*end {
+// Where several replicas made the repeat, one that was left might have too. It then counts only if its replica went on by loading the repeat.
+func (c *collector) strangersTo(at history.Place, repeats []history.Place) []*end {
 	life := c.extent.At(at)
+	several := slices.ContainsFunc(repeats, func(other history.Place) bool { return other.Replica != at.Replica })
 	return slices.DeleteFunc(slices.Clone(c.extent.ends), func(e *end) bool {
-		return life == nil || e.life.Log == life.Log || life.Through(at.Pos, e.place())
+		if life == nil || e.life.Log == life.Log || life.Through(at.Pos, e.place()) {
+			return true
+		}
+		return several && !e.onlyLoads(repeats)
 	})
+}
+
+// onlyLoads reports whether a lineage's replica made none of some repeats, and next restored a state that holds one.
+func (e *end) onlyLoads(repeats []history.Place) bool {
+	next := e.life.Next()
+	made := func(at history.Place) bool { return at.Replica == e.life.Log.Replica }
+	loaded := func(at history.Place) bool { return next.Through(next.Base, at) }
+	return next != nil && !slices.ContainsFunc(repeats, made) && slices.ContainsFunc(repeats, loaded)
 }
 
 // completeRepeats gives each duplicate the other keys that it changed, if they still differ from a lineage that it was held against.

@@ -42,6 +42,20 @@ func TestAResyncFromTheRepeaterHidesNoDuplicate(t *testing.T) {
 	p.want(t, "duplicate a:1 on b [k] healed")
 }
 
+func TestAResyncFromOneOfTwoRepeatersHidesNoDuplicate(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	openEmpty(a, b, c)
+	twice := a.make("k+1")
+	b.apply(twice)
+	c.apply(twice, a.make("k+10"), twice)
+	a.apply(twice)
+	p.want(t, "duplicate a:1 on a [k]")
+	a.log("check", "state")
+	b.restores(a, "", "state", true)
+	p.want(t, "duplicate a:1 on a [k] healed")
+}
+
 func TestARepeatThatAllApplyIsNoSplitAfterAResync(t *testing.T) {
 	p, a, b := newPlay()
 	c := p.cast("c")
