@@ -41,8 +41,6 @@ The kinds that aim at D8, D11 and D16 didn't show them. None aims at D3, D9, D12
 
 These are left as leads:
 
-- Seen: when passing read errors meet every copy, the records read as `chain` until the next scrub, and a repeat of
-  them ends its log with `ErrInGap`. The checkers allow both until the cluster is whole.
 - Read only: a hand-off drops a room whose damaged records its homes lack, though they may be readable again.
 - Read only: `replayImport` passes over a block that it can't read, and doesn't mark its file.
 
@@ -66,4 +64,6 @@ the simulation gave none since that recorder had no file. They pass with e0f94cf
 | `administer` | A refusal for zones, if any zone had one active node | Only if that very edit leaves under three zones or copies |
 | `checkSeals` | A refusal for sealed logs that had all got past the suspect | That is needless. One with no suspect still passes. |
 | `writeOffTornSpools` | It sealed every dead recorder of a server that ever had a torn spool. It also asked before the nodes list one, which failed sound schedules. | It waits 11 s, and seals only recorders whose own spools were torn or lost, or had just been sent by such a one. |
-| `checkSilence` in truth | Any refusal that names only pauses. For a split it demands one only for a misapplied event after its own replica's pause. | Read, and unchanged. Only asking again checks the other pauses. |
+| `checkSilence` in truth | Any refusal that names only pauses. For a split it demands one only for a misapplied event after its own replica's pause. | It demands one for a culprit of any kind, and for any replica's pause that gained a parent of its event. One that names only pauses past the culprit is needless. |
+| Read errors on every copy | `chain`, and `ErrInGap` for a repeat, until the cluster was whole | `chain` for 5 s after the errors, and no `ErrInGap`. That took [a fix](bugs/passing-read-errors-end-a-log-that-is-sent-again.md). |
+| The audit, once zones were given up | Any record in one zone until the cluster was whole, also with two copies | Only records that were in flight between that drain and every node's having its undoing |

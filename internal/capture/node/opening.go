@@ -34,5 +34,5 @@ func (n *Node) compare(ctx context.Context, _ *wire.Session, request protocol.Co
 	if request.From == 0 || request.From > history.MaxPos {
 		return protocol.CompareReply{}, fmt.Errorf("%w: position %d", protocol.ErrMalformed, request.From)
 	}
-	return n.cluster.Compare(ctx, request)
+	return n.cluster.Compare(ctx, request, n.damageWaits.mayPass)
 }

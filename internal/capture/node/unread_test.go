@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -12,25 +14,32 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/recorder"
 )
+
+// restartOnAFailingDisk returns the switch by which n0 can read no block.
+func (r *rig) restartOnAFailingDisk() *atomic.Bool {
+	r.kill("n0")
+	var failing atomic.Bool
+	r.hosts["n0"].wrap = func(fs vfs.FS) vfs.FS {
+		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	r.start("n0")
+	r.awaitWhole()
+	return &failing
+}
 
 func TestAnErasureEndsThoughNoPeerCanReplaceWhatCannotBeRead(t *testing.T) {
 	withCluster(t, 1, func(r *rig) {
 		rec := r.recorder("recorder")
 		r.recordDoomed(rec)
 		Check(rec.Close(r.soon()))
-		r.kill("n0")
-		var failing atomic.Bool
-		r.hosts["n0"].wrap = func(fs vfs.FS) vfs.FS {
-			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && failing.Load() {
-					return syscall.EIO
-				}
-				return nil
-			}))
-		}
-		r.start("n0")
-		r.awaitWhole()
+		failing := r.restartOnAFailingDisk()
 		failing.Store(true)
 		r.edit(membership.Erase(doomed))
 		r.expectErased()
@@ -38,4 +47,22 @@ func TestAnErasureEndsThoughNoPeerCanReplaceWhatCannotBeRead(t *testing.T) {
 		Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer("n0"), protocol.None{}))
 		r.expect("kept", "x1-100 y101-200 closed")
 	})
+}
+
+func TestARepeatWaitsOutPassingReadErrorsButNotLastingOnes(t *testing.T) {
+	for lasts, want := range map[time.Duration]string{10 * time.Second: "x1-20 closed", 2 * time.Minute: ""} {
+		withCluster(t, 1, func(r *rig) {
+			r.record("r", 1, 10, "x")
+			failing := r.restartOnAFailingDisk()
+			Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer("n0"), protocol.None{}))
+			failing.Store(true)
+			defer time.AfterFunc(lasts, func() { failing.Store(false) }).Stop()
+			rec := r.recorder("again")
+			give(rec, "r", 1, 20, "x")
+			err := rec.Close(r.soon())
+			if Equal(r.T, "it is refused", errors.Is(err, recorder.ErrInGap), want == ""); want != "" {
+				r.expect("r", want)
+			}
+		})
+	}
 }

@@ -17,6 +17,7 @@ type damage struct {
 	flushed atomic.Int64 // how many of those the durable index is known to have heard of
 	// awaitedRepair is the uptime since which an erasure has met a file that it can't read, or zero.
 	awaitedRepair atomic.Int64
+	rereads       rereads
 }
 
 // checkEntries checks each entry that points into a suspect file. A bad block's
@@ -71,6 +72,7 @@ func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 		run.filed.Lapsed = run.held.Lapsed
 	} else {
 		s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
+		defer s.damage.rereads.add(reread{id: id, lost: e})
 	}
 	run.held.lose(e.Stretch)
 	run.filed.lose(e.Stretch)

@@ -10,24 +10,26 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Compare checks records that were given again against those that the nodes hold. The recorder acknowledges
 // those that are the same, unless it is to write them, so two domains must hold each for a whole retention more.
-func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
-	reply, renewals, err := c.compare(ctx, request)
+// Where they meet damage, it fails for as long as that may pass.
+func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest, mayPass func(protocol.LogID) bool) (protocol.CompareReply, error) {
+	reply, renewals, err := c.compare(ctx, request, mayPass)
 	if err != nil || len(renewals) == 0 {
 		return reply, err
 	}
 	if err := c.PutClaims(ctx, renewals); err != nil {
 		return protocol.CompareReply{}, err
 	}
-	reply, _, err = c.compare(ctx, request) // some may have expired meanwhile
+	reply, _, err = c.compare(ctx, request, mayPass) // some may have expired meanwhile
 	return reply, err
 }
 
 // compare also returns the renewals that its reply still needs.
-func (c *Client) compare(ctx context.Context, request protocol.CompareRequest) (_ protocol.CompareReply, renewals []protocol.LogClaim, _ error) {
+func (c *Client) compare(ctx context.Context, request protocol.CompareRequest, mayPass func(protocol.LogID) bool) (_ protocol.CompareReply, renewals []protocol.LogClaim, _ error) {
 	v, err := c.look(ctx, request.Log.Room, whole)
 	if err != nil {
 		return protocol.CompareReply{}, nil, err
@@ -39,6 +41,9 @@ func (c *Client) compare(ctx context.Context, request protocol.CompareRequest) (
 	reply, err := log.Compare(ctx, roomStore{c, v.room}, request, v.level == everyone)
 	if err != nil || request.Filling {
 		return reply, nil, err
+	}
+	if reply.InGap && log.IsDamagedAt(request.From+history.Pos(reply.Same)) && mayPass(request.Log) {
+		return protocol.CompareReply{}, nil, fmt.Errorf("%w: no copy of a record can be read for now", source.ErrUnavailable)
 	}
 	period := history.Period(c.Map().Retention)
 	at := time.Now().Truncate(period).Add(period)

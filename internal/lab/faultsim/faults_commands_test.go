@@ -2,11 +2,14 @@ package faultsim
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -152,18 +155,27 @@ func (s *spell) outgrowFirstFile() {
 func (s *spell) giveUpZones() {
 	last := nodeName(zoneCount - 1)
 	edit, undo := membership.Drain(last), membership.SetState(last, cluster.Active)
-	if s.chance() {
+	keepsZones := s.chance() // two copies lie in two
+	if keepsZones {
 		edit, undo = membership.SetCopies(2), membership.SetCopies(3)
 	}
 	if s.chance() {
 		s.attempt(edit)
 	} else {
-		s.locked(func() { s.zonesGivenUp = true })
+		if !keepsZones {
+			s.locked(func() { s.zonesGivenUp = time.Now() })
+		}
 		s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
 			return membership.Admin{Nodes: admin, GivesUpZones: true}.Move(ctx, edit, s.waiting)
 		})
 	}
 	s.plant()
 	s.isolateZone()
-	s.move(undo)
+	undone := s.move(undo)
+	operator := s.connect(adminMachine)
+	defer operator.Close()
+	lacksIt := func(a client.Answer[protocol.NodeStatus]) bool { return a.Err != nil || a.Reply.Map < undone.Version }
+	if !slices.ContainsFunc(client.AskEach(s.ctx, operator, undone, patience, protocol.Status, protocol.None{}), lacksIt) {
+		s.locked(func() { s.zonesRegained = time.Now() })
+	}
 }

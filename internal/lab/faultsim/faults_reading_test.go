@@ -16,13 +16,20 @@ import (
 	"example.com/splitpoint/reducer/kv"
 )
 
+// mostReread is the time that nodes get to notice that read errors have passed, and a question to end.
+const mostReread = 5 * time.Second
+
+func (w *world) unreadable() bool { return time.Now().Before(w.unreadableUntil) }
+
 // hiccup has reads of blocks fail now and then, on one node or on all. That loses nothing, so the audits forgive nothing.
 func (s *spell) hiccup(lasts time.Duration) {
 	hosts := []*host{s.host}
 	if s.chance() {
 		hosts = s.everyHost()
 	}
-	s.locked(func() { s.unreadable = len(hosts) > 1 || len(s.faults) > 1 })
+	if len(hosts) > 1 || len(s.faults) > 1 {
+		s.locked(func() { s.unreadableUntil = time.Now().Add(lasts + mostReread) })
+	}
 	for _, h := range hosts {
 		defer h.ail(&h.drive.hiccups)()
 	}

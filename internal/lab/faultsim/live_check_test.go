@@ -74,7 +74,7 @@ func (r *replica) readBack(ctx context.Context, src source.Source) map[*liveReco
 	}
 	unreachable := log.Tail == source.Unreachable
 	for _, m := range log.Missing {
-		unreachable = unreachable || m.Reason == source.Unavailable || (m.Reason == source.Chain && room.unreadable)
+		unreachable = unreachable || m.Reason == source.Unavailable || (m.Reason == source.Chain && room.unreadable())
 		room.checkReason(m.Reason, m)
 	}
 	if len(saved) == 0 && err != nil && !errors.Is(err, source.ErrNoRoom) {
@@ -185,7 +185,7 @@ func (r *replica) unheardOf(moment time.Time) bool {
 // checkReason holds that records which conflict with nothing never read as `chain`, and that nothing expires early.
 func (room *liveRoom) checkReason(reason source.Reason, answer any) {
 	switch {
-	case reason == source.Chain && !room.everRotten && !room.unreadable:
+	case reason == source.Chain && !room.everRotten && !room.unreadable():
 		room.violate(promise4, "%s has one writer at a time and no damage, but: %v", room.name, answer)
 	case reason == source.Expired && !room.tooOld(room.began, time.Now()):
 		room.violate(promise1, "nothing of %s is old enough to expire, but: %v", room.name, answer)

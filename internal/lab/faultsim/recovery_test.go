@@ -81,7 +81,7 @@ func (w *world) recover() bool {
 	}
 	w.note("the cluster is whole")
 	w.mu.Lock()
-	w.lostAt, w.rotten, w.unreadable, w.zonesGivenUp = time.Time{}, false, false, false
+	w.lostAt, w.rotten, w.unreadableUntil, w.zonesGivenUp = time.Time{}, false, time.Time{}, time.Time{}
 	audit := w.audit(operator.Map().HomeCount())
 	for _, l := range w.ledgers() {
 		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }

@@ -64,9 +64,12 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
 	}
-	domains := min(copies, zoneCount)
-	if w.zonesGivenUp {
-		domains = 1
+	givenUp, regained := w.zonesGivenUp, w.zonesRegained
+	domains := func(e *entry) int {
+		if before(givenUp, e.acked) && !before(regained, e.first) {
+			return 1
+		}
+		return min(copies, zoneCount)
 	}
 	w.tally.Audits++
 	return func() {
@@ -91,7 +94,7 @@ func (w *world) auditOf(hosts []*host, ackedBy time.Time, copies int) func() {
 				if rotten || !e.first.After(lostAt) {
 					counted = append(slices.DeleteFunc(slices.Clone(held), func(name string) bool { return name == victim }), victim)
 				}
-				scarce := len(counted) < copies || w.countDomains(counted) < domains
+				scarce := len(counted) < copies || w.countDomains(counted) < domains(e)
 				if before(e.acked, ackedBy.Add(1)) && scarce && !w.mayHaveExpired(e, now) {
 					w.violate(promise1, "%v at %d was acknowledged at %v, but at %v only the disks of %v hold it, and not %d",
 						l, pos, e.acked.Sub(w.began), now.Sub(w.began), held, copies)
@@ -163,7 +166,7 @@ func (w *world) checkMissing(l *ledger, m source.Missing, asked time.Time) {
 		to = l.end()
 	}
 	switch {
-	case m.Reason == source.Unavailable || (m.Reason == source.Chain && (l.contested || w.unreadable)):
+	case m.Reason == source.Unavailable || (m.Reason == source.Chain && (l.contested || w.unreadable())):
 	case m.Reason == source.Expired:
 		if pos := l.lowest(m.From, to, func(e *entry) bool { return !e.acked.IsZero() && !w.mayHaveExpired(e, time.Now()) }); pos > 0 {
 			w.violate(promise1, "%v at %d has expired before its time", l, pos)

@@ -118,9 +118,6 @@ func (s *server) failed(err error) {
 			w.at(failure.Pos).inGap = true
 			return true
 		}
-		if errors.Is(err, recorder.ErrInGap) && s.unreadable && !unacked(w.at(failure.Pos)) { // it was sent again, and no copy can be read
-			w.contested = true
-		}
 		return w.contested
 	})
 	if !expected && (failure.Room != erasedRoom || !errors.Is(err, recorder.ErrErased)) && (!failure.Recovered || !s.torn) {

@@ -44,18 +44,18 @@ type world struct {
 	rooms                   []*room
 	liveRooms               []*liveRoom
 
-	mu                 sync.Mutex // never held across a wait, which would stop the fake clock
-	hosts              []*host
-	writers            []*writer
-	harmed             []life          // the recorders whose spools were torn or lost before they were sent
-	audits             []time.Duration // when the next ones are due
-	lostAt             time.Time       // when the victim last lost data
-	raised             time.Time       // when the retention became longer than any schedule
-	rotten, everRotten bool
-	unreadable         bool // all copies of a record may pass for damaged, until the cluster is whole again
-	removedAsLost      bool // is the victim
-	erased             bool // is erasedRoom
-	zonesGivenUp       bool // by the operator, until the cluster is whole again
+	mu                          sync.Mutex // never held across a wait, which would stop the fake clock
+	hosts                       []*host
+	writers                     []*writer
+	harmed                      []life          // the recorders whose spools were torn or lost before they were sent
+	audits                      []time.Duration // when the next ones are due
+	lostAt                      time.Time       // when the victim last lost data
+	raised                      time.Time       // when the retention became longer than any schedule
+	rotten, everRotten          bool
+	unreadableUntil             time.Time // all copies of a record may pass for damaged
+	removedAsLost               bool      // is the victim
+	erased                      bool      // is erasedRoom
+	zonesGivenUp, zonesRegained time.Time // when the operator asked for a map by which one zone saves, and when every node had one that undid it
 	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
 	burst     chan struct{} // closed by the next burst of records

@@ -112,7 +112,7 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 		return &truth.Mistake{Class: "an answer across a pause, with a recorder silent"}
 	case refused && want.Culprit != nil && naming(got.Suspect) != naming(want.Culprit):
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
-	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing):
+	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing) && !followCulprits(got.Missing, want):
 		return nil
 	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
 		return &truth.Mistake{Class: "a needless refusal as unflushed", Miss: true}
@@ -127,8 +127,8 @@ func (f fleet) listsNobody(view truth.View, answer *verdict.Report) bool {
 	return len(view.Replicas) == 0 && view.Until.IsZero() && len(expect.Must(f.Head(context.Background(), answer.Room)).Members) == 0
 }
 
-// pauseMayChange reports whether a whole room's answer spans a pause between two runs: for an agreement any, and for a
-// misapplied event one that its replica ended with a snapshot from elsewhere, which had events that were new to it.
+// pauseMayChange reports whether a whole room's answer spans a pause between two runs: for an agreement any. For a split
+// it is one in which the culprit's replica had gained some event, or any replica one that precedes the culprit.
 func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
 	if view.States != nil || answer.Outcome == verdict.Refused {
 		return false
@@ -145,14 +145,39 @@ func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
 				continue
 			}
 			stated := expect.Must(history.ReadCut(origins, r.Extra.Cut)).Filled()
-			precedes := c != nil && c.Kind == verdict.Misapplied && c.Replica == replica && r.Pos < c.Positions[replica]
-			if r.Kind == history.Restore && r.Pos > 1 && (c == nil || precedes && !had.Contains(stated)) {
-				return true
+			if r.Kind == history.Restore && r.Pos > 1 {
+				gained := func(id history.ID) bool { return stated.Has(origins.Dot(id)) && !had.Has(origins.Dot(id)) }
+				if c == nil || c.Replica == replica && r.Pos < c.Positions[replica] && !had.Contains(stated) || slices.ContainsFunc(t.parentsOf(c), gained) {
+					return true
+				}
 			}
 			had = had.Union(stated)
 		}
 	}
 	return false
+}
+
+// parentsOf returns those of a culprit's event, if it has one.
+func (t *trial) parentsOf(c *verdict.Culprit) []history.ID {
+	for replica := range c.Positions {
+		for _, r := range t.room.Log(replica) {
+			if c.ID != nil && r.Kind == history.Event && r.ID == *c.ID {
+				return r.Parents
+			}
+		}
+	}
+	return nil
+}
+
+// followCulprits reports whether each of some places lies past its replica's records of a split's culprits.
+func followCulprits(places []verdict.Missing, answer *verdict.Report) bool {
+	return answer.Culprit != nil && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
+		precedes := func(c *verdict.Culprit) bool {
+			at, recorded := c.Positions[m.Replica]
+			return !recorded || m.From <= at
+		}
+		return precedes(answer.Culprit) || answer.Lasting != nil && precedes(answer.Lasting)
+	})
 }
 
 // arePauses reports whether each of some places lies between two runs of a log.

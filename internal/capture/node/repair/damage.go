@@ -122,3 +122,12 @@ func (r *Repairer) Scrub(ctx context.Context) {
 		pause = min(max(minScrubPause, scrubRest*time.Since(began)), maxScrubPause)
 	}
 }
+
+// Reread takes back, within a second or so, the blocks whose read errors have passed.
+func (r *Repairer) Reread(ctx context.Context) {
+	for wait.For(ctx, time.Second) == nil {
+		if err := r.store.Reread(ctx); err != nil {
+			r.log.Debug("can't read a damaged block again", "error", err)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// A read error may pass, and the next scrub may be a day away. So the latest losses are tried again first.
+const mostRereads, triesPerReread = 4096, 60
+
+type reread struct {
+	id    RunID
+	lost  entry
+	tries int
+}
+
+type rereads struct {
+	mu  sync.Mutex
+	due []reread
+}
+
+func (r *rereads) add(next reread) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.due) < mostRereads && next.tries < triesPerReread {
+		r.due = append(r.due, next)
+	}
+}
+
+func (r *rereads) take() (due []reread) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due, r.due = r.due, nil
+	return due
+}
+
+// Reread tries once more each block that has lately been found damaged, and takes back those that are sound.
+func (s *Store) Reread(ctx context.Context) (err error) {
+	if err := s.calls.enter(); err != nil {
+		return err
+	}
+	defer s.calls.leave()
+	for _, r := range s.damage.rereads.take() {
+		if ctx.Err() != nil {
+			break
+		}
+		failure := s.regain(r.id, r.lost)
+		if r.tries++; failure != nil {
+			s.damage.rereads.add(r)
+		}
+		if !errors.Is(failure, frame.ErrDamaged) && err == nil {
+			err = failure
+		}
+	}
+	return err
+}
+
+// regain reads nothing that repair has mended meanwhile.
+func (s *Store) regain(id RunID, lost entry) error {
+	held, err := s.summary(id.Room)
+	lacks := slices.ContainsFunc(held.run(id).Damaged, func(d Stretch) bool { return d.From <= lost.To && d.To >= lost.From })
+	if f, present := s.shelf.lookUp(lost.at.file); err != nil || !lacks || !present || f.bad == 0 || s.options.Erased(id.Room) {
+		return err
+	}
+	b, err := s.shelf.get(nil, lost.at)
+	if err != nil {
+		return err
+	}
+	return s.mendFrom(lost.at, b)
+}
