@@ -2,8 +2,8 @@
 // change meanwhile, and a Range says what a pair of bounds means on each of the logs: which
 // records lie in the range, and what is missing from it.
 //
-// A position stands for its replica's cut there, with the holes filled in. On another
-// log the range then has the records of those events, also after a rollback, and a
+// A position stands for its replica's cut there, with the holes filled in, and for --until their ancestors.
+// On another log the range then has the records of those events, also after a rollback, and a
 // repeat, a check or a restore lies where its own cut does. A time stands for each
 // log's first record at or after it, or its last at or before it.
 //
@@ -228,10 +228,13 @@ func (r *Range) readUntil() error {
 		return err
 	}
 	r.Events = progress.Cut.Filled()
+	if !progress.Gapped && !slices.Equal(r.Replicas, []string{owner.Replica}) {
+		r.Events, err = r.withAncestors(progress.Cut)
+	}
 	if lacking := owner.Lacks(1, r.Until.Pos); progress.Gapped && len(lacking) > 0 && !slices.Contains(r.Replicas, owner.Replica) {
 		r.Unread = lacking[len(lacking)-1:]
 	}
-	return nil
+	return err
 }
 
 // checkOrder fails if each position that is a bound lies outside the other bound.

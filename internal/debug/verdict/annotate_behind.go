@@ -56,7 +56,7 @@ func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
 			}
 			heard = heard.Without(late).Without(arrived.Without(e.cut))
 		}
-		if lacking := all.Without(heard); lacking.Size() > 0 {
+		if lacking := all.Without(heard); lacking.Size() > 0 && !f.movedUnlinked(e) {
 			key := string(lacking.Bytes())
 			alike[key] = append(alike[key], len(found))
 			if len(alike[key]) == 1 {

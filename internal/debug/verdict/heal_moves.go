@@ -21,9 +21,18 @@ func (h *healer) mayHaveMoved(e *end) bool {
 		}
 		heirs, err := e.life.MayHaveLoaded()
 		opensWithIt := func(heir *lineage.Life) bool { return h.mayOpenWith(heir, e) }
-		h.movers[e] = err != nil || slices.ContainsFunc(heirs, opensWithIt) // nothing unread is a witness
+		h.movers[e] = err != nil || slices.ContainsFunc(heirs, opensWithIt) || h.movedUnlinked(e) // nothing unread is a witness
 	}
 	return h.movers[e]
+}
+
+// movedUnlinked reports whether a lineage passes for in use only because the `from` that names its end can't be borne out.
+func (f *facts) movedUnlinked(e *end) bool {
+	if len(f.States) > 0 || e.pos < e.life.Log.End || f.staysAt(e) {
+		return false
+	}
+	named, err := e.life.NamedUnlinked()
+	return named || err != nil
 }
 
 // mayOpenWith reports whether a life that fits a lineage's last cut opens a compared log, with what may be that very state.

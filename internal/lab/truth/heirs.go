@@ -17,7 +17,7 @@ func (h *hearing) checkHealedWithHeirs(c *verdict.Culprit, s split) *Mistake {
 	return wider.checkHealed(c, s)
 }
 
-// withHeirs also compares the replicas that go on from the last record of one that the members lines have dropped. It is nil if there are none.
+// withHeirs also compares the replicas that go on from the last state of one that the members lines have dropped. It is nil if there are none.
 func (h *hearing) withHeirs() *hearing {
 	if len(h.Replicas) == 0 || h.room.Members == nil {
 		return nil
@@ -25,14 +25,12 @@ func (h *hearing) withHeirs() *hearing {
 	wider := &hearing{Judge: h.Judge, View: h.View, report: h.report}
 	wider.Replicas = slices.Clone(h.Replicas)
 	for i := 0; i < len(wider.Replicas); i++ {
-		moments := h.room.Moments[wider.Replicas[i]]
-		if len(moments) == 0 || slices.Contains(h.room.Members, wider.Replicas[i]) {
+		if slices.Contains(h.room.Members, wider.Replicas[i]) {
 			continue
 		}
-		last := lastRecord(moments[len(moments)-1])
 		for _, heir := range h.room.Replicas {
 			for _, m := range h.room.Moments[heir] {
-				if isRestore(m) && lastRecord(m.Prev) == last && !slices.Contains(wider.Replicas, heir) {
+				if isRestore(m) && h.loadsLastState(m, wider.Replicas[i]) && !slices.Contains(wider.Replicas, heir) {
 					wider.Replicas = append(wider.Replicas, heir)
 				}
 			}

@@ -321,7 +321,7 @@ func (j *Judge) findLineages() {
 		for _, m := range restores {
 			if from := m.Record.Extra.From; from == (history.Place{Replica: l.replica, Pos: last.Record.Pos}) {
 				l.inUse, l.mayBeInUse, l.heirs = false, false, append(l.heirs, m)
-			} else if m.Replica != l.replica && (from.Pos == 0 && j.cut(m).equal(l.counted) || from.Replica == l.replica && j.onlyChecksFollow(from)) {
+			} else if m.Replica != l.replica && (from.Pos == 0 && j.cut(m).equal(l.counted) || j.loadsLastState(m, l.replica)) {
 				l.inUse = false
 			}
 		}
@@ -329,9 +329,21 @@ func (j *Judge) findLineages() {
 	}
 }
 
-// onlyChecksFollow reports whether a log has no event or restore after a place, as when it checks before it closes.
-func (j *Judge) onlyChecksFollow(at history.Place) bool {
-	return all(j.room.Log(at.Replica)[at.Pos:], func(r history.Record) bool { return r.Kind == history.Check })
+// loadsLastState reports whether a restore's snapshot is a replica's, whose log then has only checks, and none that shows a later drift.
+func (j *Judge) loadsLastState(restore *sim.Moment, replica string) bool {
+	taken, moments := lastRecord(restore.Prev), j.room.Moments[replica]
+	if taken == nil || taken.Replica != replica {
+		return false
+	}
+	drifted := false
+	for _, m := range moments[slices.Index(moments, restore.Prev)+1:] {
+		if m.Record == nil {
+			drifted = true
+		} else if m.Record.Kind != history.Check || drifted && m.Record.Extra.State != restore.Record.Extra.State {
+			return false
+		}
+	}
+	return true
 }
 
 // cut returns the events that a moment's state holds, and their ancestors.

@@ -1,0 +1,73 @@
+package scope
+
+import (
+	"errors"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A cut's holes are the events that its log names and lacks. What those follow in turn, only the other logs say.
+
+// withAncestors returns a cut with its holes filled, and with the ancestors of each that has a record in the room.
+func (r *Range) withAncestors(cut *history.Cut) (*history.Cut, error) {
+	cut = cut.Clone()
+	for before := ^uint64(0); cut.HasHoles() && cut.Size() != before; {
+		before = cut.Size()
+		forest, err := r.forest()
+		if err != nil {
+			return nil, err
+		}
+		for _, life := range forest.Lives {
+			// A log that can't be read refuses the questions that rest on it, and no others.
+			if err := fillFrom(life.Life, cut); err != nil && !errors.As(err, new(*source.MissingError)) {
+				return nil, err
+			}
+		}
+	}
+	return cut.Filled(), nil
+}
+
+// fillFrom applies a life's records of a cut's holes to that, which may open further holes.
+func fillFrom(life *timeline.Life, cut *history.Cut) error {
+	if life.End == life.Base || !cut.HasHoles() {
+		return nil
+	}
+	last, err := life.Last()
+	if err != nil {
+		return err
+	}
+	first, err := life.First()
+	if err != nil {
+		return err
+	}
+	recorded := last.Cut.Without(first.Cut)
+	for pos := life.End; ; {
+		sought, size := cut.Filled().Without(cut).Intersect(recorded), cut.Size()
+		if sought.Size() == 0 {
+			return nil
+		}
+		if pos, _, err = life.LastInside(sought, pos); err != nil {
+			return err
+		}
+		if err := fillBackward(life, pos, cut); err != nil || cut.Size() == size {
+			return err
+		}
+	}
+}
+
+// fillBackward reads back from a position, until it is quicker to seek the next hole's record.
+func fillBackward(life *timeline.Life, pos history.Pos, cut *history.Cut) error {
+	for e, err := range life.Log.Backward(life.Base+1, pos) {
+		if err != nil || pos-e.Pos > history.DefaultInterval {
+			return err
+		}
+		if e.Kind == history.Event && cut.Reaches(e.Dot) && cut.Apply(e.Dot, e.ParentDots) {
+			if pos = e.Pos; !cut.HasHoles() {
+				break
+			}
+		}
+	}
+	return nil
+}
