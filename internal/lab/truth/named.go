@@ -31,7 +31,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return h.recognizeOrder(c, e)
 	}
 	faults := h.faults(func(f *fault) bool {
-		isItsOtherReading := f.kind == verdict.Misapplied && h.room.Whole > 0 && slices.Contains(c.Readings, verdict.OrDisputed)
+		isItsOtherReading := f.kind == verdict.Misapplied && h.mayBeDisputed(c, e)
 		return f.event == e && (h.isKind(f, c.Kind) || isItsOtherReading) && (!f.comes || h.growing())
 	})
 	if h.Merged && c.Healed != verdict.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
@@ -73,6 +73,13 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	return meant, nil
 }
 
+// mayBeDisputed reports whether a culprit is a whole state's event that really has two payloads, and it gives the other reading too.
+func (h *hearing) mayBeDisputed(c *verdict.Culprit, e int) bool {
+	records := h.events[e].moments
+	differs := func(m *sim.Moment) bool { return !bytes.Equal(m.Record.Payload, records[0].Record.Payload) }
+	return c.Kind == verdict.Content && h.room.Whole > 0 && slices.Contains(c.Readings, verdict.OrDisputed) && slices.ContainsFunc(records, differs)
+}
+
 func (h *hearing) checkPositions(c *verdict.Culprit, e int) *Mistake {
 	for replica, pos := range c.Positions {
 		if !slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == replica && m.Record.Pos == pos }) {
@@ -94,10 +101,12 @@ func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 	})
 }
 
-// cameLate reports whether a replica applied an event after a descendant, and the range may end or a merge began before it came. Until then it was skipped.
+// cameLate reports whether a replica applied an event after a descendant, and a merge began before it came. Until then it was skipped.
+// The end of a range doesn't make it so, but may leave it a suspect.
 func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
+	unseen := h.growing() || c == h.report.Suspect && h.endsEarly()
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		return l.held.has(e) && (h.endsEarly() || h.merges(l) && !h.kept(l.steps[l.at[e]])) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
+		return l.held.has(e) && (unseen || h.merges(l) && !h.kept(l.steps[l.at[e]])) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
 			if s.Moment == nil || s.Replica != c.Replica {
 				return false
 			}
