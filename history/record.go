@@ -128,7 +128,18 @@ type Place struct {
 const DefaultBuild = "kv"
 
 // Build names the reducer build that applied the event.
-func (r *Record) Build() string {
+func (r *Record) Build() string { return UnmarkedBuild(r.MarkedBuild()) }
+
+// UnmarkedBuild returns a build without the mark by which the Node package says that an event was given a Date.
+func UnmarkedBuild(build string) string {
+	if plain, marked := strings.CutSuffix(build, "(with dates)"); marked {
+		return cmp.Or(strings.TrimSuffix(plain, " "), DefaultBuild)
+	}
+	return build
+}
+
+// MarkedBuild is Build as it was recorded, which is what a reducer is given.
+func (r *Record) MarkedBuild() string {
 	if r.Extra == nil || r.Extra.Build == "" {
 		return DefaultBuild
 	}

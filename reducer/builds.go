@@ -35,7 +35,7 @@ func (b ByBuild) Load(build string, state []byte) (Held, error) {
 }
 
 func (b ByBuild) of(build string) Reducer {
-	if r, ok := b.Builds[build]; ok {
+	if r, ok := b.Builds[history.UnmarkedBuild(build)]; ok {
 		return r
 	}
 	return b.Default

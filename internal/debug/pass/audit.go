@@ -106,7 +106,7 @@ func encodeForAudit(s *State) []byte {
 	for _, l := range stored.Lanes {
 		for i, step := range l.Steps {
 			if r := step.Record; r != nil {
-				l.Steps[i].Record = &history.Record{ID: r.ID, Parents: r.Parents, Payload: r.Payload, Changes: r.Changes, Extra: &history.Extra{Build: r.Build()}}
+				l.Steps[i].Record = &history.Record{ID: r.ID, Parents: r.Parents, Payload: r.Payload, Changes: r.Changes, Extra: &history.Extra{Build: r.MarkedBuild()}}
 			}
 		}
 	}

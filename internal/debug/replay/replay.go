@@ -299,7 +299,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 }
 
 func eventOf(e *timeline.Entry) reducer.Event {
-	return reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.Build()}
+	return reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.MarkedBuild()}
 }
 
 // guard runs the reducer's code for an event.

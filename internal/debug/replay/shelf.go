@@ -68,7 +68,7 @@ func (r *Replayer) Close() {
 
 // stepHeld is step, unless the reducer holds no states.
 func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most int) []*timeline.Entry) (after Value, held bool, err error) {
-	if s.from != nil && s.event.Build != e.Build() { // each build holds its own
+	if s.from != nil && history.UnmarkedBuild(s.event.Build) != e.Build() { // each build holds its own
 		text, known, err := r.text(s)
 		if !known {
 			return Value{Status: Unsure}, true, err

@@ -24,7 +24,7 @@ func (d *decision) agree(older []*finding) error {
 	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents(), d.requireAbandonedEqual()); err != nil {
 		return err
 	}
-	if err := d.requireEqualLastWords(); err != nil {
+	if err := cmp.Or(d.requireEqualLastWords(), d.requireChecksCompared()); err != nil {
 		return err
 	}
 	ends, err := d.lineUp()

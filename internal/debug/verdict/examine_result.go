@@ -19,6 +19,8 @@ type passResult struct {
 	lastLanes  []history.Place               // where the lanes stood that were left to be judged, once all was read
 	ignored    []pass.IgnoredEvent           // what late logs ignored, and may have had before
 	frontier   *frontier                     // nil unless the judge made haste
+
+	checkedChanges []pass.CheckedChange // on the last lanes
 }
 
 // takeTally notes a pass's tally, and the incidents that the book keeps in pages for the state that it resumed, if any.

@@ -25,6 +25,7 @@ type refusal struct {
 	unlisted bool           // it is for a replica that nothing names
 	silence  source.Silence // what its roll call found
 	opening  history.Place  // a restore whose suspected drift may be a difference from before capture
+	awaits   awaitedEvents
 }
 
 func (r *refusal) Error() string { return r.detail }

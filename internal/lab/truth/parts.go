@@ -1,8 +1,10 @@
 package truth
 
 import (
+	"cmp"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -48,7 +50,7 @@ func (h *hearing) checkAgainst(whole *Judge) *Mistake {
 	everyLog := h.View
 	everyLog.Replicas = nil
 	room := whole.hear(h.report, everyLog)
-	room.ofAPage = h.whole != nil
+	room.ofAPage, h.sources = h.whole != nil, whole
 	m := worst(h.checkForm(), room.checkLead(), room.checkSuspect())
 	if h.report.Outcome == verdict.Refused {
 		return worst(m, h.checkRefusal())
@@ -90,4 +92,10 @@ func (h *hearing) asInTheRoom(part []split) (found []split) {
 		}
 	}
 	return found
+}
+
+// recordsOf returns those of an event that the report may rest on.
+func (h *hearing) recordsOf(id history.ID) []*sim.Moment {
+	j := cmp.Or(h.sources, h.Judge)
+	return j.events[j.numbers[id]].moments
 }

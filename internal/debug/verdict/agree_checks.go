@@ -1,0 +1,112 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// In a busy room each log's last check follows events that are still on their way to the others, so no match holds it yet.
+
+// requireChecksCompared refuses to agree over such a check, if it shows a change that no other replica's does.
+// One that was made after all the others had ended, with all their events, has nothing to be compared with, and gets a note.
+func (d *decision) requireChecksCompared() error {
+	if d.endsEarly() || len(d.checkedChanges) == 0 {
+		return nil
+	}
+	ends, err := d.lineUp()
+	for _, change := range d.checkedChanges {
+		shared := func(c pass.CheckedChange) bool { return c.Lane != change.Lane && c.Hash == change.Hash }
+		i := slices.IndexFunc(ends, func(e *end) bool { return e.place() == change.Lane })
+		if err == nil && i >= 0 && !slices.ContainsFunc(d.checkedChanges, shared) {
+			err = d.requireCheckCompared(ends[i], change.At, ends)
+		}
+	}
+	return err
+}
+
+func (d *decision) requireCheckCompared(e *end, at history.Place, ends []*end) error {
+	if check, err := d.retained(at); check == nil || check.Kind != history.Check {
+		return err
+	}
+	if older, err := d.beforeRange(at); older || err != nil {
+		return err
+	}
+	checked, err := d.extent.cutAt(at.Replica, at.Pos)
+	if err != nil {
+		return err
+	}
+	var awaited []string
+	crossed := false
+	for _, other := range ends {
+		if other == e || unwritten(other.place()) {
+			continue
+		} else if other.cut.Filled().Contains(checked) || e.cut.Without(checked).Intersect(other.cut).Size() > 0 {
+			return nil // the judge has had it
+		}
+		if crossed = crossed || !checked.Contains(other.cut); other.life.Log.Tail == source.Live {
+			awaited = append(awaited, other.life.Log.Replica)
+		}
+	}
+	r := undecided("the check at position %d of replica %q shows a change that no event made, and no other replica has all the events before it", at.Pos, at.Replica)
+	if !crossed && len(awaited) == 0 {
+		d.report.Notes = append(d.report.Notes, r.detail)
+		return nil
+	}
+	r.awaits = awaitedEvents{awaited, checked}
+	return r
+}
+
+// awaitedEvents are those with which any one of some live logs would settle a refusal.
+type awaitedEvents struct {
+	replicas []string
+	events   *history.Cut
+}
+
+// judgeOnceLevel is judge, which it repeats if events on their way settle its refusal.
+func (in *inquiry) judgeOnceLevel() error {
+	for {
+		outcome := in.judge()
+		r, refused := errors.AsType[*refusal](outcome)
+		if !refused {
+			return outcome
+		} else if came, err := in.awaitEvents(r.awaits); !came {
+			return cmp.Or(err, outcome)
+		}
+	}
+}
+
+// awaitEvents measures the range anew once they have come, and reports whether they did within a hole's grace.
+func (in *inquiry) awaitEvents(a awaitedEvents) (bool, error) {
+	if len(a.replicas) == 0 {
+		return false, nil
+	}
+	defer source.Await(in.ctx, "the events before a check that shows a drift")()
+	for time.Since(in.asked) < scope.Grace {
+		head, err := in.view.FreshHead(in.ctx, in.extent.replicas)
+		if err == nil {
+			err = in.measure(head)
+		}
+		if err != nil {
+			return false, err
+		}
+		for _, l := range in.extent.logs {
+			if !slices.Contains(a.replicas, l.Replica) {
+				continue
+			} else if has, err := in.extent.cutAt(l.Replica, l.End); err != nil || has.Contains(a.events) {
+				return err == nil, err
+			}
+		}
+		if err := wait.For(in.ctx, scope.Poll); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}

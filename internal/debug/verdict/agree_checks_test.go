@@ -1,0 +1,47 @@
+package verdict_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// driftInFlight has b drift, and each replica check with an event of its own that the other has yet to get.
+func driftInFlight(form string, whole bool) (p *play, deliver func()) {
+	p, a, b := newPlay()
+	a.whole, b.whole = whole, whole
+	openEmpty(a, b)
+	run(1, "title=7", a, b)
+	run(3, "n+1", a, b)
+	fromA, fromB := a.make("n+1"), b.make("n+1")
+	b.secretly("title=8")
+	a.log("check", form)
+	b.log("check", form)
+	return p, func() { a.apply(fromB); b.apply(fromA) }
+}
+
+func TestNoAgreementOverACheckThatFollowsAnEventInFlight(t *testing.T) {
+	for _, c := range []struct {
+		form  string
+		whole bool
+	}{{"state", false}, {"hash", false}, {"hash", true}} {
+		synctest.Test(t, func(t *testing.T) {
+			p, deliver := driftInFlight(c.form, c.whole)
+			p.want(t, "undecided")
+
+			src, sent := p.capture(), len(p.actors[0].records)
+			src.SetTail(room, "a", source.Live)
+			src.SetTail(room, "b", source.Live)
+			deliver()
+			time.AfterFunc(300*time.Millisecond, func() { p.captureMore(src, sent) })
+			report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+			if named := report.Culprit; named == nil || named.Kind != verdict.Drift || named.Replica != "b" {
+				t.Errorf("%v: %s", c, gist(report))
+			}
+		})
+	}
+}
