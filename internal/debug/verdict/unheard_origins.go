@@ -51,11 +51,11 @@ func (in *inquiry) missOwnEvents() error {
 }
 
 // mayHaveHandedOver reports whether another log may have kept a log's origin after a position: one that has
-// no origin of its own, and was loaded later, without the origin's next event.
+// no origin of its own, and was loaded with all that the log had, without the origin's next event.
+// An older snapshot leaves the records of a viewer that joined sooner, and two hosts' clocks can't tell those apart.
 func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map[string]heldEvent) bool {
-	last, err := l.At(pos)
-	had, hadErr := x.cutAt(l.Replica, pos)
-	if err != nil || hadErr != nil {
+	had, err := x.cutAt(l.Replica, pos)
+	if err != nil {
 		return false
 	}
 	origin := byOrigin[l.Replica].Origin
@@ -63,12 +63,11 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		if byOrigin[heir.Replica].holder != nil || len(heir.Restores) == 0 && heir.Expired == 0 {
 			return false
 		}
-		first, err := heir.At(1)
-		if err != nil {
+		if _, err := heir.At(1); err != nil {
 			return true
 		}
 		loaded, err := x.cutAt(heir.Replica, 1)
-		return err == nil && !timeOf(first).Before(timeOf(last)) && loaded.Top(origin) <= had.Top(origin)
+		return err == nil && loaded.Contains(had) && loaded.Top(origin) <= had.Top(origin)
 	})
 }
 

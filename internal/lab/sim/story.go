@@ -133,11 +133,15 @@ func (r *replica) corrupt(s *step) []byte {
 }
 
 // Moved returns the story with replicas going on under a new name, as "a2", from each restore that moves picks.
+// One that first moves with another state than its last begins as "a1". Under its origin's name it would seem to have a missing run.
 func (story Story) Moved(moves func() bool) (moved Story) {
 	for _, part := range story {
 		name, from, count := part.Replica, 0, 1
 		for i, a := range part.Acts {
 			if a.Kind == Load && i > 0 && moves() {
+				if last := part.Acts[i-1]; count == 1 && part.makesEvents() && (last.Kind != Save || last.Snapshot != a.Snapshot) {
+					name += "1"
+				}
 				moved = append(moved, Part{Replica: name, Acts: part.Acts[from:i:i], Left: true})
 				count++
 				name, from = fmt.Sprint(part.Replica, count), i
@@ -146,6 +150,10 @@ func (story Story) Moved(moves func() bool) (moved Story) {
 		moved = append(moved, Part{Replica: name, Acts: part.Acts[from:], Left: part.Left})
 	}
 	return moved
+}
+
+func (p Part) makesEvents() bool {
+	return slices.ContainsFunc(p.Acts, func(a Act) bool { return a.Kind == Apply && a.ID.Origin == p.Replica })
 }
 
 // Opened returns the story with an opening restore in each log that has none. All are of
