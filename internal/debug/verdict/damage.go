@@ -26,6 +26,13 @@ func (d *damage) seemsHealed(found *finding) bool {
 	return !d.lasts(found) && !slices.ContainsFunc(found.effects, d.lasts)
 }
 
+// lastsBesideEchoes reports whether a split's damage is still seen in more than the own hashes that echo it.
+// Which of several like drifts those are put down to depends on where two logs' cuts meet.
+func (d *damage) lastsBesideEchoes(found *finding) bool {
+	found = cmp.Or(found.cause, found)
+	return d.lasts(found) || slices.ContainsFunc(found.effects, func(effect *finding) bool { return effect.Kind != judge.OwnDrift && d.lasts(effect) })
+}
+
 func (d *damage) lasts(found *finding) bool {
 	return found.lasts || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		if !d.unmended(found, s) {

@@ -67,7 +67,7 @@ func (d *decision) decide() error {
 // that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
 func (d *decision) lastingBeside(first *finding, current, older []*finding) (*finding, error) {
 	healing := d.healer.healing(first)
-	if healing == Unhealed || !d.damage.seemsHealed(first) {
+	if healing == Unhealed || d.damage.lastsBesideEchoes(first) {
 		return nil, nil
 	}
 	if healing == HealingUnknown && d.healer.mayHaveMissedAKey(first) {
