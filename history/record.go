@@ -130,10 +130,15 @@ const DefaultBuild = "kv"
 // Build names the reducer build that applied the event.
 func (r *Record) Build() string { return UnmarkedBuild(r.MarkedBuild()) }
 
-// UnmarkedBuild returns a build without the mark by which the Node package says that an event was given a Date.
+// buildMarks are what the Node package adds to a build, to tell its reducer command more of one event.
+var buildMarks = []string{"(with dates)", "(with getters)", "(rejected earlier)"}
+
+// UnmarkedBuild returns a build without the marks that the Node package adds for one event.
 func UnmarkedBuild(build string) string {
-	if plain, marked := strings.CutSuffix(build, "(with dates)"); marked {
-		return cmp.Or(strings.TrimSuffix(plain, " "), DefaultBuild)
+	for _, mark := range buildMarks {
+		if rest, marked := strings.CutSuffix(build, mark); marked {
+			return cmp.Or(UnmarkedBuild(strings.TrimSuffix(rest, " ")), DefaultBuild)
+		}
 	}
 	return build
 }

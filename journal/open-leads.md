@@ -99,6 +99,5 @@ None of these was traced.
 
 A second reader found these too easy, and they are unchanged:
 
-- In the judge of real states, `checkAgainst` drops most checks where two sources merely share a cut. `ofAPart` lets a late parent be a `skipped` culprit. Any kind but `order` passes with the reading `disputed`. `onlyChecksFollow` doesn't match the checks with the snapshot.
 - `TestARangeThatEndsInsideALogWaitsForNoRecorder` now names its replicas, and asserts nothing of the query without them.
 - `TestNoEventPrecedesAFirstPositionThatIsGivenByNumber` demands blame in a healthy past. The audit of the limits allows that, and the contract doesn't.

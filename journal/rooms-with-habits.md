@@ -46,7 +46,7 @@ It also found answers given before the flush, and `agree` over a late log's heal
 
 ## Results
 
-At 7a4a21be, from seed 45000001: 14,930 rooms with habits and 5,490 of `TestNewRooms`, counting a seed once in each aspect. The judge rejected 17 as wrong. Two were then fixed, and [ten are open](bugs/rare-wrong-answers-in-rooms-with-habits.md). Five came from the new check of stated hashes, which took replicas that are wrong alike for unequal, and was corrected. There were 121 misses. The run wasn't repeated on the last code.
+At 7a4a21be, from seed 45000001: 14,930 rooms with habits and 5,490 of `TestNewRooms`, counting a seed once in each aspect. The judge rejected 17 as wrong. Two were then fixed, and [ten were traced later](bugs/rare-wrong-answers-in-rooms-with-habits.md). Five came from the new check of stated hashes, which took replicas that are wrong alike for unequal, and was corrected. There were 121 misses. The run wasn't repeated on the last code.
 
 | Backstop | Fired, in 98,663 answers |
 | --- | --- |

@@ -166,7 +166,7 @@ On 5edf2397, with the sieve's audit, 20,100 rooms from seed 150000000 gave three
 | --- | --- | --- |
 | `each_migrates_in_its_own_time_one_of_them_wrongly` 150000041 | A false `order` | Ended: it is refused as `undecided`. |
 | `each_migrates_in_its_own_time` 150000096 | Padding changed `healed`. | Ended. |
-| `shared_faults_of_any_kind` 150000192 | Padding changes `lasting`. | [Open](bugs/echo-of-like-drifts-hangs-on-where-cuts-meet.md). |
+| `shared_faults_of_any_kind` 150000192 | Padding changes `lasting`. | [Ended later](bugs/echo-of-like-drifts-hangs-on-where-cuts-meet.md). |
 
 After those fixes, on a loaded machine, `bench week --seed 9501` got 675 of 676 pages right with pod names, and as many with stable names. None was wrong. Its one miss was a page that was refused as `gap` with all its records saved, which wasn't traced.
 

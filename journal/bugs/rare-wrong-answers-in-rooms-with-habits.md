@@ -2,19 +2,20 @@
 
 **Found by** [the generated campaign](../rooms-with-habits.md), on logs in memory. None was repeated on the programs.
 
-## Open
+## The ten of the last long run
 
-These came in the last long run, and weren't traced for lack of time. `TestOpenRoomsWithHabits` has seeds for each.
+All ten came again on 42b27d61, and each was shrunk and traced.
 
-| Rooms of 20,420 | How it shows |
-| --- | --- |
-| 2 | `healed: false`, though all replicas end equal: a drift on a board, and an order split |
-| 1 | Of a run of skipped events, one is named that isn't the earliest. |
-| 1 | In a late capture, `behind` lists a replica that has moved. |
-| 1 | A room of whole states gets an error, "the split could not be proved again". |
-| 5 | Wrong clocks turn an answer into a refusal. |
+| Rooms of 20,420 | How it showed | Cause | Outcome |
+| --- | --- | --- | --- |
+| 1 | Of a run of skipped events, a later one was named. | `--until REPLICA:POS` had the events that the log names, but not their ancestors, which only other logs give. | Fixed: the bound takes those in. A cut with holes now costs a search of the other logs. Specimen `whole-a_run_of_skipped_events-45000016`. |
+| 1 | In a late capture, `behind` listed a replica that had moved. | A late log has no hash or whole cut to bear a `from` out, so the move was linked to a peer. | Fixed: such a log isn't listed, and proves no lasting split. Specimen `late_with_none-heals-45000018`. |
+| 2 | `healed: false`, "though all end equal" | The reports were true. The judge lost a replica that moved and then checked once more. | The judge follows it, and so also rejects `healed: true` there. Specimens with the seeds 45000009 and 45000020. |
+| 1 | "The split could not be proved again" | | [Its own bug](skip-of-a-whole-state-exits-2.md) |
+| 4 | Wrong clocks decided between `agree` and a refusal. | Two hosts' clocks were compared. | [Fixed](viewers-clock-hides-a-missing-run.md) |
+| 1 | The same | A clock stepped while a parent was late. | [Open](clock-step-refuses-a-parent-that-follows-a-rollback.md) |
 
-## Fixed
+## Fixed earlier
 
 The tests are specimens in `internal/lab/truth/testdata`, unless named. Each failed before its fix.
 

@@ -28,11 +28,10 @@ var open = []issue{
 	}},
 	{"Other wrong answers", nil, []string{
 		"resent-record-changes-its-captured-time",
-		"echo-of-like-drifts-hangs-on-where-cuts-meet",
-		"rare-wrong-answers-in-rooms-with-habits",
 		"late-rejection-blames-the-reducer",
 	}},
 	{"Needless refusals", nil, []string{
+		"clock-step-refuses-a-parent-that-follows-a-rollback",
 		"dead-third-replica-refuses-a-named-pair",
 	}},
 	{"Alerts", nil, []string{

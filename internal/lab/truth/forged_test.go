@@ -54,3 +54,46 @@ func TestAHealthyRoomWithOwnHashesHasNoSuspect(t *testing.T) {
 	judge := truth.NewJudge(twoReplicas(sim.Style{OwnHash: true}, part, part))
 	expect.Equal(t, "the mistake", classOf(judge.Check(report, truth.View{})), "a needless refusal as earlier")
 }
+
+// Replica b restarts with no "from" at a cut that c has too, so a report on a and b may rest on c's records.
+func TestASecondSourceExcusesOnlyWhatItMayChange(t *testing.T) {
+	type acts = []sim.Act
+	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "set", "j"), write(id("x", 3), "set", "j")
+	x4, x5 := write(id("x", 4), "set", "i"), write(id("x", 5), "set", "i")
+	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+	sound, agree := acts{x1, x2, x3, x4, x5}, verdict.Report{Outcome: verdict.Agree}
+	named := func(kind verdict.Kind, a sim.Act, key string) verdict.Report {
+		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: kind, ID: &a.ID, Replica: "b", Keys: []string{key}, Witnessed: true, Healed: verdict.Healed}}
+	}
+	twice := acts{x1, save, load, ignored(x2), x3, ignored(x4), x5}
+	for class, c := range map[string]struct {
+		b      acts
+		report verdict.Report
+	}{
+		"":                                 {twice, named(verdict.Misapplied, x2, "j")},
+		"agree despite a misapplied fault": {twice, agree},
+		"not the earliest, after a misapplied fault": {twice, named(verdict.Misapplied, x4, "i")},
+		"a false skipped":       {acts{x1, save, load, x3, x2, x4, x5}, named(verdict.Skipped, x2, "j")},
+		"behind leaves one out": {acts{x1, save, load, x2}, agree},
+	} {
+		judge := truth.NewJudge(sim.Enact(storyOf([]acts{sound, c.b, sound}), sim.Style{}))
+		expect.Equal(t, "the mistake", classOf(judge.Check(&c.report, truth.View{Replicas: []string{"a", "b"}})), class)
+	}
+}
+
+func TestOnlyTwoPayloadsPassWithTheReadingDisputed(t *testing.T) {
+	x := write(id("x", 1), "add", "k")
+	judge := truth.NewJudge(twoReplicas(sim.Style{Whole: 1}, []sim.Act{x}, []sim.Act{ignored(x)}))
+	for _, kind := range []verdict.Kind{verdict.Content, verdict.Skipped} {
+		c := &verdict.Culprit{Kind: kind, ID: &x.ID, Replica: "b", Witnessed: true, Readings: []verdict.Reading{verdict.OrDisputed}}
+		expect.Equal(t, "the mistake", classOf(judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: c}, truth.View{})), "a false "+string(kind))
+	}
+}
+
+func TestALogThatChecksAnotherStateThanItsSnapshotHasNotMoved(t *testing.T) {
+	x, save, check := write(id("x", 1), "add", "k"), sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Inspect}
+	for stays, a := range map[bool][]sim.Act{false: {x, save, check}, true: {x, save, drift("d", "k"), check}} {
+		surely, _ := truth.NewJudge(twoReplicas(sim.Style{From: true}, a, []sim.Act{{Kind: sim.Load}})).InUse()
+		expect.Equal(t, "a is surely in use", len(surely) == 2, stays)
+	}
+}

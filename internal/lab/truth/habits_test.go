@@ -130,15 +130,7 @@ func TestAnOrderSplitWaitsForTheFlush(t *testing.T) {
 	examinePinned(t, pinnedRoom{"in_flight", "merge_bug_here_and_there", 45000013}, pinnedRoom{"in_flight", "a_merge_bug_among_lives", 45000001})
 }
 
-func TestOpenRoomsWithHabits(t *testing.T) {
-	expect.OpenBug(t, "rare-wrong-answers-in-rooms-with-habits")
-	examinePinned(t,
-		pinnedRoom{"whole", "a_fault_on_a_board", 45000009},
-		pinnedRoom{"whole", "merge_bug_on_a_key_that_takes_every_write", 45000020},
-		pinnedRoom{"whole", "a_run_of_skipped_events", 45000016},
-		pinnedRoom{"late_with_none", "heals", 45000018},
-		pinnedRoom{"listed", "a_fault_in_a_whole_state", 45000019},
-		pinnedRoom{"skewed", "healthy_lives", 45000008},
-		pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014},
-	)
+func TestOpenBugAClocksStepRefusesNoLateParent(t *testing.T) {
+	expect.OpenBug(t, "clock-step-refuses-a-parent-that-follows-a-rollback")
+	examinePinned(t, pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014})
 }
