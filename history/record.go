@@ -131,7 +131,7 @@ const DefaultBuild = "kv"
 func (r *Record) Build() string { return UnmarkedBuild(r.MarkedBuild()) }
 
 // buildMarks are what the Node package adds to a build, to tell its reducer command more of one event.
-var buildMarks = []string{"(with dates)", "(with getters)", "(rejected earlier)"}
+var buildMarks = []string{"(with dates)", "(with classes)", "(rejected earlier)"}
 
 // UnmarkedBuild returns a build without the marks that the Node package adds for one event.
 func UnmarkedBuild(build string) string {
