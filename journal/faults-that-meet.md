@@ -38,11 +38,7 @@ The kinds that aim at D8, D11 and D16 didn't show them. None aims at D3, D9, D12
 | [A later split past a newcomer's wrong snapshot](bugs/later-split-is-named-past-a-newcomers-wrong-snapshot.md) | Fixed |
 | [A repeat expires by its first arrival](bugs/repeat-expires-by-its-first-arrival.md) | Open, and the checker allows it |
 | [A newcomer hides an earlier split](bugs/unlisted-newcomer-hides-an-earlier-split.md) | Open. The checker asks again without that replica, or passes if both answers blame it. |
-
-These are left as leads:
-
-- Read only: a hand-off drops a room whose damaged records its homes lack, though they may be readable again.
-- Read only: `replayImport` passes over a block that it can't read, and doesn't mark its file.
+| Read errors [ended a log](bugs/passing-read-errors-end-a-log-that-is-sent-again.md), [let a hand-off drop a room](bugs/hand-off-drops-copies-that-meet-read-errors.md), and [hid a copy from recovery](bugs/recovery-passes-over-an-unreadable-copy.md) | Fixed |
 
 ## The runs
 

@@ -107,3 +107,18 @@ func TestAnEmptiedNodeThatHeldNothingMakesNoRemovalAGap(t *testing.T) {
 		r.agreesUpToTheClose()
 	})
 }
+
+func TestAMendedLossMakesNoGapOfOneZonesLoss(t *testing.T) {
+	withZones(t, 3, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.kill("n5")
+		r.edit(giveUp("n5"))
+		r.awaitWhole()
+		r.kill("n3")
+		r.wipe("n0")
+		time.Sleep(5 * time.Second)
+		r.edit(giveUp("n3"))
+		r.awaitWhole()
+		r.agreesUpToTheClose()
+	})
+}

@@ -12,16 +12,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/recorder"
 )
 
-// restartOnAFailingDisk returns the switch by which n0 can read no block.
-func (r *rig) restartOnAFailingDisk() *atomic.Bool {
-	r.kill("n0")
+// restartOnAFailingDisk returns the switch by which a node can read no block.
+func (r *rig) restartOnAFailingDisk(name string) *atomic.Bool {
+	r.kill(name)
 	var failing atomic.Bool
-	r.hosts["n0"].wrap = func(fs vfs.FS) vfs.FS {
+	r.hosts[name].wrap = func(fs vfs.FS) vfs.FS {
 		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blocks") && failing.Load() {
 				return syscall.EIO
@@ -29,8 +30,7 @@ func (r *rig) restartOnAFailingDisk() *atomic.Bool {
 			return nil
 		}))
 	}
-	r.start("n0")
-	r.awaitWhole()
+	r.start(name)
 	return &failing
 }
 
@@ -39,7 +39,8 @@ func TestAnErasureEndsThoughNoPeerCanReplaceWhatCannotBeRead(t *testing.T) {
 		rec := r.recorder("recorder")
 		r.recordDoomed(rec)
 		Check(rec.Close(r.soon()))
-		failing := r.restartOnAFailingDisk()
+		failing := r.restartOnAFailingDisk("n0")
+		r.awaitWhole()
 		failing.Store(true)
 		r.edit(membership.Erase(doomed))
 		r.expectErased()
@@ -53,7 +54,8 @@ func TestARepeatWaitsOutPassingReadErrorsButNotLastingOnes(t *testing.T) {
 	for lasts, want := range map[time.Duration]string{10 * time.Second: "x1-20 closed", 2 * time.Minute: ""} {
 		withCluster(t, 1, func(r *rig) {
 			r.record("r", 1, 10, "x")
-			failing := r.restartOnAFailingDisk()
+			failing := r.restartOnAFailingDisk("n0")
+			r.awaitWhole()
 			Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer("n0"), protocol.None{}))
 			failing.Store(true)
 			defer time.AfterFunc(lasts, func() { failing.Store(false) }).Stop()
@@ -65,4 +67,26 @@ func TestARepeatWaitsOutPassingReadErrorsButNotLastingOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoRoomIsHandedOffWhileItsOnlyCopiesMeetReadErrors(t *testing.T) {
+	withClusterAs(t, 4, func(m *cluster.Map) { m.Copies = 2 }, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		homes := r.order("r")[:2]
+		var disks []*atomic.Bool
+		for _, name := range homes {
+			disks = append(disks, r.restartOnAFailingDisk(name))
+			r.awaitWhole()
+			Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{}))
+		}
+		for _, failing := range disks {
+			failing.Store(true)
+			time.AfterFunc(40*time.Second, func() { failing.Store(false) })
+		}
+		r.edit(membership.Drain(homes[0]))
+		r.edit(membership.Drain(homes[1]))
+		time.Sleep(45 * time.Second)
+		r.awaitWhole()
+		r.expect("r", "x1-10 closed")
+	})
 }

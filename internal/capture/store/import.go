@@ -116,7 +116,11 @@ func (s *Store) replayImport(entry []byte) error {
 		at := readLocation(&in)
 		b, err := s.shelf.get(nil, at)
 		if errors.Is(err, frame.ErrDamaged) {
-			continue // expired or rotten since; it shows as a hole
+			if length, failure := s.shelf.length(at.file); !errors.Is(err, errBlank) && (failure != nil || length > at.offset) { // it wasn't deleted
+				s.options.Logger.Error("a copied block can't be read, and must come from other nodes", "file", at.file, "offset", at.offset)
+				s.lostCommits = true
+			}
+			continue
 		} else if err != nil {
 			return err
 		}

@@ -19,8 +19,9 @@ type reread struct {
 }
 
 type rereads struct {
-	mu  sync.Mutex
-	due []reread
+	mu     sync.Mutex
+	due    []reread
+	trying []reread // by the last call of Reread
 }
 
 func (r *rereads) add(next reread) {
@@ -31,11 +32,19 @@ func (r *rereads) add(next reread) {
 	}
 }
 
-func (r *rereads) take() (due []reread) {
+func (r *rereads) take() []reread {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	due, r.due = r.due, nil
-	return due
+	r.trying, r.due = r.due, nil
+	return r.trying
+}
+
+// MayRegain reports whether Reread has yet to give up on some of a room's blocks.
+func (s *Store) MayRegain(room string) bool {
+	r, isOfRoom := &s.damage.rereads, func(r reread) bool { return r.id.Room == room }
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.due, isOfRoom) || slices.ContainsFunc(r.trying, isOfRoom)
 }
 
 // Reread tries once more each block that has lately been found damaged, and takes back those that are sound.

@@ -80,8 +80,8 @@ func (w *Wear) NoteRestore(m *cluster.Map) error {
 	})
 }
 
-// NoteRemoval is for a map that has given up some nodes of the one before, which may be nil. The node had settled under the given version.
-func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64) error {
+// NoteRemoval is for a map that has given up some nodes of the one before, which may be nil. The losses up to the given version were mended.
+func (w *Wear) NoteRemoval(before, m *cluster.Map, mended uint64) error {
 	if before == nil || m.Lost == before.Lost {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, settled uint64) error {
 	if self, _ := before.Node(w.name); w.Lossy() && takesRecords(before, self) {
 		lost = append(lost, self)
 	}
-	if !before.MayHoldAlone(lost, settled) {
+	if !before.MayHoldAlone(lost, mended) {
 		return nil
 	}
 	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })

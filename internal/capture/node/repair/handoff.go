@@ -202,6 +202,9 @@ func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home success
 	lacks := lacking(room, home.Holding, mine)
 	r.homes = append(r.homes, home.Node)
 	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, s.name))
+	if s.store.MayRegain(room) && lacksDamaged(home.Holding, mine) {
+		r.all = false
+	}
 	for id, set := range r.shared {
 		if r.shared[id] = set.Intersect(succession.Readable(holdings.FindRun(home.Holding, id.Replica, id.Epoch))); len(r.shared[id]) == 0 {
 			delete(r.shared, id)
@@ -211,6 +214,18 @@ func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home success
 		return nil
 	}
 	return s.store.Offer(room) // the home may have forgotten a claim since it looked, and expiry is in no feed
+}
+
+// lacksDamaged reports whether a home can't make up for all that is damaged here.
+func lacksDamaged(home, mine protocol.Holding) bool {
+	for _, log := range mine.Logs {
+		for _, run := range log.Runs {
+			if len(succession.Set(run.Damaged).Without(succession.Readable(holdings.FindRun(home, log.Replica, run.Claim.Epoch)))) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // letGo drops a room that has gained nothing since its first receipt, and otherwise
