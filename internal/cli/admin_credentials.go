@@ -60,15 +60,27 @@ func newAdminIssue(app *App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// The key is written only once it is listed, since it works before. This tries the place.
-		if err := cmp.Or(disk.WriteFile(path, nil), os.Remove(path)); err != nil {
+		// The key is written only once it is listed, since it works before. Until then a note has its ID, for the next try to revoke.
+		note := path + ".pending"
+		keyless, _ := os.ReadFile(note)
+		if err := disk.WriteFile(note, fmt.Appendln(slices.Clip(keyless), config.ID)); err != nil {
 			return err
 		}
-		err = a.change(func(m *cluster.Map) error { return m.Enrol(config.Credential()) })
-		if !slices.ContainsFunc(a.newest().Credentials, func(c cluster.Credential) bool { return c.ID == config.ID }) {
+		err = a.change(func(m *cluster.Map) error {
+			for id := range strings.FieldsSeq(string(keyless)) {
+				if isListed(m, id) {
+					m.Revoke(id)
+				}
+			}
+			return m.Enrol(config.Credential())
+		})
+		if !isListed(a.newest(), config.ID) {
 			return cmp.Or(err, errors.New("the credential has been revoked meanwhile"))
 		} else if err != nil { // a map that lists it is decided, and the file works before the nodes have that
 			fmt.Fprintln(a.Stderr, render.Line(err.Error()))
+		}
+		if err := os.Remove(note); err != nil { // first, so that no later command revokes a key that is in use
+			return err
 		}
 		if err := disk.WriteFile(path, config.Marshal()); err != nil {
 			return err
@@ -76,6 +88,10 @@ func newAdminIssue(app *App) *cobra.Command {
 		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), config.Credential().Grant())
 		return nil
 	})
+}
+
+func isListed(m *cluster.Map, id string) bool {
+	return slices.ContainsFunc(m.Credentials, func(c cluster.Credential) bool { return c.ID == id })
 }
 
 func newAdminCredentials(app *App) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/render"
@@ -146,6 +147,9 @@ func printHealth(w io.Writer, health clusterStatus) error {
 	for _, node := range health.Nodes {
 		if node.Problem != "" {
 			fmt.Fprintf(w, "%s: %s\n", render.Name(node.Name), render.Line(node.Problem))
+		}
+		if node.Status == nil && node.State == cluster.Leaving && node.Name != health.Absent {
+			fmt.Fprintf(w, "%s: takes no records, but an emptied node would wait for it: start it, or run `admin remove --lost`\n", render.Name(node.Name))
 		}
 		if node.Slow != "" {
 			fmt.Fprintf(w, "%s: is slow: it %s\n", render.Name(node.Name), node.Slow)

@@ -10,4 +10,4 @@
 
 **Test.** `TestACredentialHasNoFileUntilItIsListed`, which fails without the fix.
 
-**Cost.** A kill can leave a listed credential that nobody holds.
+**Cost.** A kill can leave a listed credential that nobody holds. `FILE.pending` has its ID, by which the same command then revokes it. `TestIssuingAgainRevokesTheCredentialThatAKillLeftWithNoKey` failed without that.

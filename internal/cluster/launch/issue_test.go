@@ -81,3 +81,29 @@ func TestACredentialHasNoFileUntilItIsListed(t *testing.T) {
 		Equal(t, "the bytes that a kill would leave", len(key), 0)
 	}
 }
+
+func TestIssuingAgainRevokesTheCredentialThatAKillLeftWithNoKey(t *testing.T) {
+	t.Parallel()
+	dir, listener := t.TempDir(), Must(net.Listen("tcp", "127.0.0.1:0"))
+	config, nodes, err := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "a", Addr: listener.Addr().String()}}})
+	Check(err)
+	admin, alice := filepath.Join(dir, "admin.json"), filepath.Join(dir, "alice.json")
+	Check(os.WriteFile(admin, config.Marshal(), 0o600))
+	args := []string{"admin", "issue", alice, "--role", "reader", "--cluster", admin}
+	first, view := command(t, args...), cluster.NewView(nodes[0])
+	Check(first.Start())
+	server := wire.NewServer(view, nil)
+	Must(membership.NewVoter(view, nil, func(vote []byte) error {
+		if bytes.Contains(vote, []byte("alice")) {
+			_ = first.Process.Kill()
+		}
+		return nil
+	})).Register(server, func() bool { return true })
+	go func() { _ = server.Serve(t.Context(), listener) }()
+
+	Equal(t, "the first is killed", first.Wait() != nil, true)
+	Check(command(t, args...).Run())
+	listed := Must(cluster.Load(admin)).Map.Credentials
+	Equal(t, "credentials", len(listed), 1)
+	Equal(t, "the listed credential", listed[0].ID, Must(cluster.Load(alice)).ID)
+}

@@ -49,7 +49,7 @@ func (a Admin) PlanLoss(ctx context.Context, nodes ...cluster.Node) Edit {
 	return func(next *cluster.Map) (err error) {
 		for _, node := range nodes {
 			now, _ := m.Node(node.Name)
-			if takesNothing(now) && next.Version == m.Version+1 && statuses.HaveSettled(m) {
+			if takesNothing(now) && next.Version == m.Version+1 && statuses.haveSettledBut(m, statuses.refilling(m)) {
 				err = errors.Join(err, drop(next, node))
 			} else {
 				err = errors.Join(err, RemoveLost(node)(next))

@@ -44,13 +44,23 @@ func (s Statuses) quorumSays(m *cluster.Map, says func(*protocol.NodeStatus) boo
 
 // HaveSettled reports whether the active nodes that are of use have fetched their rooms under a map, and are homes enough for every room.
 // No fact of an earlier map then rests on any other node.
-func (s Statuses) HaveSettled(m *cluster.Map) bool {
+func (s Statuses) HaveSettled(m *cluster.Map) bool { return s.haveSettledBut(m, nil) }
+
+func (s Statuses) refilling(m *cluster.Map) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool {
+		return n.State != cluster.Active || s[n.Name] == nil || !s[n.Name].Behind
+	})
+}
+
+// haveSettledBut does without some of them, if each of their rooms then has a home that has settled.
+func (s Statuses) haveSettledBut(m *cluster.Map, excused []cluster.Node) bool {
 	s = s.ofUse()
 	isFetching := func(n cluster.Node) bool {
 		status := s[n.Name]
 		return status != nil && n.State == cluster.Active && (status.Map != m.Version || !status.Ready || !status.Settled || status.Failure != "")
 	}
-	return !slices.ContainsFunc(m.Nodes, isFetching) && m.AreEnoughHomes(slices.Collect(maps.Keys(s)))
+	others := cluster.Without(m.Nodes, cluster.Names(excused)...)
+	return !m.MaySave(excused) && !slices.ContainsFunc(others, isFetching) && m.AreEnoughHomes(slices.Collect(maps.Keys(s)))
 }
 
 // ofUse leaves out the nodes whose disks are broken.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,4 +149,20 @@ func TestALossThatWouldWaitForAnAbsentNodeTakesThatOneOutToo(t *testing.T) {
 		both := Admin{Nodes: s.admin}.PlanLoss(s.ctx, s.node("n0"), s.node("n1"))
 		Equal(t, "nodes left", len(Must(Change(s.ctx, s.admin, both)).Nodes), 4)
 	})
+}
+
+func TestADrainedNodeThatHoldsUpARefillGoesWithNoLoss(t *testing.T) {
+	for emptied, lossy := range map[string]bool{"n1": false, "n1 n2": true} {
+		var refilling atomic.Bool
+		withStandIns(t, 6, func(self cluster.Node, status *protocol.NodeStatus) {
+			if refilling.Load() && strings.Contains(emptied, self.Name) {
+				status.Behind, status.Ready, status.Settled = true, false, false
+			}
+		}, func(s *standIns) {
+			Must(Change(s.ctx, s.admin, Drain("n0")))
+			s.stop["n0"]()
+			refilling.Store(true)
+			Equal(t, "a loss is noted beside "+emptied, Must(s.removeLost("n0")).Lost > 0, lossy)
+		})
+	}
 }
