@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,4 +146,15 @@ func TestRecordAcknowledgesEarlyAndSurvivesAKill(t *testing.T) {
 	c.holds("r", "a", likes(1, 1))
 	c.run(likes(101, 102), 0, `"saved":102}`, "record")
 	c.holds("r", "a", likes(1, 102))
+}
+
+func TestReplayKeepsARestoredKeyThatIsNamedLikeAWholeState(t *testing.T) {
+	c := capture{t, t.TempDir()}
+	c.run(`{"room":"r","replica":"a","pos":1,"restore":{"cut":{},"state":{"*":{"count":5}}}}
+{"room":"r","replica":"a","pos":2,"id":"a:1","payload":{"op":"add","key":"*","n":1},"before":{"*":{"count":5}},"after":{"*":{"count":6}}}
+`, 0, "saved", "record")
+	hashes := func(command string) []string {
+		return regexp.MustCompile(`"hash":"\w+"`).FindAllString(c.run("", 0, "hash", command, "r", "a"), -1)
+	}
+	Equal(t, "the hashes", hashes("replay"), slices.Compact(hashes("cat")))
 }

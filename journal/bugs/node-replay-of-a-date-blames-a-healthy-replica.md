@@ -10,4 +10,16 @@
 
 **Test.** "a replay that gets a date as its JSON blames no healthy replica", which failed without the fix.
 
-**Cost.** A second run for events that [are marked as having had a Date](iso-text-refuses-a-misapplied-event.md), and `disputed` in place of `misapplied` where the two differ. Still open: a class's getter or `valueOf`, which a replay lacks (the test "nor does one that lacks a class's members" is marked so), and a mix of Dates and such texts. Only a mark on the record could tell of those.
+**Cost.** A second run for events that [are marked as having had a Date](iso-text-refuses-a-misapplied-event.md), and `disputed` in place of `misapplied` where the two differ.
+
+## Classes
+
+**Cause.** A replay gets an instance as a plain object, with no getters, setters or `valueOf`.
+
+**Fix.** An event that was given an instance is marked `(with classes)`. `serveReducer` runs it again on objects whose prototype notes every look. If the reducer looks there, its answer can only confirm a record.
+
+**Test.** "nor does one that lacks a class's members" and "a replay of an instance is doubted only if it looks for what a class may have". Both failed without the fix.
+
+**Cost.** A second run, and `disputed` also where such an event merely reads or adds an absent field.
+
+**Not covered.** An instance whose `toJSON` gives a text or a number can't be watched, nor can one event that mixes Dates and such texts be run both ways. There the manual's rule stands: the reducer must treat a value and its JSON alike.

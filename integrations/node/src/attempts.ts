@@ -9,7 +9,6 @@ export interface Attempt<Value> {
   follows: Map<string, number>;
   /** Its id, parents and payload, as in a line. */
   fields: string;
-  payloadHoldsDate: boolean;
   state: TrackedState<Value>;
   /** A later event has touched a key that it read. */
   overtaken?: boolean;

@@ -8,13 +8,36 @@ export function toJSON(value: unknown): string {
   return JSON.stringify(value);
 }
 
-/** Reports whether a value that `toJSON` has taken holds an object that is recorded as a `Date` is. */
-export function holdsDate(value: unknown): boolean {
-  if (typeof value !== "object" || value === null) return false;
-  if (!("toJSON" in value && typeof value.toJSON === "function")) return (Array.isArray(value) ? value : Object.values(value)).some(holdsDate);
-  const form = (value as { toJSON(): unknown }).toJSON();
-  return isDateText(form) || holdsDate(form);
+/** What some values hold that a replay gets in another form. */
+export class Disguised {
+  /** An object that is recorded as a `Date` is. */
+  dates = false;
+  /** An instance of a class, whose record lacks what it inherits. */
+  instances = false;
+
+  /** It takes a value that `toJSON` has taken. */
+  add(value: unknown): void {
+    if (typeof value !== "object" || value === null) return;
+    if ("toJSON" in value && typeof value.toJSON === "function") {
+      const form = (value as { toJSON(): unknown }).toJSON();
+      this[isDateText(form) ? "dates" : "instances"] = true;
+      this.add(form);
+    } else if (Array.isArray(value)) {
+      for (const element of value) this.add(element);
+    } else {
+      this.instances ||= !isPlain(Object.getPrototypeOf(value) as object | null);
+      for (const field of Object.values(value)) this.add(field);
+    }
+  }
 }
+
+const standIns = new WeakSet<object>();
+
+/** Has a prototype taken for `Object.prototype`, with no look at it. */
+export const passForPlain = (prototype: object): void => void standIns.add(prototype);
+
+/** Each realm has an `Object.prototype` of its own. */
+const isPlain = (prototype: object | null): boolean => prototype === Object.prototype || prototype === null || standIns.has(prototype) || Object.getPrototypeOf(prototype) === null;
 
 export const isDateText = (value: unknown): value is string => typeof value === "string" && value.length === 24 && new Date(value).toJSON() === value;
 
@@ -42,7 +65,7 @@ const privacy = new WeakMap<object, boolean>();
 
 /** Only a class's source tells of them. */
 function hasPrivateFields(prototype: object | null): boolean {
-  if (prototype === null || prototype === Object.prototype) return false;
+  if (prototype === null || isPlain(prototype)) return false;
   let has = privacy.get(prototype);
   if (has === undefined) {
     has = declaresPrivateField(String(prototype.constructor)) || hasPrivateFields(Object.getPrototypeOf(prototype) as object | null);

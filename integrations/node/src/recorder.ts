@@ -107,7 +107,7 @@ export class Recorder implements Sink {
   readonly #open = new Map<string, OpenLog>();
   /** In the order of their lines. */
   readonly #debts = new Set<Debt>();
-  #program: { input: Outlet; kill: () => void; talks: boolean } | undefined;
+  #program: { input: Outlet; kill: () => void; talks: boolean; question?: number } | undefined;
   /** That of the last program, also while none runs. */
   #tally: Tally | undefined;
   /** That of the last spool, which counts until its successor has one. */
@@ -123,6 +123,8 @@ export class Recorder implements Sink {
   #lines = 0;
   #lastHistoryLine = 0;
   #dropped = 0;
+  /** The logs that owe a line before the next answer. */
+  #holds = 0;
   #firstFailure: Error | undefined;
   /** The next line is a log's first. */
   #opening = false;
@@ -203,6 +205,15 @@ export class Recorder implements Sink {
       const timer = setTimeout(settle, placeTimeoutMs);
       this.#awaitedPlaces.set(line, settle);
     });
+  }
+
+  /** Keeps the program from vouching for any log, until its result is called. */
+  holdAnswers(): () => void {
+    this.#holds++;
+    return () => {
+      this.#holds--;
+      this.#answer();
+    };
   }
 
   /** Tells `onError`, and never throws. */
@@ -342,7 +353,8 @@ export class Recorder implements Sink {
       else if ("lost" in notice) this.#hearLoss(notice, new Error(notice.lost));
       else if ("check" in notice) this.find(notice)?.check();
       else if ("question" in notice) {
-        if (!this.#closing) this.#add(JSON.stringify({ answer: notice.question }));
+        if (this.#program) this.#program.question = notice.question;
+        this.#answer();
       } else if ("taken" in notice) {
         if (this.#program) this.#program.talks = true;
         this.#forgetDebts(notice.taken);
@@ -355,6 +367,12 @@ export class Recorder implements Sink {
       this.report(toError(thrown));
     }
   };
+
+  #answer(): void {
+    if (this.#program?.question === undefined || this.#holds > 0 || this.#closing) return;
+    this.#add(JSON.stringify({ answer: this.#program.question }));
+    this.#program.question = undefined;
+  }
 
   #hearLoss(name: { room: string; replica: string }, cause: Error): void {
     const log = this.find(name);

@@ -4,7 +4,7 @@ import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Log, Rejected, serveLines } from "../src/index.js";
+import { Log, Rejected, serveLines, serveReducer } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { deadline } from "./deadline.js";
 import { lobby } from "./lobby.js";
@@ -106,8 +106,25 @@ test("a replay that gets a date as its JSON blames no healthy replica", async ()
   await judgeHandIn("date", new Date(0));
 });
 
-test("nor does one that lacks a class's members", openBug("node-replay-of-a-date-blames-a-healthy-replica"), async () => {
+test("nor does one that lacks a class's members", async () => {
   await judgeHandIn("instance", Object.create({ valueOf: () => 0 }));
+});
+
+test("a replay of an instance is doubted only if it looks for what a class may have", async () => {
+  const looks: [(value: Record<string, unknown>) => unknown, boolean][] = [
+    [({ count }) => count, false],
+    [(value) => [structuredClone(value), { ...value }, JSON.stringify(value), (value.count = 2)], false],
+    [({ total }) => total ?? 0, true],
+    [({ total }) => Number(total), true],
+    [(value) => (value.total = 2), true],
+    [(value) => value instanceof Player, true],
+  ];
+  for (const [look, doubted] of looks) {
+    const output = new PassThrough();
+    const request = JSON.stringify({ id: "x:1", payload: null, before: { k: { count: 1 } }, build: "v1 (with classes)" });
+    const [answer] = await Promise.all([text(output), serveReducer((_, state) => { state.set("k", look(state.get("k") as Record<string, unknown>)); }, Readable.from([request]), output)]);
+    assert.equal(answer.includes('"threw"'), doubted, String(look));
+  }
 });
 
 test("a time that was a text all along isn't taken for a date", async () => {

@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { Cut } from "../src/cut.js";
-import { Log, serveReducer, type OpenLog, type Recorder } from "../src/index.js";
+import { Log, Recorder, serveReducer, type OpenLog } from "../src/index.js";
 import { add } from "./counter.js";
-import { newRoom, signalRecord, until } from "./rig.js";
+import { folder, newRoom, signalRecord, until } from "./rig.js";
 
 test("replicas agree in any order of events, on a key of any name", async () => {
   const room = newRoom("healthy");
@@ -131,4 +133,31 @@ test("checks that record turns down come ever more seldom", (t) => {
   }
   const checks = lines.filter((line) => line.includes('"check"')).length;
   assert.ok(checks > 3 && checks < 10, `${checks} checks`);
+});
+
+test("an event that never ends leaves a gap, at the recorder's close or soon after a check", async (t) => {
+  for (const checks of [false, true]) {
+    const room = newRoom(`unended ${String(checks)}`);
+    const [a, b] = [room.open("a"), room.open("b")];
+    a.play(1);
+    b.log.begin({ id: "x:1", payload: null }, ["k"]);
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    if (checks) b.log.check();
+    t.mock.timers.tick(5000);
+    t.mock.timers.reset();
+    const told = room.errors.length;
+    await room.recorder.close();
+    assert.deepEqual([room.verdict(), told, room.errors.length], ["refused gap", Number(checks), 1]);
+  }
+});
+
+test("a check that is asked for during an event follows it, and the answer waits", async () => {
+  const program = join(folder, "asker");
+  writeFileSync(program, `#!/bin/sh\necho '{"room":"r","replica":"a","check":true}\n{"question":1}\n{"room":"r","replica":"a","saved":1}'\nexec cat > "$0.in"`, { mode: 0o700 });
+  let asked = false;
+  const recorder = new Recorder([], { program, onSaved: () => { end(); asked = true; } });
+  const end = new Log(recorder, { room: "r", replica: "a", state: () => ({}) }).begin({ id: "x:1", payload: null }, []);
+  await until(() => asked);
+  await recorder.close();
+  assert.deepEqual(readFileSync(`${program}.in`, "utf8").match(/payload|check|answer/g), ["payload", "check", "answer", "check"]);
 });

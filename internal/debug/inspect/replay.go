@@ -119,7 +119,7 @@ func (p *run) restore(r *history.Record) {
 	clear(p.values)
 	p.hash, p.complete = r.Extra.State, r.Extra.Listed
 	for _, c := range r.Changes {
-		if c.Key != history.WholeKey { // that state comes with the next event
+		if !r.Whole() { // that state comes with the next event
 			p.set(c.Key, replay.Value{Seen: c.After})
 		}
 	}

@@ -46,9 +46,10 @@ func (l *Log) askForCheck() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w, relay := l.watch, l.recorder.relay.Load()
-	if now := time.Since(l.writer.began); l.err == nil && l.steps > 0 && now >= l.askableAfter {
+	relayed := relay != nil && relay.AskForCheck != nil // such a host outlives us, so its steps may be in an earlier run
+	if now := time.Since(l.writer.began); l.err == nil && (relayed || l.steps > 0) && now >= l.askableAfter {
 		l.askableAfter = now + askedChecksApart
-		if relay != nil && relay.AskForCheck != nil {
+		if relayed {
 			relay.AskForCheck(l.id.Room, l.id.Replica)
 		} else if w != nil {
 			w.hasten()
