@@ -47,7 +47,9 @@ func TestARepeatIsAcknowledgedOnlyOnceTwoNodesHoldIt(t *testing.T) {
 		for _, room := range rooms {
 			Equal(t, "the node that has 11 to 20", r.holds("n0", room) >= 20, true)
 			again := r.recorder("again")
+			r.cut("again", "n0") // or its answer may come before the last is given
 			give(again, room, 11, 20, "x")
+			r.mend("again", "n0")
 			err := again.Flush(r.soon())
 			if errors.Is(err, recorder.ErrInGap) { // a node that can't see them has compared, and acknowledged nothing
 				continue

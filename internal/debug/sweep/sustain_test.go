@@ -132,14 +132,14 @@ func TestTwoSweepersKeepTheirAlertsThroughAnOutage(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAskable()
 		w.startSweeper()
-		time.Sleep(checkInEvery / 2)
 		w.startSweeper()
 		for _, room := range strings.Split("abcdefgh", "") {
 			w.split(room)
 		}
 		time.Sleep(promise)
-		for _, stop := range w.stop[:2] {
+		for _, stop := range w.stop {
 			stop()
+			time.Sleep(rosterTTL / 3)
 		}
 		time.Sleep(2 * rosterTTL)
 		a.restart(nil)
