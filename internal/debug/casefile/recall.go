@@ -2,13 +2,13 @@ package casefile
 
 import (
 	"context"
-	"fmt"
 
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
 // Recall shows the case's splits to someone who lacks its reducer. The one that they have is never called.
+// It doesn't name the case's, since a command may hold secrets.
 func (c *Case) Recall(ctx context.Context, unused reducer.Reducer) (*verdict.Report, *Recheck, error) {
 	original := &c.Report
 	var report *verdict.Report
@@ -25,9 +25,9 @@ func (c *Case) Recall(ctx context.Context, unused reducer.Reducer) (*verdict.Rep
 	}
 	c.copyContext(report)
 	report.Reducer = "none"
-	proof := fmt.Sprintf("The proof, and any value that replay gave. Nothing was replayed here: to prove it again, give --reducer-cmd a reducer like %q.", original.Reducer)
+	proof := "The proof, and any value that replay gave. Nothing was replayed here: to prove it again, give --reducer-cmd the room's reducer."
 	return report, &Recheck{
-		Rechecked: []string{everyByte}, Taken: append([]string{proof}, c.taken()...),
+		Rechecked: []string{everyByte}, Taken: append([]string{proof}, c.taken("that reducer")...),
 		Fix: "no reducer was given", Original: original.Culprit,
 	}, nil
 }

@@ -89,7 +89,7 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
 	}
-	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(), Original: culprit}
+	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(fmt.Sprintf("the reducer %q", c.Report.Reducer)), Original: culprit}
 	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
 		return nil, nil, err
 	}
@@ -111,8 +111,8 @@ func (c *Case) copyContext(report *verdict.Report) {
 	report.Unheard, report.Begins = original.Unheard, original.Begins
 }
 
-func (c *Case) taken() []string {
-	taken := []string{fmt.Sprintf("That the range was whole, and the search, which used the reducer %q.", c.Report.Reducer)}
+func (c *Case) taken(reducer string) []string {
+	taken := []string{"That the range was whole, and the search, which used " + reducer + "."}
 	if !c.Report.Quick {
 		taken = append(taken, "That no split is earlier.")
 	}

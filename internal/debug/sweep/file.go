@@ -35,7 +35,7 @@ type file struct {
 	alerts   []*Finding // as they were posted; never changed
 	stale    bool       // another sweeper may have had the room since its last visit
 	answers  bool       // a narrower prefix has a report on the room, so the next whole visit's goes out even if it is empty
-	unread   bool       // the last owner's ledger may hold the end of an alert
+	unread   bool       // the last owner's ledger may hold an alert, its end, or a post that is owed
 	notice   notice
 	serial   uint64 // of notice
 }
@@ -102,7 +102,9 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swe
 		found = slices.Clone(listed)
 	}
 	s.mu.Unlock()
-	if f == nil || len(culprits) == 0 && reach == partly {
+	if isNoNews := len(culprits) == 0 && reach == partly; isNoNews && unread {
+		return s.readLedger(ctx, f)
+	} else if f == nil || isNoNews {
 		return nil
 	}
 	if reach == byRecords {
@@ -130,7 +132,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swe
 	}
 	left := leavers{delisted: delistedOf(room, listing), madeWay: len(found) >= verdict.ListedSplits}
 	// Whole records may also show that there was no split.
-	if s.options.Delivery.enabled() && (left.madeWay || len(listing.Unsettled) > 0 || listing.Unexplained != "") {
+	if s.options.Delivery.enabled() && (left.madeWay || listing.Settled || len(listing.Unsettled) > 0 || listing.Unexplained != "") {
 		left.listed = listed
 	}
 	isPutOff := !swept.Due.IsZero() || !swept.Overdue.IsZero()
@@ -152,6 +154,20 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swe
 	}
 	s.queue(f)
 	s.publish(f)
+	return nil
+}
+
+// readLedger takes up the last owner's alerts, which can't wait until a room has been swept.
+func (s *Sweeper) readLedger(ctx context.Context, f *file) error {
+	f.lock()
+	defer f.unlock()
+	if err := f.ledger.load(ctx, s.options.Cluster); err != nil {
+		return err
+	}
+	f.ledger.roomDiffers = true
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue(f)
 	return nil
 }
 
@@ -244,11 +260,12 @@ func (s *Sweeper) inherit(notices []notice) {
 		case len(n.by) > len(s.options.Prefix) && listed: // if its sweepers have stopped, only a newer notice ends it
 			s.open(n.Room).answers, rooms = true, append(rooms, n.Room)
 		case n.by != s.options.Prefix:
-		case f.isBlank() && !listed && s.options.Delivery.Repeats:
+		case f.isBlank() && !listed && s.options.Delivery.enabled():
 			s.open(n.Room).unread, rooms = true, append(rooms, n.Room)
 		case f.isBlank() && listed:
 			f = s.open(n.Room)
 			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
+			f.unread, f.stale = s.options.Delivery.enabled(), s.options.Delivery.Repeats
 		case f != nil && n.Issued > f.notice.Issued:
 			f.notice, rooms = n, append(rooms, n.Room)
 		}

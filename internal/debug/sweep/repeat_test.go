@@ -353,3 +353,20 @@ func TestAnAlertOutlastsAListingThatIsPutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestASplitThatIsSettledUnpostedIsPostedAfterARestart(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		a.restart(func(context.Context, []Finding) error { return io.EOF })
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		w.change("r", func(r *counters) { r.found.Listing = verdict.Listing{Settled: true} })
+		time.Sleep(promise)
+		crash()
+		w.startSweeper()
+		a.restart(nil)
+		time.Sleep(promise)
+		a.want(t, "once the webhook works", 1, 0)
+	})
+}

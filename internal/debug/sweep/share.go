@@ -84,7 +84,7 @@ func (s *Sweeper) assure() (lost []*file) {
 	}
 	if !s.isAssured() {
 		for room, f := range s.files {
-			if f.stale = len(f.alerts) > 0; f.stale {
+			if f.stale = f.stale || len(f.alerts) > 0; f.stale {
 				s.noteRoom(room, true, time.Now())
 			}
 		}

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // addAskable adds an Alertmanager that is reached by its API.
@@ -145,5 +147,48 @@ func TestTwoSweepersKeepTheirAlertsThroughAnOutage(t *testing.T) {
 		a.restart(nil)
 		time.Sleep(2 * repeatEvery)
 		a.want(t, "after its restart", 8, 0)
+	})
+}
+
+func TestAlertsAreRepeatedWhileTheirRoomIsSweptAgain(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAskable()
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		crash()
+		w.change("r", func(r *counters) { r.found, r.events = verdict.Swept{}, 10_000*slice })
+		w.startSweeper()
+		a.wantRepeated(t, promise, "meanwhile", 1, 0)
+	})
+}
+
+func TestANewSweeperKeepsUpTheAlertsOfRoomsThatItCannotRead(t *testing.T) {
+	withNodes(t, 5, func(w *world) {
+		a, m := w.addAskable(), w.admin.Map
+		_, crash := w.startSweeper()
+		w.list(verdict.Unhealed)
+		time.Sleep(promise)
+		crash()
+		down := 0
+		for i, node := range m.Nodes {
+			if m.IsHome(cluster.PartitionOf("r"), node.Name) && down < 2 {
+				w.stop[i]()
+				down++
+			}
+		}
+		w.change("r", func(r *counters) { r.found, r.failure = verdict.Swept{}, source.ErrUnavailable })
+		leases := func(to time.Duration) (were time.Duration) {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			for labels, end := range a.endsAt {
+				were, a.endsAt[labels] = time.Until(end), time.Now().Add(to)
+			}
+			return were
+		}
+		leases(alertLease / 2)
+		w.startSweeper()
+		time.Sleep(4 * repeatEvery)
+		Equal(t, "the lease is renewed", leases(0) > neglectedLease, true)
 	})
 }

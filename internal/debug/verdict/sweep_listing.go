@@ -43,6 +43,8 @@ type Listing struct {
 	Unsettled    []*Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
 	Withdrawn    []*Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
 	Crowded      []*Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	// Settled says that a split of the last listing can no longer be proved, and that the replicas have since been equal.
+	Settled bool `json:"-"`
 	// Lacked has, by origin, the newest event that some replica lacks.
 	Lacked map[string]uint64 `json:"-"`
 }

@@ -39,7 +39,9 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, was.mayBe):
 			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
 		case isBlind() || f.stillSuspects(was):
-			if !f.checkedEqualAfter(was) {
+			if f.checkedEqualAfter(was) {
+				l.Settled = true
+			} else {
 				l.Unsettled = append(l.Unsettled, was.unsettled())
 			}
 		case was.Kind == Skipped && !slices.ContainsFunc(f.all, was.mayBe):
@@ -112,7 +114,7 @@ func (a *analysis) stillSuspects(was *Culprit) bool {
 // outlastsItsRecords reports whether nothing shows an expired split to have healed, and each of its sides is still in use.
 func (a *analysis) outlastsItsRecords(was *Culprit) bool {
 	isBetweenUsers := func(s sighting) bool {
-		x, y := a.holderInUse(s.incident, 0), a.holderInUse(s.incident, 1)
+		x, y := a.heirInUse(s.incident, 0), a.heirInUse(s.incident, 1)
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
@@ -120,6 +122,15 @@ func (a *analysis) outlastsItsRecords(was *Culprit) bool {
 		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
 	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
+}
+
+// heirInUse is holderInUse, or else that side's replica: neither a gap nor a load from nowhere shows that it has left.
+func (a *analysis) heirInUse(incident *judge.Incident, side int) *end {
+	holder := a.holderInUse(incident, side)
+	if i := slices.IndexFunc(a.inUse, func(e *end) bool { return e.life.Log.Replica == incident.Sides[side].Replica }); holder == nil && i >= 0 {
+		return a.inUse[i]
+	}
+	return holder
 }
 
 // isDeserted reports whether all of a room's logs have ended and expired.

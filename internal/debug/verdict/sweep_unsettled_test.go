@@ -166,3 +166,23 @@ func TestAnExpiredSkipKeepsItsRoomListedUntilItHeals(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExpiredSplitStaysListedThroughWhatProvesNothing(t *testing.T) {
+	for name, next := range map[string][2]string{"a gap": {"p:41 y+1, p:42 y+1", "p:41 y+1 lost in capture, p:42 y+1"}, "reloads": {"copy a:42", "copy b:42"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld("")
+				Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x=1, check, q:1 x+1", "p:1 x=1, check, secretly x=7, q:1 x+1").Splits), 1)
+				for n := 2; n <= 40; n++ {
+					w.listedAfter(t, fmt.Sprintf("p:%d y+1", n), fmt.Sprintf("p:%d y+1", n))
+				}
+				w.Expire(room, "a", 32)
+				w.Expire(room, "b", 32)
+				for _, records := range [][2]string{{}, next, {"q:2 z+1", "q:2 z+1"}} {
+					Equal(t, fmt.Sprint("it is listed after ", records), w.listedAfter(t, records[0], records[1]).Unexplained != "", true)
+				}
+				Equal(t, "after a resync", w.listedAfter(t, "q:3 z+1", fmt.Sprintf("from a:%d, q:3 z+1", w.now["a"].pos)).Unexplained, "")
+			})
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# `serve` quotes the reducer's command from a case
+
+**Found by.** A model tester of the alerts.
+
+**How it showed.** With `--mask-values`, a page showed the command and its secret from a case that eaa506e6 had kept, or that `bisect --case` had written.
+
+**Cause.** Recalling a case printed the stored name of its reducer.
+
+**Fix.** A recalled case names no reducer.
+
+**Test.** `TestARecalledCaseDoesNotQuoteItsReducer`, seen to fail without the fix.
+
+**Cost.** The reader must know which reducer the room has.
