@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
@@ -38,5 +39,18 @@ func TestASpareShedsScatteredCopiesThatTheHomesHave(t *testing.T) {
 		if held := r.holds(spare, "r"); held < records/2 {
 			r.Errorf("the spare holds only %d records, though a home lacks %d of them", held, records/2)
 		}
+	})
+}
+
+func TestSlowHomesPutNoClaimOnALeavingNode(t *testing.T) {
+	withCluster(t, 4, func(r *rig) {
+		r.edit(membership.Drain("n3"))
+		r.awaitWhole()
+		rec := r.recorder("recorder")
+		r.latency.Store(int64(1200 * time.Millisecond))
+		r.save(rec, "r", 1, 1, "x")
+		r.latency.Store(0)
+		time.Sleep(3 * time.Second)
+		Equal(r.T, "the logs on it", len(Must(r.hosts["n3"].node.Store().Room("r")).Logs), 0)
 	})
 }
