@@ -267,3 +267,14 @@ func TestAnErasureDoesWhatItCanOnAFullDiskAndEnds(t *testing.T) {
 		r.awaitWhole()
 	})
 }
+
+func TestAnErasureThatWasDroppedDoesNotCountForTheNext(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.edit(membership.Erase("dropped"))
+		time.Sleep(5500 * time.Millisecond)
+		r.edit(func(m *cluster.Map) error { m.Erased = nil; return membership.Erase("r")(m) })
+		done := !r.hosts["n0"].node.Status().Erasing
+		Equal(r.T, "it is done, and holds the room", done && r.hosts["n0"].node.Store().HoldsErased(), false)
+	})
+}

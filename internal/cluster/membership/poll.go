@@ -32,6 +32,17 @@ func (t tally) carries(base, next *cluster.Map) error {
 		errUnready, strings.Join(cluster.Names(unready), ", "), strings.Join(cluster.Names(unheard), ", "))
 }
 
+// stopsExpiry fails if the next map keeps something longer, and the unheard nodes may go on expiring it. They
+// may have missed a drain, and be a quorum of the map before that, in which fewer of them only broke ties.
+func (t tally) stopsExpiry(base, next *cluster.Map) error {
+	unheard := cluster.Without(base.Nodes, t.granted...)
+	keepsLonger := next.Retention > base.Retention || next.KeepCases > base.KeepCases
+	if keepsLonger && 2*len(unheard) > len(base.Nodes) && base.MaySave(unheard) {
+		return fmt.Errorf("%w, drained ones too, to keep anything longer: start or remove some of %s", ErrNoMajority, strings.Join(cluster.Names(unheard), ", "))
+	}
+	return nil
+}
+
 // poll fails unless a quorum grants b. Once that is one of ready nodes, it waits for the others only so long.
 func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot, linger time.Duration) (t tally, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -165,4 +166,19 @@ func TestADrainedNodeThatHoldsUpARefillGoesWithNoLoss(t *testing.T) {
 			Equal(t, "a loss is noted beside "+emptied, Must(s.removeLost("n0")).Lost > 0, lossy)
 		})
 	}
+}
+
+func TestNoRetentionIsLengthenedBehindAQuorumOfAnEarlierMap(t *testing.T) {
+	withStandIns(t, 5, hearingAll, func(s *standIns) {
+		earlier := Must(Change(s.ctx, s.admin, Drain("n4")))
+		Must(Change(s.ctx, s.admin, Drain("n0")))
+		unheard := []string{"n0", "n1", "n4"} // which may have missed that
+		Equal(t, "they could expire by the earlier map", earlier.IsQuorum(cluster.Among(earlier.Nodes, unheard...)), true)
+		for _, name := range unheard {
+			s.stop[name]()
+		}
+		_, err := Change(s.ctx, s.admin, func(m *cluster.Map) error { m.Retention = 2 * earlier.Retention; return nil })
+		Equal(t, "it is refused", errors.Is(err, ErrNoMajority), true)
+		Must(Change(s.ctx, s.admin, Revoke("x")))
+	})
 }
