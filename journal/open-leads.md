@@ -23,6 +23,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## Logs and nodes
 
+- Among silent strangers, about 1 generated room of 1,000 fails `checkSilence` as a needless refusal, at a newcomer's first restore of a migrated snapshot with no `from`: `all_migrate_one_snapshot` 1014, `each_migrates_in_its_own_time` 1093. No record made that state, so the checker may be at fault.
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
@@ -32,8 +33,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
 - By reading: an open or numbered log's records are dated by its writer's clock. A wrong one may put an `--until` before a silence that it lies in, or a `--since` position after a seal that it precedes.
-- By reading: after two drains, nodes that have all missed the second can be a quorum of the map before it. Cut off together, they would expire by its retention.
-- By reading: a node that purged for an erasure which the healers then dropped has too high a count of tombstones, and may say too soon that it has finished the next.
 
 ## Connectors
 
@@ -77,8 +76,6 @@ None of these was traced.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
-
-A second reader found truth's `checkSilence` [still too easy](faults-that-meet.md#a-second-reading-of-the-checkers). The fault simulation left [three leads on read errors](faults-that-meet.md#in-todays-code).
 
 Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.
 
