@@ -90,31 +90,43 @@ func TestAMovedFieldBlamesNoHealthyReplica(t *testing.T) {
 	Equal(t, "with a snapshot after it", askOfCrossingEvents(t, "l=1", "n+1", true), "undecided")
 }
 
-// The reducer sets "won" if the tiles spell a word. They do on a, and no longer on b.
+// scoreTiles sets "won" if the tiles spell a word.
+func scoreTiles(event reducer.Event, state reducer.State) error {
+	switch words(event)[0] {
+	case "deal":
+		state.Set("tiles", []byte(`{"p":1,"l":1,"a":1,"n":1,"e":1,"t":1}`))
+	case "clear":
+		state.Set("tiles", nil)
+		state.Set("won", nil)
+	default:
+		var word []byte
+		for letter := range canon.Members(state.Get("tiles")) {
+			word = append(word, letter...)
+		}
+		if state.Set("won", fmt.Append(nil, string(word) == "planet")); event.Ordered != nil {
+			*event.Ordered = true
+		}
+		if len(word) == 0 {
+			state.Set("won", nil)
+		}
+	}
+	return nil
+}
+
+func TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	p.rule = scoreTiles
+	b.apply(a.make("deal"), a.make("score"))
+	b.records[2]["after"].(object)["won"] = false
+	p.want(t, "disputed a:2 [won]")
+}
+
+// The tiles spell the word on a, and no longer on b.
 func TestAnOutcomeThatOneOrderOfSixFieldsGivesIsOnlyASuspect(t *testing.T) {
 	p, a, b := newPlay()
 	openEmpty(a, b)
-	p.rule = func(event reducer.Event, state reducer.State) error {
-		switch words(event)[0] {
-		case "deal":
-			state.Set("tiles", []byte(`{"p":1,"l":1,"a":1,"n":1,"e":1,"t":1}`))
-		case "clear":
-			state.Set("tiles", nil)
-			state.Set("won", nil)
-		default:
-			var word []byte
-			for letter := range canon.Members(state.Get("tiles")) {
-				word = append(word, letter...)
-			}
-			if state.Set("won", fmt.Append(nil, string(word) == "planet")); event.Ordered != nil {
-				*event.Ordered = true
-			}
-			if len(word) == 0 {
-				state.Set("won", nil)
-			}
-		}
-		return nil
-	}
+	p.rule = scoreTiles
 	b.apply(a.make("deal"))
 	score, sweep := a.make("score"), b.make("clear")
 	a.records[2]["after"].(object)["won"], a.state["won"] = true, []byte("true")

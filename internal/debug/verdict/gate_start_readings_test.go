@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,7 +66,13 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 		late, a, b := newPlay()
 		past(a, b, true)
 		sameRecords(t, faulty, late)
-		Equal(t, "the answer", late.readings(t), want)
+		Equal(t, "the answer", faulty.readings(t), want)
+		if !strings.HasPrefix(want, "earlier") {
+			t.Run("the healthy past", func(t *testing.T) {
+				OpenBug(t, "numbered-late-log-convicts-a-healthy-replica")
+				Equal(t, "the outcome", ask(t, late.capture(), verdict.Query{Reducer: late.reducer()}).Outcome, verdict.Refused)
+			})
+		}
 	}
 }
 

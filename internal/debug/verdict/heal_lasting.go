@@ -71,7 +71,9 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 			shownIn = cmp.Or(h.extent.At(s.incident.By[side]), shownIn)
 		}
 		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != shownIn; life = life.Source {
-			if life.Inferred && life.Source != nil && !life.Restarts() && (s.Kind != judge.OwnDrift || h.ownHash(life.Begins) == "") {
+			// A snapshot from between two of the other side's records may have its unrecorded change.
+			mayShare := life.Inferred || s.Kind == judge.OwnDrift && life.From == s.At[side] && life.From.Replica == s.At[1-side].Replica
+			if mayShare && life.Source != nil && !life.Restarts() && (s.Kind != judge.OwnDrift || h.ownHash(life.Begins) == "") {
 				return true
 			}
 		}

@@ -76,7 +76,7 @@ func (j *Judge) onward(from history.Place, lacked history.ID) []*sim.Moment {
 		}
 		for _, replica := range j.room.Replicas {
 			for _, m := range j.room.Moments[replica] {
-				if isRestore(m) && lastRecord(m.Prev) == last {
+				if isRestore(m) && (lastRecord(m.Prev) == last || last.Record.Kind == history.Check && j.loadsLastState(m, last.Replica)) {
 					add(m)
 				}
 			}

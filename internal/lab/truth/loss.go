@@ -112,6 +112,9 @@ func (h *hearing) surelyHeld(l *lineage, some *events) *events {
 		if h.Unplaced && !h.kept(l.steps[l.at[e]]) { // no cut tells of it
 			continue
 		}
+		if h.sources != nil && l.at[e] < h.sources.lastWithTwoSources(l) && h.sources.wasAHole(h.events[e].id) {
+			continue
+		}
 		if !skippedElsewhere || !slices.ContainsFunc(l.steps, mayLackIt) {
 			held.add(e)
 		}

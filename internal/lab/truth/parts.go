@@ -99,3 +99,12 @@ func (h *hearing) recordsOf(id history.ID) []*sim.Moment {
 	j := cmp.Or(h.sources, h.Judge)
 	return j.events[j.numbers[id]].moments
 }
+
+// wasAHole reports whether some lineage went on without an event, so that a snapshot from there may claim it and lack it.
+func (j *Judge) wasAHole(id history.ID) bool {
+	e := j.numbers[id]
+	follows := func(s step) bool { return s.event != none && j.ancestors(s.event).has(e) }
+	return slices.ContainsFunc(j.lineages, func(l *lineage) bool {
+		return l.counted.has(e) && (!l.held.has(e) || slices.ContainsFunc(l.steps[:l.at[e]], follows))
+	})
+}
