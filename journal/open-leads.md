@@ -97,4 +97,3 @@ None of these was traced.
 A second reader found these too easy, and they are unchanged:
 
 - `TestARangeThatEndsInsideALogWaitsForNoRecorder` now names its replicas, and asserts nothing of the query without them.
-- `TestNoEventPrecedesAFirstPositionThatIsGivenByNumber` demands blame in a healthy past. The audit of the limits allows that, and the contract doesn't.

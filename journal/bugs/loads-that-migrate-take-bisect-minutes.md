@@ -10,8 +10,10 @@
 
 **Test.** `TestLoadsThatMigrateDoNotSendThePassBackForEachPair`. It fails without the change. The tester's script passes, with 15 s of CPU on a crowded machine.
 
-**Cost and what is left.** Those loads are still judged pair by pair, so the work grows by about their cube, and a thousand still take too long.
+**The second cause.** Each ended lane was judged against each other, over all their unmatched steps, so the work grew by the cube of the loads.
 
-**To see what is open:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/verdict -run 'TestOpenBugLoadsThatMigrate'`. On a crowded machine 25 loads took 0.2 s, and 100 took 11 s.
+**Its fix.** With more than eight lanes, a pair is judged without the equal steps with which both begin, and without a tail that shows no new key. The tester's script now takes 1 s of CPU. With that applied to every pair, the specimens and 1,337 generated rooms got no wrong answer.
 
-A profile puts 72% of the time in `Pass.retire`, which judges each ended lane against each other, over all their unmatched steps.
+**Its test.** `TestLoadsThatMigrateCostNoMoreThanTheirSquare` counts allocations, and failed while one of the two passes lacked the fix.
+
+**What is left.** The work still grows by the square, and pairs with own hashes, whole states or `--until` aren't trimmed.

@@ -25,6 +25,7 @@ var open = []issue{
 		"one-clock-step-convicts-a-late-parent-on-a-page",
 		"unlisted-newcomer-hides-an-earlier-split",
 		"rare-order-of-fields-blames-a-healthy-replica",
+		"numbered-late-log-convicts-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
 		"resent-record-changes-its-captured-time",
@@ -48,6 +49,5 @@ var open = []issue{
 		"known/until-inside-a-partition-replays-it-all",
 	}, []string{
 		"opening-copies-an-unclosed-run-while-a-home-is-down",
-		"loads-that-migrate-take-bisect-minutes",
 	}},
 }
