@@ -73,7 +73,9 @@ func withoutTwins(sides [2]judge.Side) [2]judge.Side {
 
 // firstUses keeps, of steps that all lie past the range, those that show what a key held at its end.
 func firstUses(steps []*judge.Step) []*judge.Step {
-	if slices.ContainsFunc(steps, func(s *judge.Step) bool { return s.Kind == judge.Skipped || s.Kind == judge.Repeated || s.Thinned != nil }) {
+	if slices.ContainsFunc(steps, func(s *judge.Step) bool {
+		return s.Kind == judge.Skipped || s.Kind == judge.Repeated || s.Thinned != nil
+	}) {
 		return steps
 	}
 	used := map[string]bool{}
