@@ -21,7 +21,9 @@ type Point struct {
 	replay.AtCut
 	Events uint64   // the size of the cut
 	Notes  []string // on what the replica's log may lack
+	Whole  bool     // it has been read as a whole state, so Hash may lack its log's first
 
+	cut      *history.Cut
 	forest   *lineage.Forest
 	life     *lineage.Life // that holds the last record which the cut needs
 	replayer *replay.Replayer
@@ -297,7 +299,7 @@ func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *l
 		}
 		life, through = start, end
 	}
-	p := &Point{Events: cut.Size(), forest: forest, life: life, replayer: r}
+	p := &Point{Events: cut.Size(), cut: cut, forest: forest, life: life, replayer: r}
 	if cut.Contains(last.Cut) {
 		p.Place, p.Hash, p.Sure = life.Place(end), last.State, !last.Blind
 		return p, nil

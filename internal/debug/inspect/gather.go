@@ -42,8 +42,8 @@ type gatherer struct {
 	sum      history.StateHash
 	next     history.Pos // the newest position still to read
 	stride   history.Pos
-	unproven bool // the running hash may lack keys from before the log, since no check has been met
-	stated   bool // a check or a restore has been met, whose hash has every key
+	unproven bool            // the running hash may lack keys from before the log, since no check has been met
+	stated   *timeline.Entry // the last check or restore, if one has been met. Its hash has every key.
 	account  func() *account
 	unsplit  bool            // the reducer can't be split by key
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
@@ -72,6 +72,7 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 			break
 		}
 	}
+	p.Whole = g.unsplit
 	if g.tears = scope.Tears(p.life.Log.Log, p.life.Base, p.Pos); len(keys) > 0 && !g.unsplit { // a whole state has no keys to choose from
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -122,7 +123,7 @@ func (g *gatherer) judge() {
 
 // metAllThatAppeared reports whether no unread event found a key that no record had left. If it left that as it was, the running hash lacks it.
 func (g *gatherer) metAllThatAppeared() bool {
-	if g.stated || g.next < g.life.FirstRecord() {
+	if g.stated != nil || g.next < g.life.FirstRecord() {
 		return true
 	}
 	a := g.account()
@@ -189,9 +190,9 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		for _, c := range e.Changes {
 			g.meet(c.Key, c.After)
 		}
-		g.unproven, g.stated = g.unproven && e.Kind != history.Check, g.stated || e.Kind != history.Event
-		if g.stated {
-			g.tears = nil
+		g.unproven = g.unproven && e.Kind != history.Check
+		if e.Kind != history.Event {
+			g.stated, g.tears = cmp.Or(g.stated, e), nil
 		}
 		if e.Whole() && len(e.Changes) > 0 {
 			g.whole = e
@@ -309,7 +310,11 @@ func (g *gatherer) shortfall() error {
 	life := g.point.life
 	for _, key := range slices.Sorted(maps.Keys(g.point.Keys)) {
 		if g.unsure(key) && (g.wanted == nil || g.wanted[key]) {
-			return fmt.Errorf("the key %q can't be brought to this cut, since the reducer doesn't reproduce replica %q there; try --at with one of its own positions", key, life.Log.Replica)
+			why := "the reducer doesn't reproduce"
+			if g.unsplit {
+				why = "no replay from a kept snapshot reproduces"
+			}
+			return fmt.Errorf("the key %q can't be brought to this cut, since %s replica %q there; try --at with one of its own positions", key, why, life.Log.Replica)
 		}
 	}
 	if g.complete && !g.disproved {

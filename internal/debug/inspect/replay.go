@@ -42,7 +42,7 @@ func Replay(log *timeline.Log, from, to history.Pos, r *replay.Replayer, visit V
 		anchored = anchored || anchors(e)
 		switch {
 		case err != nil:
-		case e.Kind == history.Restore:
+		case e.Kind == history.Restore, e.Kind == history.Check && e.Pos == 1:
 			p.restore(e.Record)
 		case e.Kind == history.Check && (p.whole || e.Whole()):
 			p.checkWhole(e.Record)

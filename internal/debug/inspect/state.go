@@ -55,7 +55,10 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 			values = append(values, Value{key, value})
 		}
 	}
-	return values, g.shortfall()
+	if err := g.shortfall(); err != nil {
+		return values, err
+	}
+	return values, g.requireEmptyStart()
 }
 
 // recallIn gathers the states that a room's replicas held before their records.
@@ -82,6 +85,17 @@ func recallIn(forest *lineage.Forest) replay.Recall {
 // logs can't supply every key, it returns the differences that are certain, and an error.
 func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 	a, b, err := newGatherers(x, y, q.Keys)
+	if err != nil {
+		return nil, err
+	}
+	found, err := gatherDifferences(a, b, q)
+	if err != nil {
+		return found, err
+	}
+	return doubtStarts(a, b, found)
+}
+
+func gatherDifferences(a, b *gatherer, q StateQuery) (_ []Difference, err error) {
 	for round := 0; err == nil && (!a.done() || !b.done()); round++ {
 		if q.Quick && round&(round-1) == 0 && accountForHashes(a, b) {
 			return differences(a, b), nil

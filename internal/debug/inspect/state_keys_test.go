@@ -122,6 +122,30 @@ func TestAReplayThatNeedsOtherKeysGivesNoDifference(t *testing.T) {
 	}
 }
 
+func TestASearchThatListedNoKeyGivesNoDifference(t *testing.T) {
+	idle := reducer.Func("nothing but a search", func(reducer.Event, reducer.State) error { return nil })
+	for payload, want := range map[string]error{`"clear"`: ErrOtherKeys, `"note"`: nil} {
+		f := &fixture{t: t, src: &memory.Source{}}
+		log := func(replica, origin, payload string, changes ...history.Change) {
+			Check(f.src.Append("room", replica, history.Record{Kind: history.Event, ID: history.ID{Origin: origin, Seq: 1}, Payload: []byte(payload), Changes: changes}))
+		}
+		put, removal := history.Change{Key: "x", After: []byte("1")}, history.Change{Key: "x", Before: []byte("1")}
+		log("a", "u", `"put"`, put)
+		log("b", "u", `"put"`, put)
+		log("a", "v", `"remove"`, removal)
+		log("a", "w", payload)
+		if want == nil {
+			log("b", "w", payload)
+		} else {
+			log("b", "w", payload, removal)
+		}
+		points := Must(Match(f.logs(), replay.New(searching{idle})))
+		if found, err := Diff(points[0], points[1], StateQuery{}); len(found) > 0 || !errors.Is(err, want) {
+			t.Errorf("%s: got %s and %v, want no difference and %v", payload, found, err, want)
+		}
+	}
+}
+
 func TestACommandWithFixedKeysConstructsTheStatesOfAGoReducer(t *testing.T) {
 	logs := simulate(t, sim.Config{Seed: 1, Replicas: 2}).logs()
 	inGo, command := replayer(), replay.New(likeACommand{kv.Reducer{}})

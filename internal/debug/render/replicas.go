@@ -96,8 +96,8 @@ func SameKeys(x, y *inspect.Point, q inspect.StateQuery) string {
 	switch {
 	case len(q.Keys) > 0:
 		return "none of those keys differs"
-	case x.Sure && y.Sure && x.Hash != y.Hash:
-		return "no recorded key differs, but the hashes do: a state has changed outside the reducer, which bisect reports as drift"
+	case x.Sure && y.Sure && x.Hash != y.Hash && !x.Whole:
+		return "no recorded key differs, but the hashes do: a state has changed outside the reducer, which bisect reports as drift, or a log began from a stored one"
 	default:
 		return "no key differs"
 	}

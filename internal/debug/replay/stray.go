@@ -53,7 +53,7 @@ func (l *lookout) take(e *timeline.Entry) {
 // check tries an event of the cut, given what it leaves there, or nil if it finds its recorded values.
 func (l *lookout) check(e *timeline.Entry, after []Value) (err error) {
 	switch {
-	case l.stray != "" || e.Whole() || len(e.Changes) == 0:
+	case l.stray != "" || e.Whole():
 	case after == nil:
 		l.stray, err = l.checkRecorded(e)
 	default:
@@ -69,7 +69,7 @@ func (l *lookout) checkRecorded(e *timeline.Entry) (Stray, error) {
 		return "", nil
 	}
 	verdict, after, err := l.replayer.Check(e)
-	if verdict != Right || after[0].Confined {
+	if verdict != Right || len(after) > 0 && after[0].Confined {
 		return "", err
 	}
 	changed := map[string][]byte{}

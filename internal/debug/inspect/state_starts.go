@@ -1,0 +1,198 @@
+package inspect
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A log with no opening restore doesn't say what its replica began with. This file keeps that from passing for a difference or an absence.
+
+var errStored = errors.New("may have begun from a stored state")
+
+// doubtStarts returns the differences that no stored state explains, and a refusal if a start may explain any.
+func doubtStarts(a, b *gatherer, found []Difference) (_ []Difference, doubt error) {
+	for _, pair := range [][2]*gatherer{{a, b}, {b, a}} {
+		keys, err := pair[0].mayHaveBegunWith(pair[1], found)
+		if err != nil {
+			return nil, err
+		} else if len(keys) > 0 {
+			found, doubt = slices.DeleteFunc(found, func(d Difference) bool { return keys[d.Key] }), pair[0].refuseStored(keys, pair[1].point.Replica)
+		}
+	}
+	if len(found) == 0 {
+		return nil, doubt
+	}
+	return found, cmp.Or(doubt, a.requireKnownEvents(), b.requireKnownEvents())
+}
+
+// restsOnItsStart reports whether the keys that weren't met are absent only if the log began empty.
+func (g *gatherer) restsOnItsStart() bool {
+	return !g.unsplit && g.stated == nil && g.life.Start == timeline.Born
+}
+
+// requireEmptyStart refuses to leave out a key with which another log opens before any event.
+func (g *gatherer) requireEmptyStart() error {
+	for _, life := range g.point.forest.Lives {
+		if !g.restsOnItsStart() || life.Start != timeline.Restored || life.Size > 0 {
+			continue
+		}
+		opening, err := life.Log.At(life.Base)
+		if err != nil {
+			return err
+		}
+		keys := map[string]bool{}
+		for _, c := range opening.Changes {
+			if _, met := g.values[c.Key]; !met && !opening.Whole() && (g.wanted == nil || g.wanted[c.Key]) {
+				keys[c.Key] = true
+			}
+		}
+		if err := g.dropAbsent(keys); err != nil {
+			return err
+		} else if len(keys) > 0 {
+			return g.refuseStored(keys, life.Log.Replica)
+		}
+	}
+	return nil
+}
+
+func (g *gatherer) refuseStored(keys map[string]bool, holder string) error {
+	return fmt.Errorf("replica %q %w: none of its records gives the key %[4]q, which %[3]q holds; a check on %[1]q settles it from there on",
+		g.point.Replica, errStored, holder, slices.Min(slices.Collect(maps.Keys(keys))))
+}
+
+// mayHaveBegunWith returns the keys of some differences that are absent only if the log began empty, and
+// that a peer has from no event, or from one that may precede the log.
+func (g *gatherer) mayHaveBegunWith(peer *gatherer, found []Difference) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for _, d := range found {
+		if _, met := g.values[d.Key]; !met {
+			keys[d.Key] = true
+		}
+	}
+	if len(keys) == 0 || !g.restsOnItsStart() {
+		return nil, nil
+	}
+	stored, err := peer.unwritten(maps.Clone(keys))
+	if err != nil {
+		return nil, err
+	}
+	lacked, err := g.life.LackedFirsts()
+	if err != nil {
+		return nil, err
+	}
+	unlogged, err := g.point.forest.KeysChangedBy(lacked, g.life)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(keys, func(key string, _ bool) bool { return !stored[key] && !unlogged[key] })
+	return keys, g.dropAbsent(keys)
+}
+
+// unwritten returns those of some keys that the lineage's first listing has from no event. It uses the keys up.
+func (g *gatherer) unwritten(keys map[string]bool) (map[string]bool, error) {
+	if g.stated == nil {
+		return nil, nil
+	}
+	for e, err := range g.point.forest.Between(history.Place{}, g.point.Place) {
+		if err != nil || len(keys) == 0 {
+			return nil, err
+		} else if e.Kind != history.Event && e.Extra.Listed {
+			maps.DeleteFunc(keys, func(key string, _ bool) bool { return e.Change(key) == nil })
+			return keys, nil
+		}
+		for _, c := range e.Changes {
+			delete(keys, c.Key)
+		}
+	}
+	return nil, nil
+}
+
+// dropAbsent removes the keys that the log's next records, up to its first hash, show to have been absent.
+func (g *gatherer) dropAbsent(keys map[string]bool) error {
+	running, err := g.life.Log.ProgressAt(g.point.Pos)
+	if err != nil {
+		return err
+	}
+	for e, err := range g.life.Log.Scan(g.point.Pos+1, g.life.End) {
+		if err != nil || len(keys) == 0 {
+			return err
+		} else if e.Kind != history.Event {
+			maps.DeleteFunc(keys, func(key string, _ bool) bool {
+				return e.Extra.State == running.State || e.Extra.Listed && e.Change(key) == nil
+			})
+			break
+		}
+		for _, c := range e.Changes {
+			if len(c.Before) == 0 {
+				delete(keys, c.Key)
+			}
+		}
+		running.State = running.State.After(e.Record)
+	}
+	return nil
+}
+
+// mayHaveBegunLate also takes a whole state whose first record changed nothing, since a redelivery hides a late start.
+func (g *gatherer) mayHaveBegunLate() (bool, error) {
+	life := g.point.life
+	if life.Attached || !g.unsplit || life.Start != timeline.Born {
+		return life.Attached, nil
+	}
+	first, err := life.Log.At(life.FirstRecord())
+	return err == nil && first.Kind == history.Event && !first.Changed(), err
+}
+
+// requireKnownEvents refuses if a log that began in a running room may have begun with an event beyond the cut.
+// It can't have if that event changed its state, or follows one of its records with no hole, or if its last check lacks it.
+func (g *gatherer) requireKnownEvents() error {
+	p := g.point
+	if late, err := g.mayHaveBegunLate(); !late || err != nil {
+		return err
+	}
+	own, err := p.life.Last()
+	if err != nil {
+		return err
+	}
+	possible := own.Cut
+	if g.stated != nil && len(g.stated.Extra.Cut) > 0 {
+		possible, err = history.ReadCut(own.Cut.Origins(), g.stated.Extra.Cut)
+	} else {
+		for _, life := range p.forest.Lives {
+			last, err := life.Last()
+			if err != nil {
+				return err
+			}
+			possible = possible.Union(last.Cut)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	suspects, fresh := history.NewCut(own.Cut.Origins()), history.NewCut(own.Cut.Origins())
+	for top := range possible.Tops() {
+		next := history.Dot{Origin: top.Origin, Seq: p.cut.Top(top.Origin) + 1}
+		followsARecord := next.Seq > 1 && own.Cut.Has(history.Dot{Origin: next.Origin, Seq: next.Seq - 1})
+		if isHole := own.Cut.Reaches(next) && !own.Cut.Has(next); next.Seq <= top.Seq && (isHole || !followsARecord) {
+			suspects.Add(next)
+		}
+	}
+	for e, err := range p.life.RecordsOf(suspects) {
+		if err != nil {
+			return err
+		} else if e.Changed() {
+			fresh.Add(e.Dot)
+		}
+	}
+	for next := range suspects.Tops() {
+		if !fresh.Has(next) {
+			return fmt.Errorf("%w on replica %q, so it may differ only by holding event %s, which lies beyond this cut", ErrLateStart, p.Replica, own.Cut.Origins().ID(next))
+		}
+	}
+	return nil
+}
