@@ -4,7 +4,7 @@ A lease, a guess at a kill and a seal each turned a refusal into an answer, and 
 
 ## What is left
 
-A split stands across a pause in which [nothing points to a run](bugs/split-is-named-across-a-pause-in-a-silence.md).
+A split stands beside [a newcomer that has left no trace](bugs/unlisted-newcomer-hides-an-earlier-split.md).
 
 Silence has no ranks. That a listed member had no run is a fact of the room, which its head tells.
 
@@ -56,6 +56,19 @@ With the guess at a kill deleted too, and the later fixes, those three seeds had
 | --- | --- | --- |
 | At 11e9f129 | 1,491 | |
 | With no guess at a kill | 1,455 | 2.4 points fewer, where one was allowed |
-| The same, with records that bear their simulated hours, which [an open bug](bugs/one-clock-step-convicts-a-late-parent-on-a-page.md) takes for age | 1,485 | 0.4 points fewer |
+| The same, with records that bear their simulated hours, which [a bug](bugs/one-clock-step-convicts-a-late-parent-on-a-page.md) took for age | 1,485 | 0.4 points fewer |
 
 The guess was deleted all the same, since a wrong answer outranks a refusal. An hour of the week lasts 200 ms, so a hole of two days passed for one under 10 s, and `TestWeek` demanded an answer that only the guess gave. Its records now bear their hours. Its gate of 99% is unchanged, and those two full weeks miss it, with 98.7% and 98.9%: nobody seals their killed pods.
+
+### With every pause
+
+In the end every pause refuses, and no step of a clock ages a hole. Each was run once, on a very busy machine.
+
+`bench fleet` as above with `--pages 160 --seed 7103`, in the rooms that follow the guide and that no sick server holds:
+
+| Pages right | Before | With every pause | And before joiners, as kept |
+| --- | --- | --- | --- |
+| With two hashes | 84 of 85 | 78 of 78 | 84 of 84 |
+| With none | 84 of 85 | 56 of 78 | 50 of 84 |
+
+`bench week --names pod --seed 7101` asks only with two hashes, which no pause refuses. Of its 728 pages 710 were right before, and 694 with the rule on clocks. None was wrong. Those refused with all records saved went from 9 to 20: their holes last for simulated hours, but for about a second by the nodes' clocks.

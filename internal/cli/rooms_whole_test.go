@@ -43,3 +43,13 @@ func TestARoomThatGoesOnFromASealedRunIsNotWhole(t *testing.T) {
 		Equal(t, "reasons", strings.Join(row.Reasons, " "), reasons)
 	}
 }
+
+func TestARoomWhoseRunARestoreOfAllNodesMayHaveLostIsNotWhole(t *testing.T) {
+	log := source.Log{Replica: "a", End: 5, Tail: source.Closed, WrittenOff: []source.WriteOff{{Pos: 6}}}
+	for reasons, restored := range map[string]bool{"": false, "gap": true} {
+		row := roomRow{Room: "r"}
+		log.WrittenOff[0].Restored = restored
+		Check(row.fill(t.Context(), oneLog{log: log}, nil))
+		Equal(t, "reasons", strings.Join(row.Reasons, " "), reasons)
+	}
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestAJoinerLeavesNoDoubtInARoomBornAfterARestoreOfAllNodes`, and the tester's script.
 
-**Cost.** A joiner with no `from` still refuses, until `admin confirm --nothing-lost`.
+**Cost.** A joiner needs no `from`. One whose snapshot no record at hand has made still refuses, until `admin confirm --nothing-lost`.

@@ -1,11 +1,15 @@
 # One step of a clock convicts a late parent on a page
 
-**Open.** Found by a model tester of the fixes on missing runs. A replica's clock steps 30 s before it checks and closes in a hole. The parent comes on a server that is cut off, and two hashes name a skip.
+**Found by** a model tester of the fixes on missing runs.
 
-**Cause.** `holeLasted` subtracts two records' times.
+**How it showed.** A replica's clock steps 30 s before it checks and closes in a hole. The parent comes on a server that is cut off, and two hashes named a skip.
 
-**What was tried.** With `scope.ProvedAge` there the test passes. But then a hole in an idle log never ages: `TestAHoleInAnIdleLogLastsUntilItsResync` failed, and `TestWeek` refused more pages than it may. A fix needs the nodes' own times of a record and of the close.
+**Cause.** `holeLasted` subtracted two records' times.
 
-**It flatters a figure.** The simulated hours of `bench week` are such steps. In the tester's single runs of 295 pages, 1 was refused before the guess at a kill was deleted, 4 after it, and 9 without those stamps.
+**Fix.** A head now says when each run began and ended by the nodes' clocks, from what its claim already held. Whatever the writer's clock gained on those is taken off a hole's age. Where that is unknown, as in an export, the hole needs six records.
 
-**Test.** `TestAStepOfAClockProvesNoSkipOnAPage`, expected to fail.
+**Test.** `TestAStepOfAClockProvesNoSkipOnAPage`, which failed without the fix, and the tester's script.
+
+**Cost.** The simulated hours of `bench week` are such steps, so it now has [more refusals](../missing-runs.md#with-every-pause). Its gate had demanded the very answer that this test forbids. It now counts apart a refusal whose suspect is a real skip that its replica held for under six of those hours.
+
+**Not covered,** by reading: a clock that falls 10 s behind during a run, and is set right inside the hole, has gained nothing.

@@ -10,4 +10,4 @@
 
 **Test.** `TestASealBeforeTheRangeRefusesNothing`, and the tester's script.
 
-**Cost.** Exports, and seals from before `admin upgrade`, don't have that time, so by reading they still refuse.
+**Cost.** A seal from before `admin upgrade` has no time, and goes by when its recorder was written off. [Exports still refuse](export-lacks-the-times-of-its-runs.md).

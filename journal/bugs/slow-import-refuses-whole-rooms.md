@@ -10,4 +10,4 @@
 
 **Test.** `TestALaterImportOutlastsNoMember`, and the tester's script.
 
-**Cost.** By reading, imports that overlap and end over 10 s apart are still refused. So is an export, which doesn't say when a log was opened.
+**Cost.** [Imports that overlap](overlapping-imports-refuse-a-whole-room.md) are still refused, and so is [an export](export-lacks-the-times-of-its-runs.md).

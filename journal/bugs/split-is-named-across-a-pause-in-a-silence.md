@@ -1,13 +1,13 @@
 # A split is named across a pause that hides an earlier one
 
-**Status: open in part.** Found by the model that made silences refuse answers.
+**Found by** the model that made silences refuse answers.
 
-**How it shows.** A replica closes, goes wrong during a stay on a server that is cut off, and comes back from its old snapshot. `bisect` names a later split, and the earlier one only once the stay is sent.
+**How it showed.** A replica closes, goes wrong during a stay on a server that is cut off, and comes back from its old snapshot. `bisect` named a later split, and the earlier one only once the stay was sent.
 
-**Cause.** A pause casts no doubt on a later split unless something points to a run in it.
+**Cause.** A pause cast no doubt on a later split unless something pointed to a run in it. A stay whose state is thrown away leaves the records of an ordinary reload.
 
-**Fixed** where a peer applied an event that the log lacked, over 10 s before it came back. The fault simulation's test of asking again found that in 1 schedule of 120. `TestASplitIsNotNamedAcrossAPauseInWhichItsRoomRanOn` shows it.
+**Fix.** Every pause since a recorder's last vouch refuses a split whose event that log lacked there. So does the place before a joiner's first run. The split is the lead, with a `--since` that proves it if it follows all those pauses. Only a room's first snapshots still let a split stand.
 
-**Open** for a shorter pause, and one in which the room was idle or unloaded. Those have the records of an ordinary move or reload. Refusing them all was built: it took the pages without hashes of `bench fleet` [from 96% to 49%](../missing-runs.md#costs), and was not kept.
+**Test.** `TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun`, seen to fail without the fix. The fault simulation now also throws away short stays.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun'`
+**Cost.** Where a tenth of the servers are always sick and rooms reload each minute, [four in ten pages without hashes](../missing-runs.md#with-every-pause) are refused. Pages with two hashes, listings and posts are unchanged. An earlier try was dropped for that cost. It is kept now, since a wrong answer outranks a refusal that gives the lead.

@@ -1,11 +1,13 @@
 # An unlisted newcomer on a silent server hides an earlier split
 
-**Status: open.** Found by the fault simulation's test of asking again.
+**Status: open in part.** Found by the fault simulation's test of asking again.
 
-**How it shows.** In a room with no `members` list, a replica's only run is on a server that is cut off, and goes wrong. `bisect` names a later split of the known replicas, which is real, and the earlier one once the server is back. It does the same if the newcomer has since loaded a sound state on a server that answers.
+**How it shows.** In a room with no `members` list, a replica begins on a server that is cut off, and goes wrong. `bisect` names a later split of the known replicas, which is real, and the earlier one once the server is back.
 
-**Cause.** An unknown replica is suspected only for `agree`.
+**Cause.** An unknown replica was suspected only for `agree`.
 
-**Not fixed.** No record points to it, so a fix refuses every split of every such room while any recorder is silent, unless its replicas are named. That wasn't built: the narrower refusal of [every pause](split-is-named-across-a-pause-in-a-silence.md) already took half the pages without hashes.
+**Fixed** where it has left a trace: it has since loaded on a server that answers, or the peers hold its events in a room whose other origins are all replicas. `TestASplitIsNotNamedBesideANewcomerThatHasLeftATrace` shows both. The fault simulation now excuses only a replica of which no node has any run, and then demands the first answer of the replicas that it named.
+
+**Open** for a newcomer that only reads, or writes among clients, and likewise for a whole session before a room's first known snapshots. The contract suspects those only for `agree`, and the report names the replicas that it covers. Refusing for a newcomer too was built and run. Nothing narrows it, so one silent recorder then refuses every split of every room with no list, which is the default. That was not kept.
 
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestASplitIsNotNamedWhileAnUnlistedNewcomerMayHoldAnEarlierOne'`

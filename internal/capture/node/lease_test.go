@@ -61,7 +61,7 @@ func TestNoLeaseEndsTheWaitBeforeAnAgreementPastAClose(t *testing.T) {
 	}
 }
 
-func TestARoomThatIsLoadedAgainWithNoHintIsAnsweredAtOnce(t *testing.T) {
+func TestARoomThatIsLoadedAgainInASilenceAnswersItsPageAndGivesALead(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
 		r.unload("a", "b")
@@ -74,11 +74,11 @@ func TestARoomThatIsLoadedAgainWithNoHintIsAnsweredAtOnce(t *testing.T) {
 			addOne(Must(home.Log("r", replica)), 2, 2)
 		}
 		applyFound(Must(home.Log("r", "b")), 2, 2)
-		Equal(r.T, "within the lease", r.scoped(r.reader), "duplicate on b 2")
+		Equal(r.T, "at first", r.leadAcrossPauses(), "duplicate on b")
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 4}}}
 		Equal(r.T, "a page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Split)
 		time.Sleep(pastTheLease)
-		Equal(r.T, "past it", r.scoped(r.reader), "duplicate on b 2")
+		Equal(r.T, "much later", r.leadAcrossPauses(), "duplicate on b")
 	})
 }
 

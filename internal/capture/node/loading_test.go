@@ -48,8 +48,8 @@ func TestALogWithNoRecordIsNoEarlierSession(t *testing.T) {
 	})
 }
 
-func TestAnAnswerWaitsForTheRestoreOfARunThatHasOpened(t *testing.T) {
-	for loading, want := range map[time.Duration]string{4 * time.Second: "misapplied on a", 20 * time.Second: "refused unflushed"} {
+func TestARunThatIsLoadingInASilenceLeavesALead(t *testing.T) {
+	for _, loading := range []time.Duration{4 * time.Second, 20 * time.Second} {
 		withCluster(t, 3, func(r *rig) {
 			server := r.amongStrangers()
 			logs := loadAt(server, 1, "a", "b", "c")
@@ -64,7 +64,9 @@ func TestAnAnswerWaitsForTheRestoreOfARunThatHasOpened(t *testing.T) {
 			addOne(logs[0], 4, 99)
 			addOne(logs[2], 4, 4)
 			time.Sleep(time.Second)
-			Equal(r.T, "the answer", r.answer(r.reader), want)
+			r.takesUnder(min(loading+2*time.Second, 11*time.Second), "the refusal", func() {
+				Equal(r.T, "the lead", r.leadAcrossPauses(), "misapplied on a")
+			})
 			time.Sleep(loading)
 		})
 	}
@@ -108,13 +110,13 @@ func TestNoRunBeforeARestoreExplainsALaterHole(t *testing.T) {
 }
 
 func TestAHoleInAnIdleLogLastsUntilItsResync(t *testing.T) {
-	for lasted, want := range map[time.Duration]string{15 * time.Second: "skipped on b", 3 * time.Second: "refused unflushed"} {
+	for lasted, want := range map[time.Duration]string{15 * time.Second: "skipped on b", 3 * time.Second: "none"} {
 		withCluster(t, 3, func(r *rig) {
 			server := r.amongStrangers()
 			Check(skipUntilAResync(server, lasted).Close())
 			Check(Must(server.Log("r", "b", "a", "b")).Restore(counterAt(3, 3)))
 			time.Sleep(15 * time.Second)
-			Equal(r.T, "the answer", r.answer(r.reader), want)
+			Equal(r.T, "the lead", r.leadAcrossPauses(), want)
 		})
 	}
 }

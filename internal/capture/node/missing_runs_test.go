@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -229,8 +230,7 @@ func TestASplitIsNotNamedAcrossAPauseInWhichItsRoomRanOn(t *testing.T) {
 		addOne(logs[0], 3, 50)
 		time.Sleep(time.Second)
 		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
-		r.heal()
-		r.flush(away)
+		r.bringBack(away)
 		Equal(r.T, "after it", r.answer(r.reader), "misapplied on b")
 	})
 }
@@ -273,7 +273,6 @@ func TestAKillProvesNoSkipOnAPage(t *testing.T) {
 }
 
 func TestAStepOfAClockProvesNoSkipOnAPage(t *testing.T) {
-	OpenBug(t, "one-clock-step-convicts-a-late-parent-on-a-page")
 	withCluster(t, 3, func(r *rig) {
 		home, silent := r.recorder("home"), r.recorder("silent")
 		logs := loadNew(home, "a", "b")
@@ -287,5 +286,136 @@ func TestAStepOfAClockProvesNoSkipOnAPage(t *testing.T) {
 		Check(home.Close(r.soon()))
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 3}}}
 		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Refused)
+	})
+}
+
+// leadAcrossPauses demands a refusal for a silence, and returns its lead.
+func (r *rig) leadAcrossPauses() string { return r.leadIn(r.reader) }
+
+func (r *rig) leadIn(src source.Source) string {
+	report := r.reportOf(src)
+	if Equal(r.T, "the reason", report.Reason, source.Unflushed); report.Lead == nil {
+		return "none"
+	}
+	return fmt.Sprint(report.Lead.Kind, " on ", report.Lead.Replica)
+}
+
+// bringBack ends all cuts, and lets a recorder send what it has and vouch.
+func (r *rig) bringBack(away *recorder.Recorder) {
+	r.heal()
+	r.flush(away)
+	time.Sleep(3 * time.Second)
+}
+
+func TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.recorder("home"), r.server("away", r.TempDir())
+		logs := loadNew(home, "a", "b")
+		time.Sleep(15 * time.Second)
+		Check(logs[1].Close())
+		r.cut("away", "*")
+		time.Sleep(time.Second)
+		stay := Must(away.Log("r", "b"))
+		Check(stay.Restore(counterAt(1, 1)))
+		Check(stay.Check(counterAt(1, 50)))
+		Check(stay.Close())
+		time.Sleep(15 * time.Second)
+		b := Must(home.Log("r", "b"))
+		Check(b.Restore(counterAt(1, 1)))
+		time.Sleep(time.Second)
+		addOne(logs[0], 2, 2)
+		addOne(b, 2, 99)
+		time.Sleep(time.Second)
+		Equal(r.T, "the lead", r.leadAcrossPauses(), "misapplied on b")
+		since := source.Bound{Time: Must(time.Parse(time.RFC3339Nano, r.reportOf(r.reader).Whole.Since))}
+		rest := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Since: since}))
+		Equal(r.T, "the range that it offers", rest.Outcome, verdict.Split)
+		r.bringBack(away)
+		Equal(r.T, "once the run is sent", r.answer(r.reader), "drift on b")
+	})
+}
+
+func TestASplitIsNotNamedBesideANewcomerThatHasLeftATrace(t *testing.T) {
+	for trace, leave := range map[string]func(home *recorder.Recorder, logs ...*recorder.Log){
+		"an event": func(_ *recorder.Recorder, logs ...*recorder.Log) {
+			for _, log := range logs {
+				applyOwnKey(log, history.ID{Origin: "c", Seq: 1})
+			}
+		},
+		"a sound load": func(home *recorder.Recorder, logs ...*recorder.Log) {
+			Check(logs[2].Close())
+			time.Sleep(time.Second)
+			c := Must(home.Log("r", "c"))
+			Check(c.Restore(&recorder.State{Cut: map[string]uint64{"a": 1}, Values: map[string][]byte{"a:1": []byte(`{"count":1}`)}}))
+			applyOwnKey(c, history.ID{Origin: "a", Seq: 2})
+		},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			home, away := r.recorder("home"), r.recorder("away")
+			a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+			time.Sleep(5 * time.Second)
+			r.cut("away", "*")
+			c := Must(away.Log("r", "c"))
+			for i, logs := range [][]*recorder.Log{{c, a, b}, {b, a, c}} { // the first gets it wrong
+				id := history.ID{Origin: "a", Seq: uint64(i + 1)}
+				Check(logs[0].Append(&recorder.Event{ID: id, Payload: []byte(`{"op":"add","key":"` + id.String() + `","n":1}`),
+					Changes: []history.Change{{Key: id.String(), After: []byte(`{"count":99}`)}}}))
+				applyOwnKey(logs[1], id)
+				applyOwnKey(logs[2], id)
+			}
+			leave(home, a, b, c)
+			time.Sleep(15 * time.Second)
+			Equal(r.T, trace+": the lead", r.leadAcrossPauses(), "misapplied on b")
+			Equal(r.T, trace+": the others", r.reportOf(r.reader, "a", "b").Outcome, verdict.Split)
+			r.bringBack(away)
+			Equal(r.T, trace+": once its run is sent", r.answer(r.reader), "misapplied on c")
+		})
+	}
+}
+
+// Five records show the hole. In the second past their times are steps of a clock.
+func TestASkipThatFewRecordsShowForLongIsNamedAfterASeal(t *testing.T) {
+	for apart, want := range map[time.Duration]string{11 * time.Second: "skipped on b", time.Millisecond: "refused gap"} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			dead := r.recorder("dead")
+			a, b := loadAt(r.recorder("home"), 1, "a")[0], loadAt(dead, 1, "b")[0]
+			addOne(a, 2, 2)
+			addOne(a, 3, 3)
+			applyFound(b, 3, 1)
+			for opened, i := time.Now(), time.Duration(1); i <= 4; i++ {
+				time.Sleep(apart)
+				Check(b.Check(&recorder.State{Values: counterAt(0, 2).Values, Time: opened.Add(i * 11 * time.Second)}))
+			}
+			r.flush(dead)
+			time.Sleep(time.Second)
+			crash(dead)
+			time.Sleep(2 * time.Minute)
+			r.excuseAbsent(1)
+			Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "r", Replica: "b"}))
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
+}
+
+func TestAnOldSessionThatIsSentAgainEndsNoLaterRun(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		session := func(server *recorder.Recorder) {
+			for _, replica := range []string{"a", "b"} {
+				log := Must(server.Log("r", replica))
+				applyAt(log, 1, time.Time{})
+				Check(log.End())
+			}
+			Check(server.Close(r.soon()))
+		}
+		session(r.recorder("first"))
+		dead := r.recorder("dead")
+		applyOff(dead, 2, 0, "a", "b")
+		r.flush(dead)
+		crash(dead)
+		time.Sleep(15 * time.Second)
+		r.excuseAbsent(1)
+		session(r.recorder("again"))
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }

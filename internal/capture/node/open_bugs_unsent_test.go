@@ -7,33 +7,6 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-func TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun(t *testing.T) {
-	OpenBug(t, "split-is-named-across-a-pause-in-a-silence")
-	withCluster(t, 3, func(r *rig) {
-		home, away := r.recorder("home"), r.server("away", r.TempDir())
-		logs := loadNew(home, "a", "b")
-		time.Sleep(15 * time.Second)
-		Check(logs[1].Close())
-		r.cut("away", "*")
-		time.Sleep(time.Second)
-		stay := Must(away.Log("r", "b"))
-		Check(stay.Restore(counterAt(1, 1)))
-		Check(stay.Check(counterAt(1, 50)))
-		Check(stay.Close())
-		time.Sleep(15 * time.Second)
-		b := Must(home.Log("r", "b"))
-		Check(b.Restore(counterAt(1, 1)))
-		addOne(logs[0], 2, 2)
-		addOne(b, 2, 99)
-		time.Sleep(time.Second)
-		during := r.answer(r.reader)
-		r.heal()
-		r.flush(away)
-		Equal(r.T, "once the run is sent", r.answer(r.reader), "drift on b")
-		Equal(r.T, "before that", during, "refused unflushed")
-	})
-}
-
 func TestASplitIsNotNamedWhileAnUnlistedNewcomerMayHoldAnEarlierOne(t *testing.T) {
 	OpenBug(t, "unlisted-newcomer-hides-an-earlier-split")
 	withCluster(t, 3, func(r *rig) {

@@ -30,7 +30,7 @@ func TestARecorderSendsAtOnceWhatAQuestionWaitsFor(t *testing.T) {
 func TestAnAnswerComesAsSoonAsAMemberHasLoaded(t *testing.T) {
 	for _, loading := range []time.Duration{30 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
 		withCluster(t, 3, func(r *rig) {
-			open, _ := r.moveAmongStrangers()
+			open, _ := r.moveAmongTheHeard()
 			time.AfterFunc(loading, func() { open('y', "c", 2) })
 			r.takesUnder(loading+50*time.Millisecond, "the answer", func() {
 				Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")

@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -52,21 +54,6 @@ func TestALookAtAClosedRoomOutlastsNoMember(t *testing.T) {
 	})
 }
 
-func TestALaterImportOutlastsNoMember(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		home, then := r.recorder("home"), time.Now().Add(-time.Minute)
-		for i, replica := range []string{"c", "a"} {
-			log := Must(home.Log("r", replica, "a", "c"))
-			for seq := range uint64(i + 1) {
-				applyAt(log, seq+1, then)
-			}
-			Check(log.Close())
-			time.Sleep(12 * time.Second)
-		}
-		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
-	})
-}
-
 func TestALateCloseMakesNoEchoOfAnUnheardRunsEvent(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		home := r.recorder("home")
@@ -82,35 +69,6 @@ func TestALateCloseMakesNoEchoOfAnUnheardRunsEvent(t *testing.T) {
 	})
 }
 
-func TestASealBeforeTheRangeRefusesNothing(t *testing.T) {
-	for name, expires := range map[string]bool{"by a bound": false, "by expiry": true} {
-		t.Run(name, func(t *testing.T) {
-			withCluster(t, 3, func(r *rig) {
-				dead := r.recorder("dead")
-				Check(loadNew(dead, "a", "b")[0].Close())
-				r.flush(dead)
-				crash(dead)
-				time.Sleep(15 * time.Second)
-				Must(r.client(r.admin).Seal(r.soon(), protocol.LogID{Room: "r", Replica: "b"}))
-				time.Sleep(12 * time.Second)
-				query := verdict.Query{Room: "r", Reducer: kv.Reducer{}}
-				if expires {
-					r.outlive()
-				} else {
-					query.Since = source.Bound{Time: time.Now()}
-				}
-				time.Sleep(2 * time.Second)
-				home := r.recorder("home")
-				for _, log := range loadAt(home, 1, "a", "b") {
-					addOne(log, 2, 2)
-				}
-				r.flush(home)
-				Equal(r.T, "the outcome", Must(verdict.Bisect(r.soon(), r.reader, query)).Outcome, verdict.Agree)
-			})
-		})
-	}
-}
-
 func TestAJoinerLeavesNoDoubtInARoomBornAfterARestoreOfAllNodes(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
@@ -122,6 +80,7 @@ func TestAJoinerLeavesNoDoubtInARoomBornAfterARestoreOfAllNodes(t *testing.T) {
 		logs := loadNew(home, "a", "b")
 		state.Provenance = Must(logs[0].Snapshot(state))
 		Check(Must(home.Log("r", "c", "a", "b", "c")).Restore(state))
+		Check(Must(home.Log("r", "d", "a", "b", "c", "d")).Restore(counterAt(1, 1))) // with no provenance
 		r.flush(home)
 		Equal(r.T, "at once", r.answer(r.reader), "agree ")
 		time.Sleep(15 * time.Second)
@@ -130,17 +89,133 @@ func TestAJoinerLeavesNoDoubtInARoomBornAfterARestoreOfAllNodes(t *testing.T) {
 }
 
 func TestALogThatWasVouchedForSinceASnapshotIsNotItsSource(t *testing.T) {
-	OpenBug(t, "dead-third-replica-refuses-a-named-pair")
+	for name, c := range map[string]struct {
+		diesFirst, excused bool
+		want               verdict.Outcome
+	}{
+		"it dies later":                  {want: verdict.Agree},
+		"it dies first":                  {diesFirst: true, want: verdict.Refused},
+		"and is then taken off the roll": {diesFirst: true, excused: true, want: verdict.Refused},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			dead := r.recorder("dead")
+			loadAt(dead, 4, "c")
+			if r.flush(dead); c.diesFirst {
+				time.Sleep(5 * time.Second)
+				crash(dead)
+			}
+			logs := loadAt(r.recorder("home"), 5, "a", "b")
+			time.Sleep(12 * time.Second)
+			if crash(dead); c.excused {
+				r.excuseAbsent(1)
+			}
+			for _, log := range logs {
+				addOne(log, 6, 6)
+			}
+			time.Sleep(15 * time.Second)
+			Equal(r.T, name, r.reportOf(r.reader, "a", "b").Outcome, c.want)
+		})
+	}
+}
+
+// reloadAfterASeal seals b's log, lets something happen, and loads the room again. It returns a moment between those two.
+func (r *rig) reloadAfterASeal(meanwhile func()) source.Bound {
+	dead := r.recorder("dead")
+	Check(loadNew(dead, "a", "b")[0].Close())
+	r.flush(dead)
+	crash(dead)
+	time.Sleep(15 * time.Second)
+	Must(r.client(r.admin).Seal(r.soon(), protocol.LogID{Room: "r", Replica: "b"}))
+	meanwhile()
+	time.Sleep(12 * time.Second)
+	since := source.Bound{Time: time.Now()}
+	time.Sleep(2 * time.Second)
+	home := r.recorder("home")
+	for _, log := range loadAt(home, 1, "a", "b") {
+		addOne(log, 2, 2)
+	}
+	r.flush(home)
+	return since
+}
+
+func (r *rig) outcomeOfRange(src source.Source, since source.Bound) verdict.Outcome {
+	return Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Since: since})).Outcome
+}
+
+func TestASealBeforeTheRangeRefusesNothing(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		dead := r.recorder("dead")
-		loadAt(dead, 4, "c")
-		logs := loadAt(r.recorder("home"), 5, "a", "b")
-		time.Sleep(12 * time.Second)
-		crash(dead)
-		for _, log := range logs {
-			addOne(log, 6, 6)
+		Equal(r.T, "by a bound", r.outcomeOfRange(r.reader, r.reloadAfterASeal(func() {})), verdict.Agree)
+	})
+	withCluster(t, 3, func(r *rig) {
+		r.reloadAfterASeal(r.outlive)
+		Equal(r.T, "by expiry", r.outcomeOfRange(r.reader, source.Bound{}), verdict.Agree)
+	})
+	withClusterAs(t, 3, func(m *cluster.Map) { m.Level = 1 }, func(r *rig) {
+		since := r.reloadAfterASeal(func() { Check(r.reader.Excuse(r.soon(), Must(r.reader.Absent(r.soon(), 0)))) })
+		Equal(r.T, "at a level whose seals have no time", r.outcomeOfRange(r.reader, since), verdict.Agree)
+	})
+}
+
+// importApart imports two logs that ended together a minute ago, with c behind. The imports end 12 s apart.
+func (r *rig) importApart(overlapping bool) {
+	home, then := r.recorder("home"), time.Now().Add(-time.Minute)
+	if overlapping {
+		Must(home.Log("r", "a", "a", "c"))
+	}
+	for i, replica := range []string{"c", "a"} {
+		log := Must(home.Log("r", replica, "a", "c"))
+		for seq := range uint64(i + 1) {
+			applyAt(log, seq+1, then)
 		}
+		Check(log.Close())
+		time.Sleep(12 * time.Second)
+	}
+}
+
+func TestALaterImportOutlastsNoMember(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.importApart(false)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestASlowerImportOutlastsNoMember(t *testing.T) {
+	OpenBug(t, "overlapping-imports-refuse-a-whole-room")
+	withCluster(t, 3, func(r *rig) {
+		r.importApart(true)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestAnExportKnowsWhenItsRunsWereOpenedAndSealed(t *testing.T) {
+	OpenBug(t, "export-lacks-the-times-of-its-runs")
+	var answers []verdict.Outcome
+	withCluster(t, 3, func(r *rig) {
+		r.importApart(false)
+		answers = append(answers, r.reportOf(r.exported()).Outcome)
+	})
+	withCluster(t, 3, func(r *rig) {
+		since := r.reloadAfterASeal(func() {})
+		answers = append(answers, r.outcomeOfRange(r.exported(), since))
+	})
+	Equal(t, "after imports, and after a seal", fmt.Sprint(answers), "[agree agree]")
+}
+
+func TestAListFromBeforeTwoJoinersDropsNeither(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		logs := loadNew(home, "first")
+		for _, joiner := range []string{"a", "b"} {
+			logs = append(logs, Must(home.Log("r", joiner, "first", "a", "b")))
+			Check(logs[len(logs)-1].Restore(counterAt(1, 1)))
+		}
+		time.Sleep(time.Second)
+		Check(logs[2].Close())
 		time.Sleep(15 * time.Second)
-		Equal(r.T, "the pair", r.reportOf(r.reader, "a", "b").Outcome, verdict.Agree)
+		addOne(logs[0], 2, 2)
+		addOne(logs[1], 2, 2)
+		Check(logs[1].Close())
+		r.flush(home)
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
 	})
 }

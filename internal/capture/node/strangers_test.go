@@ -208,8 +208,8 @@ func TestARoomMayBeLoadedOnAKilledRecorderHoweverItWasUnloaded(t *testing.T) {
 	}
 }
 
-func TestNoNumberOfSilentStrangersRefusesTheSplitOfALiveRoomThatWasReloaded(t *testing.T) {
-	for count, want := range map[int]string{3: "refused unflushed 0", 99: "misapplied on b 2"} {
+func TestSilentStrangersLeaveALeadInALiveRoomThatWasReloaded(t *testing.T) {
+	for count, want := range map[int]string{3: "none", 99: "misapplied on b"} {
 		withCluster(t, 3, func(r *rig) {
 			home := r.threeHeardOfFive()['x']
 			for n := 2; n <= 3; n++ {
@@ -227,8 +227,8 @@ func TestNoNumberOfSilentStrangersRefusesTheSplitOfALiveRoomThatWasReloaded(t *t
 				Check(b.Close())
 			}
 			r.flush(home)
-			Equal(r.T, "the answer", r.scoped(r.reader), want)
-			Equal(r.T, "an export", r.scoped(r.exported()), want)
+			Equal(r.T, "the lead", r.leadAcrossPauses(), want)
+			Equal(r.T, "an export", r.leadIn(r.exported()), want)
 		})
 	}
 }

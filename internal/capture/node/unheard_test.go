@@ -127,6 +127,9 @@ func TestASplitIsNotTheEarliestWhileACutOffRecorderMayHoldOneBeforeIt(t *testing
 		withCluster(t, 3, func(r *rig) {
 			next, peers := r.recorder("next"), r.recorder("peers")
 			r.unload("a", "b", "c")
+			Must(peers.Log("r", "b"))
+			Must(peers.Log("r", "c"))
+			time.Sleep(5 * time.Second) // so that only a's pause lies in the silence
 			r.cut("next", "*")
 			addOne(Must(next.Log("r", "a")), 2, 99)
 			for n := 2; n <= wrongAt; n++ {
@@ -241,7 +244,7 @@ func TestEveryAnswerSaysThatAKilledRecorderMayHoldARunBetweenTwo(t *testing.T) {
 }
 
 // The unheard run has every event before the culprit, and goes wrong by applying one of them again.
-func TestASplitSaysThatAnEarlierRepeatMayLieBetweenTwoRuns(t *testing.T) {
+func TestASplitIsRefusedWhileAnEarlierRepeatMayLieBetweenTwoRuns(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		home, away := r.recorder("home"), r.recorder("away")
 		addOne(Must(home.Log("r", "a")), 1, 1)
@@ -254,7 +257,7 @@ func TestASplitSaysThatAnEarlierRepeatMayLieBetweenTwoRuns(t *testing.T) {
 		addOne(Must(home.Log("r", "b")), 2, 2)
 		addOne(Must(home.Log("r", "a")), 2, 99)
 		r.flush(home)
-		Equal(r.T, "during the cut", r.scoped(r.reader), "misapplied on a 1")
+		Equal(r.T, "the lead during the cut", r.leadAcrossPauses(), "misapplied on a")
 		r.heal()
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "after it", r.scoped(r.reader), "duplicate on b 0")

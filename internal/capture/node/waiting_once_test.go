@@ -47,7 +47,7 @@ func TestARollCallAddsLittleToAWaitThatIsOver(t *testing.T) {
 
 // The room is idle from before c opens until a and b close. If c opens only after that, it may have been on a silent server meanwhile.
 func TestAnIdleRunMissesNoMemberThatOpenedBeforeItClosed(t *testing.T) {
-	for opensInTime, want := range map[bool]string{true: "misapplied on b", false: "refused unflushed"} {
+	for opensInTime, want := range map[bool]bool{true: false, false: true} {
 		withCluster(t, 3, func(r *rig) {
 			servers := r.threeHeardOfFive()
 			open := func(server rune, replica string, events int) *recorder.Log {
@@ -75,7 +75,8 @@ func TestAnIdleRunMissesNoMemberThatOpenedBeforeItClosed(t *testing.T) {
 				addOne(log, 4, 4+map[string]int{"b": 99}[replica])
 			}
 			time.Sleep(5 * time.Second)
-			Equal(r.T, "the answer", r.answer(r.reader), want)
+			Equal(r.T, "a member is missed", Must(r.reader.Head(r.soon(), "r")).MissesMember, want)
+			Equal(r.T, "the lead", r.leadAcrossPauses(), "misapplied on b")
 		})
 	}
 }

@@ -42,7 +42,16 @@ func TestAPageWaitsOnceAndSaysForWhat(t *testing.T) {
 
 // moveAmongStrangers has three members load a room on x, while two other servers are cut off. Then c leaves, and b goes wrong.
 func (r *rig) moveAmongStrangers() (open func(server rune, replica string, events int) *recorder.Log, a *recorder.Log) {
-	servers := r.threeHeardOfFive()
+	return moveAmong(r.threeHeardOfFive())
+}
+
+// moveAmongTheHeard is the same, with no server cut off.
+func (r *rig) moveAmongTheHeard() (open func(server rune, replica string, events int) *recorder.Log, a *recorder.Log) {
+	r.retain(time.Hour)
+	return moveAmong(map[rune]*recorder.Recorder{'x': r.recorder("x"), 'y': r.recorder("y")})
+}
+
+func moveAmong(servers map[rune]*recorder.Recorder) (open func(server rune, replica string, events int) *recorder.Log, a *recorder.Log) {
 	open = func(server rune, replica string, events int) *recorder.Log {
 		log := Must(servers[server].Log("r", replica, "a", "b", "c"))
 		Check(log.Restore(counterAt(events, events)))
@@ -65,14 +74,14 @@ func (r *rig) moveAmongStrangers() (open func(server rune, replica string, event
 
 func TestASplitWaitsForAMemberThatIsBetweenServers(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		open, _ := r.moveAmongStrangers()
+		open, _ := r.moveAmongTheHeard()
 		time.AfterFunc(4*time.Second, func() { open('y', "c", 2) })
 		Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
 	})
 }
 
 func TestAShortRunMissesNoMemberThatWasStillLoading(t *testing.T) {
-	for loading, want := range map[time.Duration]string{3 * time.Second: "misapplied on b", time.Minute: "refused unflushed"} {
+	for loading, want := range map[time.Duration]bool{3 * time.Second: false, time.Minute: true} {
 		withCluster(t, 3, func(r *rig) {
 			open, a := r.moveAmongStrangers()
 			Check(a.Close())
@@ -83,7 +92,8 @@ func TestAShortRunMissesNoMemberThatWasStillLoading(t *testing.T) {
 			open('z', "a", 4)
 			addOne(open('y', "c", 2), 3, 3)
 			time.Sleep(15 * time.Second)
-			Equal(r.T, "the answer", r.answer(r.reader), want)
+			Equal(r.T, "a member is missed", Must(r.reader.Head(r.soon(), "r")).MissesMember, want)
+			Equal(r.T, "the lead", r.leadAcrossPauses(), "misapplied on b")
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -148,4 +149,24 @@ func nameSilent(silent []protocol.Enrolled) string {
 		who += fmt.Sprintf(" and %d more", len(silent)-1)
 	}
 	return who
+}
+
+// VouchedThrough implements source.Voucher. It goes by the oldest vouch on the roll, so the log's own recorders must be on that.
+func (c *Client) VouchedThrough(ctx context.Context, room string, log source.Log) time.Time {
+	v, err := c.look(ctx, room, whole)
+	if err != nil || v.level < whole {
+		return time.Time{}
+	}
+	absent, err := c.Absent(ctx, 0) // after the look, whose time leaves out those that were excused by then
+	l := succession.Find(v.logs, log.Replica)
+	if err != nil || l == nil || l.End != log.End || len(l.Open) == 0 {
+		return time.Time{}
+	}
+	for _, run := range l.Open {
+		awaited := slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return e.Session == run.Session && !e.Turn.Excused() })
+		if !awaited || run.Abandoned || slices.Contains(v.buffered, run.Session) {
+			return time.Time{}
+		}
+	}
+	return v.heard
 }

@@ -47,7 +47,7 @@ func ReplicaRows(head source.Head) (rows []ReplicaRow) {
 		if log.End > log.Expired {
 			row.Time = log.Time.UTC()
 		}
-		for _, m := range scope.Sort(slices.Concat(log.Missing, scope.SealedEnds(log, log.Expired, log.End+1))) {
+		for _, m := range scope.Sort(slices.Concat(log.Missing, scope.SealedEnds(log, log.Expired, log.End+1), scope.UndoneRuns(log))) {
 			row.Missing = append(row.Missing, missingRow{m.From, m.To, m.Reason})
 		}
 		switch log.Tail {

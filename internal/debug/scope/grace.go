@@ -105,12 +105,27 @@ func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left 
 }
 
 // ProvedAge returns how long a log went on from a record through a position, up to Grace.
-// Its clock may have stepped between any two records, so the longest pause doesn't count, and no other for more than a quarter of Grace.
+// Its clock may have stepped between any two records, so the longest pause doesn't count. The others count
+// for a quarter of Grace at most, or else in full, less all that the clock has gained on the nodes'.
 func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error) {
+	age, err := sumPauses(shown, through, Grace/4, Grace)
+	if err != nil || age >= Grace || age == 0 {
+		return min(age, Grace), err
+	}
+	gain, known := shown.Log.ClockGain(shown.Pos, through)
+	if !known {
+		return age, nil
+	}
+	full, err := sumPauses(shown, through, Grace+gain, Grace+gain)
+	return min(max(age, full-gain), Grace), err
+}
+
+// sumPauses adds up all but the longest pause from a record through a position, each up to some length, until it has enough.
+func sumPauses(shown *timeline.Entry, through history.Pos, most, enough time.Duration) (time.Duration, error) {
 	const fewRecords = 256
 	log, last := shown.Log, time.Unix(0, shown.Time)
 	var total, longest time.Duration
-	for from := shown.Pos + 1; from <= through && (through < log.End || log.Time.After(last)) && total-longest < Grace; {
+	for from := shown.Pos + 1; from <= through && (through < log.End || log.Time.After(last)) && total-longest < enough; {
 		next := from
 		if through-from > fewRecords { // many are taken together, which only makes the longest pause longer
 			later, err := log.SeekTime(last.Add(Grace / 4))
@@ -130,8 +145,8 @@ func ProvedAge(shown *timeline.Entry, through history.Pos) (time.Duration, error
 		} else if time.Unix(0, e.Time).Before(last) { // it has stepped back, and proves no more
 			break
 		}
-		pause := min(time.Unix(0, e.Time).Sub(last), Grace/4)
+		pause := min(time.Unix(0, e.Time).Sub(last), most)
 		total, longest, last, from = total+pause, max(longest, pause), time.Unix(0, e.Time), next+1
 	}
-	return min(total-longest, Grace), nil
+	return total - longest, nil
 }

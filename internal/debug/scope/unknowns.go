@@ -58,6 +58,16 @@ func SealedEnds(l source.Log, from, before history.Pos) (missing []source.Missin
 	return missing
 }
 
+// UndoneRuns lists the places after a log's start at which a restore of all nodes may have lost a run.
+func UndoneRuns(l source.Log) (missing []source.Missing) {
+	for _, w := range l.WrittenOff {
+		if w.Restored && w.Pos > 1 {
+			missing = append(missing, unheardAt(l, w.Pos)...)
+		}
+	}
+	return missing
+}
+
 // ProvedHead is Head for a reader that calls no roll of its own. Nothing in it is Unproved merely since some recorder has yet to be asked.
 func (v *View) ProvedHead(ctx context.Context) (source.Head, error) {
 	head, err := v.Head(ctx)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/source"
@@ -104,15 +103,6 @@ func (l *Log) Unheard(from, to history.Pos) (_ history.Pos, why error) {
 		}
 	}
 	return 0, nil
-}
-
-// GivenAt returns when a record of the log was made, by the nodes' clocks if its source tells those, and else by its writer's.
-func (l *Log) GivenAt(record *Entry) time.Time {
-	at := time.Unix(0, record.Time)
-	if l.Given.IsZero() {
-		return at
-	}
-	return l.Given.Add(min(0, at.Sub(l.Time)))
 }
 
 // RefusingUntraced is the least silence that refuses for a place at which no record points to a run: none, unless a member has had no run.

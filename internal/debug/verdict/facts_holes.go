@@ -92,12 +92,34 @@ func (f *facts) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 		return nil, err
 	}
 	lasted, err := scope.ProvedAge(shown, shown.Log.End)
+	if err != nil {
+		return nil, err
+	}
 	for _, log := range logs {
-		if log == shown.Log && lasted < holeGrace || log.Time.Sub(timeOf(shown)) < holeGrace {
+		age := lasted
+		if log != shown.Log && age < holeGrace { // it inherited the hole, and two clocks prove no age
+			if age, err = ageOfLastLife(log); err != nil {
+				return nil, err
+			}
+		}
+		if age < holeGrace || log.Time.Sub(timeOf(shown)) < holeGrace {
 			missing = append(missing, scope.Tail(log, 0))
 		}
 	}
-	return missing, err
+	return missing, nil
+}
+
+// ageOfLastLife returns how long a log is proved to have gone on from its last restore, up to the grace.
+func ageOfLastLife(log *timeline.Log) (time.Duration, error) {
+	from := slices.Max(append([]history.Pos{log.Expired + 1}, log.Restores...))
+	if from >= log.End {
+		return 0, nil
+	}
+	first, err := log.At(from)
+	if err != nil {
+		return 0, err
+	}
+	return scope.ProvedAge(first, log.End)
 }
 
 // pastExport returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.

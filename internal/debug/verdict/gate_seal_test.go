@@ -139,16 +139,12 @@ func TestQuickNamesNoYoungHoleAtTheEndOfASealedLog(t *testing.T) {
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), Quick: true})), "gap")
 }
 
-func TestASkipThatFewRecordsShowForLongIsNamedAfterASeal(t *testing.T) {
-	OpenBug(t, "old-skip-in-a-quiet-room-is-refused-after-a-seal")
-	p, a, b := newPlay()
-	run(2, "k+1", a, b)
-	a.make("k+1")
-	for range 5 {
-		b.apply(a.make("j+1"))
-	}
-	p.spaceOut(11 * time.Second)
-	failOver(a, b)
-	run(5, "n+1", a, b)
-	Equal(t, "the outcome", ask(t, sealedAfter{p.capture(), []history.Pos{7}}, verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+func TestAnHeirsFastClockAgesNoHoleAtItsSeal(t *testing.T) {
+	p, _, b := holeBeforeASeal(time.Second)
+	heir := p.cast("b2")
+	heir.loads(*b, len(b.records))
+	heir.records[0]["time"] = time.Date(2026, 1, 1, 1, 0, 0, 0, time.UTC)
+	src := p.capture()
+	src.SetTail(room, "b2", source.Sealed)
+	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "gap")
 }

@@ -22,9 +22,10 @@ type refusal struct {
 	standing       *Culprit // a split that is real whatever is missing, though it may not be the earliest
 	atUnprovedSeam bool     // it is for a seam of a log that has Unproved positions
 
-	unlisted bool           // it is for a replica that nothing names
-	silence  source.Silence // what its roll call found
-	opening  history.Place  // a restore whose suspected drift may be a difference from before capture
+	unlisted bool            // it is for a replica that nothing names
+	silence  source.Silence  // what its roll call found
+	loads    []history.Place // the opening restores before which that suspects a run
+	opening  history.Place   // a restore whose suspected drift may be a difference from before capture
 	awaits   awaitedEvents
 }
 

@@ -76,28 +76,16 @@ func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
 	return runs
 }
 
-// refusingPause says what it takes to suspect a run before the one that begins at a position. Any silence refuses an
-// agreement, and a split if the room ran meanwhile. Otherwise no event of such a run has survived, and it takes some other sign.
+// refusingPause says what it takes to suspect a run before the one that begins at a position. Any silence does, since the
+// state of a stay there may have been thrown away. Only a room's first runs are spared: the empty ones, and for a split all.
 func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Silence, error) {
-	refusing, err := in.refusingBefore(log, pos)
-	switch {
-	case err != nil || refusing == source.SomeSilent || pos == 1 && in.report.Outcome != Agree:
-		return refusing, err
-	case refusing == onlyListed && in.opensEmpty(log, pos):
-		return refusing, nil
-	case in.report.Outcome == Agree:
+	if pos > 1 || in.report.Outcome == Agree && !in.opensEmpty(log, pos) {
 		return source.SomeSilent, nil
 	}
-	before, err := in.extent.cutAt(log.Replica, pos-1)
-	after, afterErr := in.extent.cutAt(log.Replica, pos)
-	if gainedNothing := err == nil && afterErr == nil && before.Contains(after); !gainedNothing {
-		return source.SomeSilent, nil
+	if first, err := in.beginsTheRoom(log); first || err != nil {
+		return onlyListed, err
 	}
-	ran, err := in.ranWithout(log, pos, before)
-	if ran {
-		refusing = source.SomeSilent
-	}
-	return refusing, err
+	return source.SomeSilent, nil
 }
 
 // opensEmpty reports whether a position is a log's first, and holds no events, as in a new room.
@@ -107,75 +95,38 @@ func (in *inquiry) opensEmpty(log *timeline.Log, pos history.Pos) bool {
 }
 
 // joinsNewRoom reports whether a position is a log's first, in a room with no run from
-// before a restore of all nodes, and loads a snapshot whose `from` names a record at hand.
+// before a restore of all nodes, and loads a snapshot that a record at hand has made.
 func (in *inquiry) joinsNewRoom(log *timeline.Log, pos history.Pos) bool {
 	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
-	if pos != 1 || life == nil || life.Source == nil || life.Inferred || !in.extent.Room.Undone.Through.IsZero() {
+	if pos != 1 || life == nil || life.Source == nil || life.Guessed || life.Contested || !in.extent.Room.Undone.Through.IsZero() {
 		return false
 	}
 	return in.opensEmpty(life.Root().Log, 1)
 }
 
-// ranWithout reports whether, over a grace before a log went on at a position, a peer had applied an event outside its cut.
-// No loading takes so long.
-func (in *inquiry) ranWithout(log *timeline.Log, pos history.Pos, had *history.Cut) (bool, error) {
-	resumed, err := log.At(pos)
-	if err != nil {
-		return false, err
+// beginsTheRoom reports whether a log opens with one of the first snapshots that are known of its room, which had to come from elsewhere.
+func (in *inquiry) beginsTheRoom(log *timeline.Log) (bool, error) {
+	life := in.extent.At(history.Place{Replica: log.Replica, Pos: 1})
+	if life == nil || life.Base != 1 || !slices.Contains(log.Resumes, 1) || life.Guessed || life.Contested {
+		return false, nil
 	}
-	for _, e := range in.extent.ends {
-		cut, err := in.extent.cutAt(e.life.Log.Replica, e.pos)
-		if err != nil || !e.inUse || had.Contains(cut) {
-			continue
-		}
-		record, err := firstOf(&end{life: e.life, pos: e.pos, cut: cut}, cut.Without(had))
-		if err != nil {
-			return false, err
-		} else if record != nil && log.GivenAt(resumed).Sub(record.Log.GivenAt(record)) > holeGrace {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// refusingBefore is refusingPause, by what the run begins with.
-func (in *inquiry) refusingBefore(log *timeline.Log, pos history.Pos) (source.Silence, error) {
-	life := in.extent.At(history.Place{Replica: log.Replica, Pos: pos})
-	if life == nil || life.Base != pos || !slices.Contains(log.Resumes, pos) { // with no restore, nothing says where it began
-		return source.SomeSilent, nil
-	}
-	restore, err := log.At(pos)
+	restore, err := log.At(1)
 	switch {
 	case err != nil:
-		return 0, err
+		return false, err
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
-		return source.SomeSilent, nil
-	case life.Guessed || life.Contested: // no record at hand has made the state that it loads
-		return source.SomeSilent, nil
+		return false, nil
 	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
-		return in.extent.Room.RefusingUntraced(), nil
-	default:
-		return in.refusingUnsourced(life)
+		return false, nil
 	}
+	beganEarlier := func(other *lineage.Life) bool { return other.End > 0 && other.Size < life.Size } // one with no record is still loading
+	return !slices.ContainsFunc(in.extent.Lives, beganEarlier), nil
 }
 
-// refusingUnsourced is refusingBefore, for a life whose snapshot no record at hand has made.
-func (in *inquiry) refusingUnsourced(life *lineage.Life) (source.Silence, error) {
-	refusing := onlyListed // the first snapshots that are known of a room had to come from elsewhere
-	for _, other := range in.extent.Lives {
-		if other.End == 0 { // it is still loading, and has said nothing of where it begins
-			continue
-		}
-		if beganEarlier := other.Size < life.Size || other.Log == life.Log && other.Base < life.Base; !beganEarlier {
-			continue
-		}
-		last, err := other.Last()
-		if err != nil || last.Cut.Filled().Size() >= life.Size {
-			return in.extent.Room.RefusingUntraced(), err
-		}
-		refusing = source.SomeSilent // it has events beyond all earlier logs
-	}
-	return refusing, nil
+// precedesLoad reports whether a run would lie just before an opening restore, which says what its replica held from there on.
+func (in *inquiry) precedesLoad(run unheardRun) bool {
+	log, err := in.extent.Log(run.Replica)
+	return err == nil && slices.Contains(log.Resumes, run.From)
 }
 
 // takesIn reports whether a run just before a position would lie in the range. A page has only its states' lineages, which their own content joins.
@@ -200,14 +151,14 @@ func (in *inquiry) beganInPause(l *timeline.Log, pos history.Pos) bool {
 		return l.Tail == source.Sealed && in.beganBy(l.Left)
 	}
 	next, err := l.At(pos)
-	return err == nil && in.Since.Replica != "" && in.beganBy(l.GivenAt(next))
+	return err == nil && in.Since.Replica != "" && in.beganBy(l.GivenBetween(next).Through)
 }
 
 // beganBy reports whether the range began at some time or before. The zero time is unknown.
 func (in *inquiry) beganBy(moment time.Time) bool {
 	isOlder := func(l *timeline.Log, pos history.Pos) bool {
 		record, err := l.At(pos)
-		return err == nil && !l.GivenAt(record).After(moment)
+		return err == nil && !l.GivenBetween(record).From.After(moment)
 	}
 	switch {
 	case moment.IsZero():
@@ -232,7 +183,7 @@ func (in *inquiry) reachesUntil(l *comparedLog) bool {
 	return err == nil && cut.Contains(in.extent.until)
 }
 
-// mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.
+// mayUndo reports whether a run just before a position may explain a culprit, or go wrong before it.
 func (in *inquiry) mayUndo(l *comparedLog, pos history.Pos, c *Culprit) bool {
 	if c == nil || in.Quick && c.Replica != l.Replica {
 		return false
@@ -243,9 +194,9 @@ func (in *inquiry) mayUndo(l *comparedLog, pos history.Pos, c *Culprit) bool {
 	if c.Kind != Misapplied || at == 0 { // any other kind rests on the records before it
 		return true
 	}
-	before, err := in.extent.cutAt(c.Replica, at-1)
+	past, err := in.extent.cutAt(c.Replica, at)
 	had, hadErr := in.extent.cutAt(l.Replica, pos-1)
-	return err != nil || hadErr != nil || !had.Contains(before)
+	return err != nil || hadErr != nil || !had.Contains(past)
 }
 
 func (in *inquiry) mayChangeTheReport(l *comparedLog, pos history.Pos) bool {

@@ -96,9 +96,14 @@ func timeOfLast(l *timeline.Log, counts func(*timeline.Entry) bool) time.Time {
 	return time.Time{}
 }
 
-// runsOfStrangers is for an agreement on a room whose replicas nothing lists. Any recorder that has not vouched since the range ended may have another.
+// runsOfStrangers is for a room whose replicas nothing lists. Any recorder that has not vouched since the range ended
+// may have another. That refuses an agreement, and a split if an origin points to one.
 func (in *inquiry) runsOfStrangers() []unheardRun {
-	if in.report.Outcome != Agree || !in.isUnlisted() || !in.endsAfter(in.extent.Room.AllHeard) {
+	heard := in.extent.Room.AllHeard
+	if !in.isUnlisted() || !in.endsAfter(heard) {
+		return nil
+	}
+	if in.report.Outcome != Agree && (in.Quick || !in.extent.gainedOriginSince(heard.Add(-clockSkew))) {
 		return nil
 	}
 	return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
@@ -112,7 +117,7 @@ func (in *inquiry) endsAfter(moment time.Time) bool {
 			return l.part.Open
 		}
 		last, err := l.At(l.part.Last())
-		return in.Until.Time.After(moment) || err == nil && l.GivenAt(last).After(moment)
+		return in.Until.Time.After(moment) || err == nil && l.GivenBetween(last).Through.After(moment)
 	})
 }
 

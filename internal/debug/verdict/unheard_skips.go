@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -127,10 +128,22 @@ func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
 		return false
 	}
 	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
-	if stillWritten || timeOf(last).Sub(timeOf(first)) >= holeGrace {
+	if stillWritten || graceLiesBetween(first, last) {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
 	}
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && holeLasted(next, next.Base, event) })
+}
+
+// graceLiesBetween reports whether two records of a log are a grace apart, and no step of its clock explains that.
+func graceLiesBetween(first, last *timeline.Entry) bool {
+	apart := timeOf(last).Sub(timeOf(first))
+	if apart < holeGrace {
+		return false
+	} else if gain, known := first.Log.ClockGain(first.Pos, last.Pos); known && apart-gain >= holeGrace {
+		return true
+	}
+	age, err := scope.ProvedAge(first, last.Pos)
+	return err == nil && age >= holeGrace
 }
 
 // lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.

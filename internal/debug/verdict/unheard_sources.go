@@ -56,11 +56,26 @@ func (x *extent) noteHiders(root *lineage.Life) error {
 		return !slices.Contains(x.replicas, l.Replica) && !hasDeparted(l) && !slices.Contains(x.hiders, l)
 	})
 	for _, l := range behind {
+		if wasVouchedForSince(l, root) {
+			continue
+		}
 		if x.hiders = append(x.hiders, l); l.Tail == source.Live {
 			x.live = append(x.live, l.Replica)
 		}
 	}
 	return err
+}
+
+// wasVouchedForSince reports whether a silent log is known to have had no further record when a life's snapshot was loaded.
+func wasVouchedForSince(l *timeline.Log, life *lineage.Life) bool {
+	ctx, src := l.Room.Source()
+	voucher, can := src.(source.Voucher)
+	if !can || l.Tail != source.Silent {
+		return false
+	}
+	gain, known := life.Log.ClockGain(life.Base, life.Base)
+	load, err := life.Log.At(life.Base)
+	return known && err == nil && voucher.VouchedThrough(ctx, l.Room.Name, l.Log).After(timeOf(load).Add(gain+clockSkew))
 }
 
 // logsBehind returns those of some logs that end with only some of the events that a life began with.

@@ -99,6 +99,27 @@ func (in *inquiry) missMembers() error {
 		places[0].Replica, in.extent.listerOf(places[0].Replica).Replica))
 }
 
+// gainedOriginSince reports whether the room's origins were all its replicas' own until some time, and one with no log has come since.
+func (x *extent) gainedOriginSince(moment time.Time) bool {
+	newest, err := x.newestEvents()
+	if err != nil {
+		return true
+	}
+	strangers := 0
+	for name, event := range newest {
+		if _, err := x.Room.Log(name); err == nil {
+			continue
+		}
+		first := history.NewCut(x.Room.Origins)
+		first.Add(history.Dot{Origin: event.Origin, Seq: 1})
+		if record, err := firstOf(event.holder, first); err == nil && (record == nil || record.Log.GivenAt(record).Before(moment)) {
+			return false
+		}
+		strangers++
+	}
+	return 0 < strangers && strangers < len(newest)
+}
+
 // listerOf returns a replica that lists another as a member, and runs, or went on without that one. Or else it returns nil.
 func (x *extent) listerOf(replica string) *comparedLog {
 	for _, peer := range x.logs {
@@ -135,9 +156,15 @@ func (x *extent) lastGain(l *comparedLog) time.Time {
 }
 
 // droppedSince reports whether a later list than a log's has neither its replica nor another. Both have then left.
+// No list bears a time, so a later one must name a replica which that log's lacks, and which has outlasted it.
 func (x *extent) droppedSince(l *comparedLog, replica string) bool {
+	outlasts := func(later *timeline.Log) bool { return later.Running || later.Given.After(l.Given) }
+	isNews := func(member string) bool {
+		log, err := x.Room.Log(member)
+		return err == nil && outlasts(log) && !slices.Contains(l.Members, member)
+	}
 	return slices.ContainsFunc(x.Room.Logs, func(later *timeline.Log) bool {
-		return (later.Running || later.Given.After(l.Given)) && len(later.Members) > 0 &&
-			!slices.Contains(later.Members, replica) && !slices.Contains(later.Members, l.Replica)
+		lacksBoth := !slices.Contains(later.Members, replica) && !slices.Contains(later.Members, l.Replica)
+		return outlasts(later) && lacksBoth && slices.ContainsFunc(later.Members, isNews)
 	})
 }

@@ -59,6 +59,8 @@ type fault struct {
 	event   *busEvent
 	replica string
 	skipped bool
+	at      time.Time
+	heldFor map[string]time.Duration // by each replica, up to its last record
 }
 
 // blame is a replica that has got an event wrong.
@@ -128,6 +130,9 @@ func (c *boardCopy) unload() holding {
 }
 
 func (c *boardCopy) recorded(err error) {
+	for _, f := range c.damage {
+		f.heldFor[c.server.name] = c.now().Sub(f.at)
+	}
 	c.ends[c.server.name]++
 	c.lineage[len(c.lineage)-1].end = c.ends[c.server.name]
 	c.server.failed = errors.Join(c.server.failed, err)
@@ -219,7 +224,7 @@ func (c *boardCopy) receive(event *busEvent) {
 		if _, known := c.damage[change.Key]; bytes.Equal(c.state[change.Key], c.ideal[change.Key]) {
 			delete(c.damage, change.Key)
 		} else if !known {
-			c.damage[change.Key] = fault{event, c.server.name, times == 0}
+			c.damage[change.Key] = fault{event, c.server.name, times == 0, c.now(), map[string]time.Duration{}}
 			c.guilty[blame{event.ID, c.server.name}] = true
 		}
 	}

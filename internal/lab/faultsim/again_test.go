@@ -1,7 +1,6 @@
 package faultsim
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -38,8 +37,7 @@ type traveller struct {
 	held
 	stored held // what it had when it last left home
 
-	unknown        bool   // it began on the server that is cut off, and is in that run
-	unknownThrough uint64 // the last event of that run
+	traceless bool // no list has it, and it has only ever run on the server that is cut off
 }
 
 // held is a state, with the number of events that made it.
@@ -83,25 +81,21 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 		w.violate(liveness, "%s can't flush once it is back: %v", away.name, err)
 	}
 	for i, again := range o.askAll(ctx, src, queries) {
-		for !ShowsOpenBugs() && first[i].Culprit != nil && gist(first[i]) != gist(again) && o.blamesANewcomer(again) {
+		if !ShowsOpenBugs() && first[i].Culprit != nil && o.blamesTheTraceless(again) {
 			w.countAnswer("a newcomer had split earlier")
-			if again.Culprit.Replica == first[i].Culprit.Replica { // no question leaves out just one run
-				again = first[i]
-				break
-			}
-			queries[i].Replicas = slices.DeleteFunc(again.Replicas, func(name string) bool { return name == again.Culprit.Replica })
+			queries[i].Replicas = first[i].Replicas
 			again = o.askAll(ctx, src, queries[i:i+1])[0]
 		}
 		w.checkSameAnswer(first[i], again)
 	}
 }
 
-// blamesANewcomer reports whether a split lies in the first run of a replica that began on the server that was cut off.
-// The first answer need only be the earliest among the others: see journal/bugs/unlisted-newcomer-hides-an-earlier-split.md.
-func (o *outing) blamesANewcomer(r *verdict.Report) bool {
+// blamesTheTraceless reports whether a split is that of a replica to which no list, origin or record on any node
+// pointed during the cut. A split then need only be the earliest among the replicas that its report names.
+func (o *outing) blamesTheTraceless(r *verdict.Report) bool {
 	c := r.Culprit
 	return c != nil && c.Kind == verdict.Misapplied && slices.ContainsFunc(o.travellers, func(t *traveller) bool {
-		return t.name == c.Replica && c.ID.Seq <= t.unknownThrough
+		return t.name == c.Replica && t.traceless
 	})
 }
 
@@ -167,18 +161,16 @@ func (o *outing) step() {
 	case dice < 7:
 		o.unload(t)
 	case dice < 8 && o.members == nil:
-		newcomer := &traveller{name: fmt.Sprint("new", len(o.travellers)), stored: t.clone(), unknown: true}
+		newcomer := &traveller{name: fmt.Sprint("new", len(o.travellers)), stored: t.clone(), traceless: true}
 		o.travellers = append(o.travellers, newcomer)
 		o.load(newcomer, o.away, t.held)
 	case t.on == o.home:
 		o.load(t, oneOf(o.random, o.away, o.away, o.home), t.held)
 	default:
 		from := oneOf(o.random, t.held, t.stored, oneOf(o.random, o.travellers...).held)
-		if from.applied <= t.stored.applied { // its stay is thrown away, and a shorter one would leave no trace
-			o.mu.Unlock()
-			time.Sleep(mostLag + time.Second)
-			o.mu.Lock()
-		}
+		o.mu.Unlock()
+		time.Sleep(oneOf(o.random, 0, mostLag+time.Second))
+		o.mu.Lock()
 		o.load(t, o.home, from)
 	}
 }
@@ -191,13 +183,11 @@ func (o *outing) unload(t *traveller) {
 	if Check(t.log.Close()); t.on == o.home {
 		t.stored = t.clone()
 	}
-	t.log, t.unknown = nil, false
+	t.log = nil
 }
 
 func (o *outing) load(t *traveller, on *server, from held) {
-	if t.unknown && maps.EqualFunc(from.values, t.values, bytes.Equal) {
-		t.unknownThrough = 0 // its snapshot shows what that run did
-	}
+	t.traceless = t.traceless && on == o.away
 	o.unload(t)
 	o.note("%s/%s loads %d events on %s, and lists %v", outingRoom, t.name, from.applied, on.name, o.members)
 	t.on, t.held, t.log = on, from.clone(), Must(on.recorder.Log(outingRoom, t.name, o.members...))
@@ -214,9 +204,7 @@ func (o *outing) advance(wrong *traveller) {
 	o.events++
 	for _, t := range slices.DeleteFunc(slices.Clone(o.travellers), func(t *traveller) bool { return t.log == nil }) {
 		for t.applied < o.events {
-			if t.applied++; t.unknown {
-				t.unknownThrough = t.applied
-			}
+			t.applied++
 			id, key, value := history.ID{Origin: origin, Seq: t.applied}, fmt.Sprint("k", t.applied), 1
 			if t == wrong && t.applied == o.events {
 				value = 0

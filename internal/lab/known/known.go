@@ -21,8 +21,6 @@ var open = []issue{
 		"limits/decimals-that-no-printer-gives-are-rounded",
 	}, nil},
 	{"A wrong culprit", nil, []string{
-		"split-is-named-across-a-pause-in-a-silence",
-		"one-clock-step-convicts-a-late-parent-on-a-page",
 		"unlisted-newcomer-hides-an-earlier-split",
 		"rare-order-of-fields-blames-a-healthy-replica",
 		"numbered-late-log-convicts-a-healthy-replica",
@@ -33,7 +31,8 @@ var open = []issue{
 	}},
 	{"Needless refusals", nil, []string{
 		"clock-step-refuses-a-parent-that-follows-a-rollback",
-		"dead-third-replica-refuses-a-named-pair",
+		"overlapping-imports-refuse-a-whole-room",
+		"export-lacks-the-times-of-its-runs",
 	}},
 	{"Alerts", nil, []string{
 		"skips-are-listed-late-through-deploys",
@@ -42,7 +41,6 @@ var open = []issue{
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 	}},
-	{"A skip before a seal", nil, []string{"old-skip-in-a-quiet-room-is-refused-after-a-seal"}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",

@@ -51,7 +51,8 @@ func (r *round) act(w *writer, n *news) bool {
 	case doEnd:
 		return r.declare(w, n, protocol.Claim{End: s.reach})
 	case doClose:
-		return r.declare(w, n, protocol.Claim{End: s.reach, Closed: true, Concludes: n.concludes})
+		repeatsOlder := !n.counted && 0 < n.last && n.last < uint64(w.base.Pos) // its end is no word on the later records' run
+		return r.declare(w, n, protocol.Claim{End: s.reach, Closed: true, Concludes: n.concludes && !repeatsOlder})
 	case doDrain:
 		host, correction, set := r.link.Clock.Read()
 		return set && r.declare(w, n, protocol.Claim{End: s.reach, Drained: true, Session: r.session, Adopted: protocol.EpochAt(host.Add(correction))})

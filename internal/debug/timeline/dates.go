@@ -1,0 +1,56 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// GivenAt returns when a record of the log was made, by the nodes' clocks if its source tells those, and else by its writer's.
+func (l *Log) GivenAt(record *Entry) time.Time {
+	at := time.Unix(0, record.Time)
+	if l.Given.IsZero() {
+		return at
+	}
+	return l.Given.Add(min(0, at.Sub(l.Time)))
+}
+
+// GivenBetween widens GivenAt by as much as the writer's clock is seen to be wrong.
+func (l *Log) GivenBetween(record *Entry) source.Period {
+	at, stamp := l.GivenAt(record), time.Unix(0, record.Time)
+	between := source.Period{From: at, Through: at}
+	behind, ahead, known := l.clockErrors(record.Pos, record.Pos)
+	if earliest := stamp.Add(-ahead); known && ahead > 0 && earliest.Before(at) {
+		between.From = earliest
+	}
+	if latest := stamp.Add(behind); known && l.Tail != source.Closed && latest.After(at) { // a close has dated it
+		between.Through = latest
+	}
+	return between
+}
+
+// ClockGain returns by how much the clock of a run that holds two positions may have stepped forward.
+func (l *Log) ClockGain(from, to history.Pos) (_ time.Duration, known bool) {
+	behind, ahead, known := l.clockErrors(from, to)
+	return behind + ahead, known
+}
+
+// clockErrors returns how far that clock was behind the nodes' at the run's start, and ahead at its end. Only a Span tells.
+func (l *Log) clockErrors(from, to history.Pos) (behind, ahead time.Duration, known bool) {
+	const unheardOf = 60 * 365 * 24 * time.Hour // and sums of more could overflow
+	at, _ := slices.BinarySearchFunc(l.Spans, to, func(s source.Span, pos history.Pos) int { return cmp.Compare(s.Last, pos) })
+	if at == len(l.Spans) || l.Spans[at].First > from {
+		return 0, 0, false
+	}
+	span := l.Spans[at]
+	first, err := l.At(span.First)
+	last, lastErr := l.At(span.Last)
+	if err != nil || lastErr != nil {
+		return 0, 0, false
+	}
+	behind, ahead = max(span.From.Sub(time.Unix(0, first.Time)), 0), max(time.Unix(0, last.Time).Sub(span.Through), 0)
+	return behind, ahead, behind < unheardOf-ahead
+}
