@@ -145,7 +145,7 @@ func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
 				continue
 			}
 			stated := expect.Must(history.ReadCut(origins, r.Extra.Cut)).Filled()
-			if r.Kind == history.Restore && r.Pos > 1 {
+			if r.Kind == history.Restore && (r.Pos > 1 || t.joins(replica) && r.Extra.From.Pos > 1 && stated.Size() > 0) {
 				gained := func(id history.ID) bool { return stated.Has(origins.Dot(id)) && !had.Has(origins.Dot(id)) }
 				if c == nil || c.Replica == replica && r.Pos < c.Positions[replica] && !had.Contains(stated) || slices.ContainsFunc(t.parentsOf(c), gained) {
 					return true
@@ -180,12 +180,19 @@ func followCulprits(places []verdict.Missing, answer *verdict.Report) bool {
 	})
 }
 
-// arePauses reports whether each of some places lies between two runs of a log.
+// arePauses reports whether each of some places lies between two runs of a log, or before a joiner's first.
 func (t *trial) arePauses(places []verdict.Missing) bool {
 	return len(places) > 0 && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
-		return m.From == 1 || !slices.ContainsFunc(t.room.Moments[m.Replica], func(at *sim.Moment) bool {
+		return m.From == 1 && !t.joins(m.Replica) || !slices.ContainsFunc(t.room.Moments[m.Replica], func(at *sim.Moment) bool {
 			return at.Record != nil && at.Record.Pos == m.From && at.Record.Kind == history.Restore
 		})
+	})
+}
+
+// joins reports whether a replica begins by loading another's snapshot.
+func (t *trial) joins(replica string) bool {
+	return slices.ContainsFunc(t.story, func(part sim.Part) bool {
+		return part.Replica == replica && len(part.Acts) > 0 && part.Acts[0].Kind == sim.Load
 	})
 }
 
