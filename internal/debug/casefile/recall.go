@@ -8,7 +8,6 @@ import (
 )
 
 // Recall shows the case's splits to someone who lacks its reducer. The one that they have is never called.
-// It doesn't name the case's, since a command may hold secrets.
 func (c *Case) Recall(ctx context.Context, unused reducer.Reducer) (*verdict.Report, *Recheck, error) {
 	original := &c.Report
 	var report *verdict.Report
@@ -27,7 +26,7 @@ func (c *Case) Recall(ctx context.Context, unused reducer.Reducer) (*verdict.Rep
 	report.Reducer = "none"
 	proof := "The proof, and any value that replay gave. Nothing was replayed here: to prove it again, give --reducer-cmd the room's reducer."
 	return report, &Recheck{
-		Rechecked: []string{everyByte}, Taken: append([]string{proof}, c.taken("that reducer")...),
+		Rechecked: []string{everyByte}, Taken: append([]string{proof}, c.taken()...),
 		Fix: "no reducer was given", Original: original.Culprit,
 	}, nil
 }

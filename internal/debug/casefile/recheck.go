@@ -2,7 +2,6 @@ package casefile
 
 import (
 	"context"
-	"fmt"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -89,7 +88,7 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
 	}
-	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(fmt.Sprintf("the reducer %q", c.Report.Reducer)), Original: culprit}
+	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(), Original: culprit}
 	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
 		return nil, nil, err
 	}
@@ -111,8 +110,9 @@ func (c *Case) copyContext(report *verdict.Report) {
 	report.Unheard, report.Begins = original.Unheard, original.Begins
 }
 
-func (c *Case) taken(reducer string) []string {
-	taken := []string{"That the range was whole, and the search, which used " + reducer + "."}
+// taken doesn't name the reducer, since a command may hold secrets.
+func (c *Case) taken() []string {
+	taken := []string{"That the range was whole, and the search, which used the reducer that the case was written with."}
 	if !c.Report.Quick {
 		taken = append(taken, "That no split is earlier.")
 	}

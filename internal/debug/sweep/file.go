@@ -177,6 +177,8 @@ func followRecords(listed []Finding, room string, listing verdict.Listing) (left
 		restates := func(c *verdict.Culprit) bool { return findingOf(room, c).restates(split.Incident) }
 		if slices.ContainsFunc(listing.Splits, restates) {
 			split.Healed = verdict.Healed
+		} else if split = *split.withoutContent(); split.Healed == verdict.Unhealed { // it may have expired or healed
+			split.Healed = verdict.HealingUnknown
 		}
 		for _, c := range listing.Splits {
 			if restates(c) {

@@ -440,3 +440,9 @@ func TestSinceTheTimeInASplitsReportListsIt(t *testing.T) {
 	listed := Summary{Splits: []Finding{{Time: time.Unix(100, 0)}}}
 	Equal(t, "splits", len(Filter{Since: time.Unix(100, 5e8)}.Apply(listed).Splits), 1)
 }
+
+func TestASplitThatTheRecordsAloneNoLongerShowClaimsNothing(t *testing.T) {
+	split := findingOf("r", &verdict.Culprit{Kind: verdict.Order, ID: &history.ID{Origin: "x", Seq: 1}, Keys: []string{"salary"}, Healed: verdict.Unhealed})
+	left := followRecords([]Finding{split}, "r", verdict.Listing{})
+	Equal(t, "its healing and keys", fmt.Sprint(left[0].Healed, left[0].Keys), fmt.Sprint(verdict.HealingUnknown, []string{}))
+}

@@ -12,8 +12,9 @@ import (
 // by its key. A signpost, which is a mark named for the webhook, holds the key of the last one that had a prefix.
 
 // adoptPosts takes in, once, what the sweepers of other prefixes have posted to the same webhook since the ledger was saved.
+// With no webhook that is all that they found, since the metrics page by its time.
 func (l *ledger) adoptPosts(ctx context.Context, nodes Cluster, since time.Time) error {
-	if l.webhook == "" || l.signpost != nil {
+	if l.signpost != nil {
 		return nil
 	}
 	key := ledgerKey + "-to-" + l.webhook
@@ -30,7 +31,7 @@ func (l *ledger) adoptPosts(ctx context.Context, nodes Cluster, since time.Time)
 			return err
 		}
 		if stored := decodeLedger(mark.Value); stored.Webhook == l.webhook && stored.Saved.After(since) {
-			l.merge(slices.DeleteFunc(stored.Entries, func(e entry) bool { return !e.Announced }))
+			l.merge(slices.DeleteFunc(stored.Entries, func(e entry) bool { return !e.Announced && l.webhook != "" }))
 		}
 	}
 	signpost.Key, l.signpost = key, &signpost

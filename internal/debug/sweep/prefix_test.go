@@ -134,3 +134,25 @@ func TestWebhooksDifferByAllThatMayRouteAPost(t *testing.T) {
 	others := []string{digest("b", "1", "http://a", "http://b"), digest("a", "2", "http://a", "http://b"), digest("a", "1", "http://a", "http://u:p@b")}
 	Equal(t, "another's is the same", slices.Contains(others, one), false)
 }
+
+func TestAPrefixMakesNoSplitNewWithoutAWebhook(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.split("a/1")
+		_, _, stop := w.startStoppable()
+		time.Sleep(promise)
+		stop()
+		narrower, _, _ := w.startOn(w.connectFor("a/"))
+		time.Sleep(promise)
+		Equal(t, "listed and new splits", fmt.Sprint(narrower.Status().Splits, narrower.Status().NewSplits), "1 0")
+	})
+}
+
+func TestThePreviousReleaseFindsWhatAPrefixHasPosted(t *testing.T) {
+	OpenBug(t, "tenants-sweeper-that-goes-back-pages-again")
+	withWorld(t, func(w *world) {
+		w.split("a/1")
+		s, _, _ := w.startOn(w.connectFor("a/"))
+		time.Sleep(promise)
+		Equal(t, "entries where it looks", len(decodeLedger(Must(s.options.Cluster.Mark(t.Context(), "a/1", ledgerKey, 0)).Value).Entries), 1)
+	})
+}

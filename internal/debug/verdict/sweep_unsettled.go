@@ -118,7 +118,7 @@ func (a *analysis) outlastsItsRecords(was *Culprit) bool {
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
-		mayBeIt := was.mayBe(found) || was.Kind == Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
+		mayBeIt := was.mayBe(found) || found.Kind == judge.Earlier // which is all that a new pass sees of a skip, or of anything before a load
 		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
 	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)

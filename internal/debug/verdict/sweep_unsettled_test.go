@@ -181,6 +181,17 @@ func TestAnExpiredSplitStaysListedThroughWhatProvesNothing(t *testing.T) {
 				for _, records := range [][2]string{{}, next, {"q:2 z+1", "q:2 z+1"}} {
 					Equal(t, fmt.Sprint("it is listed after ", records), w.listedAfter(t, records[0], records[1]).Unexplained != "", true)
 				}
+				if name == "a gap" {
+					w.listedAfter(t, "check", "check")
+				}
+				for n := 1; n <= 40; n++ {
+					w.listedAfter(t, fmt.Sprintf("r:%d y+1", n), fmt.Sprintf("r:%d y+1", n))
+				}
+				w.Expire(room, "a", 64)
+				w.Expire(room, "b", 64)
+				for _, next := range []string{"r:41 y+1", "r:42 y+1"} {
+					Equal(t, "it is listed once that has expired too", w.listedAfter(t, next, next).Unexplained != "", true)
+				}
 				Equal(t, "after a resync", w.listedAfter(t, "q:3 z+1", fmt.Sprintf("from a:%d, q:3 z+1", w.now["a"].pos)).Unexplained, "")
 			})
 		})

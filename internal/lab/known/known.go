@@ -36,6 +36,7 @@ var open = []issue{
 	}},
 	{"Alerts", nil, []string{
 		"skips-are-listed-late-through-deploys",
+		"tenants-sweeper-that-goes-back-pages-again",
 		"alerts-are-lost-if-both-sides-restart-in-an-outage",
 	}},
 	{"Content past retention", nil, []string{
