@@ -54,6 +54,7 @@ nodes, so it doesn't change the exit code.`,
 			return err
 		}
 		defer c.Close()
+		c.Wire().AwaitNames()
 		health, err := checkHealth(cmd.Context(), c, wait, timeout)
 		if err != nil {
 			return err

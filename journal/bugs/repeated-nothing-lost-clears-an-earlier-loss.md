@@ -6,7 +6,7 @@
 
 **Cause.** A repeat stood for "the earlier times too". And a removal's lapse has no beginning, so it overlapped every earlier one, and was merged with those of the last hour.
 
-**Fix.** Only `--ever` clears earlier times. A lapse with no beginning is merged only with notes of the last 10 s.
+**Fix.** Only `--ever` clears earlier times. A removal ends any lapse that was known before its map. One with no beginning is otherwise merged only with notes of the last 10 s. That alone wasn't enough for a model tester's script, which took less.
 
 **Tests.** `TestAnAdminsWordOnAMoveClearsNoEarlierRestore` and `TestAnAdminsWordOnARemovalClearsNoEarlierRestore`. Both failed without the fix.
 

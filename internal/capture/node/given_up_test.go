@@ -85,7 +85,6 @@ func TestAnAdminsWordOnARemovalClearsNoEarlierRestore(t *testing.T) {
 		r.wipe(holders[0])
 		r.wipe(holders[1])
 		r.awaitWhole()
-		time.Sleep(time.Minute)
 		r.kill(others[:2]...)
 		r.edit(giveUp(others[:2]...))
 		r.awaitWhole()
@@ -118,6 +117,42 @@ func TestAMendedLossMakesNoGapOfOneZonesLoss(t *testing.T) {
 		r.wipe("n0")
 		time.Sleep(5 * time.Second)
 		r.edit(giveUp("n3"))
+		r.awaitWhole()
+		r.agreesUpToTheClose()
+	})
+}
+
+func TestAZonesLossLeavesAGapOnlyUntilWhatItSavedAloneIsSpread(t *testing.T) {
+	for spread, want := range map[bool]string{true: "agree ", false: "refused gap"} {
+		withZones(t, 3, 3, func(r *rig) {
+			r.unload("a", "b")
+			if r.awaitWhole(); !spread {
+				r.kill("n0", "n3")
+			}
+			if r.edit(func(m *cluster.Map) error { m.Unspread = true; return nil }); spread {
+				r.awaitWhole()
+			}
+			r.kill("n0", "n3")
+			r.wipe("n0")
+			r.wipe("n3")
+			r.awaitWhole()
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
+}
+
+func TestANodeThatReturnsTakesNoRetiredOneForLost(t *testing.T) {
+	withZones(t, 3, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.kill("n0", "n3")
+		r.edit(giveUp("n3"))
+		retired, _ := r.reader.Map().Node("n4")
+		for range 2 {
+			time.Sleep(30 * time.Second)
+			r.edit(membership.Remove(retired))
+		}
+		r.start("n0")
 		r.awaitWhole()
 		r.agreesUpToTheClose()
 	})

@@ -18,13 +18,16 @@ var ErrUndecided = errors.New("an interrupted change that deletes is undecided")
 
 // succeed returns what to propose where the nodes have accepted an earlier proposal, which may have been chosen.
 //
-// That is the same again, unless it deletes and isn't what this admin asks for. Such a one is dropped, if no node that stays
-// has it in force and its admin has had time to finish. The map that drops it outranks it, should it have been signed.
+// That is the same again, unless it deletes or moves rooms, and isn't what this admin asks for.
+// Such a one is dropped once its admin has had time to finish, and if it deletes, only if no node that stays has it in force.
+// The map that drops it outranks it, should it have been signed.
 func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, promised tally) (next *cluster.Map, ours bool, err error) {
 	if p.authority == nil {
 		return fallBack(base, earlier, promised), false, nil
 	}
-	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) {
+	silent := cluster.Without(base.Nodes, promised.granted...)
+	isIdleMove := earlier.MovesRoomsOf(base) && !base.MaySave(silent) // under which nothing was saved
+	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) && !isIdleMove {
 		return earlier, false, err
 	}
 	if next, err = p.draft(base); err != nil {
@@ -36,7 +39,7 @@ func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, prom
 	if len(next.ChangesSince(earlier)) == 0 {
 		return earlier, true, nil
 	}
-	if unheard := staying(cluster.Without(base.Nodes, promised.granted...), next); len(unheard) > 0 {
+	if unheard := staying(silent, next); len(unheard) > 0 && earlier.Deletes(base) {
 		return nil, false, fmt.Errorf("%w (%s), and may be in force on %s. To complete it, run its command again. To drop it, every node must answer, or be replaced or removed as lost",
 			ErrUndecided, strings.Join(earlier.ChangesSince(base), "; "), strings.Join(cluster.Names(unheard), ", "))
 	}

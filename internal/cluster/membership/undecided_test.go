@@ -92,3 +92,13 @@ func TestAnAdminWhoseMoveWasDroppedMeanwhileMakesItAgain(t *testing.T) {
 		Equal(t, "copies", s.admin.View().Map().Copies, 4)
 	})
 }
+
+func TestAnotherCommandDropsAnInterruptedAdditionAlsoBesideADeadNode(t *testing.T) {
+	withStandIns(t, 3, hearingAll, func(s *standIns) {
+		s.interrupt(Add(cluster.Node{Name: "x", Addr: "x:1", Credential: "x"}), "n1", "n2")
+		s.stop["n1"]()
+		m, err := Change(s.ctx, s.admin, Revoke("y"))
+		Equal(t, "the error", err, nil)
+		Equal(t, "nodes", len(m.Nodes), 3)
+	})
+}

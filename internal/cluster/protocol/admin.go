@@ -38,6 +38,14 @@ func (r Restore) Standing() (lapses []Lapse) {
 	return lapses
 }
 
+// Ended returns one whose last lapse is among the earlier ones, so that the next isn't merged with it.
+func (r Restore) Ended() Restore {
+	if r.Through > r.Cleared {
+		r.Earlier = cover(r.Earlier, r.Lapse)
+	}
+	return r
+}
+
 // notedSince returns the earliest Through of another node's note of the same loss. Copies show by their age
 // which earlier losses they take part in. A disk that is empty or gone doesn't, so only notes of the same moment count.
 func (r Restore) notedSince() int64 {

@@ -38,10 +38,17 @@ func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (c *Client) lookUp(ctx context.Context, host string) ([]string, error) {
-	if await, begun := c.lookups.LoadAndDelete(host); begun {
+	if await, begun := c.lookups.Load(host); begun {
 		return await.(func() ([]string, error))()
 	}
 	return net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
+}
+
+// AwaitNames returns once the lookups of LookUpAhead have ended, for a caller that needs every node.
+func (c *Client) AwaitNames() {
+	for _, await := range c.lookups.Range {
+		_, _ = await.(func() ([]string, error))() // dialing reports the error
+	}
 }
 
 // LookUpAhead begins to look up all the nodes' names, and returns once a name server has answered for one, or has been given up.

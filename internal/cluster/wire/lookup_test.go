@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,4 +84,25 @@ func TestAQuorumWithAddressesWaitsForNoName(t *testing.T) {
 	client.LookUpAhead()
 	close(answer)
 	_, _ = client.lookUp(t.Context(), "a.test.") // so that no lookup outlasts the test
+}
+
+func TestNamesThatWereAwaitedNeedNoMoreLookups(t *testing.T) {
+	defer func(usual *net.Resolver) { net.DefaultResolver = usual }(net.DefaultResolver)
+	var awaited atomic.Bool
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		if time.Sleep(50 * time.Millisecond); awaited.Load() {
+			t.Error("the name server is still asked")
+		}
+		return new(nameServer), nil
+	}}
+	admin, _, err := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "a", Addr: "a.test.:1"}, {Name: "b", Addr: "127.0.0.1:2"}, {Name: "c", Addr: "127.0.0.1:3"}}})
+	Check(err)
+	client := NewClient(cluster.NewView(admin), ClientOptions{})
+	defer client.Close()
+	client.LookUpAhead()
+	client.AwaitNames()
+	awaited.Store(true)
+	for range 2 { // as for two nodes of one host
+		Must(client.lookUp(t.Context(), "a.test."))
+	}
 }

@@ -14,6 +14,7 @@ type contact struct {
 	last     time.Time // its last call or answer
 	knowsMap bool      // it has answered with a past of its own, and no doubt of its map
 	lossy    bool      // it has said so
+	reborn   bool      // while this node had yet to fetch what one zone saved alone
 }
 
 func (w *Wear) meet(name string, change func(*contact)) {

@@ -66,12 +66,15 @@ func (w *Wear) Confirm(word protocol.Confirmation) error {
 
 // NoteRestore is for a node that is behind and has heard all its peers.
 func (w *Wear) NoteRestore(m *cluster.Map) error {
-	if self, _ := m.Node(w.name); !takesRecords(m, self) {
+	self, _ := m.Node(w.name)
+	if !takesRecords(m, self) {
 		return nil
 	}
 	partners := w.Partners(m)
 	w.mu.Lock()
-	mayHaveLost := len(partners) == 0 || slices.ContainsFunc(partners, func(n cluster.Node) bool { return w.contacts[n.Name].lossy })
+	mayHaveLost := len(partners) == 0 || slices.ContainsFunc(partners, func(n cluster.Node) bool {
+		return w.contacts[n.Name].lossy && m.MaySave([]cluster.Node{self, n}) // for earlier maps, see noteRebirth
+	})
 	w.mu.Unlock()
 	return w.changeDoubt(func(d *doubt) {
 		if d.Lossy && mayHaveLost {
@@ -95,16 +98,28 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, mended uint64) error {
 	if !before.MayHoldAlone(lost, mended) {
 		return nil
 	}
-	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })
+	return w.changeDoubt(func(d *doubt) {
+		if w.notedUnder < m.Lost { // a peer's note of this removal comes only after its map
+			d.Restore = d.Restore.Ended()
+		}
+		d.noteLapse(0, w.now())
+	})
 }
 
-// noteRebirth is for a peer that has lost its disk. What it saved with a node that has been given up may have had no other copy yet.
+// noteRebirth is for a peer that has lost its disk. What it saved with a node that has been
+// given up, or within its zone before zones counted, may have had no other copy yet.
 func (w *Wear) noteRebirth(name string) error {
 	m := w.view.Map()
 	peer, _ := m.Node(name)
 	settled, err := meta.Load[uint64](w.store, meta.Settled)
-	if settled == 0 || !takesRecords(m, peer) || !m.MayHoldAlone([]cluster.Node{peer}, settled) { // a node that has yet to fill can't tell
+	if settled == 0 || settled >= m.PlacedSince() || !takesRecords(m, peer) { // a node that has yet to fill can't tell
 		return err
+	}
+	w.meet(name, func(c *contact) { c.reborn = m.Unspread })
+	w.mu.Lock()
+	lost := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n != peer && (n.Zone != peer.Zone || !w.contacts[n.Name].reborn) })
+	if w.mu.Unlock(); !m.MayHoldAlone(lost, settled) {
+		return nil
 	}
 	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })
 }
@@ -129,7 +144,10 @@ func (w *Wear) changeDoubt(change func(*doubt)) error {
 	w.doubting.Lock()
 	defer w.doubting.Unlock()
 	next := *w.doubt.Load()
-	if change(&next); next == *w.doubt.Swap(&next) && w.unstored == nil {
+	if change(&next); next.Restore.Through != w.Restore().Through {
+		w.notedUnder = w.view.Map().Lost
+	}
+	if next == *w.doubt.Swap(&next) && w.unstored == nil {
 		return nil
 	}
 	w.unstored = meta.Save(w.store, meta.Doubt, next)

@@ -44,10 +44,11 @@ type Wear struct {
 
 	known atomic.Pointer[protocol.Incarnations] // replaced whole, under mu
 
-	setBack  bool // as in Folder: falling behind is then no sign of a copy
-	doubting sync.Mutex
-	unstored error                 // why the store lacks the doubt, under doubting
-	doubt    atomic.Pointer[doubt] // replaced whole, under doubting
+	setBack    bool // as in Folder: falling behind is then no sign of a copy
+	doubting   sync.Mutex
+	notedUnder uint64                // the map's Lost when the last lapse became known, under doubting
+	unstored   error                 // why the store lacks the doubt, under doubting
+	doubt      atomic.Pointer[doubt] // replaced whole, under doubting
 
 	mu          sync.Mutex
 	file        disk.File
