@@ -107,7 +107,7 @@ func (d *decision) requireEqualLastWords() error {
 	detail := fmt.Sprintf("the last records of replicas %q and %q differ %s, and no split in the range accounts for that", ends[i].life.Begins.Replica, ends[i+1].life.Begins.Replica, differences[i])
 	if ends[i].cut.Size() == 0 || ends[i].life.Root().Blind() || ends[i+1].life.Root().Blind() {
 		return d.blameRetention(&refusal{reason: source.Earlier, detail: detail})
-	} else if d.book.Head == nil { // or else the marks may be at fault, and the query goes on without them
+	} else if d.report.Background.Examined == 0 { // or else the marks may be at fault, and the query goes on without them
 		return undecided("%s", detail)
 	}
 	return proof.Unproved(detail)

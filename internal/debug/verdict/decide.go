@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -52,7 +53,7 @@ func (d *decision) decide() error {
 		r.Lasting, err = d.describer.name(lasting)
 	}
 	if refused, ok := err.(*refusal); ok && len(refused.missing) == 0 { //nolint:errorlint // it is never wrapped here
-		refused.lead, err = d.describer.firstDispute(current)
+		refused.lead, err = d.leadOf(refused, current)
 		if err == nil {
 			return refused
 		}
@@ -61,6 +62,25 @@ func (d *decision) decide() error {
 		return err
 	}
 	return d.requirePremises(first, lasting)
+}
+
+// leadOf returns the first event whose records differ from the same inputs. A reducer that has passed its trial takes a side in that.
+func (d *decision) leadOf(r *refusal, current []*finding) (*Culprit, error) {
+	lead, err := d.describer.firstDispute(current)
+	if lead == nil || err != nil || r.reason == source.Reducer {
+		return lead, err
+	}
+	for _, found := range current {
+		if found.Kind != judge.Misapplied || !found.SameInputs || found.ID != *lead.ID {
+			continue
+		}
+		if doubt, err := d.gate.doubt(found); doubt != nil || err != nil {
+			return nil, err
+		} else if named, err := d.describer.name(found); err == nil {
+			return named, nil
+		}
+	}
+	return lead, nil
 }
 
 // lastingBeside returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit

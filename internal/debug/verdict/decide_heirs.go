@@ -88,10 +88,12 @@ func (d *decision) followHeirs() error {
 	return nil
 }
 
-// goesOn reports whether a side that was never seen to heal is held by one of some lineages.
+// goesOn reports whether a side that was never seen to heal is held by one of some lineages. The right one matters while the other is in use.
 func (d *decision) goesOn(s sighting, moved []*end) bool {
 	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *end) bool {
-		isWrongSide := func(side int) bool { return s.mayBeWrong(side) && d.holds(e, s.incident, side) }
-		return isWrongSide(0) || isWrongSide(1)
+		matters := func(side int) bool {
+			return d.holds(e, s.incident, side) && (s.mayBeWrong(side) || d.inSight(s.incident, 1-side))
+		}
+		return matters(0) || matters(1)
 	})
 }

@@ -66,6 +66,9 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 			if hasLeft && h.hasUnrecordedReplica() && !h.onlyWitnessesAnEcho(e, found) {
 				return true
 			}
+			if hasLeft && h.mayLiveOnInItsLike(e, found) {
+				return true
+			}
 			guessedMove := func(next *lineage.Life) bool {
 				if next.From != e.life.Place(e.life.Log.End) {
 					return false
@@ -75,6 +78,18 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || h.badlyReplaced(e.life, s.incident)
 		})
 	})
+}
+
+// mayLiveOnInItsLike reports whether a snapshot with no `from` fits a lineage that has left, while the same fault lasts on another.
+func (h *healer) mayLiveOnInItsLike(e *end, found *finding) bool {
+	lastsAlike := func(other *finding) bool {
+		return other != found && other.Kind == found.Kind && other.ID == found.ID && !h.damage.seemsHealed(other)
+	}
+	if found.ID.Seq == 0 || !slices.ContainsFunc(h.all, lastsAlike) {
+		return false
+	}
+	heirs, err := e.life.MayHaveLoaded()
+	return err != nil || len(heirs) > 0 // nothing unread heals
 }
 
 // onlyWitnessesAnEcho reports whether own hashes echo a bad load, and a lineage is on the side that doesn't descend from it.

@@ -71,9 +71,12 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 			shownIn = cmp.Or(h.extent.At(s.incident.By[side]), shownIn)
 		}
 		for life := h.extent.At(s.incident.Sides[side]); life != nil && life != shownIn; life = life.Source {
-			// A snapshot from between two of the other side's records may have its unrecorded change.
-			mayShare := life.Inferred || s.Kind == judge.OwnDrift && life.From == s.At[side] && life.From.Replica == s.At[1-side].Replica
-			if mayShare && life.Source != nil && !life.Restarts() && (s.Kind != judge.OwnDrift || h.ownHash(life.Begins) == "") {
+			guessed := life.Inferred && !life.Restarts()
+			if s.Kind == judge.OwnDrift { // a snapshot from between two of the other side's records may have its unrecorded change too
+				mayShare := life.From == s.At[side] && life.From.Replica == s.At[1-side].Replica
+				guessed = (life.Inferred || !life.Sure || mayShare) && h.ownHash(life.Begins) == ""
+			}
+			if guessed && life.Source != nil {
 				return true
 			}
 		}

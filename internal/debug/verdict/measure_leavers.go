@@ -123,7 +123,7 @@ func (x *extent) replaced(old *timeline.Log) (bool, error) {
 // heirs lists the replicas that may load the last state of a life, and reports whether the query reads one that is linked to it.
 func (x *extent) heirs(life *lineage.Life) (heirs []string, read bool, _ error) {
 	for _, next := range life.Copies {
-		if next.From.Pos == life.End || life.ReachedAt == life.End && next.Size >= life.Reach {
+		if next.From.Pos == life.End || life.ReachedAt == life.End && next.Near >= life.Reach {
 			heirs, read = append(heirs, next.Begins.Replica), read || next.Needed
 		}
 	}

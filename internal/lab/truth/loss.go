@@ -96,7 +96,7 @@ func (h *hearing) passesForALoadWithout(restore *sim.Moment, e int) bool {
 			return false
 		}
 		lender := h.newLineage(m)
-		return !lender.held.has(e) && lender.counted.equal(loaded.counted) && lender.state.Equal(loaded.state)
+		return !lender.held.has(e) && lender.counted.equal(loaded.counted) && lender.state.RecordedHash() == loaded.state.RecordedHash()
 	}
 	return loaded.held.has(e) && slices.ContainsFunc(h.room.Replicas, func(other string) bool {
 		return other != restore.Replica && slices.ContainsFunc(h.room.Moments[other], lends)
@@ -110,9 +110,6 @@ func (h *hearing) surelyHeld(l *lineage, some *events) *events {
 		skippedElsewhere := slices.ContainsFunc(h.lineages, func(other *lineage) bool { return other.counted.has(e) && !other.held.has(e) })
 		mayLackIt := func(s step) bool { return h.passesForALoadWithout(s.Moment, e) }
 		if h.Unplaced && !h.kept(l.steps[l.at[e]]) { // no cut tells of it
-			continue
-		}
-		if h.sources != nil && l.at[e] < h.sources.lastWithTwoSources(l) && h.sources.wasAHole(h.events[e].id) {
 			continue
 		}
 		if !skippedElsewhere || !slices.ContainsFunc(l.steps, mayLackIt) {

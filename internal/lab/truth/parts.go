@@ -71,7 +71,10 @@ func (h *hearing) checkAgainst(whole *Judge) *Mistake {
 			m = worst(m, mistake("a split lasts among sound replicas", "%s", c.Kind))
 		}
 	}
-	return worst(m, h.checkNothingIsMissing(), h.checkEnds(), h.checkStatedHashes(), h.checkStarts(), h.checkBehind())
+	if !slices.ContainsFunc(whole.lineages, whole.hadAHole) {
+		m = worst(m, h.checkBehind())
+	}
+	return worst(m, h.checkNothingIsMissing(), h.checkEnds(), h.checkStatedHashes(), h.checkStarts())
 }
 
 // showsWhateverTheSources reports whether a misapplied event, and another lineage's right record of it, both follow each snapshot that has two sources.
@@ -100,11 +103,14 @@ func (h *hearing) recordsOf(id history.ID) []*sim.Moment {
 	return j.events[j.numbers[id]].moments
 }
 
-// wasAHole reports whether some lineage went on without an event, so that a snapshot from there may claim it and lack it.
-func (j *Judge) wasAHole(id history.ID) bool {
-	e := j.numbers[id]
-	follows := func(s step) bool { return s.event != none && j.ancestors(s.event).has(e) }
-	return slices.ContainsFunc(j.lineages, func(l *lineage) bool {
-		return l.counted.has(e) && (!l.held.has(e) || slices.ContainsFunc(l.steps[:l.at[e]], follows))
+// hadAHole reports whether a lineage went on without some event. Two sources at one cut may then hold different ones.
+func (j *Judge) hadAHole(l *lineage) bool {
+	applied := new(events)
+	return slices.ContainsFunc(l.steps, func(s step) bool {
+		if s.event == none {
+			return false
+		}
+		applied.add(s.event)
+		return s.Moment == nil || !applied.covers(j.ancestors(s.event))
 	})
 }
