@@ -119,6 +119,9 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 			sequel, err := trace()
 			if err == nil && has {
 				positions, has, err = behindClaims(sequel, log, room.Origins.Dot(id))
+				if err == nil && !has {
+					unseen, err = sequel.At(history.Place{Replica: log.Replica, Pos: log.End}).MayComeFromOneWith(room.Origins.Dot(id))
+				}
 			} else if err == nil {
 				unseen, err = sequel.MayHaveHad(log, room.Origins.Dot(id))
 			}
@@ -150,6 +153,11 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		}
 	}
 	if !known {
+		for _, log := range room.Logs { // no later cut has an event that a rollback took back
+			if log.Expired > 0 {
+				missing = append(missing, log.Lacks(1, 1)...)
+			}
+		}
 		return nil, errors.Join(fmt.Errorf("%w %q", ErrNoEvent, id), Lacking(missing))
 	}
 	return event, nil
