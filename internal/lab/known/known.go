@@ -26,6 +26,7 @@ var open = []issue{
 		"numbered-late-log-convicts-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
+		"rare-wrong-answers-in-small-rooms",
 		"resent-record-changes-its-captured-time",
 		"late-rejection-blames-the-reducer",
 	}},

@@ -1,0 +1,37 @@
+# Rare wrong answers in small rooms
+
+**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 30,202 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001. Those are cheap, and failed four times as often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
+
+## Fixed
+
+| Seed | How it showed | Fix |
+| --- | --- | --- |
+| 62000007, 65000023 | A late capture agreed over unequal own hashes, which a restore then replaced. | The backstop refuses over a replaced own hash that no other log gives at that cut. |
+| 65000222 | A lasting skip had healed, once the right side moved to a replica that wasn't named. | That side's heirs are followed too. |
+| 65000044 | A skip had healed, since its heir was linked to another replica with the same skip. | Its healing is unknown. |
+| 62000012, 65000090 | Own hashes lasted past a resync that gave none. | Such a restore carries no difference unless its `from` rules a resync out. So a plain restart leaves the healing unknown until the next own hash. |
+| 65000021 and seven more | `behind`, `healed` or `lasting` went by the sweeper's progress. | A move's events were counted without its holes, and its source's with them. |
+| 65000027, 65000046, 65000278 | A drift was placed after the restore that had it. | A listing that gives the key to the previous record's hash dates it there. |
+| 62000002 | An `order` split that no match shows | Of two restarts in a row with no hash, the second is no longer linked past the first. |
+| 65000164 | A lead was `disputed`, though the reducer took a side. | Only the refusal `reducer` gives it so. |
+| 65000310 | A page exited 2. | It is refused as `undecided`. |
+| 65000003, 65000257 | `show` denied an event that a snapshot had brought. | Its fate is unknown if a place that had it fits the snapshot too. |
+| 65000167 | `show` exited 2 for an event that was rolled back and has expired. | In a room with expired records, any event that isn't found exits 3. |
+
+## The judge's mistakes
+
+| Seed | It had rejected a true report, and now |
+| --- | --- |
+| 62000006 | Follows a late parent through a move that a check follows |
+| 65000059 | Takes no lineage for a witness once all its heirs were abandoned |
+| 65000204 | Compares a late opening with another source by the recorded state only |
+| 62000005 and three more | Doesn't count `behind` where a snapshot has two sources and some lineage had a hole. That check is new. |
+
+## Open
+
+`TestOpenSpecimens` has these. They were traced, and no fix was built.
+
+| Seed | How it shows |
+| --- | --- |
+| 65000239 | A replica loads a drifted snapshot with no `from` at its own cut. Until the source's check arrives, the sweeper lists the loader. |
+| 65000147 | Own hashes that echo a healed drift are named as `lasting`, with `healed: null`, but not once the room is padded. |
