@@ -130,8 +130,11 @@ const DefaultBuild = "kv"
 // Build names the reducer build that applied the event.
 func (r *Record) Build() string { return UnmarkedBuild(r.MarkedBuild()) }
 
+// LateRejectionMark ends the build of a rejection that was recorded once the values which it had read had changed.
+const LateRejectionMark = "(rejected earlier)"
+
 // buildMarks are what the Node package adds to a build, to tell its reducer command more of one event.
-var buildMarks = []string{"(with dates)", "(with classes)", "(rejected earlier)"}
+var buildMarks = []string{"(with dates)", "(with classes)", LateRejectionMark}
 
 // UnmarkedBuild returns a build without the marks that the Node package adds for one event.
 func UnmarkedBuild(build string) string {

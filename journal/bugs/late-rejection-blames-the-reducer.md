@@ -4,8 +4,21 @@
 
 **How it showed.** One replica applied an event, and the other read its key and rejected it. Both then applied another event to that key. If the healthy one had rejected it, the right reducer was refused as `reducer`. If the faulty one had, the event was `disputed`. The tester saw eaa506e6 say `disputed` and `misapplied`. In the test, whose two events don't commute, the second case is wrongly called `order`.
 
-**Cause.** The rejection is recorded without the values that have changed since, and `serveReducer` answers that such a record changed nothing. So it always counts as reproduced, and the rejection of the other replica's record counts against the reducer.
+**Cause.** The rejection was recorded late, without the values that had changed since, and `serveReducer` answered that such a record changed nothing. So it always counted as reproduced, and its place counted as its order.
 
-**Fix.** None: it is open, and no change was tried. [The fix behind it](event-that-all-reject-blames-a-healthy-replica.md) stays, since without it a healthy replica is blamed. The record would have to carry the values that the rejection read, apart from the state at its position.
+**Fix.** The record's payload carries the values that were read, where masking and expiry cover them. `serveReducer` judges the rejection on those. One with a peer's inputs contradicts that peer's record. It is held against another event's order only if it read what that event left.
 
-**Test.** "a rejection whose key is then written names the faulty replica", which is expected to fail.
+**Test.** "a rejection whose key is then written names the faulty replica", which failed without the fix, and "a rejection that is recorded late is held only against an event that came before it".
+
+| 120 random rooms of each kind | Before | After |
+| --- | --- | --- |
+| Healthy: `agree` | 120 | 120 |
+| One replica wrongly rejects: named | 89 | 120 |
+| One wrongly accepts: named | 79 | 97 |
+| Only the order differs: refused | 10 | 0 |
+
+The 23 others are still refused as `reducer`. By reading, no peer rejected the event on the same values there, so a reducer that doesn't know the event would look the same.
+
+**Cost.** Such a record is larger by the values that it read, and `show` prints two payloads.
+
+**Still open.** If the rejection was right and only the order differed, the event is often named as `disputed`, with a sentence on the order, and the other event isn't named. "a right rejection that is recorded late is a split of order" is expected to fail. Leaving all such records out of the order was tried, and lost right answers. A whole fix has the judge and the checker move the record to its true place. Recording it there at once would make every retry a gap.

@@ -7,8 +7,10 @@ export interface Attempt<Value> {
   id: string;
   /** For each origin, the last event that it directly follows. */
   follows: Map<string, number>;
-  /** Its id, parents and payload, as in a line. */
-  fields: string;
+  /** Its id and parents, as in a line. */
+  envelope: string;
+  /** As JSON. */
+  payload: string;
   state: TrackedState<Value>;
   /** A later event has touched a key that it read. */
   overtaken?: boolean;
@@ -20,7 +22,7 @@ const maxHeld = 1000;
 /** Bounds the length of a provenance. */
 const maxSpent = 100;
 
-const digest = (fields: string): string => createHash("sha256").update(fields).digest("base64url").slice(0, 8);
+const digest = ({ envelope, payload }: { envelope: string; payload: string }): string => createHash("sha256").update(envelope + payload).digest("base64url").slice(0, 8);
 
 /** Gives an attempt's `follows`. A malformed parent is left for `record` to turn down. */
 export function predecessors(id: string, parents: string[] | undefined): Map<string, number> {
@@ -59,8 +61,8 @@ export class RejectedAttempts<Value> {
   }
 
   /** Notes that one is recorded, though no later event has shown that its id is used up. */
-  spend({ id, fields }: Attempt<Value>): void {
-    this.inherit({ [id]: digest(fields) });
+  spend(attempt: Attempt<Value>): void {
+    this.inherit({ [attempt.id]: digest(attempt) });
   }
 
   /** Those, for a snapshot. */
@@ -74,7 +76,7 @@ export class RejectedAttempts<Value> {
   }
 
   /** Reports whether an event that was applied has such an id. Only the same event may come again, after a rollback. */
-  reuses({ id, fields, follows }: Attempt<Value>, cut: Cut | undefined): boolean {
+  reuses({ id, follows, ...fields }: Attempt<Value>, cut: Cut | undefined): boolean {
     if (this.#spent.size === 0) return false;
     for (const [origin, seq] of follows) this.#spent.delete(`${origin}:${seq}`);
     const content = this.#spent.get(id);

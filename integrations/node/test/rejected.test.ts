@@ -171,7 +171,7 @@ test("a snapshot holds a rejected event that came before its rejected parent", a
   assert.deepEqual(cut, { x: 1, y: 1 });
 });
 
-test("a rejection whose key is then written names the faulty replica", openBug("late-rejection-blames-the-reducer"), async () => {
+test("a rejection whose key is then written names the faulty replica", async () => {
   const verdicts = [];
   for (const [payload, applier, rejecter] of [[-5, "faulty", "sound"], [5, "sound", "faulty"]] as const) {
     const room = newRoom(`late on ${rejecter}`);
@@ -183,4 +183,31 @@ test("a rejection whose key is then written names the faulty replica", openBug("
     verdicts.push(room.verdict("guarded.js"));
   }
   assert.deepEqual(verdicts, ["split misapplied faulty u:1", "split misapplied faulty u:1"]);
+});
+
+/** Gives the verdict on two replicas that follow the reducer, in two orders of concurrent events. Each id has its payload. */
+async function judgeOrders(...orders: number[][]): Promise<string> {
+  const room = newRoom(`orders ${orders.join(" ")}`);
+  for (const [i, order] of orders.entries()) {
+    const { log } = room.open(`r${i}`, { k: { count: 5 } });
+    for (const payload of order) {
+      try {
+        log.apply({ id: `o${payload}:1`, payload }, guarded);
+      } catch (thrown) {
+        assert.ok(thrown instanceof Rejected);
+      }
+    }
+  }
+  await room.recorder.close();
+  return room.verdict("guarded.js");
+}
+
+test("a rejection that is recorded late is held only against an event that came before it", async () => {
+  assert.match(await judgeOrders([-10, -9, 1], [-9, 1, -10]), /^split order/);
+  assert.equal(await judgeOrders([-21, 1, -3], [1, -21, -3]), "split disputed o-21:1"); // both had -21 before -3
+});
+
+test("a right rejection that is recorded late is a split of order", openBug("late-rejection-blames-the-reducer"), async () => {
+  assert.match(await judgeOrders([-21, 1], [1, -21]), /^split order/);
+  assert.match(await judgeOrders([-10, -9, 1], [-9, -10, 1]), /^split order/);
 });

@@ -1,0 +1,53 @@
+package replay
+
+import (
+	"bytes"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// LateRejection is an event that a replica rejected, and recorded only once the values that it had read had changed.
+// The record changes nothing, and its place says nothing of the order. Its payload is {"read": VALUES, "rejected": PAYLOAD}.
+type LateRejection struct {
+	Payload []byte
+	read    []byte
+}
+
+// AsLateRejection reports whether a record is one. The Payload is the event's either way.
+func AsLateRejection(r *history.Record) (LateRejection, bool) {
+	if !strings.HasSuffix(r.MarkedBuild(), history.LateRejectionMark) || !IsLatePayload(r.Payload) {
+		return LateRejection{Payload: r.Payload}, false
+	}
+	return LateRejection{canon.Member(r.Payload, "rejected"), canon.Member(r.Payload, "read")}, true
+}
+
+// IsLatePayload reports whether a payload has the form of one.
+func IsLatePayload(payload []byte) bool {
+	return canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) && len(canon.Member(payload, "rejected")) > 0
+}
+
+// HadInputsOf reports whether another record of the event has the same payload, and found all that the rejection read.
+func (l LateRejection) HadInputsOf(r *history.Record) bool {
+	for key, value := range canon.Members(l.read) {
+		if c := r.Change(string(key)); c == nil || !isValue(c.Before, value) {
+			return false
+		}
+	}
+	return bytes.Equal(l.Payload, r.Payload)
+}
+
+// ReadOutputsOf reports whether it found what a record left, in the keys that they share.
+func (l LateRejection) ReadOutputsOf(r *history.Record) bool {
+	for key, value := range canon.Members(l.read) {
+		if c := r.Change(string(key)); c != nil && !isValue(c.After, value) {
+			return false
+		}
+	}
+	return true
+}
+
+func isValue(recorded, json []byte) bool {
+	return bytes.Equal(recorded, json) || len(recorded) == 0 && canon.IsNull(json)
+}
