@@ -6,7 +6,7 @@
 
 **Cause.** As for [a `--since` after a seal](since-after-a-seal-is-refused.md).
 
-**Fix.** The same. With no `--since`, the range begins at the room's oldest retained record.
+**Fix.** The same. With no `--since`, the range begins [a retention ago](expiry-ends-the-gap-of-a-wholly-sealed-room.md), or at an older retained record.
 
 **Test.** `TestASealBeforeTheRangeRefusesNothing`, and the tester's script.
 

@@ -219,3 +219,31 @@ func TestAListFromBeforeTwoJoinersDropsNeither(t *testing.T) {
 		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
 	})
 }
+
+// The whole room is quiet on one server for most of a retention, and is loaded again after that is sealed.
+func TestASealsGapOutlastsTheRecordsBeforeIt(t *testing.T) {
+	for _, heirs := range [][]string{{"a", "b"}, {"a2", "b2"}} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(2 * time.Minute)
+			dead := r.recorder("dead")
+			loadNew(dead, "a", "b")
+			time.Sleep(100 * time.Second)
+			crash(dead)
+			time.Sleep(15 * time.Second)
+			for _, replica := range []string{"a", "b"} {
+				Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "r", Replica: replica}))
+			}
+			time.Sleep(2 * time.Second)
+			logs := loadAt(r.recorder("home"), 1, heirs...)
+			for n, want := range []string{"refused gap", "agree "} {
+				for _, log := range logs {
+					addOne(log, n+2, n+2)
+				}
+				time.Sleep(90 * time.Second)
+				Equal(r.T, "the first session has expired", Must(r.reader.Head(r.soon(), "r")).Logs[0].Expired >= 2, true)
+				Equal(r.T, fmt.Sprint(heirs, ": the answer"), r.answer(r.reader), want)
+				Equal(r.T, fmt.Sprint(heirs, ": an export's"), r.answer(r.exported()), want)
+			}
+		})
+	}
+}

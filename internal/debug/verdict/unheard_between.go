@@ -164,7 +164,7 @@ func (in *inquiry) beganBy(moment time.Time) bool {
 	case moment.IsZero():
 		return false
 	case in.Since.IsZero():
-		return slices.ContainsFunc(in.extent.logs, func(l *comparedLog) bool { return isOlder(l.Log, l.Expired+1) })
+		return moment.After(in.extent.Room.Retained) || slices.ContainsFunc(in.extent.logs, func(l *comparedLog) bool { return isOlder(l.Log, l.Expired+1) })
 	case in.Since.Replica == "":
 		return !in.Since.Time.After(moment)
 	}

@@ -140,13 +140,29 @@ func (w *world) checkEveryRoom(when string) {
 		if report != nil && w.checkSeals(r, report) {
 			continue
 		}
-		if whole {
+		if whole && !w.forkHasSurfaced(ctx, nodes, r, report) {
 			w.demandVerdict(r.name, r.began(), report, asked, when)
 		}
 	}
 	for _, room := range w.liveRooms {
 		room.checkInTheEnd(ctx, src, when)
 	}
+}
+
+// forkHasSurfaced reports whether a room is refused only for logs that had two writers, and whose forks all the nodes together show.
+// The loser's records may lie unacknowledged on one node, which an earlier read did without.
+func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *room, report *verdict.Report) bool {
+	if report == nil || report.Reason != source.Chain || len(report.Missing) == 0 {
+		return false
+	}
+	logs, err := nodes.Logs(ctx, r.name)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return err == nil && !slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool {
+		log := succession.Find(logs, m.Replica)
+		isTheFork := func(held source.Missing) bool { return held.Reason == source.Chain && held.From == m.From }
+		return log == nil || !r.logs[slices.Index(r.replicas, m.Replica)].contested || !slices.ContainsFunc(log.Missing(true), isTheFork)
+	})
 }
 
 // writeOffHarmedSpools does as `seal --silent-for` does, but only for the recorders whose own spools were torn or lost.
