@@ -1,6 +1,6 @@
 # Rare wrong answers in small rooms
 
-**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 30,202 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001. Those are cheap, and failed four times as often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
+**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
 
 ## Fixed
 
@@ -10,8 +10,10 @@
 | 65000222 | A lasting skip had healed, once the right side moved to a replica that wasn't named. | That side's heirs are followed too. |
 | 65000044 | A skip had healed, since its heir was linked to another replica with the same skip. | Its healing is unknown. |
 | 62000012, 65000090 | Own hashes lasted past a resync that gave none. | Such a restore carries no difference unless its `from` rules a resync out. So a plain restart leaves the healing unknown until the next own hash. |
-| 65000021 and seven more | `behind`, `healed` or `lasting` went by the sweeper's progress. | A move's events were counted without its holes, and its source's with them. |
-| 65000027, 65000046, 65000278 | A drift was placed after the restore that had it. | A listing that gives the key to the previous record's hash dates it there. |
+| 65000021 and nine more | `behind`, `healed` or `lasting` went by the sweeper's progress. | A move's events were counted without its holes, and its source's with them. |
+| 65000027, 65000046, 65000278 | A drift was placed after the restore that had it. | A listing that gives the key to an earlier hash's change dates it there. |
+| 65000147 and three more | Own hashes that echo a healed drift were named by themselves, unless the room was padded. | The echo is found also if the log's last record heals the drift. |
+| 65000402 and two more | A page's split lasted, though its wrong state had been loaded from a sound replica, with no `from`. | If a sound source fits too, and that state has gone further than the other, the healing is unknown. |
 | 62000002 | An `order` split that no match shows | Of two restarts in a row with no hash, the second is no longer linked past the first. |
 | 65000164 | A lead was `disputed`, though the reducer took a side. | Only the refusal `reducer` gives it so. |
 | 65000310 | A page exited 2. | It is refused as `undecided`. |
@@ -34,4 +36,8 @@
 | Seed | How it shows |
 | --- | --- |
 | 65000239 | A replica loads a drifted snapshot with no `from` at its own cut. Until the source's check arrives, the sweeper lists the loader. |
-| 65000147 | Own hashes that echo a healed drift are named as `lasting`, with `healed: null`, but not once the room is padded. |
+| 65000638, 65000639 | Own hashes show a drift on a replica that then moves. Padding changes its `healed`, its `replica` or `lasting`. |
+| 65000304 | A skipper's heir merges a snapshot, and is then named for the same skip, as `lasting`. |
+| 65000691 | A skipper's merge is linked to another replica with the same skip, so its own is listed as healed. The other's is listed as lasting. |
+| 65000694 | In a late capture, `behind` leaves out a closed replica whose last state another loaded elsewhere. |
+| 65000439, 65000726 | These seem to be the judge's mistakes. One wants a replica with no captured record under `behind`. The other rejects a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. |

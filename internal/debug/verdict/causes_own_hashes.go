@@ -121,7 +121,7 @@ func (c *causes) comparedOnlyBefore(own, drift *finding) bool {
 func (c *causes) healedAfter(healed, seen *judge.Incident) bool {
 	for i, side := range seen.Sides {
 		for j, by := range healed.By {
-			if healed.Healed() && seen.Seen[i] < healed.Seen[j] && c.leadsTo(by, side) {
+			if healed.Healed() && seen.Seen[i] < healed.Seen[j] && (by == side || c.leadsTo(by, side)) {
 				return true
 			}
 		}

@@ -47,7 +47,7 @@ func (h *healer) masked(found *finding, s sighting) bool {
 	switch {
 	case len(s.Keys) > 0 && !overlap(s.Keys, s.incident.Damage) && slices.ContainsFunc(s.incident.Sides[:], startIsUnknown):
 		return true // its own keys are equal again, and the others may have differed all along
-	case s.incident.MayHaveHealed(), h.lastsOnlyByALink(found, s):
+	case s.incident.MayHaveHealed(), h.lastsOnlyByALink(found, s), h.pageMayBypass(s):
 		return true
 	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
 		return false
@@ -96,6 +96,20 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 		return i.Sides == s.incident.Sides && slices.ContainsFunc(i.Splits, isAnother)
 	}
 	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(h.damagers(key), hasAnother) })
+}
+
+// pageMayBypass reports whether a page's wrong state has gone further than the other, and may have been loaded from a lineage without the fault.
+// The two then differ only on fewer events, by records that may not have led to it.
+func (h *healer) pageMayBypass(s sighting) bool {
+	if len(h.States) == 0 || s.side == judge.Neither {
+		return false
+	}
+	wrong, other := h.holderInUse(s.incident, s.side), h.holderInUse(s.incident, 1-s.side)
+	if wrong == nil || other == nil || h.learnCuts([]*end{wrong, other}) != nil || other.cut.Filled().Contains(wrong.cut) {
+		return false
+	}
+	bypasses, err := wrong.life.MayBypass(s.Shown())
+	return bypasses || err != nil // nothing unread is a witness
 }
 
 // allMadeItsChange reports whether every lineage in use has made a load's very change. Their last match may only lie before one of those loads.
