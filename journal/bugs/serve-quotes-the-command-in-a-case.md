@@ -6,8 +6,8 @@
 
 **Cause.** Recalling a case printed the stored name of its reducer.
 
-**Fix.** A recalled case names no reducer.
+**Fix.** A kept or served case names no command. A first try hid it from `bisect` on one's own file too, which an acceptance test rightly refused.
 
-**Test.** `TestARecalledCaseDoesNotQuoteItsReducer`, seen to fail without the fix.
+**Test.** `TestAServedCaseDoesNotQuoteItsReducersCommand`, seen to fail without the fix.
 
 **Cost.** The reader must know which reducer the room has.

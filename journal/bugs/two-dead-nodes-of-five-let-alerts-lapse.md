@@ -8,6 +8,6 @@
 
 **Fix.** An inherited report is in doubt until its room's first visit, so what fires for that room is kept up.
 
-**Test.** `TestANewSweeperKeepsUpTheAlertsOfRoomsThatItCannotRead`, seen to fail without the fix.
+**Test.** `TestANewSweeperKeepsUpTheAlertsOfRoomsThatItCannotRead`, seen to fail without the fix. The tester's script still exits 1, since it wants a repeat within 80 s. Run for 17 minutes, it showed all 17 leases renewed once 45 minutes were left.
 
 **Cost.** Alertmanager is asked for its alerts every 30 s meanwhile.

@@ -64,3 +64,14 @@ func TestAPlantedSecretIsInNoMaskedAnswerPostOrLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAServedCaseDoesNotQuoteItsReducersCommand(t *testing.T) {
+	t.Parallel()
+	folder, file, command := t.TempDir(), filepath.Join(t.TempDir(), "r.case"), "PASSWORD=hunter2; "+touchyCommand
+	run(t, 0, splitRoom("r"), "record", "--complete", "--local", folder)
+	run(t, 1, "", "bisect", "r", "--local", folder, "--case", file, "--reducer-cmd", command)
+	for _, flags := range [][]string{nil, {"--reducer-cmd", command}} {
+		page := browse(t, append(flags, "--local", file)...)("bisect?room=r")
+		Equal(t, "it names a reducer, and the secret", [2]bool{strings.Contains(page, "used the reducer"), strings.Contains(page, "hunter2")}, [2]bool{true, false})
+	}
+}

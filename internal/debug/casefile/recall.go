@@ -2,6 +2,8 @@ package casefile
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
@@ -24,9 +26,16 @@ func (c *Case) Recall(ctx context.Context, unused reducer.Reducer) (*verdict.Rep
 	}
 	c.copyContext(report)
 	report.Reducer = "none"
-	proof := "The proof, and any value that replay gave. Nothing was replayed here: to prove it again, give --reducer-cmd the room's reducer."
+	proof := fmt.Sprintf("The proof, and any value that replay gave. Nothing was replayed here: to prove it again, give --reducer-cmd a reducer like %q.", original.Reducer)
 	return report, &Recheck{
 		Rechecked: []string{everyByte}, Taken: append([]string{proof}, c.taken()...),
 		Fix: "no reducer was given", Original: original.Culprit,
 	}, nil
+}
+
+// HideCommand keeps its reducer's command, which may hold secrets, out of what the case goes on to say.
+func (c *Case) HideCommand() {
+	if strings.Contains(c.Report.Reducer, "cmd ") {
+		c.Report.Reducer = "the room's command"
+	}
 }

@@ -2,6 +2,7 @@ package casefile
 
 import (
 	"context"
+	"fmt"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -110,9 +111,8 @@ func (c *Case) copyContext(report *verdict.Report) {
 	report.Unheard, report.Begins = original.Unheard, original.Begins
 }
 
-// taken doesn't name the reducer, since a command may hold secrets.
 func (c *Case) taken() []string {
-	taken := []string{"That the range was whole, and the search, which used the reducer that the case was written with."}
+	taken := []string{fmt.Sprintf("That the range was whole, and the search, which used the reducer %q.", c.Report.Reducer)}
 	if !c.Report.Quick {
 		taken = append(taken, "That no split is earlier.")
 	}

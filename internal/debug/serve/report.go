@@ -32,7 +32,7 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	}
 	found := report{question: q}
 	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
-		asker.ForPage = !wantsJSON(r)
+		asker.ForPage, asker.ForOthers = !wantsJSON(r), true
 		found.Verdict, err = asker.Bisect(ctx, q)
 		if err != nil || !asker.ForPage {
 			return err

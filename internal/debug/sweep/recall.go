@@ -59,6 +59,7 @@ func (a *Annals) Recall(ctx context.Context, name verdict.IncidentName, kept *Fi
 	}
 	v := &render.Verdict{Asked: name}
 	err = casefile.Decode(ctx, content, func(c *casefile.Case) (err error) {
+		c.HideCommand()
 		v.Report, v.Case, err = c.Recall(ctx, kv.Reducer{})
 		return err
 	})
