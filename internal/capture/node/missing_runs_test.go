@@ -419,3 +419,37 @@ func TestAnOldSessionThatIsSentAgainEndsNoLaterRun(t *testing.T) {
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }
+
+func TestALoadOfANewRoomsEmptySnapshotIsNoJoin(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		server, empty := r.amongStrangers(), &recorder.State{Cut: map[string]uint64{}, Values: map[string][]byte{}}
+		a, b := Must(server.Log("r", "a", "a", "b")), Must(server.Log("r", "b", "a", "b"))
+		Check(a.Restore(empty))
+		empty.Provenance = Must(a.Snapshot(empty))
+		Check(b.Restore(empty))
+		addOne(a, 1, 1)
+		addOne(b, 1, 1)
+		time.Sleep(time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
+	for moves, want := range map[bool]string{true: "drift on b", false: "agree "} {
+		withCluster(t, 3, func(r *rig) {
+			home, away := r.recorder("home"), r.recorder("away")
+			old := loadNew(home, "a", "b")[1]
+			time.Sleep(5 * time.Second)
+			if r.cut("away", "*"); moves {
+				b := Must(away.Log("r", "b", "a", "b"))
+				Check(b.Restore(counterAt(1, 1)))
+				Check(b.Check(counterAt(1, 50)))
+			}
+			time.Sleep(15 * time.Second)
+			Equal(r.T, "during the cut", r.answer(r.reader), "agree ")
+			Check(old.Close())
+			r.bringBack(away)
+			Equal(r.T, "after it", r.answer(r.reader), want)
+		})
+	}
+}

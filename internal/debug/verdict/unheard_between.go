@@ -116,7 +116,7 @@ func (in *inquiry) beginsTheRoom(log *timeline.Log) (bool, error) {
 		return false, err
 	case restore.Extra.Taken.Run != 0 && restore.Extra.From.Pos == 0: // its snapshot was taken in a run that no node knows
 		return false, nil
-	case life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
+	case life.Size > 0 && life.Source != nil && life.From.Pos > life.Source.Base: // a record at hand made its snapshot, and didn't just load the same
 		return false, nil
 	}
 	beganEarlier := func(other *lineage.Life) bool { return other.End > 0 && other.Size < life.Size } // one with no record is still loading
