@@ -6,8 +6,8 @@
 
 **Cause.** `droppedSince` took any running log's list for the later one.
 
-**Fix.** A later list must name a replica that the other lacks, and that has outlasted it.
+**Fix.** A list counts as later only if it has replaced another, its run opened after the other log's end, or it names a newer replica.
 
 **Test.** `TestAListFromBeforeTwoJoinersDropsNeither`, seen to fail without the fix, and the tester's script.
 
-**Cost,** by reading. A room that only shrinks stays refused if a replica closed with a list that had been wrong for over 10 s.
+**What is left,** by reading. A close gives its list again, which is then its writer's latest word on who has left.

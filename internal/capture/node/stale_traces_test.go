@@ -217,6 +217,7 @@ func TestAListFromBeforeTwoJoinersDropsNeither(t *testing.T) {
 		Check(logs[1].Close())
 		r.flush(home)
 		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+		Equal(r.T, "in an export", r.doubted(r.exported()), "b")
 	})
 }
 
@@ -246,4 +247,28 @@ func TestASealsGapOutlastsTheRecordsBeforeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASplitIsNamedAfterTwoReplicasHaveLeftInTurn(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		logs := loadNew(home, "a", "b", "c", "d")
+		time.Sleep(time.Second)
+		Check(logs[3].Close())
+		time.Sleep(13 * time.Second)
+		for _, log := range logs[:3] {
+			addOne(log, 2, 2)
+		}
+		Check(logs[2].Close())
+		time.Sleep(time.Second)
+		for i, name := range []string{"a", "b"} {
+			addOne(Must(home.Log("r", name, "a", "b")), 3, 3+i)
+		}
+		r.flush(home)
+		Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
+		Equal(r.T, "in an export", r.answer(r.exported()), "misapplied on b")
+		Check(home.Close(r.soon()))
+		Equal(r.T, "once it is closed", r.answer(r.reader), "misapplied on b")
+		Equal(r.T, "in an export then", r.answer(r.exported()), "misapplied on b")
+	})
 }

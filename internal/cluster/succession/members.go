@@ -50,10 +50,16 @@ func (l *Log) lastTime() uint64 {
 }
 
 func (l *Log) members() []string {
+	members, _ := l.lastList()
+	return members
+}
+
+// lastList returns source.Log.Members and Relisted. A close always gives its list again.
+func (l *Log) lastList() (members []string, relisted bool) {
 	for _, run := range slices.Backward(l.Runs) {
 		if len(run.Members) > 0 && !run.dormant {
-			return run.Members
+			return run.Members, run.Revised > 1
 		}
 	}
-	return nil
+	return nil, false
 }

@@ -156,15 +156,13 @@ func (x *extent) lastGain(l *comparedLog) time.Time {
 }
 
 // droppedSince reports whether a later list than a log's has neither its replica nor another. Both have then left.
-// No list bears a time, so a later one must name a replica which that log's lacks, and which has outlasted it.
+// A list is also later if it names a replica which that log's lacks, and which has outlasted it.
 func (x *extent) droppedSince(l *comparedLog, replica string) bool {
-	outlasts := func(later *timeline.Log) bool { return later.Running || later.Given.After(l.Given) }
 	isNews := func(member string) bool {
 		log, err := x.Room.Log(member)
-		return err == nil && outlasts(log) && !slices.Contains(l.Members, member)
+		return err == nil && log.Outlasts(&l.Log.Log) && !slices.Contains(l.Members, member)
 	}
 	return slices.ContainsFunc(x.Room.Logs, func(later *timeline.Log) bool {
-		lacksBoth := !slices.Contains(later.Members, replica) && !slices.Contains(later.Members, l.Replica)
-		return outlasts(later) && lacksBoth && slices.ContainsFunc(later.Members, isNews)
+		return later.HasDropped(&l.Log.Log, replica) || later.Omits(&l.Log.Log, replica) && slices.ContainsFunc(later.Members, isNews)
 	})
 }
