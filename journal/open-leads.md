@@ -23,7 +23,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## Logs and nodes
 
-- Among silent strangers, about 1 generated room of 1,000 fails `checkSilence` as a needless refusal, at a newcomer's first restore of a migrated snapshot with no `from`: `all_migrate_one_snapshot` 1014, `each_migrates_in_its_own_time` 1093. No record made that state, so the checker may be at fault.
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.
 - A room whose replica loaded a snapshot of an unheard run is often refused as `earlier`, as on cfadaba, with no word of the silent recorder that settles it.
 - A test's Go server once died while it was frozen, or just after, with nothing on its standard error. That didn't recur in 25 freezes, and the signal wasn't recorded.
@@ -32,7 +31,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
 - An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s on cfadaba. The roll's share has since fallen to about 2 s.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
-- By reading: an open or numbered log's records are dated by its writer's clock. A wrong one may put an `--until` before a silence that it lies in, or a `--since` position after a seal that it precedes.
 
 ## Connectors
 
@@ -67,11 +65,9 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 None of these was traced.
 
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
-- `cat` once exited 0 over a missing middle run, beside seals and drains.
 - `state` prints wrong hidden fields of a whole state after an ignored repeat.
 - With `--until`, six generated rooms went from `healed: true` to `null`.
-- Bounded exports don't record overdue holes. Inherited holes at a seal, and `holeLasted`, still subtract two of a writer's times.
-- `replicas` lists nothing at a sealed run's end, where `rooms` says `gap`.
+- Bounded exports don't record overdue holes.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
@@ -85,15 +81,13 @@ None of these was traced.
 
 - With a reducer that holds states, a split room of 106,000 records a log took 85 s, and the sweeper hadn't listed its second split.
 - Under faults two suggested queries were refused, and once an export, apparently during a move. `unheard` often names position 1 and hides the real place.
-- After a restore of all nodes, `rooms` says "whole" and `verify ROOM` exits 0 where `bisect` says `gap`, and a few rooms were `disjoint`.
+- After a restore of all nodes, `verify ROOM` exits 0 where `bisect` says `gap`, and a few rooms were `disjoint`.
 - With a revoked credential, `splits` blamed an unreachable node. `replicas` and `dump` write no access line.
 - In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
 - Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.
-- An old session that is sent again with its `end` line closes a later run that crashed, and the room agrees.
 - A reducer that rejects an unknown event sides with a replica that wrongly ignored it, with only the second reading `reducer`.
 - A tester's generator got three agreements over planted faults in about 6,000 rooms, and one page named a drift for a misapplied event. It may be at fault itself.
 
 A second reader found these too easy, and they are unchanged:
 
-- `TestARangeThatEndsInsideALogWaitsForNoRecorder` now names its replicas, and asserts nothing of the query without them.
