@@ -7,6 +7,7 @@ import { setTimeout } from "node:timers/promises";
 import { Log, Rejected, serveLines, serveReducer } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { deadline } from "./deadline.js";
+import { latest } from "./latest.js";
 import { lobby } from "./lobby.js";
 import { newRoom, openBug } from "./rig.js";
 
@@ -124,6 +125,20 @@ test("a replay of an instance is doubted only if it looks for what a class may h
     const request = JSON.stringify({ id: "x:1", payload: null, before: { k: { count: 1 } }, build: "v1 (with classes)" });
     const [answer] = await Promise.all([text(output), serveReducer((_, state) => { state.set("k", look(state.get("k") as Record<string, unknown>)); }, Readable.from([request]), output)]);
     assert.equal(answer.includes('"threw"'), doubted, String(look));
+  }
+});
+
+test("a date splits no healthy room, beside a text like it or in an order that no replica had", async () => {
+  for (const [due, ...orders] of [[new Date(0).toJSON(), "12", "21"], ["", "312", "21"], ["", "321", "12"]] as const) {
+    const name = `latest ${orders.join()}`;
+    const room = newRoom(name);
+    for (const order of orders) {
+      const state: Record<string, { at: Date; day: string }> = {};
+      const log = new Log(room.recorder, { room: name, replica: order, state: () => state });
+      for (const ms of order) log.apply({ id: `o${ms}:1`, payload: { ms: Number(ms), due } }, latest);
+    }
+    await room.recorder.close();
+    assert.match(room.verdict("latest.js"), /^(agree|refused)/, name);
   }
 });
 

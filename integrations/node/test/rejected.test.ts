@@ -1,10 +1,12 @@
 // An event that was rejected and changed nothing is void if its id comes again, and is recorded if the replica goes on without it.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 import { Rejected, type Event, type Log } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { guarded } from "./guarded.js";
-import { newRoom, openBug } from "./rig.js";
+import { folder, newRoom, openBug, program } from "./rig.js";
 
 const bump = (id: string, key = "other", parents: string[] = [], n = 1) => ({ id, parents, payload: { key, n } });
 
@@ -210,4 +212,14 @@ test("a rejection that is recorded late is held only against an event that came 
 test("a right rejection that is recorded late is a split of order", openBug("late-rejection-blames-the-reducer"), async () => {
   assert.match(await judgeOrders([-21, 1], [1, -21]), /^split order/);
   assert.match(await judgeOrders([-10, -9, 1], [-9, -10, 1]), /^split order/);
+});
+
+test("an event that should have been rejected is expected to leave its key, and a reducer that rejects it is the fix", async () => {
+  const [room, file, reducer] = [newRoom("accepted"), join(folder, "accepted.case"), ["--reducer-cmd", "node guarded.js"]];
+  const [a, b] = [room.open("a", { k: { count: 1 } }), room.open("b", { k: { count: 1 } })];
+  a.log.apply({ id: "u:1", payload: -5 }, (_, state) => { state.set("k", { count: -3 }); });
+  assert.throws(() => { b.log.apply({ id: "u:1", payload: -5 }, guarded); }, Rejected);
+  await room.recorder.close();
+  assert.match(room.run("bisect", "--case", file, ...reducer).stdout, /expected +{"count":1}/);
+  assert.equal(spawnSync(program, ["bisect", "--local", file, "--check-fix", ...reducer], { cwd: new URL(".", import.meta.url) }).status, 0);
 });

@@ -79,7 +79,9 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 	from := t.claim.Start(faulty[0])
 	after := t.apply(from, faulty[0])
 	var hash history.StateHash
+	threw := false // as a replica may, and go on
 	for key, value := range after {
+		threw = threw || value.Threw
 		if faulty[0].Change(key) != nil {
 			hash = hash.Add(history.KeyHash(key, value.Seen))
 		} else {
@@ -89,7 +91,7 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 	switch did := compare(from, after); {
 	case did == unknown:
 		return untestable, unknownOutcome
-	case did == rejected || hash != *expected:
+	case did == rejected && !threw || hash != *expected:
 		return unmended, "from what the faulty replica held, this reducer doesn't give the expected values"
 	}
 	return mended, "from what the faulty replica held, this reducer gives the expected values"

@@ -29,7 +29,7 @@ type Value struct {
 	Partial bool
 	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
 	Confined bool
-	// Threw says that the value is Unsure because the reducer broke off.
+	// Threw says that the value is Unsure or Rejected because the reducer broke off. A Rejected one is then as it was before.
 	Threw bool
 	whole *wholeState
 }
@@ -225,11 +225,15 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	understood, err := r.call(e, keys, &reach)
 	rejectedAlike := err == nil && reach.threw && !changedFrom(e, before) // a replica may reject it too
 	if !understood && !rejectedAlike {
-		return failed(len(before), Rejected), err
+		after := failed(len(before), Rejected)
+		for i := 0; reach.threw && i < len(after); i++ { // a replica that throws is left with these
+			after[i].Seen, after[i].Threw = before[i].Seen, true
+		}
+		return after, err
 	}
 	after := make([]Value, len(keys))
 	for i := range keys {
-		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond, reach.confined
+		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond && !reach.threw, reach.confined
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
@@ -243,7 +247,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		}
 	}
 	if reach.threw {
-		if counts, err := r.throwCounts(e, before, after); !counts {
+		if counts, err := r.throwCounts(e, before, after, reach.beyond); !counts {
 			return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), err
 		}
 	}
@@ -270,11 +274,14 @@ func changedFrom(e *timeline.Entry, before []Value) bool {
 
 // throwCounts reports whether what a replay left when it broke off is what a replica would have been left with. On the
 // record's own inputs it must be the recorded outcome. On others, the reducer must reproduce the record, so that the inputs are why it threw.
-func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value) (bool, error) {
+// A guess, which the reducer gives as a throw that went beyond its keys, never counts on others.
+func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess bool) (bool, error) {
 	record, asRecorded := cmp.Or(e.Original, e), true
 	for i, key := range e.Changes {
 		c := cmp.Or(record.Change(key.Key), &history.Change{Before: before[i].Seen, After: before[i].Seen})
-		if !bytes.Equal(before[i].Seen, c.Before) {
+		if other := !bytes.Equal(before[i].Seen, c.Before); other && guess {
+			return false, nil
+		} else if other {
 			verdict, err := r.Verify(record)
 			return verdict == Right, err
 		}
