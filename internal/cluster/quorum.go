@@ -95,9 +95,7 @@ func (m *Map) NoteLoss(n Node) {
 // GivenUpSince lists the nodes of an earlier map that may have been dropped without their copies.
 func (m *Map) GivenUpSince(before *Map) []Node {
 	inOneZone := m.LostZone != "" && before.Version >= m.LostElsewhere
-	return slices.DeleteFunc(Without(before.Nodes, Names(m.Nodes)...), func(n Node) bool {
-		return n.State == Leaving || inOneZone && n.Zone != m.LostZone
-	})
+	return slices.DeleteFunc(Without(before.Nodes, Names(m.Nodes)...), func(n Node) bool { return inOneZone && n.Zone != m.LostZone })
 }
 
 // AreEnoughHomes reports whether some nodes are homes enough to save every room's facts.

@@ -8,4 +8,4 @@
 
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestAnOpeningCopiesLittleOfARunThatNeverClosed'`
 
-**What a fix needs.** Only a run's last shipment can be unsaved, but nodes don't keep where that began. By its limit of bytes it may have half a million records, so a bound by count gains little. None was built.
+**What a fix needs.** Only a run's last shipment can be unsaved, but nodes don't keep where that began. By its limit of bytes it may have half a million records, so a bound by count gains little. Times of arrival prove nothing, since repair brings one shipment in pieces. A wrong guess would lose records where today an opening only waits, so none was built.

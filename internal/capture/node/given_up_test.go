@@ -157,3 +157,25 @@ func TestANodeThatReturnsTakesNoRetiredOneForLost(t *testing.T) {
 		r.agreesUpToTheClose()
 	})
 }
+
+func TestGivingUpAHolderWhoseDrainHasNotEndedLeavesAGap(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		holders, _ := r.splitOnTwoNodes()
+		r.edit(membership.Drain(holders[0]))
+		time.Sleep(5 * time.Second)
+		r.edit(giveUp(holders...))
+		r.awaitWhole()
+		Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+	})
+}
+
+func TestEmptyingAHolderWhoseDrainHasNotEndedLeavesAGap(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		holders, _ := r.splitOnTwoNodes()
+		r.edit(membership.Drain(holders[0]))
+		r.wipe(holders[0])
+		r.wipe(holders[1])
+		r.awaitWhole()
+		Equal(r.T, "the answer", r.answer(r.reader), "refused gap")
+	})
+}

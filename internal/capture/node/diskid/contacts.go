@@ -14,7 +14,8 @@ type contact struct {
 	last     time.Time // its last call or answer
 	knowsMap bool      // it has answered with a past of its own, and no doubt of its map
 	lossy    bool      // it has said so
-	reborn   bool      // while this node had yet to fetch what one zone saved alone
+	rebornAt uint64    // the map under which this node had last settled, when that one took a new incarnation
+	idle     bool      // it takes no records, and this node has fetched those that it had
 }
 
 func (w *Wear) meet(name string, change func(*contact)) {
@@ -35,6 +36,20 @@ func (w *Wear) Partners(m *cluster.Map) []cluster.Node {
 
 func takesRecords(m *cluster.Map, node cluster.Node) bool {
 	return slices.ContainsFunc(protocol.Candidates(m, 0), func(n cluster.Node) bool { return n.State == node.State })
+}
+
+// NoteDrained notes which of a map's nodes hold nothing that this one lacks. One that has yet to fill takes all drained ones for such.
+func (w *Wear) NoteDrained(m *cluster.Map, settled uint64) {
+	fetched := settled == 0 || settled >= m.PlacedSince()
+	for _, n := range m.Nodes {
+		w.meet(n.Name, func(c *contact) { c.idle = (c.idle || fetched) && !takesRecords(m, n) })
+	}
+}
+
+func (w *Wear) contactOf(n cluster.Node) contact {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.contacts[n.Name]
 }
 
 // touch notes a peer's call or answer.

@@ -88,7 +88,7 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, mended uint64) error {
 	if before == nil || m.Lost == before.Lost {
 		return nil
 	}
-	lost := m.GivenUpSince(before)
+	lost := slices.DeleteFunc(m.GivenUpSince(before), func(n cluster.Node) bool { return w.contactOf(n).idle })
 	if len(lost) == 0 {
 		return nil
 	}
@@ -107,18 +107,17 @@ func (w *Wear) NoteRemoval(before, m *cluster.Map, mended uint64) error {
 }
 
 // noteRebirth is for a peer that has lost its disk. What it saved with a node that has been
-// given up, or within its zone before zones counted, may have had no other copy yet.
+// given up, or with any that could be its partner under an earlier map, may have had no other copy yet.
 func (w *Wear) noteRebirth(name string) error {
 	m := w.view.Map()
-	peer, _ := m.Node(name)
+	peer, listed := m.Node(name)
 	settled, err := meta.Load[uint64](w.store, meta.Settled)
-	if settled == 0 || settled >= m.PlacedSince() || !takesRecords(m, peer) { // a node that has yet to fill can't tell
+	if settled == 0 || settled >= m.PlacedSince() || !listed || w.contactOf(peer).idle { // a node that has yet to fill can't tell
 		return err
 	}
-	w.meet(name, func(c *contact) { c.reborn = m.Unspread })
-	w.mu.Lock()
-	lost := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n != peer && (n.Zone != peer.Zone || !w.contacts[n.Name].reborn) })
-	if w.mu.Unlock(); !m.MayHoldAlone(lost, settled) {
+	w.meet(name, func(c *contact) { c.rebornAt = settled })
+	lost := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return w.contactOf(n).rebornAt != settled })
+	if !m.MayHoldAlone(lost, settled) {
 		return nil
 	}
 	return w.changeDoubt(func(d *doubt) { d.noteLapse(0, w.now()) })
