@@ -15,24 +15,27 @@ import (
 
 // In a busy room each log's last check follows events that are still on their way to the others, so no match holds it yet.
 
-// requireChecksCompared refuses to agree over such a check, if it shows a change that no other replica's does.
+// requireChecksCompared refuses to agree over such a check, if it shows a change that some other replica's doesn't.
 // One that was made after all the others had ended, with all their events, has nothing to be compared with, and gets a note.
 func (d *decision) requireChecksCompared() error {
 	if d.endsEarly() || len(d.checkedChanges) == 0 {
 		return nil
 	}
 	ends, err := d.lineUp()
+	shown := map[pass.CheckedChange]bool{}
 	for _, change := range d.checkedChanges {
-		shared := func(c pass.CheckedChange) bool { return c.Lane != change.Lane && c.Hash == change.Hash }
-		i := slices.IndexFunc(ends, func(e *end) bool { return e.place() == change.Lane })
-		if err == nil && i >= 0 && !slices.ContainsFunc(d.checkedChanges, shared) {
-			err = d.requireCheckCompared(ends[i], change.At, ends)
+		shown[pass.CheckedChange{Lane: change.Lane, Hash: change.Hash}] = true
+	}
+	for _, change := range d.checkedChanges {
+		sharesIt := func(e *end) bool { return shown[pass.CheckedChange{Lane: e.place(), Hash: change.Hash}] }
+		if i := slices.IndexFunc(ends, func(e *end) bool { return e.place() == change.Lane }); err == nil && i >= 0 {
+			err = d.requireCheckCompared(ends[i], change.At, slices.DeleteFunc(slices.Clone(ends), sharesIt))
 		}
 	}
 	return err
 }
 
-func (d *decision) requireCheckCompared(e *end, at history.Place, ends []*end) error {
+func (d *decision) requireCheckCompared(e *end, at history.Place, others []*end) error {
 	if check, err := d.retained(at); check == nil || check.Kind != history.Check {
 		return err
 	}
@@ -45,8 +48,8 @@ func (d *decision) requireCheckCompared(e *end, at history.Place, ends []*end) e
 	}
 	var awaited []string
 	crossed := false
-	for _, other := range ends {
-		if other == e || unwritten(other.place()) {
+	for _, other := range others {
+		if unwritten(other.place()) {
 			continue
 		} else if other.cut.Filled().Contains(checked) || e.cut.Without(checked).Intersect(other.cut).Size() > 0 {
 			return nil // the judge has had it
@@ -55,7 +58,7 @@ func (d *decision) requireCheckCompared(e *end, at history.Place, ends []*end) e
 			awaited = append(awaited, other.life.Log.Replica)
 		}
 	}
-	r := undecided("the check at position %d of replica %q shows a change that no event made, and no other replica has all the events before it", at.Pos, at.Replica)
+	r := undecided("the check at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
 	if !crossed && len(awaited) == 0 {
 		d.report.Notes = append(d.report.Notes, r.detail)
 		return nil

@@ -45,3 +45,19 @@ func TestNoAgreementOverACheckThatFollowsAnEventInFlight(t *testing.T) {
 		})
 	}
 }
+
+func TestChecksInFlightAgreeOnlyIfAllShowOneChange(t *testing.T) {
+	for drifters, want := range map[int]string{2: "undecided", 3: "agree"} {
+		p, a, b := newPlay()
+		c := p.cast("c")
+		openEmpty(a, b, c)
+		run(1, "title=7", a, b, c)
+		for i, replica := range p.actors {
+			if replica.make("n+1"); i < drifters {
+				replica.secretly("title=8")
+			}
+			replica.log("check", "state")
+		}
+		p.want(t, want)
+	}
+}

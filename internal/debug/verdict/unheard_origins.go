@@ -51,7 +51,7 @@ func (in *inquiry) missOwnEvents() error {
 }
 
 // mayHaveHandedOver reports whether another log may have kept a log's origin after a position: one that has
-// no origin of its own, and was loaded with all that the log had, without the origin's next event.
+// no origin of its own, and was loaded with all that the log had, without the origin's next event, and from no other replica.
 // An older snapshot leaves the records of a viewer that joined sooner, and two hosts' clocks can't tell those apart.
 func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map[string]heldEvent) bool {
 	had, err := x.cutAt(l.Replica, pos)
@@ -63,7 +63,12 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		if byOrigin[heir.Replica].holder != nil || len(heir.Restores) == 0 && heir.Expired == 0 {
 			return false
 		}
-		if _, err := heir.At(1); err != nil {
+		first, err := heir.At(1)
+		named := err == nil && first.Kind == history.Restore && first.Extra.From.Pos != 0
+		ranBesideIt := pos == l.End && !heir.Opened.IsZero() && heir.Opened.Before(l.Left) // by the nodes' clocks
+		if named && first.Extra.From.Replica != l.Replica || !named && ranBesideIt {
+			return false
+		} else if err != nil {
 			return true
 		}
 		loaded, err := x.cutAt(heir.Replica, 1)

@@ -19,3 +19,17 @@ func TestAViewersClockHidesNoMissingRun(t *testing.T) {
 		p.want(t, "unflushed")
 	}
 }
+
+func TestAViewerOfAPeersSnapshotHidesNoMissingRun(t *testing.T) {
+	p, a, b := newPlay()
+	viewer := p.cast("viewer")
+	openEmpty(a, b)
+	a.apply(b.make("n+1"))
+	b.apply(a.make("n+1"))
+	viewer.restores(b, "", "state", true)
+	unsaved := a.make("n+1")
+	b.apply(unsaved)
+	viewer.apply(unsaved)
+	a.records = a.records[:3]
+	p.want(t, "unflushed")
+}
