@@ -13,11 +13,11 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
 - The sweeper doesn't list the difference that `checkListings` refuses.
 - `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
-- An export that was made without the reducer named another real skip than its source (1 of 1,431). One of a Yjs room once dropped its source's `lasting`.
+- An export of a Yjs room once dropped its source's `lasting`.
 - `export --until` after a skip and 1,600 restarts took 25 s, against 4 s on d583ae0. `show` takes 10 s on a log with 3,000 restores.
 - With a named pair and `--until`, three of a tester's splits that d583ae0 called healed no longer are.
 - With late parents, `--since` was refused as `earlier` in a few rooms where 9c810b3 named a split. It didn't recur in 2,500.
-- Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
+- Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore.
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
@@ -65,15 +65,12 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 None of these was traced.
 
 - Eight flags of loss in one run with a short retention looked like reported `ErrExpired`, or a leak in the tester's cut.
-- `state` prints wrong hidden fields of a whole state after an ignored repeat.
 - With `--until`, six generated rooms went from `healed: true` to `null`.
 - Bounded exports don't record overdue holes.
 - After a takeover and a second failure, `splits` says that rooms can't be saved, though they are.
 - `bisect` went from 0.5 s to 3-11 s in often reloaded rooms, on two cores.
 - Of 240 random Node rooms with rejections and a fault, 31 got `agree`. In the two that were read, only one replica had seen the faulty event.
 - An upgrade changes the `group` of some payloads, so a firing alert's group may list nothing.
-
-Not tried: `writesAnyKey` may let `--check-fix` pass a wrong fix.
 
 ## From the testers of the later fixes
 
@@ -86,8 +83,6 @@ None of these was traced.
 - In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
 - Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.
-- A reducer that rejects an unknown event sides with a replica that wrongly ignored it, with only the second reading `reducer`.
-- A tester's generator got three agreements over planted faults in about 6,000 rooms, and one page named a drift for a misapplied event. It may be at fault itself.
 
 A second reader found these too easy, and they are unchanged:
 

@@ -32,7 +32,7 @@ type Cut struct {
 
 // ReadAt brings a cut's replicas to its events, and reads there. What was read may come with an error that says what it lacks.
 func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
-	replayer := replay.New(a.Reducer)
+	replayer := replay.ForReading(a.Reducer)
 	err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error {
 		found, points = nil, nil
 		logs, err := FindLogs(room, cut.Replicas...)

@@ -58,6 +58,8 @@ type memory struct {
 	reducer  reducer.Reducer
 	standing standing
 
+	skipsIdleRepeats bool
+
 	mu       sync.Mutex // for all work on whole states, since each is worked out from the one before
 	outcomes outcomeCache
 	forest   *lineage.Forest // only once a restore has named no source
@@ -67,6 +69,12 @@ type memory struct {
 
 // New returns a replayer.
 func New(r reducer.Reducer) *Replayer { return &Replayer{memory: &memory{reducer: r}} }
+
+// ForReading returns a replayer for states that are shown. It takes a repeat that kept a whole state's hash as ignored.
+// A verdict can't: had the repeat changed what no hash covers, a later event would be blamed.
+func ForReading(r reducer.Reducer) *Replayer {
+	return &Replayer{memory: &memory{reducer: r, skipsIdleRepeats: true}}
+}
 
 // Fork returns a replayer with a count of its own, so that many cores don't take turns at one counter.
 func (r *Replayer) Fork() *Replayer { return &Replayer{memory: r.memory} }

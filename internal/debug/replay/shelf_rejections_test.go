@@ -113,3 +113,20 @@ func TestAHeldStateOutlastsARejectionThatThrew(t *testing.T) {
 	Equal(t, "of an event that the replica took", Must(r.Verify(log[0])), Wrong)
 	Equal(t, "and from another state", Must(r.ApplyWhole(WholeValue(a.hash(7), []byte("7")), log[0])).Status, Rejected)
 }
+
+func TestAnIgnoredRepeatLeavesWhatNoHashCovers(t *testing.T) {
+	a, src := &adder{hides: true}, &stored.Source{}
+	for _, snapshot := range [][]byte{[]byte("0"), nil} {
+		Check(src.Append("r", "a", history.Record{
+			ID: history.ID{Origin: "a", Seq: 1}, Payload: []byte("10"), Extra: &history.Extra{Whole: true, Snapshot: snapshot},
+			Changes: []history.Change{{Key: history.WholeKey, Before: a.hash(0), After: a.hash(10)}},
+		}))
+	}
+	repeat := Must(Must(timeline.Open(t.Context(), src, "r")).Logs[0].At(2))
+	for _, product := range []reducer.Reducer{a, holder{a}} {
+		r := ForReading(product)
+		state, _, err := r.State(Must(r.AfterKey(repeat, 0)))
+		Check(err)
+		Equal(t, "the state", string(state), "10")
+	}
+}

@@ -196,6 +196,13 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 		if o.gave, err = r.step(e, s, func(most int) []*timeline.Entry { return following(e, most) }); err != nil {
 			return outcome{}, err
 		}
+		if r.skipsIdleRepeats && !e.Changed() && o.gave.Status == Sure && bytes.Equal(o.gave.Seen, s.hash) {
+			if earlier, err := e.Log.ProgressAt(e.Pos - 1); err != nil {
+				return outcome{}, err
+			} else if earlier.Cut.Has(e.Dot) {
+				o.gave = s.value()
+			}
+		}
 		if o.gave.Status == Sure && bytes.Equal(o.gave.Seen, e.Changes[0].After) {
 			o.left = o.gave.whole
 		} else if e.Changed() {

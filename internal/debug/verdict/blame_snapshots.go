@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"maps"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -33,12 +34,24 @@ func (b *blame) convicts(found *finding) (bool, error) {
 		return false, nil
 	case l.life.Guessed && b.loads.hasFellow(l): // then not all the others agree with its source
 		return false, nil
+	case l.life.Inferred && b.aPeerDriftedAlike(found): // that one may be the real source
+		return false, nil
 	}
 	if copied, err := b.mayBeTheCopy(l); copied || err != nil {
 		return false, err
 	}
 	inherited, err := b.mayBeTheSources(l)
 	return !inherited, err
+}
+
+// aPeerDriftedAlike reports whether another replica's own records show the very change that a load does.
+func (b *blame) aPeerDriftedAlike(drift *finding) bool {
+	return slices.ContainsFunc(b.all, func(other *finding) bool {
+		if other.Kind != judge.Drift || other.Change != drift.Change || other.load != nil {
+			return false
+		}
+		return other.Left.Replica == other.Shown().Replica && other.Left.Replica != drift.blamed.Replica
+	})
 }
 
 // mayBeInASnapshot reports whether another replica's snapshot lies between a key's two records, and has a hash
