@@ -223,3 +223,19 @@ test("an event that should have been rejected is expected to leave its key, and 
   assert.match(room.run("bisect", "--case", file, ...reducer).stdout, /expected +{"count":1}/);
   assert.equal(spawnSync(program, ["bisect", "--local", file, "--check-fix", ...reducer], { cwd: new URL(".", import.meta.url) }).status, 0);
 });
+
+test("an id that is used again after a load with no provenance is no split, unless the rejecter had gone on", async () => {
+  for (const [how, want] of [["reloads", "refused undecided"], ["leaves", "refused undecided"], ["goes on", "split content x:1"]] as const) {
+    const room = newRoom(`rejecter ${how}`);
+    const [a, b] = [room.open("a"), room.open("b")];
+    assert.throws(() => { b.log.apply({ id: "x:1", payload: -5 }, guarded); }, Rejected);
+    if (how === "goes on") b.log.apply({ id: "x:2", payload: 0 }, guarded);
+    b.log.close();
+    for (const { log } of how === "reloads" ? [a, room.open("b")] : [a]) {
+      log.apply({ id: "x:1", payload: 1 }, guarded);
+      log.apply({ id: "x:2", payload: 0 }, guarded);
+    }
+    await room.recorder.close();
+    assert.equal(room.verdict("guarded.js"), want, how);
+  }
+});

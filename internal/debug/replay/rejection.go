@@ -2,9 +2,11 @@ package replay
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 )
 
@@ -50,4 +52,18 @@ func (l LateRejection) ReadOutputsOf(r *history.Record) bool {
 
 func isValue(recorded, json []byte) bool {
 	return bytes.Equal(recorded, json) || len(recorded) == 0 && canon.IsNull(json)
+}
+
+// Throws reports whether the reducer rejects a keyed record's event as a replica may, which then goes on.
+func (r *Replayer) Throws(e *timeline.Entry) (bool, error) {
+	if _, late := AsLateRejection(e.Record); late {
+		return true, nil
+	}
+	keys := slices.Clone(e.Changes)
+	for i := range keys {
+		keys[i].After = keys[i].Before
+	}
+	var reach reach
+	understood, err := r.call(e, keys, &reach)
+	return !understood && reach.threw && err == nil, err
 }

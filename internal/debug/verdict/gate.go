@@ -78,6 +78,7 @@ var premises = []premise{
 	(*gate).witnessIsPlaced,
 	(*gate).noVoterDrifted,
 	(*gate).reducerAccepts,
+	(*gate).idWasSpent,
 	(*gate).earlierEventsWereReplayed,
 }
 
