@@ -11,5 +11,3 @@
 **Test.** `TestAStepOfAClockProvesNoSkipOnAPage`, which failed without the fix, and the tester's script.
 
 **Cost.** The simulated hours of `bench week` are such steps, so it now has [more refusals](../missing-runs.md#with-every-pause). Its gate had demanded the very answer that this test forbids. It now counts apart a refusal whose suspect is a real skip that its replica held for under six of those hours.
-
-**Not covered,** by reading: a clock that falls 10 s behind during a run, and is set right inside the hole, has gained nothing.

@@ -463,10 +463,14 @@ func TestASplitThatOneRunShowsIsListedWhileARecorderIsCutOff(t *testing.T) {
 
 // applyFound is addOne, given the count that the event found.
 func applyFound(log *recorder.Log, n, found int, parents ...history.ID) {
-	Check(log.Append(&recorder.Event{
+	Check(log.Append(addition(n, found, parents...)))
+}
+
+func addition(n, found int, parents ...history.ID) *recorder.Event {
+	return &recorder.Event{
 		ID: history.ID{Origin: "u", Seq: uint64(n)}, Parents: parents, Payload: []byte(`{"op":"add","key":"k","n":1}`),
 		Changes: []history.Change{{Key: "k", Before: counterAt(0, found).Values["k"], After: counterAt(0, found+1).Values["k"]}},
-	}))
+	}
 }
 
 // stalled has a recorder that keeps each roll call waiting in vain.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -54,4 +55,27 @@ func TestAFastClockPutsNoSinceAfterTheSealThatItPrecedes(t *testing.T) {
 			Equal(r.T, "the reason", Must(verdict.Bisect(r.soon(), r.reader, query)).Reason, source.Gap)
 		})
 	}
+}
+
+// Replica b takes as long to load as its clock is slow, so its own records pass for those of an old hole.
+func TestAClockThatIsSetAfterASlowLoadProvesNoSkipOnAPage(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, silent := r.recorder("home"), r.recorder("silent")
+		time.Sleep(5 * time.Second)
+		crash(silent)
+		b := Must(home.Log("r", "b"))
+		time.Sleep(15 * time.Second)
+		for n := 1; n <= 3; n++ {
+			addOne(Must(home.Log("r", "a")), n, n)
+		}
+		for found, seq := range []int{1, 3} {
+			event := addition(seq, found)
+			event.Time = time.Now().Add(-15 * time.Second)
+			Check(b.Append(event))
+		}
+		Check(b.Check(&recorder.State{Values: counterAt(0, 2).Values}))
+		Check(home.Close(r.soon()))
+		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 3}}}
+		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Reason, source.Unflushed)
+	})
 }

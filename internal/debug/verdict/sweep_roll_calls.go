@@ -118,7 +118,7 @@ func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, hold
 			return false, 0, err
 		}
 		for _, lack := range lacks {
-			young := r.isYoungHole(lack.shown, lack.dot)
+			young := r.isYoungHole(lack)
 			refusing := r.refusingHole(young)
 			end := s.incident.Sides[lack.side]
 			if log, err := r.extent.Log(end.Replica); err == nil {
@@ -151,8 +151,8 @@ func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) 
 		for _, lack := range lacks {
 			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
 			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
-			mayHaveGoneOn := after != nil && r.isYoungHole(lack.shown, lack.dot)
-			if mayHaveGoneOn || r.lostRunInHole(lack.shown, lack.dot) != nil {
+			mayHaveGoneOn := after != nil && r.isYoungHole(lack)
+			if mayHaveGoneOn || r.lostRunInHole(lack) != nil {
 				return true, nil
 			}
 		}

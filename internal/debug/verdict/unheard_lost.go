@@ -91,31 +91,31 @@ func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
 	if err != nil {
 		return nil
 	}
-	return in.lostRunInHole(claim.At[1], in.origins.Dot(*c.ID))
+	return in.lostRunInHole(lack{dot: in.origins.Dot(*c.ID), shown: claim.At[1], held: claim.At[0]})
 }
 
 // lostRunInHole returns one that may have applied an event which a record shows to be lacking, or else nil.
-func (in *input) lostRunInHole(shown history.Place, event history.Dot) *lostRun {
-	life := in.extent.At(shown)
+func (in *input) lostRunInHole(l lack) *lostRun {
+	life := in.extent.At(l.shown)
 	if life == nil {
 		return nil
 	}
 	for _, w := range life.Log.WrittenOff {
-		if mayHaveApplied(life, w.Pos, shown.Pos, event) {
+		if in.mayHaveApplied(life, w.Pos, l) {
 			return &lostRun{life.Log, w}
 		}
 	}
 	return nil
 }
 
-// mayHaveApplied reports whether a run just before a position may have applied an event that a life's record at shown lacks.
-func mayHaveApplied(life *lineage.Life, pos, shown history.Pos, event history.Dot) bool {
+// mayHaveApplied reports whether a run just before a position may have applied an event that a life lacks.
+func (in *input) mayHaveApplied(life *lineage.Life, pos history.Pos, l lack) bool {
 	if pos <= life.End { // the life's restore says what it had, and at a seam its values do
 		return false
 	}
-	if before, err := life.Log.ProgressAt(pos - 1); err == nil && before.Cut.Has(event) {
+	if before, err := life.Log.ProgressAt(pos - 1); err == nil && before.Cut.Has(l.dot) {
 		return false
 	}
 	hasBlankWriter := pos > life.Log.End && life.Log.Running // whose idling shows nothing
-	return hasBlankWriter || !holeLasted(life, shown, event)
+	return hasBlankWriter || !in.holeLasted(life, l.shown.Pos, l)
 }

@@ -97,17 +97,14 @@ func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
 
 // isYoungSkip is isYoungHole for a culprit.
 func (in *inquiry) isYoungSkip(c *Culprit) bool {
-	var shown history.Place
-	if claim, err := readProof(c); err == nil {
-		shown = claim.At[1]
-	}
-	return in.isYoungHole(shown, in.origins.Dot(*c.ID))
+	claim, err := readProof(c)
+	return err != nil || in.isYoungHole(lack{dot: in.origins.Dot(*c.ID), shown: claim.At[1], held: claim.At[0]})
 }
 
 // isYoungHole reports whether a hole had yet to last when its records ended. That hints at a late parent.
-func (in *input) isYoungHole(shown history.Place, event history.Dot) bool {
-	life := in.extent.At(shown)
-	return life == nil || !holeLasted(life, shown.Pos, event)
+func (in *input) isYoungHole(l lack) bool {
+	life := in.extent.At(l.shown)
+	return life == nil || !in.holeLasted(life, l.shown.Pos, l)
 }
 
 // refusingHole is the least silence that keeps a hole from being called a skip. An old one would be named in a live log too.
@@ -119,28 +116,33 @@ func (in *input) refusingHole(young bool) source.Silence {
 }
 
 // holeLasted reports whether a life, or one that goes on from it, has lacked an event for the grace by its own records, or does under a running writer.
-func holeLasted(life *lineage.Life, from history.Pos, event history.Dot) bool {
+func (in *input) holeLasted(life *lineage.Life, from history.Pos, l lack) bool {
 	log := life.Log
 	first, err := log.At(from)
 	last, lastErr := log.At(lastMomentOf(life))
 	held, heldErr := life.Last()
-	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(event) {
+	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(l.dot) {
 		return false
 	}
 	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
-	if stillWritten || graceLiesBetween(first, last) {
+	if stillWritten || in.graceLiesBetween(first, last, l.held) {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
 	}
-	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && holeLasted(next, next.Base, event) })
+	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && in.holeLasted(next, next.Base, l) })
 }
 
-// graceLiesBetween reports whether two records of a log are a grace apart, and no step of its clock explains that.
-func graceLiesBetween(first, last *timeline.Entry) bool {
+// graceLiesBetween reports whether two records of a hole are a grace apart, and no step of their clock explains that.
+// A clock that lagged and was set right may show no gain, so a peer's record of the event must be as old.
+func (in *input) graceLiesBetween(first, last *timeline.Entry, held history.Place) bool {
 	apart := timeOf(last).Sub(timeOf(first))
 	if apart < holeGrace {
 		return false
-	} else if gain, known := first.Log.ClockGain(first.Pos, last.Pos); known && apart-gain >= holeGrace {
-		return true
+	}
+	if gain, known := first.Log.ClockGain(first.Pos, last.Pos); known && apart-gain >= holeGrace {
+		event, err := in.extent.Entry(held)
+		if err == nil && last.Log.GivenBetween(last).Through.Sub(event.Log.GivenBetween(event).Through) >= holeGrace-clockSkew {
+			return true
+		}
 	}
 	age, err := scope.ProvedAge(first, last.Pos)
 	return err == nil && age >= holeGrace
