@@ -22,4 +22,4 @@
 
 **Cost.** A second run, and `disputed` also where such an event merely reads or adds an absent field.
 
-**Not covered.** An instance whose `toJSON` gives a text or a number can't be watched, nor can one event that mixes Dates and such texts be run both ways. There the manual's rule stands: the reducer must treat a value and its JSON alike.
+**Not covered.** [An instance that is recorded as a text](instance-recorded-as-a-text-splits-a-healthy-room.md) and [a mix of Dates and such texts](date-beside-an-iso-text-splits-a-healthy-room.md) took later fixes.

@@ -111,6 +111,10 @@ test("nor does one that lacks a class's members", async () => {
   await judgeHandIn("instance", Object.create({ valueOf: () => 0 }));
 });
 
+test("nor does one that lacks the valueOf of an instance that is recorded as a text", openBug("instance-recorded-as-a-text-splits-a-healthy-room"), async () => {
+  await judgeHandIn("decimal", Object.create({ valueOf: () => 0, toJSON: () => "zero" }));
+});
+
 test("a replay of an instance is doubted only if it looks for what a class may have", async () => {
   const looks: [(value: Record<string, unknown>) => unknown, boolean][] = [
     [({ count }) => count, false],
@@ -119,10 +123,12 @@ test("a replay of an instance is doubted only if it looks for what a class may h
     [({ total }) => Number(total), true],
     [(value) => (value.total = 2), true],
     [(value) => value instanceof Player, true],
+    [({ text, list }) => [(text as string).split("."), (list as number[]).push(2), (list as number[])[7] ?? 0, structuredClone(list)], false],
+    ...["count", "text", "list"].map((name): (typeof looks)[number] => [(value) => (value[name] as { rank?: number }).rank ?? 0, true]),
   ];
   for (const [look, doubted] of looks) {
     const output = new PassThrough();
-    const request = JSON.stringify({ id: "x:1", payload: null, before: { k: { count: 1 } }, build: "v1 (with classes)" });
+    const request = JSON.stringify({ id: "x:1", payload: null, before: { k: { count: 1, text: "1.2", list: [1] } }, build: "v1 (with classes)" });
     const [answer] = await Promise.all([text(output), serveReducer((_, state) => { state.set("k", look(state.get("k") as Record<string, unknown>)); }, Readable.from([request]), output)]);
     assert.equal(answer.includes('"threw"'), doubted, String(look));
   }

@@ -22,12 +22,20 @@ func AsLateRejection(r *history.Record) (LateRejection, bool) {
 	if !strings.HasSuffix(r.MarkedBuild(), history.LateRejectionMark) || !IsLatePayload(r.Payload) {
 		return LateRejection{Payload: r.Payload}, false
 	}
-	return LateRejection{canon.Member(r.Payload, "rejected"), canon.Member(r.Payload, "read")}, true
+	return LateRejection{OwnPayload(r.Payload), canon.Member(r.Payload, "read")}, true
 }
 
 // IsLatePayload reports whether a payload has the form of one.
 func IsLatePayload(payload []byte) bool {
 	return canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) && len(canon.Member(payload, "rejected")) > 0
+}
+
+// OwnPayload leaves out of a payload the values of the state that such a one has.
+func OwnPayload(payload []byte) []byte {
+	if IsLatePayload(payload) {
+		return canon.Member(payload, "rejected")
+	}
+	return payload
 }
 
 // HadInputsOf reports whether another record of the event has the same payload, and found all that the rejection read.

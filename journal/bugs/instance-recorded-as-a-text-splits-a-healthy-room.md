@@ -1,0 +1,13 @@
+# An instance that is recorded as a text split a healthy room
+
+**Found by.** A model tester of the fixes to the packages.
+
+**How it showed.** A reducer used a getter of an instance whose `toJSON` gives a text or a list, and a healthy replica was named.
+
+**Cause.** Only objects were watched for such looks.
+
+**Fix.** Lists, texts and numbers are watched too.
+
+**Test.** "a replay of an instance is doubted only if it looks for what a class may have", whose new cases failed without the fix.
+
+**Cost.** The reducer's process gets a watched prototype behind those of texts and numbers. A `valueOf` or `instanceof` of such an instance can't be seen, so the manual's rule stands there: treat a value and its JSON alike. Doubting every such event would refuse the order splits of any application with such ids.
