@@ -8,8 +8,8 @@
 
 **Fixed in part.** A culprit that only the reducer shows is tried in all the orders of up to six fields, and is then only a suspect: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsOnlyASuspect`, seen to fail without that. It costs up to 720 calls for each such culprit, which is too many for every record.
 
-`bisect` now does the same for a culprit that the records show too, and then calls it `disputed`: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed`.
+The same was built for a culprit that the records show too, and [was undone for its cost](plain-culprit-on-a-large-key-takes-minutes.md). `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed` is expected to fail.
 
-**What is left.** A sweeper's listing doesn't, since a bad deploy gives it thousands of those. Whole states and larger objects are only sampled. No search can try all the orders of a large object, and records don't keep the real one.
+**What else is left.** Whole states and larger objects are only sampled. No search can try all the orders of a large object, and records don't keep the real one.
 
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/replay -run 'TestAnOutcomeThatFewOrdersGiveConvictsNoRecord'`

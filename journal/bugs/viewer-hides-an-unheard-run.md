@@ -8,6 +8,6 @@
 
 **Fix.** Not one whose `from` names another replica, nor one with no `from` that the nodes saw open before a's writer left.
 
-**Test.** `TestAViewerOfAPeersSnapshotHidesNoMissingRun`. The tester's script passes.
+**Test.** `TestAViewerOfAPeersSnapshotHidesNoMissingRun`. The tester's script passes, also with its `from` left out. Only that script tries the nodes' clocks.
 
 **Cost.** A replica that moves by a peer's snapshot, and keeps the origin of its old name, is refused.

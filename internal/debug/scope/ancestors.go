@@ -43,6 +43,17 @@ func fillFrom(life *timeline.Life, cut *history.Cut) error {
 		return err
 	}
 	recorded := last.Cut.Without(first.Cut)
+	if cut.Filled().Without(cut).Intersect(recorded).Size() == 0 {
+		return nil
+	}
+	// A checkpoint that has heard of nothing new fills all the older holes at once.
+	heard := cut.Filled()
+	older, err := life.Seek(life.End, func(c *history.Cut) bool { return !heard.Contains(c.Filled()) })
+	if err != nil {
+		return err
+	} else if heard.Contains(older.Cut.Filled()) {
+		*cut = *cut.Union(older.Cut)
+	}
 	for pos := life.End; ; {
 		sought, size := cut.Filled().Without(cut).Intersect(recorded), cut.Size()
 		if sought.Size() == 0 {

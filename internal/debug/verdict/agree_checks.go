@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
@@ -36,8 +37,11 @@ func (d *decision) requireChecksCompared() error {
 }
 
 func (d *decision) requireCheckCompared(e *end, at history.Place, others []*end) error {
-	if check, err := d.retained(at); check == nil || check.Kind != history.Check {
+	check, err := d.retained(at)
+	if check == nil {
 		return err
+	} else if check.Kind != history.Check && d.lastChecks[e.place()] <= e.life.Base { // a load alone may be a migration that the others have yet to make
+		return nil
 	}
 	if older, err := d.beforeRange(at); older || err != nil {
 		return err
@@ -58,13 +62,36 @@ func (d *decision) requireCheckCompared(e *end, at history.Place, others []*end)
 			awaited = append(awaited, other.life.Log.Replica)
 		}
 	}
-	r := undecided("the check at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
+	if stored, err := d.showsOnlyAStoredState(at); stored || err != nil || len(others) == 0 {
+		return err
+	}
+	r := undecided("the check or restore at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
 	if !crossed && len(awaited) == 0 {
 		d.report.Notes = append(d.report.Notes, r.detail)
 		return nil
 	}
 	r.awaits = awaitedEvents{awaited, checked}
 	return r
+}
+
+// showsOnlyAStoredState reports whether a hash is the first of a log with no opening restore, in a room that had a state,
+// and gives no key otherwise than a record had left it.
+func (d *decision) showsOnlyAStoredState(at history.Place) (bool, error) {
+	if d.unstarted(at) == nil {
+		return false, nil
+	} else if had, err := d.gate.roomHadAState(); !had || err != nil {
+		return false, err
+	}
+	state, drifted := lineage.State{Values: map[string]uint64{}}, false
+	for e, err := range d.extent.Between(history.Place{}, at) {
+		if err != nil {
+			return false, err
+		}
+		if state.Take(e, func(string, uint64, uint64) { drifted = true }); e.Kind != history.Event {
+			return !drifted && e.Log.Replica == at.Replica && e.Pos == at.Pos, nil
+		}
+	}
+	return false, nil
 }
 
 // awaitedEvents are those with which any one of some live logs would settle a refusal.

@@ -61,3 +61,29 @@ func TestChecksInFlightAgreeOnlyIfAllShowOneChange(t *testing.T) {
 		p.want(t, want)
 	}
 }
+
+func TestAHealthyStoredRoomAgreesOverChecksInFlight(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		p, a, b := newPlay()
+		a.secretly("w=5 x=5 y=5")
+		b.secretly("w=5 x=5 y=5")
+		run(3, "w+1", a, b)
+		a.make("x+1")
+		b.make("y+1")
+		a.log("check", form)
+		b.log("check", form)
+		p.want(t, "agree")
+	}
+}
+
+func TestNoAgreementOverACheckedReloadThatIsSpoiled(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	run(1, "title=7", a, b)
+	a.make("n+1")
+	b.make("n+1")
+	b.secretly("title=8")
+	b.log("restore", "state")
+	checkAll(a, b)
+	p.want(t, "undecided")
+}

@@ -37,3 +37,19 @@ func TestLoadsThatMigrateCostNoMoreThanTheirSquare(t *testing.T) {
 		t.Errorf("16 loads take %v allocations, and 64 take %v", few, many)
 	}
 }
+
+func TestAnUntilReadsNoOldHolesAgain(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	for range 40 {
+		a.makeAs("u", "ping")
+		run(800, "n+1", a, b)
+	}
+	src := p.capture()
+	q := verdict.Query{Reducer: p.reducer(), Until: at("b:31990")}
+	unswept := ask(t, src, q).BytesRead
+	p.sweep(t, src)
+	if swept := ask(t, src, q).BytesRead; swept > unswept/4 {
+		t.Errorf("it reads %d bytes, and %d with no marks", swept, unswept)
+	}
+}

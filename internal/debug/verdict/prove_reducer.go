@@ -117,24 +117,21 @@ func (d *describer) tryOnOthers(found *finding, reproduced int) error {
 	return nil
 }
 
-// tryAllOrders convicts no record whose outcome goes by the order of fields. If another record has the same inputs,
-// it returns their split with no side at fault, and otherwise it refuses.
-func (d *describer) tryAllOrders(found *finding, c *Culprit, claim *proof.Claim) (*Culprit, error) {
-	if c.Kind != Misapplied || c.Witnessed && d.sweeps { // a bad deploy gives a sweeper thousands of those
-		return nil, nil
+// tryAllOrders refuses a culprit that only the reducer shows, if that goes by the order of fields.
+func (d *describer) tryAllOrders(c *Culprit, claim *proof.Claim) error {
+	if c.Kind != Misapplied || c.Witnessed {
+		return nil
 	}
 	e, err := d.retained(claim.At[1])
 	if e == nil {
-		return nil, err
+		return err
 	}
 	if depends, err := d.replayer.RarelyDependsOnOrder(e); !depends || err != nil {
-		return nil, err
-	} else if found.SameInputs {
-		return d.dispute(found)
+		return err
 	}
 	r := undecided("the outcome of event %s goes by the order of an object's fields, which records don't keep", e.ID)
 	r.suspect = c
-	return nil, r
+	return r
 }
 
 // soundAgainst returns the records of a misapplied event on the lineages that really came to differ from the suspect's, and have no split of their own.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -19,7 +20,7 @@ func (in *inquiry) missOwnEvents() error {
 	renamed := map[string]bool{} // another log goes on from its last record, and may have kept its origin
 	for _, e := range x.ends {
 		if e.pos == e.life.Log.End {
-			renamed[e.life.Log.Replica] = e.continued && !e.inUse
+			renamed[e.life.Log.Replica] = e.continued && !e.inUse && !onlyViewersLoaded(e.life)
 		}
 	}
 	newest := sync.OnceValues(x.newestEvents)
@@ -65,7 +66,7 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		}
 		first, err := heir.At(1)
 		named := err == nil && first.Kind == history.Restore && first.Extra.From.Pos != 0
-		ranBesideIt := pos == l.End && !heir.Opened.IsZero() && heir.Opened.Before(l.Left) // by the nodes' clocks
+		ranBesideIt := pos == l.End && openedBeside(heir, l.Log)
 		if named && first.Extra.From.Replica != l.Replica || !named && ranBesideIt {
 			return false
 		} else if err != nil {
@@ -74,6 +75,17 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		loaded, err := x.cutAt(heir.Replica, 1)
 		return err == nil && loaded.Contains(had) && loaded.Top(origin) <= had.Top(origin)
 	})
+}
+
+// openedBeside reports whether the nodes saw a log open before another's writer left.
+func openedBeside(l, other *timeline.Log) bool {
+	return !l.Opened.IsZero() && l.Opened.Before(other.Left)
+}
+
+// onlyViewersLoaded reports whether each log that seems to go on from a life's end names no source, and ran beside it.
+func onlyViewersLoaded(life *lineage.Life) bool {
+	heirs := slices.DeleteFunc(slices.Clone(life.Copies), func(next *lineage.Life) bool { return !next.TakesOver() })
+	return len(heirs) > 0 && !slices.ContainsFunc(heirs, func(next *lineage.Life) bool { return !next.Inferred || !openedBeside(next.Log, life.Log) })
 }
 
 // heldEvent is an event, with a lineage that has it.
