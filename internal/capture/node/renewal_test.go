@@ -39,3 +39,19 @@ func TestAHostThatKeepsRepeatingKeepsOnlyWhatItRepeats(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatRenewsEveryRunThatHasItsPositions(t *testing.T) {
+	const retention = time.Minute
+	withCluster(t, 3, func(r *rig) {
+		r.retain(retention)
+		r.record("r", 1, 10, "x")
+		r.record("r", 21, 30, "x")
+		r.record("r", 1, 30, "x")
+		time.Sleep(retention * 9 / 10)
+		r.record("r", 25, 40, "x")
+		time.Sleep(retention)
+		r.expect("r", "expired1-24 x25-40 closed")
+		time.Sleep(retention)
+		r.expect("r", "expired1-40 closed")
+	})
+}

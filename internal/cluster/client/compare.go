@@ -52,10 +52,13 @@ func (c *Client) compare(ctx context.Context, request protocol.CompareRequest, m
 		if err := c.secure(ctx, v, request.Log, p.Run, c.scarce(p, same)); err != nil {
 			return protocol.CompareReply{}, nil, err
 		}
-		if stored := p.Stored(same); len(stored) > 0 {
-			if renewal := (protocol.Renewal{After: stored[0].From - 1, At: at}).Claim(p.Run.Epoch); !c.isSaved(v, request.Log.Replica, renewal) {
-				renewals = append(renewals, protocol.LogClaim{Log: request.Log, Claim: renewal, Since: protocol.NoRuns})
-			}
+	}
+	if len(same) == 0 {
+		return reply, nil, nil
+	}
+	for _, renewal := range log.Renewals(same[0].From, at) {
+		if !c.isSaved(v, request.Log.Replica, renewal) {
+			renewals = append(renewals, protocol.LogClaim{Log: request.Log, Claim: renewal, Since: protocol.NoRuns})
 		}
 	}
 	return reply, renewals, nil

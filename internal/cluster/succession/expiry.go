@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -70,6 +71,16 @@ func (l *Log) RetainedEnds() (ends []Spot) {
 	}
 	slices.SortFunc(ends, Spot.Compare)
 	return slices.Compact(ends)
+}
+
+// Renewals returns the claims that keep a log from a position on. Any run's copy that expired there would hide the others.
+func (l *Log) Renewals(from history.Pos, at time.Time) (claims []protocol.Claim) {
+	for _, r := range l.Runs {
+		if kept := r.retained().Intersect(Between(from, history.MaxPos)); len(kept) > 0 && !r.dormant {
+			claims = append(claims, protocol.Renewal{After: kept[0].From - r.shift - 1, At: at}.Claim(r.Epoch))
+		}
+	}
+	return claims
 }
 
 // retained returns the log's positions at which a run's records can be read, and are within their own retention.
