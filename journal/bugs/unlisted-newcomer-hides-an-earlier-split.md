@@ -8,6 +8,8 @@
 
 **Fixed** where it has left a trace: it has since loaded on a server that answers, or the peers hold its events in a room whose other origins are all replicas. `TestASplitIsNotNamedBesideANewcomerThatHasLeftATrace` shows both. The fault simulation now excuses only a replica of which no node has any run, and then demands the first answer of the replicas that it named.
 
+**Cost.** An unlisted room that began in a silence, and whose events come from both replicas and clients, gets its split only as a lead until the replicas are named.
+
 **Open** for a newcomer that only reads, or writes among clients, and likewise for a whole session before a room's first known snapshots. The contract suspects those only for `agree`, and the report names the replicas that it covers. Refusing for a newcomer too was built and run: its test passed, and five that demand a split beside a silent stranger failed. Nothing narrows it, so one silent recorder then refuses every split of every room with no list, which is the default. That was not kept.
 
 **To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestASplitIsNotNamedWhileAnUnlistedNewcomerMayHoldAnEarlierOne'`

@@ -114,6 +114,8 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
 	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing) && !followCulprits(got.Missing, want):
 		return nil
+	case refused && len(got.Missing) == 0 && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas):
+		return nil
 	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
 		return &truth.Mistake{Class: "a needless refusal as unflushed", Miss: true}
 	case waited && !refused:
@@ -187,6 +189,20 @@ func (t *trial) arePauses(places []verdict.Missing) bool {
 			return at.Record != nil && at.Record.Pos == m.From && at.Record.Kind == history.Restore
 		})
 	})
+}
+
+// mixesOrigins reports whether some origins are replicas, and some have no log. The silence is older than
+// the room, so each of those may be a newcomer.
+func (t *trial) mixesOrigins(replicas []string) bool {
+	hasLog := map[bool]bool{}
+	for _, replica := range replicas {
+		for _, r := range t.room.Log(replica) {
+			if r.Kind == history.Event {
+				hasLog[slices.Contains(replicas, r.ID.Origin)] = true
+			}
+		}
+	}
+	return len(hasLog) == 2
 }
 
 // joins reports whether a replica begins by loading another's snapshot.
