@@ -94,23 +94,26 @@ func (g *gatherer) mayHaveBegunWith(peer *gatherer, found []Difference) (map[str
 	return keys, g.dropAbsent(keys)
 }
 
-// unwritten returns those of some keys that the lineage's first listing has from no event. It uses the keys up.
+// unwritten returns those of some keys that the lineage has from no event, by its first listing. It uses the keys up.
+// With no listing, only an event beyond the cut can have shown a key that a peer's records don't.
 func (g *gatherer) unwritten(keys map[string]bool) (map[string]bool, error) {
-	if g.stated == nil {
-		return nil, nil
-	}
+	maps.DeleteFunc(keys, func(key string, _ bool) bool { return g.stated == nil && g.point.Keys[key] == nil })
+	stored := map[string]bool{}
 	for e, err := range g.point.forest.Between(history.Place{}, g.point.Place) {
 		if err != nil || len(keys) == 0 {
-			return nil, err
-		} else if e.Kind != history.Event && e.Extra.Listed {
-			maps.DeleteFunc(keys, func(key string, _ bool) bool { return e.Change(key) == nil })
-			return keys, nil
+			return stored, err
 		}
 		for _, c := range e.Changes {
+			if keys[c.Key] && (e.Kind != history.Event || len(c.Before) > 0) {
+				stored[c.Key] = true
+			}
 			delete(keys, c.Key)
 		}
+		if e.Kind != history.Event && e.Extra.Listed {
+			break
+		}
 	}
-	return nil, nil
+	return stored, nil
 }
 
 // dropAbsent removes the keys that the log's next records, up to its first hash, show to have been absent.

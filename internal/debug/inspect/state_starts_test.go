@@ -32,6 +32,7 @@ func TestNoKeyIsAbsentThatALogMayHaveBegunWith(t *testing.T) {
 		"a: secretly old=5, p:1 x+1, check\nb: p:1 x+1, p:2 old+1":         "1",
 		"a: p:1 y+1, p:2 x+1\nb: p:1 y+1 uncaptured, p:2 x+1":              "refused",
 		"a: p:1 y+1, p:2 x+1\nb: p:2 x+1, p:3 y+1":                         "1",
+		"a: secretly y=5, q:1 y+1, p:1 x+1\nb: secretly y=5, p:1 x+1":      "refused",
 		"a: p:1 x+1, check, secretly old=5, check\nb: p:1 x+1":             "1",
 		"a: p:1 x+1, p:2 y+1, p:3 x+1, check\nb: p:1 x+1, p:3 x+1":         "1",
 	} {

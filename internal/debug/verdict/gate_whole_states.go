@@ -19,9 +19,9 @@ func (g *gate) earlierEventsWereReplayed(found *finding) (*refusal, error) {
 	return g.doubtUnreplayed(found, nil)
 }
 
-// doubtUnreplayedAncestors is that doubt for a split that the records show by themselves, where it bears only on the rank.
+// doubtUnreplayedAncestors is that doubt where it bears only on the rank.
 func (g *gate) doubtUnreplayedAncestors(first *finding) (*refusal, error) {
-	if first.Kind != judge.Skip && first.Kind != judge.Drift && first.Kind != judge.Duplicate {
+	if first.Kind != judge.Misapplied && first.Kind != judge.Skip && first.Kind != judge.Drift && first.Kind != judge.Duplicate {
 		return nil, nil
 	}
 	if e, err := g.retained(first.Shown()); e == nil || !e.Whole() {
@@ -31,7 +31,30 @@ func (g *gate) doubtUnreplayedAncestors(first *finding) (*refusal, error) {
 	if err != nil {
 		return nil, err
 	}
+	if first.Kind == judge.Misapplied {
+		return g.doubtLateAncestors(first.Shown(), ancestors)
+	}
 	return g.doubtUnreplayed(first, ancestors)
+}
+
+// doubtLateAncestors refuses for an ancestor that came after a misapplied event. Replay has lost the state from there to the next snapshot.
+func (g *gate) doubtLateAncestors(at history.Place, ancestors *history.Cut) (*refusal, error) {
+	life := g.extent.At(at)
+	then, err := life.Log.ProgressAt(at.Pos)
+	if err != nil {
+		return nil, err
+	}
+	for e, err := range life.RecordsOf(then.Cut.Filled().Without(then.Cut).Intersect(ancestors)) {
+		if err != nil || e.Pos > life.Stop || !e.Whole() {
+			return nil, err
+		}
+		if known, err := g.replayer.Knows(replay.BeforeKey(e, 0)); err != nil {
+			return nil, err
+		} else if !known {
+			return undecided("replica %q may have misapplied the earlier event %s too: it came late, at position %d, and no snapshot since the suspect lets it be replayed", at.Replica, e.ID, e.Pos), nil
+		}
+	}
+	return nil, nil
 }
 
 // doubtUnreplayed refuses for such an event among some, or among all if those are nil.

@@ -95,3 +95,20 @@ func TestASkipNeedsNoSnapshot(t *testing.T) {
 	forgetSnapshots(a, b)
 	p.want(t, "skipped a:1 on b [*]")
 }
+
+func TestNoEventIsTheEarliestBeforeALateParentThatReplayHasLost(t *testing.T) {
+	for snapshot, want := range map[bool]string{false: "undecided", true: "misapplied b:3 on a [*]"} {
+		p, a, b := levelWholeStates(5)
+		late := b.make("y+1")
+		a.apply(b.make("z+1"))
+		a.botch(b.make("z+1"), "z+7")
+		if snapshot {
+			a.log("check", "")
+			a.apply(late)
+		} else {
+			a.botch(late, "y+3")
+		}
+		run(3, "n+1", a, b)
+		p.want(t, want)
+	}
+}
