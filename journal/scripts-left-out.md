@@ -10,3 +10,4 @@ Each demands what the product now refuses on purpose. The first four passed once
 | C20 | A real wait of two minutes, in place of records that are dated back | Waits go by the nodes' clocks. |
 | V24 | An opening restore | A healthy room that began from a stored state gives the same lines, so it is refused. |
 | V18 | Leave for a second reading | It forbids `drift`, which now comes with the reading `unheard_run`. |
+| D16 | A close in place of its seal | It wants `cat` to exit 0 across a seal, which makes a gap. It passed with a close, and `TestASeekCountsOnlyOnWhatANodeHasSearched` has its case. |

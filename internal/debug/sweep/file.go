@@ -135,8 +135,8 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swe
 	if s.options.Delivery.enabled() && (left.madeWay || listing.Settled || len(listing.Unsettled) > 0 || listing.Unexplained != "") {
 		left.listed = listed
 	}
-	isPutOff := !swept.Due.IsZero() || !swept.Overdue.IsZero()
-	mayDiffer := reach == partly || (reach == byRecords || isPutOff) && len(listing.Withdrawn) == 0
+	left.putOff = len(listing.Withdrawn) == 0 && (!swept.Due.IsZero() || !swept.Overdue.IsZero())
+	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0
 	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, left, mayDiffer)
 	for _, split := range fresh {

@@ -51,6 +51,7 @@ type entry struct {
 	Fired time.Time `cbor:",omitzero"` // when that last began to fire
 
 	inherited bool // another sweeper found it
+	awaited   bool // it has left a listing that is still put off
 	watched   bool // this one has seen it listed, and so would have seen it go
 }
 
@@ -88,15 +89,16 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding, left
 		l.set(&e.Suspected, neverListed && f.Suspect != nil)
 		l.followHealing(e, f)
 		l.set(&e.Gone, false)
-		e.Owed, e.watched = nil, true
+		e.Owed, e.watched, e.awaited = nil, true, false
 	}
 	l.noteOwed(left, unlisted)
 	l.roomDiffers = roomDiffers
 	for _, e := range unlisted {
+		e.awaited = left.putOff && (e.awaited || !e.Gone && !roomDiffers)
 		l.set(&e.Over, true)
 		l.set(&e.Gone, true)
 		e.Alert = e.Alert.withoutContent() // its records may have expired
-		if !roomDiffers {
+		if !roomDiffers && !e.awaited {
 			l.resolveAlert(e)
 		}
 	}
@@ -120,6 +122,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding, left
 type leavers struct {
 	listed   []Finding // until now
 	delisted []Finding // as in file
+	putOff   bool      // a later visit may list them again
 	madeWay  bool      // the list is full, so their records needn't have expired
 }
 

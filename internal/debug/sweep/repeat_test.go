@@ -370,3 +370,17 @@ func TestASplitThatIsSettledUnpostedIsPostedAfterARestart(t *testing.T) {
 		a.want(t, "once the webhook works", 1, 0)
 	})
 }
+
+func TestLaterHolesKeepNoEndedAlertFiring(t *testing.T) {
+	withWorld(t, func(w *world) {
+		a := w.addAlertmanager()
+		w.startSweeper()
+		w.list(verdict.Unhealed)
+		for _, next := range []verdict.Swept{{Listing: verdict.Listing{Unexplained: "it has expired"}}, {Due: time.Now().Add(2 * time.Hour)}} {
+			time.Sleep(leastAlertFor)
+			w.change("r", func(r *counters) { r.found = next })
+		}
+		time.Sleep(promise + repeatEvery)
+		a.want(t, "once the room no longer differs", 0, 1)
+	})
+}
