@@ -97,3 +97,47 @@ func TestALogThatChecksAnotherStateThanItsSnapshotHasNotMoved(t *testing.T) {
 		expect.Equal(t, "a is surely in use", len(surely) == 2, stays)
 	}
 }
+
+func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
+	type acts = []sim.Act
+	var (
+		x1, x2, y  = write(id("x", 1), "set", "k"), write(id("x", 2), "set", "k"), write(id("y", 1), "add", "i")
+		z, w       = write(id("z", 1), "add", "j"), write(id("w", 1), "add", "j")
+		save, load = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		agree      = verdict.Report{Outcome: verdict.Agree}
+		annotated  = y
+	)
+	annotated.Slip, annotated.Other = sim.Corrupt, y.Payload
+	annotated.Payload = append([]byte(`{"a":1,`), y.Payload[1:]...)
+	for name, c := range map[string]struct {
+		room   []acts
+		view   truth.View
+		report verdict.Report
+		class  string
+	}{
+		"a page's real hashes hide no drift": {
+			[]acts{{y, z, x1, x2}, {y, z, z, x1, x2, w}}, truth.View{States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 6}}, Hashed: true},
+			agree, "agree despite a duplicate fault",
+		},
+		"the second source has another state": {
+			[]acts{{x1, x2}, {ignored(x1), x2, y, save, load}, {x1, x2, ignored(y)}}, truth.View{Replicas: []string{"a", "b"}},
+			agree, "agree despite a misapplied fault",
+		},
+		"nobody is behind the merge": {
+			[]acts{{y, z, w}, {y, z, w}}, mergedAt(2),
+			verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier}, "a needless refusal as earlier",
+		},
+		"two payloads have one effect": {
+			[]acts{{y}, {annotated}}, truth.View{},
+			verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Content, ID: &y.ID}}, "no split, though content",
+		},
+		"a drift is placed long after the opening": {
+			[]acts{{z, y, x1, x2, w}, {ignored(z), y, x1, x2, w}}, begunAfter(map[string]history.Pos{"a": 1, "b": 1}, false),
+			driftIn("j", "b", 3, 5, map[string]history.Pos{"b": 5}), "a false drift",
+		},
+	} {
+		if got := classOf(truth.NewJudge(sim.Enact(storyOf(c.room), sim.Style{})).Check(&c.report, c.view)); got != c.class {
+			t.Errorf("%s: got %q, want %q", name, got, c.class)
+		}
+	}
+}
