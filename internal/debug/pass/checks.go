@@ -24,7 +24,7 @@ func (s *State) CheckedChanges() (changes []CheckedChange) {
 			if n := len(changes); n == 0 || changes[n-1].At != step.At || changes[n-1].Lane != l.At {
 				changes = append(changes, CheckedChange{Lane: l.At, At: step.At})
 			}
-			changes[len(changes)-1].Hash += step.Uses[0].After
+			changes[len(changes)-1].Hash += mix(nameOf(step.Uses[0].Key)[0], step.Uses[0].After)
 		}
 	}
 	return changes

@@ -87,3 +87,15 @@ func TestNoAgreementOverACheckedReloadThatIsSpoiled(t *testing.T) {
 	checkAll(a, b)
 	p.want(t, "undecided")
 }
+
+func TestTwoLostKeysAreNotOneChange(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	run(1, "x=1 y=1", a, b)
+	for key, replica := range map[string]*actor{"x": a, "y": b} {
+		replica.make("n+1")
+		delete(replica.state, key)
+		replica.log("check", "state")
+	}
+	p.want(t, "undecided")
+}
