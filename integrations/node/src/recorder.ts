@@ -107,7 +107,7 @@ export class Recorder implements Sink {
   readonly #open = new Map<string, OpenLog>();
   /** In the order of their lines. */
   readonly #debts = new Set<Debt>();
-  #program: { input: Outlet; kill: () => void; talks: boolean; question?: number } | undefined;
+  #program: { input: Outlet; kill: () => void; talks: boolean; questions: { number: number; lastHold: number }[] } | undefined;
   /** That of the last program, also while none runs. */
   #tally: Tally | undefined;
   /** That of the last spool, which counts until its successor has one. */
@@ -123,8 +123,9 @@ export class Recorder implements Sink {
   #lines = 0;
   #lastHistoryLine = 0;
   #dropped = 0;
-  /** The logs that owe a line before the next answer. */
-  #holds = 0;
+  /** In order, a number for each line that a log owes before a later question is answered. */
+  readonly #holds = new Set<number>();
+  #lastHold = 0;
   #firstFailure: Error | undefined;
   /** The next line is a log's first. */
   #opening = false;
@@ -207,11 +208,12 @@ export class Recorder implements Sink {
     });
   }
 
-  /** Keeps the program from vouching for any log, until its result is called. */
+  /** Holds back the answers to later questions, until its result is called. */
   holdAnswers(): () => void {
-    this.#holds++;
+    const hold = ++this.#lastHold;
+    this.#holds.add(hold);
     return () => {
-      this.#holds--;
+      this.#holds.delete(hold);
       this.#answer();
     };
   }
@@ -335,7 +337,7 @@ export class Recorder implements Sink {
         kill();
         this.report(error);
       });
-      this.#program = { input, kill, talks: false };
+      this.#program = { input, kill, talks: false, questions: [] };
       const output = new LineSplitter();
       child.stdout.on("error", this.report.bind(this)).on("data", (chunk: Buffer) => {
         output.add(chunk).forEach(this.#hear);
@@ -353,7 +355,7 @@ export class Recorder implements Sink {
       else if ("lost" in notice) this.#hearLoss(notice, new Error(notice.lost));
       else if ("check" in notice) this.find(notice)?.check();
       else if ("question" in notice) {
-        if (this.#program) this.#program.question = notice.question;
+        this.#program?.questions.push({ number: notice.question, lastHold: this.#lastHold });
         this.#answer();
       } else if ("taken" in notice) {
         if (this.#program) this.#program.talks = true;
@@ -369,9 +371,10 @@ export class Recorder implements Sink {
   };
 
   #answer(): void {
-    if (this.#program?.question === undefined || this.#holds > 0 || this.#closing) return;
-    this.#add(JSON.stringify({ answer: this.#program.question }));
-    this.#program.question = undefined;
+    const [oldestHold = Infinity] = this.#holds;
+    for (const questions = this.#program?.questions ?? []; questions[0] && questions[0].lastHold < oldestHold; questions.shift()) {
+      if (!this.#closing) this.#add(JSON.stringify({ answer: questions[0].number }));
+    }
   }
 
   #hearLoss(name: { room: string; replica: string }, cause: Error): void {

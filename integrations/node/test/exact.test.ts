@@ -148,6 +148,13 @@ test("a date splits no healthy room, beside a text like it or in an order that n
   }
 });
 
+test("an event that only overwrites a date or an instance isn't marked", async () => {
+  const [room, state] = [newRoom("overwritten"), { k: new Player(new Date(0)) }];
+  new Log(room.recorder, { room: "overwritten", replica: "a", state: () => state }).apply({ id: "x:1", payload: 1 }, (_, state) => { state.set("k", new Player(new Date(1))); });
+  await room.recorder.close();
+  assert.doesNotMatch(room.run("cat", "a").stdout, /\(with/);
+});
+
 test("a time that was a text all along isn't taken for a date", async () => {
   assert.equal(await judgeHandIn("text", new Date(0).toJSON(), true), "split misapplied faulty o:1");
 });

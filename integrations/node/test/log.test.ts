@@ -151,11 +151,11 @@ test("an event that never ends leaves a gap, at the recorder's close or soon aft
   }
 });
 
-test("a check that is asked for during an event follows it, and the answer waits", async () => {
+test("a check that is asked for during an event follows it, and the answer waits for no later one", async () => {
   const program = join(folder, "asker");
   writeFileSync(program, `#!/bin/sh\necho '{"room":"r","replica":"a","check":true}\n{"question":1}\n{"room":"r","replica":"a","saved":1}'\nexec cat > "$0.in"`, { mode: 0o700 });
   let asked = false;
-  const recorder = new Recorder([], { program, onSaved: () => { end(); asked = true; } });
+  const recorder = new Recorder([], { program, onSaved: () => { recorder.holdAnswers(); end(); asked = true; } });
   const end = new Log(recorder, { room: "r", replica: "a", state: () => ({}) }).begin({ id: "x:1", payload: null }, []);
   await until(() => asked);
   await recorder.close();

@@ -225,10 +225,11 @@ test("an event that should have been rejected is expected to leave its key, and 
 });
 
 test("an id that is used again after a load with no provenance is no split, unless the rejecter had gone on", async () => {
-  for (const [how, want] of [["reloads", "refused undecided"], ["leaves", "refused undecided"], ["goes on", "split content x:1"]] as const) {
+  for (const [how, want] of [["reloads", "refused undecided"], ["leaves", "refused undecided"], ["rejects more", "refused undecided"], ["goes on", "split content x:1"]] as const) {
     const room = newRoom(`rejecter ${how}`);
     const [a, b] = [room.open("a"), room.open("b")];
     assert.throws(() => { b.log.apply({ id: "x:1", payload: -5 }, guarded); }, Rejected);
+    if (how === "rejects more") assert.throws(() => { b.log.apply({ id: "x:2", payload: -5 }, guarded); }, Rejected);
     if (how === "goes on") b.log.apply({ id: "x:2", payload: 0 }, guarded);
     b.log.close();
     for (const { log } of how === "reloads" ? [a, room.open("b")] : [a]) {
@@ -237,5 +238,23 @@ test("an id that is used again after a load with no provenance is no split, unle
     }
     await room.recorder.close();
     assert.equal(room.verdict("guarded.js"), want, how);
+  }
+});
+
+test("a wrong rejection counts though another event has since done what it should have", async () => {
+  for (const [faulty, want] of [["b", "split misapplied b u:1"], ["ab", "agree"]] as const) {
+    const room = newRoom(`made up for on ${faulty}`);
+    for (const name of "ab") {
+      const { log } = room.open(name, { k: { count: 3 } });
+      for (const id of ["u:1", "v:1"]) {
+        try {
+          log.apply({ id, payload: -5 }, (event, state) => { guarded(id === "u:1" && faulty.includes(name) ? { id, payload: -99 } : event, state); });
+        } catch {
+          if (name === "a") await log.snapshot();
+        }
+      }
+    }
+    await room.recorder.close();
+    assert.equal(room.verdict("guarded.js"), want);
   }
 });

@@ -19,10 +19,16 @@ type LateRejection struct {
 
 // AsLateRejection reports whether a record is one. The Payload is the event's either way.
 func AsLateRejection(r *history.Record) (LateRejection, bool) {
-	if !strings.HasSuffix(r.MarkedBuild(), history.LateRejectionMark) || !IsLatePayload(r.Payload) {
+	if !IsLateRejection(r) {
 		return LateRejection{Payload: r.Payload}, false
 	}
 	return LateRejection{OwnPayload(r.Payload), canon.Member(r.Payload, "read")}, true
+}
+
+// IsLateRejection reports whether a record is one. A reducer confirms that by changing nothing. It rejects the record
+// if the event was wrongly rejected, and another has since had its effect.
+func IsLateRejection(r *history.Record) bool {
+	return strings.HasSuffix(r.MarkedBuild(), history.LateRejectionMark) && IsLatePayload(r.Payload)
 }
 
 // IsLatePayload reports whether a payload has the form of one.
@@ -64,7 +70,7 @@ func isValue(recorded, json []byte) bool {
 
 // Throws reports whether the reducer rejects a keyed record's event as a replica may, which then goes on.
 func (r *Replayer) Throws(e *timeline.Entry) (bool, error) {
-	if _, late := AsLateRejection(e.Record); late {
+	if IsLateRejection(e.Record) {
 		return true, nil
 	}
 	keys := slices.Clone(e.Changes)

@@ -100,7 +100,7 @@ func (g *gate) reducerAccepts(found *finding) (*refusal, error) {
 		return nil, nil
 	}
 	e, err := g.retained(found.Shown())
-	if e == nil {
+	if e == nil || replay.IsLateRejection(e.Record) {
 		return nil, err
 	}
 	_, after, err := g.replayer.Check(e)

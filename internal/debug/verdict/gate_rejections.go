@@ -27,7 +27,7 @@ func (g *gate) idWasSpent(found *finding) (*refusal, error) {
 		}
 		void, err := g.replayer.Throws(e)
 		if void {
-			void, err = endsItsLife(e)
+			void, err = g.endsItsLife(e)
 		}
 		if err != nil {
 			return nil, err
@@ -38,8 +38,8 @@ func (g *gate) idWasSpent(found *finding) (*refusal, error) {
 	return nil, nil
 }
 
-// endsItsLife reports whether a restore or a close follows an event, before any change or descendant.
-func endsItsLife(e *timeline.Entry) (bool, error) {
+// endsItsLife reports whether a restore or a close follows an event, before any change, or any descendant that was not rejected too.
+func (g *gate) endsItsLife(e *timeline.Entry) (bool, error) {
 	to := min(e.Pos+lastRejections, e.Log.End)
 	if len(e.Log.Lacks(e.Pos, to)) > 0 {
 		return false, nil
@@ -48,9 +48,15 @@ func endsItsLife(e *timeline.Entry) (bool, error) {
 		if err != nil || next.Kind == history.Restore {
 			return err == nil, err
 		}
-		descends := next.ID.Origin == e.ID.Origin || slices.Contains(next.Parents, e.ID)
-		if next.Kind == history.Event && (descends || next.Changed()) {
+		if next.Kind != history.Event {
+			continue
+		} else if next.Changed() {
 			return false, nil
+		}
+		if next.ID.Origin == e.ID.Origin || slices.Contains(next.Parents, e.ID) {
+			if void, err := g.replayer.Throws(next); !void {
+				return false, err
+			}
 		}
 	}
 	return to == e.Log.End && e.Log.Tail == source.Closed, nil
