@@ -10,4 +10,4 @@
 
 **Test.** "a rejection isn't replayed on a value that has changed since", whose rooms were called `misapplied` without the fix.
 
-**Cost.** If a peer applied that event, the split names no replica.
+**Cost.** If a peer applied that event, the split named no replica, until [a later fix](late-rejection-blames-the-reducer.md).

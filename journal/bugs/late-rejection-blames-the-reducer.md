@@ -6,9 +6,7 @@
 
 **Cause.** The rejection was recorded late, without the values that had changed since, and `serveReducer` answered that such a record changed nothing. So it always counted as reproduced, and its place counted as its order.
 
-**Open.** The fix below was built, landed and undone. Testers found [a leak](late-rejection-puts-state-values-in-alerts.md), [a broken upgrade](late-rejection-crashes-the-released-reducer.md) and [three older wrong answers that it missed](two-late-rejections-agree-over-a-fault.md). Further changes made their scripts pass, too late for another tester. The tests named here are expected to fail.
-
-**The fix that was tried.** The record's payload carries the values that were read, where masking and expiry cover them. `serveReducer` judges the rejection on those. One with a peer's inputs contradicts that peer's record. It is held against another event's order only if it read what that event left.
+**Fix.** The record's payload carries the values that were read, where masking and expiry cover them. `serveReducer` judges the rejection on those. One with a peer's inputs contradicts that peer's record. It is held against another event's order only if it read what that event left.
 
 **Test.** "a rejection whose key is then written names the faulty replica", which failed without the fix, and "a rejection that is recorded late is held only against an event that came before it".
 
@@ -23,4 +21,4 @@ The 23 others are still refused as `reducer`. By reading, no peer rejected the e
 
 **Cost.** Such a record is larger by the values that it read, and `show` prints two payloads.
 
-**What it left.** If the rejection was right and only the order differed, the event is often named as `disputed`, with a sentence on the order, and the other event isn't named. "a right rejection that is recorded late is a split of order" is expected to fail. Leaving all such records out of the order was tried, and lost right answers. A whole fix has the judge and the checker move the record to its true place. Recording it there at once would make every retry a gap.
+**Still open.** If the rejection was right and only the order differed, the event is often named as `disputed`, with a sentence on the order, and the other event isn't named. "a right rejection that is recorded late is a split of order" is expected to fail. Leaving all such records out of the order was tried, and lost right answers. A whole fix has the judge and the checker move the record to its true place. Recording it there at once would make every retry a gap.

@@ -6,4 +6,8 @@
 
 **Cause.** A regression: the reducer was given the payload with the values that were read around it.
 
-**Fix.** [That change](late-rejection-blames-the-reducer.md) was undone, so a record has the event's own payload again.
+**Fix.** A request has the event's own payload, and those values as `read`.
+
+**Test.** `TestALateRejectionsRequestHasTheEventsOwnPayload`.
+
+**Cost.** None.

@@ -6,4 +6,8 @@
 
 **Cause.** A regression of [the fix for late rejections](late-rejection-blames-the-reducer.md): the shape was that of the whole payload, with the values that were read.
 
-**Fix.** [That change](late-rejection-blames-the-reducer.md) was undone, so a record has the event's own payload again.
+**Fix.** It is that of the event's own payload.
+
+**Test.** `TestALateRejectionsShapeHasNothingOfTheStateThatItRead`, which failed without the fix.
+
+**Cost.** None.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
@@ -25,7 +26,12 @@ func appendRequest(line []byte, event reducer.Event, keys []history.Change) []by
 // appendEvent leaves the object open.
 func appendEvent(line []byte, event reducer.Event) []byte {
 	line = canon.AppendText(append(line, `{"id":`...), event.ID.String())
-	return appendValue(append(line, `,"payload":`...), event.Payload)
+	payload := event.Payload
+	// A command that knows nothing of late rejections still gets a payload of its own kind.
+	if strings.HasSuffix(event.Build, history.LateRejectionMark) && canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) {
+		line, payload = appendValue(append(line, `,"read":`...), canon.Member(payload, "read")), canon.Member(payload, "rejected")
+	}
+	return appendValue(append(line, `,"payload":`...), payload)
 }
 
 func endRequest(line []byte, build string) []byte {

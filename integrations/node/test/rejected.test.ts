@@ -173,7 +173,7 @@ test("a snapshot holds a rejected event that came before its rejected parent", a
   assert.deepEqual(cut, { x: 1, y: 1 });
 });
 
-test("a rejection whose key is then written names the faulty replica", openBug("late-rejection-blames-the-reducer"), async () => {
+test("a rejection whose key is then written names the faulty replica", async () => {
   const verdicts = [];
   for (const [payload, applier, rejecter] of [[-5, "faulty", "sound"], [5, "sound", "faulty"]] as const) {
     const room = newRoom(`late on ${rejecter}`);
@@ -204,7 +204,7 @@ async function judgeOrders(...orders: number[][]): Promise<string> {
   return room.verdict("guarded.js");
 }
 
-test("a rejection that is recorded late is held only against an event that came before it", openBug("late-rejection-blames-the-reducer"), async () => {
+test("a rejection that is recorded late is held only against an event that came before it", async () => {
   assert.match(await judgeOrders([-10, -9, 1], [-9, 1, -10]), /^split order/);
   assert.equal(await judgeOrders([-21, 1, -3], [1, -21, -3]), "split disputed o-21:1"); // both had -21 before -3
 });
@@ -241,7 +241,7 @@ test("an id that is used again after a load with no provenance is no split, unle
   }
 });
 
-test("a wrong rejection counts though another event has since done what it should have", openBug("late-rejection-blames-the-reducer"), async () => {
+test("a wrong rejection counts though another event has since done what it should have", async () => {
   for (const [faulty, want] of [["b", "split misapplied b u:1"], ["ab", "agree"]] as const) {
     const room = newRoom(`made up for on ${faulty}`);
     for (const name of "ab") {

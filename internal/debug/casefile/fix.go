@@ -91,7 +91,7 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 	switch did := compare(from, after); {
 	case did == unknown:
 		return untestable, unknownOutcome
-	case did == rejected && !threw || hash != *expected:
+	case did == rejected && !threw, hash != *expected, did == idle && replay.IsLateRejection(faulty[0].Record):
 		return unmended, "from what the faulty replica held, this reducer doesn't give the expected values"
 	}
 	return mended, "from what the faulty replica held, this reducer gives the expected values"

@@ -1,9 +1,11 @@
 package judge
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -26,6 +28,48 @@ func (c *comparison) judgeBuilds(s *stretch, e *event, v *verdicts) {
 	} else {
 		v.hypothetical = v.hypothetical || s.last
 	}
+}
+
+// rejectedLate reports whether both sides had one payload, and a record of it is a replay.LateRejection.
+func (c *comparison) rejectedLate(e *event) bool {
+	if e.steps[0].Payload == e.steps[1].Payload { // such a record's has more, so two that are equal change nothing in any order
+		return false
+	}
+	x, y := c.entry(e.steps[0], e.steps[0].At), c.entry(e.steps[1], e.steps[1].At)
+	if x == nil || y == nil {
+		return false
+	}
+	a, aLate := replay.AsLateRejection(x.Record)
+	b, bLate := replay.AsLateRejection(y.Record)
+	return (aLate || bLate) && bytes.Equal(a.Payload, b.Payload)
+}
+
+// judgeLateRejection takes such an event. If the other side applied it, that may explain an unequal end. If not, it has no part in the order.
+func (c *comparison) judgeLateRejection(e *event, v *verdicts) {
+	applied := len(differing(e.keys, e.inputs[0], e.outputs(0)))+len(differing(e.keys, e.inputs[1], e.outputs(1))) > 0
+	if e.altered = !applied; !applied {
+		return
+	}
+	if split := c.contrast(e, Disputed); split != nil {
+		v.shared = append(v.shared, split)
+	}
+}
+
+// mayHavePreceded reports whether a side recorded its rejection of an event late, and didn't read what another event left.
+func (c *comparison) mayHavePreceded(e, other *event) bool {
+	if !c.rejectedLate(e) {
+		return false
+	}
+	for side, step := range e.steps {
+		own, theirs := c.entry(step, step.At), c.entry(other.steps[side], other.steps[side].At)
+		if own == nil || theirs == nil {
+			return false
+		}
+		if rejection, late := replay.AsLateRejection(own.Record); late && other.steps[side].N < step.N && !rejection.ReadOutputsOf(theirs.Record) {
+			return true
+		}
+	}
+	return false
 }
 
 // builds reports whether different builds of the reducer applied an event.

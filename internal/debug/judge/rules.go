@@ -80,6 +80,8 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	convicted := c.judgeMisapplied(e, sameInputs, apart, v)
 	switch {
 	case convicted:
+	case c.rejectedLate(e):
+		c.judgeLateRejection(e, v)
 	case sameInputs && len(apart) > 0:
 		c.judgeDisputed(s, e, apart, v)
 	case !samePayload && !c.onlyBuildsDiffer(e):

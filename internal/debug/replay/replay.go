@@ -232,7 +232,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	var reach reach
 	understood, err := r.call(e, keys, &reach)
 	rejectedAlike := err == nil && reach.threw && !changedFrom(e, before) // a replica may reject it too
-	if !understood && !rejectedAlike {
+	if !understood && (!rejectedAlike || IsLateRejection(e.Record)) {
 		after := failed(len(before), Rejected)
 		for i := 0; reach.threw && i < len(after); i++ { // a replica that throws is left with these
 			after[i].Seen, after[i].Threw = before[i].Seen, true

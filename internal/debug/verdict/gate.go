@@ -100,12 +100,23 @@ func (g *gate) reducerAccepts(found *finding) (*refusal, error) {
 		return nil, nil
 	}
 	e, err := g.retained(found.Shown())
-	if e == nil {
+	if e == nil || replay.IsLateRejection(e.Record) {
 		return nil, err
 	}
 	_, after, err := g.replayer.Check(e)
 	if err != nil || len(after) == 0 || after[0].Status != replay.Rejected {
 		return nil, err
+	}
+	for _, s := range found.sightings {
+		other, err := g.retained(s.At[1-s.Side])
+		if err != nil {
+			return nil, err
+		} else if other == nil {
+			continue
+		}
+		if rejection, late := replay.AsLateRejection(other.Record); late && rejection.HadInputsOf(e.Record) {
+			return nil, nil
+		}
 	}
 	return &refusal{reason: source.Reducer, detail: fmt.Sprintf(
 		"reducer %q rejects event %s, which replica %q applied with build %q: --build-cmd gives that build's reducer",

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/internal/debug/jsondiff"
+	"example.com/splitpoint/internal/debug/replay"
 )
 
 const (
@@ -28,7 +29,7 @@ func payloadShapes(e Evidence) string {
 	var shapes []string
 	for _, payload := range append(slices.Collect(maps.Values(e.Payloads)), e.WithPayload) {
 		if len(payload) > 0 {
-			shapes = append(shapes, shapeOf(payload))
+			shapes = append(shapes, shapeOf(replay.OwnPayload(payload)))
 		}
 	}
 	slices.Sort(shapes)

@@ -19,3 +19,8 @@ func TestShapes(t *testing.T) {
 		expect.Equal(t, payload, shapeOf([]byte(payload)), want)
 	}
 }
+
+func TestALateRejectionsShapeHasNothingOfTheStateThatItRead(t *testing.T) {
+	late := []byte(`{"read":{"alice":{"method":"secret"}},"rejected":{"n":1,"op":"charge"}}`)
+	expect.Equal(t, "the shape", payloadShapes(Evidence{WithPayload: late}), "{n,op:charge}")
+}
