@@ -41,3 +41,4 @@
 | 65000691 | A skipper's merge is linked to another replica with the same skip, so its own is listed as healed. The other's is listed as lasting. |
 | 65000694 | In a late capture, `behind` leaves out a closed replica whose last state another loaded elsewhere. |
 | 65000439, 65000726 | These seem to be the judge's mistakes. One wants a replica with no captured record under `behind`. The other rejects a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. |
+| 67100001, 67100016 | Those of [the closing rooms](../closing-rooms.md). The large one is `TestOpenRoomWithAMerge`. |

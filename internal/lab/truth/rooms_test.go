@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -142,6 +143,16 @@ func TestAPinnedRoomThatIsStillMissedGetsNoWrongAnswer(t *testing.T) {
 		return aspects["late_with_none"](newRoom(scenarioNamed("healthy_in_any_order_at_all"), 95000010), ctx)
 	})
 	if failed != nil && !failed.Miss {
+		t.Error(failed.String())
+	}
+}
+
+func TestOpenRoomWithAMerge(t *testing.T) {
+	expect.OpenBug(t, "rare-wrong-answers-in-small-rooms")
+	failed := onAFakeClock(t, func(ctx context.Context) *failure {
+		return aspects["merged"](newRoom(scenarioNamed("thousands_of_origins"), 67100001), ctx)
+	})
+	if failed != nil {
 		t.Error(failed.String())
 	}
 }
