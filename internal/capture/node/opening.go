@@ -27,12 +27,12 @@ func (n *Node) declare(ctx context.Context, _ *wire.Session, request protocol.De
 	return n.cluster.Declare(ctx, request)
 }
 
-func (n *Node) compare(ctx context.Context, _ *wire.Session, request protocol.CompareRequest) (protocol.CompareReply, error) {
+func (n *Node) compare(ctx context.Context, from *wire.Session, request protocol.CompareRequest) (protocol.CompareReply, error) {
 	if err := calls.CheckBatch(len(request.Digests), protocol.MaxDigests); err != nil {
 		return protocol.CompareReply{}, err
 	}
 	if request.From == 0 || request.From > history.MaxPos {
 		return protocol.CompareReply{}, fmt.Errorf("%w: position %d", protocol.ErrMalformed, request.From)
 	}
-	return n.cluster.Compare(ctx, request, n.damageWaits.mayPass)
+	return n.cluster.Compare(ctx, request, func(log protocol.LogID) bool { return n.damageWaits.mayPass(repeater{from, log}) })
 }

@@ -6,28 +6,35 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // damagePatience is how long a repeat waits for records of which no copy can be read. The errors may pass,
 // and a recorder that is told of a gap drops the rest of its run.
 const damagePatience = 30 * time.Second
 
-// damageWaits has, by log, when a comparison first met such records.
-type damageWaits struct {
-	mu    sync.Mutex
-	since map[protocol.LogID]time.Time
+// repeater is a log, as given again over one connection. Another node may see the end of its wait.
+type repeater struct {
+	from *wire.Session
+	log  protocol.LogID
 }
 
-func (d *damageWaits) mayPass(log protocol.LogID) bool {
+// damageWaits has when a comparison first met such records.
+type damageWaits struct {
+	mu    sync.Mutex
+	since map[repeater]time.Time
+}
+
+func (d *damageWaits) mayPass(r repeater) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	isOver := func(_ protocol.LogID, since time.Time) bool { return time.Since(since) > 10*damagePatience }
+	isOver := func(_ repeater, since time.Time) bool { return time.Since(since) > 10*damagePatience }
 	if d.since == nil {
-		d.since = map[protocol.LogID]time.Time{}
+		d.since = map[repeater]time.Time{}
 	}
-	if isOver(log, d.since[log]) {
+	if isOver(r, d.since[r]) {
 		maps.DeleteFunc(d.since, isOver)
-		d.since[log] = time.Now()
+		d.since[r] = time.Now()
 	}
-	return time.Since(d.since[log]) < damagePatience
+	return time.Since(d.since[r]) < damagePatience
 }

@@ -3,6 +3,8 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 func TestARepeatIsKeptForARetentionFromItsAcknowledgement(t *testing.T) {
@@ -53,5 +55,22 @@ func TestARepeatRenewsEveryRunThatHasItsPositions(t *testing.T) {
 		r.expect("r", "expired1-24 x25-40 closed")
 		time.Sleep(retention)
 		r.expect("r", "expired1-40 closed")
+	})
+}
+
+func TestARepeatKeepsNothingOfTheRecordsBeforeIt(t *testing.T) {
+	OpenBug(t, "repeat-keeps-expired-payloads-on-disk")
+	const retention = time.Minute
+	withCluster(t, 1, func(r *rig) {
+		r.retain(retention)
+		r.record("r", 1, 1000, "x")
+		time.Sleep(retention * 9 / 10)
+		stored := func() int64 { return r.hosts["n0"].node.Store().Stats().BlockBytes }
+		before := stored()
+		r.record("r", 1000, 1000, "x")
+		time.Sleep(retention)
+		if r.expect("r", "expired1-999 x1000-1000 closed"); stored() > before/2 {
+			t.Errorf("%d bytes of %d are left", stored(), before)
+		}
 	})
 }

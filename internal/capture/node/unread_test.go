@@ -90,3 +90,19 @@ func TestNoRoomIsHandedOffWhileItsOnlyCopiesMeetReadErrors(t *testing.T) {
 		r.expect("r", "x1-10 closed")
 	})
 }
+
+func TestARepeatWaitsOutEachSpellOfReadErrors(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		failing := r.restartOnAFailingDisk("n0")
+		for to := 20; to <= 30; to += 10 {
+			Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer("n0"), protocol.None{}))
+			failing.Store(true)
+			Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer("n0"), protocol.None{}))
+			time.AfterFunc(5*time.Second, func() { failing.Store(false) })
+			r.record("r", 1, to, "x")
+			time.Sleep(time.Minute)
+		}
+		r.expect("r", "x1-30 closed")
+	})
+}

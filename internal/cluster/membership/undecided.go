@@ -16,6 +16,8 @@ import (
 // ErrUndecided reports an interrupted change that deletes, and that can't be dropped for now.
 var ErrUndecided = errors.New("an interrupted change that deletes is undecided")
 
+var errStrands = errors.New("an interrupted move is undecided, and too few nodes answer to work under it")
+
 // succeed returns what to propose where the nodes have accepted an earlier proposal, which may have been chosen.
 //
 // That is the same again, unless it deletes or moves rooms, and isn't what this admin asks for.
@@ -27,7 +29,9 @@ func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, prom
 	}
 	silent := cluster.Without(base.Nodes, promised.granted...)
 	isIdleMove := earlier.MovesRoomsOf(base) && !base.MaySave(silent) // under which nothing was saved
-	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) && !isIdleMove {
+	answering := slices.DeleteFunc(slices.Clone(earlier.Nodes), func(n cluster.Node) bool { return !slices.Contains(promised.granted, n.Name) })
+	strands := earlier.MovesRoomsOf(base) && !isIdleMove && !earlier.Deletes(base) && !earlier.IsQuorum(answering)
+	if err := earlier.Validate(); err != nil || !earlier.Deletes(base) && !isIdleMove && !strands {
 		return earlier, false, err
 	}
 	if next, err = p.draft(base); err != nil {
@@ -38,6 +42,9 @@ func (p *proposer) succeed(ctx context.Context, base, earlier *cluster.Map, prom
 	}
 	if len(next.ChangesSince(earlier)) == 0 {
 		return earlier, true, nil
+	}
+	if strands {
+		return nil, false, fmt.Errorf("%w (%s). Start the nodes that are down, or start those that it names and run its command again", errStrands, strings.Join(earlier.ChangesSince(base), "; "))
 	}
 	if unheard := staying(silent, next); len(unheard) > 0 && earlier.Deletes(base) {
 		return nil, false, fmt.Errorf("%w (%s), and may be in force on %s. To complete it, run its command again. To drop it, every node must answer, or be replaced or removed as lost",

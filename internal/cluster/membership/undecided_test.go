@@ -102,3 +102,13 @@ func TestAnotherCommandDropsAnInterruptedAdditionAlsoBesideADeadNode(t *testing.
 		Equal(t, "nodes", len(m.Nodes), 3)
 	})
 }
+
+func TestAnotherCommandCompletesNoMoveThatWouldLeaveNoQuorum(t *testing.T) {
+	withStandIns(t, 5, hearingAll, func(s *standIns) {
+		s.interrupt(Add(cluster.Node{Name: "a", Addr: "a:1", Credential: "a"}), "n2", "n3", "n4")
+		s.stop["n3"]()
+		s.stop["n4"]()
+		_, err := Change(s.ctx, s.admin, Revoke("y"))
+		Equal(t, "it is refused", errors.Is(err, errStrands), true)
+	})
+}

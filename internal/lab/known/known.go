@@ -42,6 +42,7 @@ var open = []issue{
 	}},
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
+		"repeat-keeps-expired-payloads-on-disk",
 	}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
