@@ -35,7 +35,12 @@ func (h *healer) keyStaysApart(s sighting, key string, sides [2]*end) bool {
 		}
 	}
 	if !knownEqual(values[0], values[1]) {
-		return true
+		// Past a gap the judge sees no match, so one side may only be further on.
+		unmatched := values[0].Known && values[1].Known && (sides[0].life.Root().FollowsGap() || sides[1].life.Root().FollowsGap())
+		if !unmatched || slices.Contains(s.At[:], values[0].At) || slices.Contains(s.At[:], values[1].At) {
+			return true
+		}
+		return !h.lacksWriter(sides[0], values[1]) && !h.lacksWriter(sides[1], values[0])
 	}
 	return h.lacksWriter(sides[0], values[1]) || h.lacksWriter(sides[1], values[0]) // then they are equal at no match
 }
