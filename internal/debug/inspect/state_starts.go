@@ -1,11 +1,13 @@
 package inspect
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -28,7 +30,7 @@ func doubtStarts(a, b *gatherer, found []Difference) (_ []Difference, doubt erro
 	if len(found) == 0 {
 		return nil, doubt
 	}
-	return found, cmp.Or(doubt, a.requireKnownEvents(), b.requireKnownEvents())
+	return found, cmp.Or(doubt, a.requireKnownEvents(b), b.requireKnownEvents(a))
 }
 
 // restsOnItsStart reports whether the keys that weren't met are absent only if the log began empty.
@@ -36,7 +38,7 @@ func (g *gatherer) restsOnItsStart() bool {
 	return !g.unsplit && g.stated == nil && g.life.Start == timeline.Born
 }
 
-// requireEmptyStart refuses to leave out a key with which another log opens before any event.
+// requireEmptyStart refuses to leave out a key with which another log opens before any event, or this one may have.
 func (g *gatherer) requireEmptyStart() error {
 	for _, life := range g.point.forest.Lives {
 		if !g.restsOnItsStart() || life.Start != timeline.Restored || life.Size > 0 {
@@ -56,6 +58,37 @@ func (g *gatherer) requireEmptyStart() error {
 			return err
 		} else if len(keys) > 0 {
 			return g.refuseStored(keys, life.Log.Replica)
+		}
+	}
+	return g.requireStoredKeys()
+}
+
+// requireStoredKeys is for a log whose first event found a value, and so began from a stored state.
+// It refuses to leave out a key that later records, up to the first hash, show to come from no event.
+func (g *gatherer) requireStoredKeys() error {
+	life := g.point.life
+	if !g.restsOnItsStart() || life != g.life || g.point.Pos >= life.End || g.wanted != nil && len(g.values) == len(g.wanted) {
+		return nil
+	}
+	first, err := life.Log.At(life.FirstRecord())
+	if err != nil || first.Kind != history.Event || !slices.ContainsFunc(first.Changes, func(c history.Change) bool { return len(c.Before) > 0 }) {
+		return err
+	}
+	written := map[string]bool{}
+	for e, err := range life.Log.Scan(g.point.Pos+1, life.End) {
+		if err != nil {
+			return err
+		}
+		for _, c := range e.Changes {
+			if _, met := g.values[c.Key]; met || written[c.Key] || e.Whole() || g.wanted != nil && !g.wanted[c.Key] {
+				continue
+			} else if e.Kind != history.Event || len(c.Before) > 0 {
+				return fmt.Errorf("replica %q %w: its record at position %d finds the key %q, which no event wrote; try --at from there on", g.point.Replica, errStored, e.Pos, c.Key)
+			}
+			written[strings.Clone(c.Key)] = true
+		}
+		if e.Kind != history.Event {
+			break
 		}
 	}
 	return nil
@@ -142,20 +175,33 @@ func (g *gatherer) dropAbsent(keys map[string]bool) error {
 }
 
 // mayHaveBegunLate also takes a whole state whose first record changed nothing, since a redelivery hides a late start.
-func (g *gatherer) mayHaveBegunLate() (bool, error) {
+// That explains no difference from a peer that opens with the same state, and so with the same events.
+func (g *gatherer) mayHaveBegunLate(peer *gatherer) (bool, error) {
 	life := g.point.life
 	if life.Attached || !g.unsplit || life.Start != timeline.Born {
 		return life.Attached, nil
 	}
 	first, err := life.Log.At(life.FirstRecord())
-	return err == nil && first.Kind == history.Event && !first.Changed(), err
+	if err != nil || first.Kind != history.Event || first.Changed() {
+		return false, err
+	}
+	other := peer.point.life
+	if other.Start != timeline.Born || other.End < other.FirstRecord() {
+		return true, nil
+	}
+	theirs, err := other.Log.At(other.FirstRecord())
+	if err != nil || theirs.Kind != history.Event {
+		return true, err
+	}
+	x, y := first.Change(history.WholeKey), theirs.Change(history.WholeKey)
+	return x == nil || y == nil || !bytes.Equal(x.Before, y.Before), nil
 }
 
 // requireKnownEvents refuses if a log that began in a running room may have begun with an event beyond the cut.
 // It can't have if that event changed its state, or follows one of its records with no hole, or if its last check lacks it.
-func (g *gatherer) requireKnownEvents() error {
+func (g *gatherer) requireKnownEvents(peer *gatherer) error {
 	p := g.point
-	if late, err := g.mayHaveBegunLate(); !late || err != nil {
+	if late, err := g.mayHaveBegunLate(peer); !late || err != nil {
 		return err
 	}
 	own, err := p.life.Last()

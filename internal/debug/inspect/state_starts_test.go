@@ -83,3 +83,22 @@ func TestReplayBeginsWithAnOpeningCheck(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestWholeStatesThatOpenAlikeDifferThoughTheirFirstEventIsIdle(t *testing.T) {
+	src := wholeLogs(
+		[5]string{"a", "p:1", "", "0", "0"}, [5]string{"a", "p:2", "", "0", "right"}, [5]string{"a", "q:1", "", "right", "later"},
+		[5]string{"b", "p:1", "", "0", "0"}, [5]string{"b", "p:2", "", "0", "wrong"})
+	Equal(t, "the keys that differ", diffOf(t, src), "1")
+}
+
+func TestAStateLacksNoStoredKeyThatLaterRecordsGive(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"a: secretly x=5, secretly old=5, p:1 x+1, p:2 old+1":        true,
+		"a: secretly x=5, secretly old=5, p:1 x+1, p:2 x+1, check":   true,
+		"a: secretly x=5, p:1 x+1, p:2 new+1, p:3 new+1, check":      false,
+		"a: secretly x=5, p:1 x+1, check, secretly old=5, p:2 old+1": false,
+	} {
+		_, err := State(Must(pointsIn(t, script.NewRoom(text).Source(), "a", source.Bound{Replica: "a", Pos: 1}))[0], StateQuery{})
+		Equal(t, text+" is refused", IsRefusal(err), refused)
+	}
+}

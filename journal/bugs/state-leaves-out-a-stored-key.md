@@ -1,0 +1,15 @@
+# `state` left out a stored key
+
+**Found by** a model tester of this round's fixes.
+
+**How it showed.** A replica loaded a stored room and logged no restore. `state --at` exited 0 without a key that a later record found set.
+
+**Cause.** Only a peer's opening restore was taken for a sign of a stored state.
+
+**Fix.** So is a first event that finds a value. `state` then reads on to the first check, and exits 3 if a record gives a key that no event wrote.
+
+**Test.** `TestAStateLacksNoStoredKeyThatLaterRecordsGive`, seen to fail without the fix. The tester's script passes.
+
+**Cost.** In such a log with no check, `state --at` may read to the end.
+
+**Left.** If the first event finds no value, a key that appears later still passes for a drift after the position. That was read, not run.
