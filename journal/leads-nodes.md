@@ -37,7 +37,7 @@
 | A removal's lapse has no beginning; a repeated `--nothing-lost` | [Fixed](bugs/repeated-nothing-lost-clears-an-earlier-loss.md). Ran tests, and a tester's script. |
 | A restart across a removal notes no loss | [Fixed](bugs/loss-beside-a-removal-leaves-no-gap.md). Ran tests. |
 | An interrupted removal stops healing | [Fixed](bugs/interrupted-removal-stops-healing.md). Ran its script. |
-| A refill waits for a drained node | [A limit](bugs/drained-node-that-is-off-holds-up-a-refill.md). Ran. |
+| A refill waits for a drained node | [Open](bugs/drained-node-that-is-off-holds-up-a-refill.md). Ran. |
 | A quorum of the map before a second drain expires by its retention | [Fixed](bugs/longer-retention-misses-an-earlier-maps-quorum.md). Ran a test. |
 | A dropped erasure's count | [Fixed](bugs/dropped-erasure-counts-for-the-next.md). Ran a test. |
 | Read errors meet a repeat, a hand-off or a recovery | All three were real, and are [fixed](faults-that-meet.md#in-todays-code). Ran tests. |

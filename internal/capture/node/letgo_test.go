@@ -109,3 +109,20 @@ func TestACutOffNodeKeepsTheClusterFromBeingWhole(t *testing.T) {
 		r.awaitWhole()
 	})
 }
+
+func TestAnEmptiedNodeCatchesUpWhileADrainedOneIsOff(t *testing.T) {
+	OpenBug(t, "drained-node-that-is-off-holds-up-a-refill")
+	for _, off := range []bool{false, true} {
+		withCluster(t, 4, func(r *rig) {
+			r.record("r", 1, 10, "x")
+			r.drain("n0", func() {})
+			if off {
+				r.kill("n0")
+			}
+			r.wipe("n1")
+			if !r.readyWithin(5*time.Minute, "n1") {
+				r.Errorf("the emptied node isn't ready; the drained one is off: %v", off)
+			}
+		})
+	}
+}

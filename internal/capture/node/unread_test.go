@@ -70,6 +70,16 @@ func TestARepeatWaitsOutPassingReadErrorsButNotLastingOnes(t *testing.T) {
 }
 
 func TestNoRoomIsHandedOffWhileItsOnlyCopiesMeetReadErrors(t *testing.T) {
+	drainThroughReadErrors(t, 40*time.Second)
+}
+
+func TestADrainKeepsRecordsThroughLongReadErrors(t *testing.T) {
+	OpenBug(t, "long-read-errors-in-a-drain-lose-records")
+	drainThroughReadErrors(t, 3*time.Minute)
+}
+
+// drainThroughReadErrors drains both holders of a room while neither can read it, and then demands its records.
+func drainThroughReadErrors(t *testing.T, lasting time.Duration) {
 	withClusterAs(t, 4, func(m *cluster.Map) { m.Copies = 2 }, func(r *rig) {
 		r.record("r", 1, 10, "x")
 		homes := r.order("r")[:2]
@@ -81,11 +91,11 @@ func TestNoRoomIsHandedOffWhileItsOnlyCopiesMeetReadErrors(t *testing.T) {
 		}
 		for _, failing := range disks {
 			failing.Store(true)
-			time.AfterFunc(40*time.Second, func() { failing.Store(false) })
+			time.AfterFunc(lasting, func() { failing.Store(false) })
 		}
 		r.edit(membership.Drain(homes[0]))
 		r.edit(membership.Drain(homes[1]))
-		time.Sleep(45 * time.Second)
+		time.Sleep(lasting + 5*time.Second)
 		r.awaitWhole()
 		r.expect("r", "x1-10 closed")
 	})

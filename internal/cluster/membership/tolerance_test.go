@@ -182,3 +182,16 @@ func TestNoRetentionIsLengthenedBehindAQuorumOfAnEarlierMap(t *testing.T) {
 		Must(Change(s.ctx, s.admin, Revoke("x")))
 	})
 }
+
+func TestTwoLostNodesAreReplacedInTurnAfterAPowerCut(t *testing.T) {
+	OpenBug(t, "lost-zone-cannot-be-replaced-after-a-power-cut")
+	unproved := func(_ cluster.Node, status *protocol.NodeStatus) { status.Votes = false }
+	withStandIns(t, 5, unproved, func(s *standIns) {
+		s.stop["n0"]()
+		s.stop["n1"]()
+		lost := s.node("n0")
+		if _, err := Change(s.ctx, s.admin, Replace(lost, lost.Addr, "another")); err != nil {
+			t.Error("the first replacement:", err)
+		}
+	})
+}

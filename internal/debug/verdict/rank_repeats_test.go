@@ -1,6 +1,11 @@
 package verdict_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
 
 func TestARepeatedBatchRanksByItsFirstEvent(t *testing.T) {
 	for name, deliver := range map[string]func(a, b *actor, parent deed, batch []deed){
@@ -71,4 +76,27 @@ func TestARepeatThatAllApplyIsNoSplitAfterAResync(t *testing.T) {
 	}
 	run(5, "k+1", a, b, c)
 	p.want(t, "agree")
+}
+
+func TestAResyncUnderANewNameHidesNoDuplicate(t *testing.T) {
+	expect.OpenBug(t, "resync-under-a-new-name-hides-a-duplicate")
+	p, a, b := newPlay()
+	c := p.cast("c")
+	openEmpty(a, b, c)
+	twice := a.make("k+1")
+	b.apply(twice)
+	c.apply(twice, a.make("k+10"), twice)
+	a.apply(twice)
+	p.want(t, "duplicate a:1 on a [k]")
+	a.log("check", "state")
+	d := p.cast("d")
+	d.restores(a, "", "state", true)
+	next := a.make("k+1")
+	c.apply(next)
+	d.apply(next)
+	src := p.capture()
+	src.SetMembers(room, "a", "c", "d")
+	if report := ask(t, src, verdict.Query{Reducer: p.reducer()}); report.Outcome != verdict.Split {
+		t.Errorf("got %s, though b applied a:1 only once", gist(report))
+	}
 }

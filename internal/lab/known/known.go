@@ -14,12 +14,17 @@ var open = []issue{
 		"peer-that-missed-a-life-proves-a-rolled-back-disk",
 		"first-folders-begin-anew-within-a-day",
 	}},
+	{"Loss in a drain", nil, []string{
+		"long-read-errors-in-a-drain-lose-records",
+	}},
 	{"A false `agree` over missing records", nil, []string{
 		"agree-while-the-split-waits-in-the-writers-buffer",
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",
-	}, nil},
+	}, []string{
+		"resync-under-a-new-name-hides-a-duplicate",
+	}},
 	{"A wrong culprit", nil, []string{
 		"unlisted-newcomer-hides-an-earlier-split",
 		"rare-order-of-fields-blames-a-healthy-replica",
@@ -43,6 +48,10 @@ var open = []issue{
 	{"Content past retention", nil, []string{
 		"marks-outlive-their-records",
 		"repeat-keeps-expired-payloads-on-disk",
+	}},
+	{"Repairs that stall", nil, []string{
+		"lost-zone-cannot-be-replaced-after-a-power-cut",
+		"drained-node-that-is-off-holds-up-a-refill",
 	}},
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
