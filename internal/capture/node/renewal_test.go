@@ -74,3 +74,23 @@ func TestARepeatKeepsNothingOfTheRecordsBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatThatOnlyAReturningNodeHasKeptIsNotAcknowledged(t *testing.T) {
+	const retention = time.Minute
+	withCluster(t, 3, func(r *rig) {
+		r.retain(retention)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		order := r.order("r")
+		r.kill(order[0])
+		time.Sleep(2 * retention)
+		r.start(order[0])
+		r.awaitReady(order[0])
+		r.kill(order[2])
+		again := r.recorder("again")
+		log := Must(again.Log("r", "a"))
+		give(again, "r", 1, 10, "x")
+		_ = again.Flush(r.soon())
+		Equal(t, "held by one node, and acknowledged", [2]int{r.holds(order[0], "r"), int(log.Saved())}, [2]int{10, 0})
+	})
+}

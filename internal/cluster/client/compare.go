@@ -48,6 +48,12 @@ func (c *Client) compare(ctx context.Context, request protocol.CompareRequest, m
 	period := history.Period(c.Map().Retention)
 	at := time.Now().Truncate(period).Add(period)
 	same := succession.Between(request.From+history.Pos(reply.Expired), request.From+history.Pos(reply.Same)-1)
+	for _, p := range log.Pieces { // a node takes no copy of what it has expired
+		if lapsed := c.scarce(p, same).Intersect(succession.Between(1, p.Run.ExpiredAnywhere())); len(lapsed) > 0 {
+			last := lapsed[len(lapsed)-1].To + p.Move.By
+			reply.Expired, same = int(last+1-request.From), same.Without(succession.Between(1, last))
+		}
+	}
 	for _, p := range log.Pieces {
 		if err := c.secure(ctx, v, request.Log, p.Run, c.scarce(p, same)); err != nil {
 			return protocol.CompareReply{}, nil, err

@@ -178,10 +178,7 @@ func (r *Run) holes(from, to history.Pos) Set {
 // Expired is the run's last position past retention. It keeps as much as the nodes still can serve, since they expire records
 // at different moments, and by clocks that may be wrong.
 func (r *Run) Expired() history.Pos {
-	var latest history.Pos
-	for _, c := range r.Copies {
-		latest = max(latest, c.Expired)
-	}
+	latest := r.ExpiredAnywhere()
 	switch {
 	case r.pinned && latest == 0 && r.start() > 0: // the runs before it may be forgotten
 		return r.Last.To
@@ -195,6 +192,14 @@ func (r *Run) Expired() history.Pos {
 		}
 	}
 	return earliest
+}
+
+// ExpiredAnywhere is the last position that some node has expired.
+func (r *Run) ExpiredAnywhere() (latest history.Pos) {
+	for _, c := range r.Copies {
+		latest = max(latest, c.Expired)
+	}
+	return latest
 }
 
 // retains reports whether any of its records can be read, and are not past their own retention.
