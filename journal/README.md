@@ -134,6 +134,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
 | [The documented limits](documented-limits.md) | Which of them let a default answer wrongly, lose data or leak it? |
 | [A second reading](second-reading.md) | Were the checks eased for the coarse rules, and did ordinary rooms pay for them? |
+| [A second reading of the last checkers](second-reading-of-the-last-checkers.md) | Which changed checkers were too lenient, and what became of each? |
 | [One key's history](key-history.md) | How are logs lined up in bounded memory, and what counts as a first difference? |
 | [Privacy](privacy.md) | How are credentials narrowed and reads logged, and how do marks lose their content but not their knowledge? |
 | [An incident spares the service](an-incident-spares-the-service.md) | What keeps gaps, exports, a crowd of debuggers and a flood from hurting other rooms? |

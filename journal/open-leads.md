@@ -83,6 +83,3 @@ None of these was traced.
 - In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
 - Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.
-
-A second reader found these too easy, and they are unchanged:
-

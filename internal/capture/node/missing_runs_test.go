@@ -55,18 +55,31 @@ func TestAReplicasLaterEventsShowThatItsLogIsIncomplete(t *testing.T) {
 }
 
 func TestNoSplitIsTheEarliestWhileAListedMemberLacksItsAncestors(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.unload("a", "b", "c")
-		peers := r.recorder("peers")
-		for n := 2; n <= 3; n++ {
-			addOne(Must(peers.Log("r", "a", "a", "b", "c")), n, n)
-			addOne(Must(peers.Log("r", "b", "a", "b", "c")), n, n+n/3)
-		}
-		r.flush(peers)
-		Equal(r.T, "the answer", r.coverage(r.reader), "refused unflushed, lead misapplied on b, suspect misapplied on b")
-		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "c")
-		Equal(r.T, "the others", r.reportOf(r.reader, "a", "b").Outcome, verdict.Split)
-	})
+	known := map[bool]string{}
+	for _, goesOn := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.cut("unheard", "*")
+			if r.unload("a", "b", "c"); goesOn {
+				addOne(Must(r.recorder("unheard").Log("r", "c", "a", "b", "c")), 2, 99)
+			}
+			peers := r.recorder("peers")
+			for n := 2; n <= 3; n++ {
+				addOne(Must(peers.Log("r", "a", "a", "b", "c")), n, n)
+				addOne(Must(peers.Log("r", "b", "a", "b", "c")), n, n+n/3)
+			}
+			r.flush(peers)
+			Equal(r.T, "the answer", r.coverage(r.reader), "refused unflushed, lead misapplied on b, suspect misapplied on b")
+			Equal(r.T, "the logs in doubt", r.doubted(r.reader), "c")
+			Equal(r.T, "the others", r.reportOf(r.reader, "a", "b").Outcome, verdict.Split)
+			time.Sleep(time.Minute)
+			if known[goesOn] = r.allKnown(); goesOn {
+				r.heal()
+				time.Sleep(10 * time.Second)
+				Equal(r.T, "the truth", r.answer(r.reader), "misapplied on c")
+			}
+		})
+	}
+	Equal(t, "what the nodes know if c goes on", known[true], known[false])
 }
 
 func TestANewcomerMayHaveJoinedARoomWithNoListOnASilentRecorder(t *testing.T) {
@@ -435,21 +448,38 @@ func TestALoadOfANewRoomsEmptySnapshotIsNoJoin(t *testing.T) {
 }
 
 func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
+	known := map[bool]string{}
 	for moves, want := range map[bool]string{true: "drift on b", false: "agree "} {
 		withCluster(t, 3, func(r *rig) {
-			home, away := r.recorder("home"), r.recorder("away")
-			old := loadNew(home, "a", "b")[1]
-			time.Sleep(5 * time.Second)
-			if r.cut("away", "*"); moves {
-				b := Must(away.Log("r", "b", "a", "b"))
-				Check(b.Restore(counterAt(1, 1)))
-				Check(b.Check(counterAt(1, 50)))
-			}
-			time.Sleep(15 * time.Second)
+			old, away := r.moveWithNoClose(moves)
 			Equal(r.T, "during the cut", r.answer(r.reader), "agree ")
+			known[moves] = r.allKnown()
 			Check(old.Close())
 			r.bringBack(away)
 			Equal(r.T, "after it", r.answer(r.reader), want)
 		})
 	}
+	Equal(t, "what the nodes know after a move", known[true], known[false])
+}
+
+func TestOpenBugNoAgreementPassesOverAMoveWithNoClose(t *testing.T) {
+	OpenBug(t, "agree-over-a-cut-off-move-with-no-close")
+	withCluster(t, 3, func(r *rig) {
+		r.moveWithNoClose(true)
+		Equal(r.T, "during the cut", r.reportOf(r.reader).Outcome, verdict.Refused)
+	})
+}
+
+// moveWithNoClose cuts off a recorder that is on the roll. If b moves, it drifts there, and its old log stays open.
+func (r *rig) moveWithNoClose(moves bool) (old *recorder.Log, away *recorder.Recorder) {
+	home, away := r.recorder("home"), r.recorder("away")
+	old = loadNew(home, "a", "b")[1]
+	time.Sleep(5 * time.Second)
+	if r.cut("away", "*"); moves {
+		b := Must(away.Log("r", "b", "a", "b"))
+		Check(b.Restore(counterAt(1, 1)))
+		Check(b.Check(counterAt(1, 50)))
+	}
+	time.Sleep(15 * time.Second)
+	return old, away
 }

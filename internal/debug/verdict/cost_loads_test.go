@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -28,13 +29,14 @@ func TestLoadsThatMigrateCostNoMoreThanTheirSquare(t *testing.T) {
 		src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
 		var got string
 		allocations := testing.AllocsPerRun(1, func() { got = answer(ask(t, src, q)) })
-		if q.Oracle = loads < 20; q.Oracle {
+		Equal(t, "a drift", strings.HasPrefix(got, "drift on guest-0 [title]"), true)
+		if q.Oracle = loads < 30; q.Oracle {
 			Equal(t, "the answer", got, answer(ask(t, src, q)))
 		}
 		return allocations
 	}
-	if few, many := cost(16), cost(64); many > 20*few {
-		t.Errorf("16 loads take %v allocations, and 64 take %v", few, many)
+	if few, many := cost(25), cost(100); many > 16*few {
+		t.Errorf("25 loads take %v allocations, and 100 take %v", few, many)
 	}
 }
 

@@ -33,3 +33,24 @@ func TestAViewerOfAPeersSnapshotHidesNoMissingRun(t *testing.T) {
 	a.records = a.records[:3]
 	p.want(t, "unflushed")
 }
+
+// In one past a goes on as b, from an older snapshot, and keeps its origin. In the other b is a viewer, and a run of a is missing.
+func TestAMoveFromAnOlderSnapshotHasTheRecordsOfAViewer(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		past := func(moves bool) *play {
+			p, a, b := newPlay()
+			openEmpty(a)
+			a.make("n+1")
+			b.restores(a, "", "state", named)
+			if b.apply(a.make("n+1")); moves {
+				b.makeAs("a", "n+1")
+			} else {
+				b.apply(a.make("n+1"))
+				a.records = a.records[:3]
+			}
+			p.want(t, "unflushed")
+			return p
+		}
+		sameRecords(t, past(true), past(false))
+	}
+}

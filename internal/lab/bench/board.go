@@ -59,8 +59,7 @@ type fault struct {
 	event   *busEvent
 	replica string
 	skipped bool
-	at      time.Time
-	heldFor map[string]time.Duration // by each replica, up to its last record
+	heldIn  map[string][]time.Duration // the hours in which each replica recorded while it held the fault and a descendant
 }
 
 // blame is a replica that has got an event wrong.
@@ -131,11 +130,19 @@ func (c *boardCopy) unload() holding {
 
 func (c *boardCopy) recorded(err error) {
 	for _, f := range c.damage {
-		f.heldFor[c.server.name] = c.now().Sub(f.at)
+		hours := f.heldIn[c.server.name]
+		if hour := time.Until(c.now()).Round(time.Hour); f.skipped && !slices.Contains(hours, hour) && c.holdsDescendant(f.event.ID) {
+			hours = append(hours, hour)
+		}
+		f.heldIn[c.server.name] = hours
 	}
 	c.ends[c.server.name]++
 	c.lineage[len(c.lineage)-1].end = c.ends[c.server.name]
 	c.server.failed = errors.Join(c.server.failed, err)
+}
+
+func (c *boardCopy) holdsDescendant(id history.ID) bool {
+	return slices.ContainsFunc(c.bus, func(e *busEvent) bool { return e.past[id.Origin] >= id.Seq && c.vector[e.ID.Origin] >= e.ID.Seq })
 }
 
 func (c *boardCopy) describe() *recorder.State {
@@ -224,7 +231,7 @@ func (c *boardCopy) receive(event *busEvent) {
 		if _, known := c.damage[change.Key]; bytes.Equal(c.state[change.Key], c.ideal[change.Key]) {
 			delete(c.damage, change.Key)
 		} else if !known {
-			c.damage[change.Key] = fault{event, c.server.name, times == 0, c.now(), map[string]time.Duration{}}
+			c.damage[change.Key] = fault{event, c.server.name, times == 0, map[string][]time.Duration{}}
 			c.guilty[blame{event.ID, c.server.name}] = true
 		}
 	}

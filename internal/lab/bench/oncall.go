@@ -131,14 +131,21 @@ func (p *page) judge() error {
 	return nil
 }
 
-// suspectsBriefSkip reports whether a page was refused for a silence, with a real skip as its suspect that its replica held for under six hours.
+// suspectsBriefSkip reports whether a page was refused for a silence, with a real skip as its suspect that its replica's records show in under six of the hours.
 // Here those are a second or so, and too few steps of a clock to prove more, so a late parent would leave the same records.
 func (p *page) suspectsBriefSkip() bool {
 	c := p.report.Suspect
 	return p.report.Reason == source.Unflushed && c != nil && c.Kind == verdict.Skipped && slices.ContainsFunc(p.causes, func(f fault) bool {
-		heldFor, held := f.heldFor[c.Replica]
-		return f.skipped && f.event.ID == *c.ID && held && heldFor < 6*time.Hour
+		hours, held := f.heldIn[c.Replica]
+		return f.skipped && f.event.ID == *c.ID && held && len(hours) < 6
 	})
+}
+
+// suspectIsRight reports whether the suspect would pass as the culprit.
+func (p *page) suspectIsRight() bool {
+	answered := *p
+	answered.report = verdict.Report{Culprit: p.report.Suspect}
+	return answered.judge() == nil
 }
 
 // lostRecords reports whether a page rests on records that went with a killed pod's spool.
@@ -161,7 +168,7 @@ func (o *onCall) report(out Output) (err error) {
 		case (p.report.Outcome == verdict.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
-		case p.suspectsBriefSkip():
+		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
 			brief++
 			continue
 		case p.report.Outcome != verdict.Refused:

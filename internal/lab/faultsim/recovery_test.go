@@ -140,7 +140,9 @@ func (w *world) checkEveryRoom(when string) {
 		if report != nil && w.checkSeals(r, report) {
 			continue
 		}
-		if whole && !w.forkHasSurfaced(ctx, nodes, r, report) {
+		if whole && w.forkHasSurfaced(ctx, nodes, r, report) {
+			w.demandForksInReads(ctx, src, r, report, when)
+		} else if whole {
 			w.demandVerdict(r.name, r.began(), report, asked, when)
 		}
 	}
@@ -163,6 +165,17 @@ func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *ro
 		isTheFork := func(held source.Missing) bool { return held.Reason == source.Chain && held.From == m.From }
 		return log == nil || !r.logs[slices.Index(r.replicas, m.Replica)].contested || !slices.ContainsFunc(log.Missing(true), isTheFork)
 	})
+}
+
+// demandForksInReads demands that no log which a verdict found forked reads as whole.
+func (w *world) demandForksInReads(ctx context.Context, src source.Source, r *room, report *verdict.Report, when string) {
+	for _, m := range report.Missing {
+		if l := r.logs[slices.Index(r.replicas, m.Replica)]; w.checkOwed(l, w.readBack(ctx, src, l), when) {
+			w.mu.Lock()
+			w.violate(promise2, "%s, %v reads as whole, though a verdict found it forked at %d", when, l, m.From)
+			w.mu.Unlock()
+		}
+	}
 }
 
 // writeOffHarmedSpools does as `seal --silent-for` does, but only for the recorders whose own spools were torn or lost.

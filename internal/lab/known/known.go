@@ -19,6 +19,7 @@ var open = []issue{
 	}},
 	{"A false `agree` over missing records", nil, []string{
 		"agree-while-the-split-waits-in-the-writers-buffer",
+		"agree-over-a-cut-off-move-with-no-close",
 	}},
 	{"A false `agree` over a split", []string{
 		"limits/decimals-that-no-printer-gives-are-rounded",

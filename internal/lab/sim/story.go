@@ -139,7 +139,7 @@ func (story Story) Moved(moves func() bool) (moved Story) {
 		name, from, count := part.Replica, 0, 1
 		for i, a := range part.Acts {
 			if a.Kind == Load && i > 0 && moves() {
-				if last := part.Acts[i-1]; count == 1 && part.makesEvents() && (last.Kind != Save || last.Snapshot != a.Snapshot) {
+				if count == 1 && part.makesEvents() && !endWithSave(part.Acts[:i], a.Snapshot) {
 					name += "1"
 				}
 				moved = append(moved, Part{Replica: name, Acts: part.Acts[from:i:i], Left: true})
@@ -170,4 +170,14 @@ func (story Story) Opened(payload []byte) Story {
 		}
 	}
 	return story
+}
+
+// endWithSave reports whether some acts take a snapshot, and then only check and save.
+func endWithSave(acts []Act, snapshot int) bool {
+	for _, a := range slices.Backward(acts) {
+		if a.Kind != Inspect && (a.Kind != Save || a.Snapshot == snapshot) {
+			return a.Kind == Save
+		}
+	}
+	return false
 }

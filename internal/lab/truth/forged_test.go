@@ -141,3 +141,19 @@ func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
 		}
 	}
 }
+
+// Only a ends with b's events, and so shows that b's drift lasts. Replicas c and d go on from a, and then c abandons its state.
+func TestAnAbandonedHeirHealsNothingWhileAnotherIsInUse(t *testing.T) {
+	x, y, z := write(id("x", 1), "add", "k"), write(id("y", 1), "add", "j"), write(id("z", 1), "add", "i")
+	load, check := sim.Act{Kind: sim.Load}, sim.Act{Kind: sim.Inspect}
+	story := storyOf([][]sim.Act{
+		{x, check, {Kind: sim.Save}},
+		{x, drift("d", "k"), check},
+		{load, y, {Kind: sim.Load, Snapshot: 1}},
+		{load, z, {Kind: sim.Save, Snapshot: 1}},
+	})
+	judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Listed: true}))
+	report := drifted("b", 1, 2)
+	report.Culprit.Keys, report.Culprit.Witnessed, report.Culprit.Healed = []string{"k"}, true, verdict.Healed
+	expect.Equal(t, "the mistake", classOf(judge.Check(&report, truth.View{})), "healed, though never equal again")
+}

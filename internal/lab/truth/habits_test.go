@@ -130,6 +130,10 @@ func TestAnOrderSplitWaitsForTheFlush(t *testing.T) {
 	examinePinned(t, pinnedRoom{"in_flight", "merge_bug_here_and_there", 45000013}, pinnedRoom{"in_flight", "a_merge_bug_among_lives", 45000001})
 }
 
+func TestPinnedRoomsWithHabits(t *testing.T) {
+	examinePinned(t, pinnedRoom{"listed", "a_fault_in_a_whole_state", 45000019}, pinnedRoom{"skewed", "healthy_lives", 45000008})
+}
+
 func TestOpenBugAClocksStepRefusesNoLateParent(t *testing.T) {
 	expect.OpenBug(t, "clock-step-refuses-a-parent-that-follows-a-rollback")
 	examinePinned(t, pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014})

@@ -114,7 +114,8 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 		return &truth.Mistake{Class: "the culprit isn't the suspect", Miss: true}
 	case t.hintsAtARun(f, view, want), refused && t.arePauses(got.Missing) && !followCulprits(got.Missing, want):
 		return nil
-	case refused && len(got.Missing) == 0 && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas):
+	case refused && len(got.Missing) == 0 && view.States == nil && f.listsNobody(view, want) && t.mixesOrigins(want.Replicas) &&
+		got.Unlisted && len(got.Others) > 0 && (want.Culprit == nil || got.Lead != nil):
 		return nil
 	case refused && (!agrees || !slices.ContainsFunc(maybe, closed) && !t.reloads() && !got.Unlisted):
 		return &truth.Mistake{Class: "a needless refusal as unflushed", Miss: true}
