@@ -32,6 +32,7 @@ var open = []issue{
 		"numbered-late-log-convicts-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
+		"read-misses-a-fork-that-a-verdict-found",
 		"rare-wrong-answers-in-small-rooms",
 		"resent-record-changes-its-captured-time",
 		"late-rejection-blames-the-reducer",
