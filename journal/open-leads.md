@@ -53,6 +53,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
 - That allowance and the others are [bounded by forged reports](rooms-with-habits.md#the-judge). Under `--until` most forged answers still pass.
 - It doesn't time a hole that an early listing posts.
+- `checkSilence` accepts a refusal with no place under `missing`, where an origin with no log points to a newcomer. `runsOfStrangers` gives none.
 - With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
 
 ## From the closing runs
