@@ -29,3 +29,15 @@ func TestALoadOfAPeersDriftDoesNotPassForABadRollback(t *testing.T) {
 		}
 	}
 }
+
+func TestASourcesOpeningRestoreConvictsNoLoader(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a)
+	a.secretly("x=9")
+	b.restores(a, "", "state", true)
+	b.apply(a.make("n+1"))
+	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+	if report.Outcome != verdict.Split || report.Culprit.Replica == "b" {
+		t.Errorf("got %s, though b only loaded a's state", gist(report))
+	}
+}

@@ -149,7 +149,7 @@ func (b *blame) sourceWentOnSound(l *load) (bool, error) {
 			return false, b.ctx.Err()
 		case err != nil:
 			return false, err
-		case e.Kind == history.Event && e.Pos == taken:
+		case e.Kind != history.Check && e.Pos == taken: // it came before the snapshot
 			continue
 		case e.Kind == history.Restore && source.Restored() && e.Extra.From.Pos == 0: // it may stand for events, as a merge does
 			continue

@@ -431,10 +431,10 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 	return (f.atStart || h.unwitnessed(f)) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
 }
 
-// loadsUnchecked reports whether a restore loads another replica's snapshot, at which that one gave no hash. A drift may then be either's.
+// loadsUnchecked reports whether a restore loads another replica's snapshot, of which no check gave the hash. A drift may then be either's.
 func loadsUnchecked(restore *sim.Moment) bool {
 	taken := lastRecord(restore.Prev)
-	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isHashless(taken))
+	return taken != nil && taken.Replica != restore.Replica && (isEvent(taken) || isRestore(taken) || isHashless(taken))
 }
 
 // loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
