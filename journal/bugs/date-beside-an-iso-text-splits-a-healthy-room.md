@@ -6,7 +6,7 @@
 
 **Cause.** The run with Dates for all such texts threw, and the run with none then counted as sure.
 
-**Fix.** An answer for an event that met a Date is a guess unless both runs end alike, and neither throws.
+**Fix.** An answer for an event that met a Date is a guess unless both runs end alike, and neither throws. [Some throws count again](unused-date-refuses-an-order-split.md).
 
 **Test.** "a date splits no healthy room, beside a text like it or in an order that no replica had", which failed without the fixes.
 

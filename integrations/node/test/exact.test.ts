@@ -4,7 +4,7 @@ import { PassThrough, Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Log, Rejected, serveLines, serveReducer } from "../src/index.js";
+import { Log, Rejected, serveLines, serveReducer, type Reducer } from "../src/index.js";
 import { add, type Counter } from "./counter.js";
 import { deadline } from "./deadline.js";
 import { latest } from "./latest.js";
@@ -132,6 +132,36 @@ test("a replay of an instance is doubted only if it looks for what a class may h
     const [answer] = await Promise.all([text(output), serveReducer((_, state) => { state.set("k", look(state.get("k") as Record<string, unknown>)); }, Readable.from([request]), output)]);
     assert.equal(answer.includes('"threw"'), doubted, String(look));
   }
+});
+
+async function answerOf<Payload>(build: string, payload: Payload, reducer: Reducer<Payload>): Promise<{ beyond: boolean }> {
+  const output = new PassThrough();
+  const [answer] = await Promise.all([text(output), serveReducer(reducer, Readable.from([JSON.stringify({ id: "x:1", payload, before: {}, build })]), output)]);
+  return JSON.parse(answer) as { beyond: boolean };
+}
+
+test("a long list is trimmed quickly beside an instance, and is still watched", openBug("spied-list-makes-replay-quadratic"), async () => {
+  const began = process.cpuUsage();
+  const { beyond } = await answerOf("(with classes)", [...Array(15_000).keys()], ({ payload }) => {
+    while (payload.length > 100) payload.shift();
+    Reflect.get(payload, "rank");
+  });
+  assert.ok(beyond);
+  assert.ok(process.cpuUsage(began).user < 2e6);
+});
+
+async function isGuess(dates: number, rule: (dates: unknown[]) => unknown): Promise<boolean> {
+  return (await answerOf("(with dates)", Array<unknown>(dates).fill(new Date(0)), ({ payload }) => { rule(payload); })).beyond;
+}
+
+test("a throw beside dates is a guess only if their forms may be its cause", async () => {
+  for (const dates of [0, 1, 4]) assert.equal(await isGuess(dates, () => assert.fail("sold out")), false);
+  for (const dates of [2, 40]) assert.ok(await isGuess(dates, ([at, due]) => typeof at !== typeof due || assert.fail("one of each")));
+  assert.ok(await isGuess(1, ([at]) => (at as { isLeapYear(): boolean }).isLeapYear()));
+});
+
+test("a throw beside many dates that were never read is no guess", openBug("unused-date-refuses-an-order-split"), async () => {
+  assert.equal(await isGuess(5, () => assert.fail("sold out")), false);
 });
 
 test("a date splits no healthy room, beside a text like it or in an order that no replica had", async () => {

@@ -1,6 +1,7 @@
 // An event that was rejected and changed nothing is void if its id comes again, and is recorded if the replica goes on without it.
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Rejected, type Event, type Log } from "../src/index.js";
@@ -222,6 +223,39 @@ test("an event that should have been rejected is expected to leave its key, and 
   await room.recorder.close();
   assert.match(room.run("bisect", "--case", file, ...reducer).stdout, /expected +{"count":1}/);
   assert.equal(spawnSync(program, ["bisect", "--local", file, "--check-fix", ...reducer], { cwd: new URL(".", import.meta.url) }).status, 0);
+});
+
+test("a reducer that is wrong only on the values that a late rejection read doesn't pass as its fix", async () => {
+  const [room, file, mended] = [newRoom("late fix"), join(folder, "late-fix.case"), join(folder, "late-fix.mjs")];
+  const [a, b] = [room.open("a", { k: { count: 1 } }), room.open("b", { k: { count: 1 } })];
+  a.log.apply({ id: "u:1", payload: -2 }, guarded);
+  assert.throws(() => { b.log.apply({ id: "u:1", payload: -2 }, (event, state) => { guarded({ ...event, payload: -3 }, state); }); }, Rejected);
+  for (const { log } of [a, b]) log.apply({ id: "v:1", payload: 5 }, guarded);
+  await room.recorder.close();
+  room.run("bisect", "--case", file, "--reducer-cmd", "node guarded.js");
+  writeFileSync(mended, `import { serveReducer } from "${import.meta.resolve("../src/index.js")}";
+    await serveReducer(({ payload }, state) => state.set("k", { count: 2 * state.get("k").count + payload || -1 }));`);
+  const { stdout, stderr, status } = spawnSync(program, ["bisect", "--local", file, "--check-fix", "--reducer-cmd", `node ${mended}`], { encoding: "utf8" });
+  assert.equal(status, 2);
+  assert.match(stdout + stderr, /recorded late/);
+});
+
+test("a reducer that also rejects the events before it isn't the fix", async () => {
+  const [room, file, mended] = [newRoom("all rejected"), join(folder, "all-rejected.case"), join(folder, "mended.mjs")];
+  const [a, b] = [room.open("a"), room.open("b")];
+  for (const { log } of [a, b]) for (const payload of [1, 2]) log.apply({ id: `u:${payload}`, payload }, guarded);
+  a.log.apply({ id: "u:3", payload: -9 }, (_, state) => { state.set("k", { count: -1 }); });
+  assert.throws(() => { b.log.apply({ id: "u:3", payload: -9 }, guarded); }, Rejected);
+  await room.recorder.close();
+  room.run("bisect", "--case", file, "--reducer-cmd", "node guarded.js");
+  writeFileSync(mended, `import { Rejected, serveReducer } from "${import.meta.resolve("../src/index.js")}";
+    import { guarded } from "${import.meta.resolve("./guarded.js")}";
+    await serveReducer((event, state) => { if (event.payload < Number(process.argv[2])) throw new Rejected("unknown"); guarded(event, state); });`);
+  for (const [least, want] of [[1, /the fix works/], [2, /rejects some earlier/], [3, /no fix/]] as const) {
+    const { stdout, stderr, status } = spawnSync(program, ["bisect", "--local", file, "--check-fix", "--reducer-cmd", `node ${mended} ${least}`], { encoding: "utf8" });
+    assert.match((stdout + stderr).replace(/\s+/g, " "), want);
+    assert.equal(status === 0, least === 1);
+  }
 });
 
 test("an id that is used again after a load with no provenance is no split, unless the rejecter had gone on", async () => {

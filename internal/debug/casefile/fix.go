@@ -93,6 +93,14 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 		return untestable, unknownOutcome
 	case did == rejected && !threw, hash != *expected, did == idle && replay.IsLateRejection(faulty[0].Record):
 		return unmended, "from what the faulty replica held, this reducer doesn't give the expected values"
+	case replay.IsLateRejection(faulty[0].Record):
+		return untestable, "the rejection was recorded late, so the case may not hold what the event should have left at the time" + recordAgain
+	case did == rejected:
+		if earlier := t.earlierEffects(faulty[0]); earlier[rejected] && earlier[changed] {
+			return untestable, "this reducer rejects the event, but also rejects some earlier ones that had an effect" + recordAgain
+		} else if earlier[rejected] {
+			return unmended, "this reducer rejects the event, and lets the earlier ones change nothing either"
+		}
 	}
 	return mended, "from what the faulty replica held, this reducer gives the expected values"
 }

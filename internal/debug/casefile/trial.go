@@ -173,3 +173,17 @@ func (t *trial) most(records []*timeline.Entry) (most effect) {
 	}
 	return most
 }
+
+// earlierEvents is how many events earlierEffects tries. Of a whole state, each may take a replay from the last snapshot.
+const earlierEvents = 16
+
+// earlierEffects returns what the reducer does with the last events that changed something before a record. Where they lead it doesn't count.
+func (t *trial) earlierEffects(last *timeline.Entry) map[effect]bool {
+	defer func(was watched) { *t.watch = was }(*t.watch)
+	earlier := slices.DeleteFunc(t.trail(last), func(e *timeline.Entry) bool { return e.Kind != history.Event || !e.Changed() })
+	did := map[effect]bool{}
+	for _, e := range earlier[max(0, len(earlier)-earlierEvents):] {
+		did[t.effect(t.found(e), e)] = true
+	}
+	return did
+}

@@ -40,6 +40,7 @@ var open = []issue{
 	{"Needless refusals", nil, []string{
 		"clock-step-refuses-a-parent-that-follows-a-rollback",
 		"overlapping-imports-refuse-a-whole-room",
+		"unused-date-refuses-an-order-split",
 		"export-lacks-the-times-of-its-runs",
 	}},
 	{"Alerts", nil, []string{
@@ -61,5 +62,6 @@ var open = []issue{
 		"known/until-inside-a-partition-replays-it-all",
 	}, []string{
 		"opening-copies-an-unclosed-run-while-a-home-is-down",
+		"spied-list-makes-replay-quadratic",
 	}},
 }
