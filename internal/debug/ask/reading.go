@@ -32,15 +32,22 @@ type Cut struct {
 
 // ReadAt brings a cut's replicas to its events, and reads there. What was read may come with an error that says what it lacks.
 func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.Point) ([]T, error)) (found []T, points []*inspect.Point, err error) {
-	replayer := replay.ForReading(a.Reducer)
-	err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) error {
-		found, points = nil, nil
+	readWith := func(replayer *replay.Replayer, room *timeline.Room) (found []T, points []*inspect.Point, err error) {
 		logs, err := FindLogs(room, cut.Replicas...)
 		if err == nil {
 			points, err = inspect.Match(logs, replayer, cut.At...)
 		}
 		if err == nil {
 			found, err = read(points)
+		}
+		return found, points, err
+	}
+	replayer := replay.ForReading(a.Reducer)
+	err = inspect.Read(ctx, a.Source, cut.Room, func(_ *scope.View, room *timeline.Room) (err error) {
+		if found, points, err = readWith(replayer, room); err != nil && replayer.SkippedARepeat() { // a later hash may show that it was applied
+			if again, at, failure := readWith(replay.New(a.Reducer), room); failure == nil {
+				found, points, err = again, at, nil
+			}
 		}
 		return err
 	})

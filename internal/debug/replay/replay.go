@@ -59,6 +59,7 @@ type memory struct {
 	standing standing
 
 	skipsIdleRepeats bool
+	skippedARepeat   atomic.Bool
 
 	mu       sync.Mutex // for all work on whole states, since each is worked out from the one before
 	outcomes outcomeCache
@@ -75,6 +76,9 @@ func New(r reducer.Reducer) *Replayer { return &Replayer{memory: &memory{reducer
 func ForReading(r reducer.Reducer) *Replayer {
 	return &Replayer{memory: &memory{reducer: r, skipsIdleRepeats: true}}
 }
+
+// SkippedARepeat reports whether a replayer for reading has taken a repeat as ignored.
+func (r *Replayer) SkippedARepeat() bool { return r.skippedARepeat.Load() }
 
 // Fork returns a replayer with a count of its own, so that many cores don't take turns at one counter.
 func (r *Replayer) Fork() *Replayer { return &Replayer{memory: r.memory} }

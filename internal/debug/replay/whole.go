@@ -201,6 +201,7 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 				return outcome{}, err
 			} else if earlier.Cut.Has(e.Dot) {
 				o.gave = s.value()
+				r.skippedARepeat.Store(true)
 			}
 		}
 		if o.gave.Status == Sure && bytes.Equal(o.gave.Seen, e.Changes[0].After) {

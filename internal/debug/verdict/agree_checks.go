@@ -8,7 +8,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
@@ -62,7 +61,7 @@ func (d *decision) requireCheckCompared(e *end, at history.Place, others []*end)
 			awaited = append(awaited, other.life.Log.Replica)
 		}
 	}
-	if stored, err := d.showsOnlyAStoredState(at); stored || err != nil || len(others) == 0 {
+	if stored, err := d.showsOnlyAStoredState(at, checked, others); stored || err != nil || len(others) == 0 {
 		return err
 	}
 	r := undecided("the check or restore at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
@@ -72,26 +71,6 @@ func (d *decision) requireCheckCompared(e *end, at history.Place, others []*end)
 	}
 	r.awaits = awaitedEvents{awaited, checked}
 	return r
-}
-
-// showsOnlyAStoredState reports whether a hash is the first of a log with no opening restore, in a room that had a state,
-// and gives no key otherwise than a record had left it.
-func (d *decision) showsOnlyAStoredState(at history.Place) (bool, error) {
-	if d.unstarted(at) == nil {
-		return false, nil
-	} else if had, err := d.gate.roomHadAState(); !had || err != nil {
-		return false, err
-	}
-	state, drifted := lineage.State{Values: map[string]uint64{}}, false
-	for e, err := range d.extent.Between(history.Place{}, at) {
-		if err != nil {
-			return false, err
-		}
-		if state.Take(e, func(string, uint64, uint64) { drifted = true }); e.Kind != history.Event {
-			return !drifted && e.Log.Replica == at.Replica && e.Pos == at.Pos, nil
-		}
-	}
-	return false, nil
 }
 
 // awaitedEvents are those with which any one of some live logs would settle a refusal.

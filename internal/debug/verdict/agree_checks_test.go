@@ -99,3 +99,37 @@ func TestTwoLostKeysAreNotOneChange(t *testing.T) {
 	}
 	p.want(t, "undecided")
 }
+
+func TestNoAgreementOverFirstChecksThatShowTwoStoredStates(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		for _, drift := range []string{"price=99", "x=6", "new=1"} {
+			p, a, b := newPlay()
+			a.secretly("w=5 x=5 y=5 price=10")
+			b.secretly("w=5 x=5 y=5 price=10")
+			run(3, "w+1", a, b)
+			b.secretly(drift)
+			a.make("x+1")
+			b.make("y+1")
+			a.log("check", form)
+			b.log("check", form)
+			p.want(t, "undecided")
+		}
+	}
+}
+
+func TestAHealthyStoredRoomAgreesOverSeveralEventsInFlight(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		p, a, b := newPlay()
+		a.secretly("w=5 x=5 y=5 z=5")
+		b.secretly("w=5 x=5 y=5 z=5")
+		run(1, "w+1", a, b)
+		run(2, "z+1", a, b)
+		a.make("x+1")
+		a.make("x+1")
+		b.make("y+1 new=1")
+		a.log("check", form)
+		b.log("check", form)
+		b.make("y+1")
+		p.want(t, "agree")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -14,6 +15,8 @@ type decision struct {
 	*analysis
 	inquiry *inquiry
 	report  *Report
+
+	ledgers map[history.Place]*ledger
 }
 
 func (in *inquiry) newDecision(a *analysis) *decision {

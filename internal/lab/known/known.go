@@ -42,6 +42,7 @@ var open = []issue{
 		"overlapping-imports-refuse-a-whole-room",
 		"unused-date-refuses-an-order-split",
 		"export-lacks-the-times-of-its-runs",
+		"resync-after-a-bad-payload-refuses-the-room",
 	}},
 	{"Alerts", nil, []string{
 		"skips-are-listed-late-through-deploys",
