@@ -10,4 +10,4 @@
 
 **Test.** `TestAListFromBeforeTwoJoinersDropsNeither`, seen to fail without the fix, and the tester's script.
 
-**What is left,** by reading. A close gives its list again, which is then its writer's latest word on who has left.
+**Later.** [The rule was narrowed](second-stale-list-drops-two-members.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAViewerOfAPeersSnapshotHidesNoMissingRun`. The tester's script passes, also with its `from` left out. Only that script tries the nodes' clocks.
 
-**Cost.** A replica that moves by a peer's snapshot, and keeps the origin of its old name, is refused.
+**Cost.** A replica that moves by a peer's snapshot, and keeps the origin of its old name, is refused [unless a list has it in that one's place](handover-refuses-the-room-for-good.md).

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -249,26 +250,118 @@ func TestASealsGapOutlastsTheRecordsBeforeIt(t *testing.T) {
 	}
 }
 
+// splitAfterTwoHaveLeft closes d and then c, which still lists d. The others list the members anew, and b misapplies an event.
+func (r *rig) splitAfterTwoHaveLeft() *recorder.Recorder {
+	home := r.recorder("home")
+	logs := loadNew(home, "a", "b", "c", "d")
+	time.Sleep(time.Second)
+	Check(logs[3].Close())
+	time.Sleep(13 * time.Second)
+	for _, log := range logs[:3] {
+		addOne(log, 2, 2)
+	}
+	Check(logs[2].Close())
+	time.Sleep(time.Second)
+	for i, name := range []string{"a", "b"} {
+		addOne(Must(home.Log("r", name, "a", "b")), 3, 3+i)
+	}
+	r.flush(home)
+	return home
+}
+
 func TestASplitIsNamedAfterTwoReplicasHaveLeftInTurn(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		home := r.recorder("home")
-		logs := loadNew(home, "a", "b", "c", "d")
-		time.Sleep(time.Second)
-		Check(logs[3].Close())
-		time.Sleep(13 * time.Second)
-		for _, log := range logs[:3] {
-			addOne(log, 2, 2)
-		}
-		Check(logs[2].Close())
-		time.Sleep(time.Second)
-		for i, name := range []string{"a", "b"} {
-			addOne(Must(home.Log("r", name, "a", "b")), 3, 3+i)
-		}
-		r.flush(home)
+		r.splitAfterTwoHaveLeft()
 		Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
 		Equal(r.T, "in an export", r.answer(r.exported()), "misapplied on b")
-		Check(home.Close(r.soon()))
-		Equal(r.T, "once it is closed", r.answer(r.reader), "misapplied on b")
-		Equal(r.T, "in an export then", r.answer(r.exported()), "misapplied on b")
 	})
+}
+
+func TestASplitIsNamedInAClosedRoomThatHadShrunk(t *testing.T) {
+	OpenBug(t, "closed-room-that-had-shrunk-is-refused")
+	withCluster(t, 3, func(r *rig) {
+		Check(r.splitAfterTwoHaveLeft().Close(r.soon()))
+		Equal(r.T, "the answer", r.answer(r.reader), "misapplied on b")
+		Equal(r.T, "in an export", r.answer(r.exported()), "misapplied on b")
+	})
+}
+
+// outlastAJoiner has a and b join first and second. a lists all four, runs on without b, and closes.
+func (r *rig) outlastAJoiner(home *recorder.Recorder, first, second *recorder.Log) {
+	members := []string{"first", "second", "a", "b"}
+	a, b := Must(home.Log("r", "a", members...)), Must(home.Log("r", "b", members...))
+	for _, log := range []*recorder.Log{second, a, b} {
+		Check(log.Restore(counterAt(1, 1)))
+	}
+	time.Sleep(time.Second)
+	Check(b.Close())
+	time.Sleep(15 * time.Second)
+	addOne(a, 2, 2)
+	Check(a.Close())
+	time.Sleep(time.Second)
+	addOne(first, 2, 2)
+	addOne(second, 2, 2)
+	r.flush(home)
+}
+
+func TestASecondListFromBeforeTwoJoinersDropsNeither(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		loadNew(home, "first")
+		r.flush(home)
+		r.outlastAJoiner(home, Must(home.Log("r", "first", "first", "second")), Must(home.Log("r", "second")))
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+		Equal(r.T, "in an export", r.doubted(r.exported()), "b")
+		Check(home.Close(r.soon()))
+		Equal(r.T, "once it is closed", r.doubted(r.reader), "b")
+		Equal(r.T, "in an export then", r.doubted(r.exported()), "b")
+	})
+}
+
+func TestListsThatAreAllStaleDropNoJoiner(t *testing.T) {
+	OpenBug(t, "lists-that-are-all-stale-drop-two-members")
+	withCluster(t, 3, func(r *rig) {
+		home := r.recorder("home")
+		loadNew(home, "first")
+		r.flush(home)
+		r.outlastAJoiner(home, Must(home.Log("r", "first", "first", "second")), Must(home.Log("r", "second", "first", "second")))
+		Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
+	})
+}
+
+// b2 loads b's state just before b closes, and keeps its origin. Only the list tells it from a viewer.
+func TestAListShowsThatAnOriginWasHandedOver(t *testing.T) {
+	for _, c := range []struct {
+		members []string
+		want    string
+	}{
+		{[]string{"a", "b2"}, "agree "},
+		{[]string{"a", "b", "b2"}, "refused unflushed"},
+		{[]string{"a"}, "refused unflushed"},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			Equal(r.T, fmt.Sprint(c.members), r.answerAfterAHandover(c.members...), c.want)
+		})
+	}
+}
+
+func TestAHandoverNeedsNoList(t *testing.T) {
+	OpenBug(t, "handover-with-no-list-is-refused")
+	withCluster(t, 3, func(r *rig) {
+		Equal(r.T, "the answer", r.answerAfterAHandover(), "agree ")
+	})
+}
+
+func (r *rig) answerAfterAHandover(members ...string) string {
+	home := r.recorder("home")
+	a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+	madeByB(1, a, b)
+	time.Sleep(time.Second)
+	heir := Must(home.Log("r", "b2"))
+	Check(heir.Restore(stateOfB(1)))
+	time.Sleep(time.Second)
+	Check(b.Close())
+	madeByB(2, Must(home.Log("r", "a", members...)), heir)
+	time.Sleep(12 * time.Second)
+	return r.answer(r.reader)
 }

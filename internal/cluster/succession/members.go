@@ -54,11 +54,11 @@ func (l *Log) members() []string {
 	return members
 }
 
-// lastList returns source.Log.Members and Relisted. A close always gives its list again.
+// lastList returns source.Log.Members and Relisted. A close's revision hides whether its list was the first.
 func (l *Log) lastList() (members []string, relisted bool) {
 	for _, run := range slices.Backward(l.Runs) {
 		if len(run.Members) > 0 && !run.dormant {
-			return run.Members, run.Revised > 1
+			return run.Members, run.Revised > 1 && run.Revised < protocol.ClosingRevision(0)
 		}
 	}
 	return nil, false

@@ -52,7 +52,8 @@ func (in *inquiry) missOwnEvents() error {
 }
 
 // mayHaveHandedOver reports whether another log may have kept a log's origin after a position: one that has
-// no origin of its own, and was loaded with all that the log had, without the origin's next event, and from no other replica.
+// no origin of its own, and was loaded with all that the log had, without the origin's next event.
+// If it loaded from another replica, or ran beside the log, a list of members must have it in the log's place.
 // An older snapshot leaves the records of a viewer that joined sooner, and two hosts' clocks can't tell those apart.
 func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map[string]heldEvent) bool {
 	had, err := x.cutAt(l.Replica, pos)
@@ -67,7 +68,8 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		first, err := heir.At(1)
 		named := err == nil && first.Kind == history.Restore && first.Extra.From.Pos != 0
 		ranBesideIt := pos == l.End && openedBeside(heir, l.Log)
-		if named && first.Extra.From.Replica != l.Replica || !named && ranBesideIt {
+		likeAViewer := named && first.Extra.From.Replica != l.Replica || !named && ranBesideIt
+		if likeAViewer && (pos != l.End || !x.listedInstead(heir.Replica, l)) {
 			return false
 		} else if err != nil {
 			return true
@@ -75,6 +77,13 @@ func (x *extent) mayHaveHandedOver(l *comparedLog, pos history.Pos, byOrigin map
 		loaded, err := x.cutAt(heir.Replica, 1)
 		return err == nil && loaded.Contains(had) && loaded.Top(origin) <= had.Top(origin)
 	})
+}
+
+// listedInstead reports whether a log that has outlasted another lists an heir and not that one, and no peer's list says that it runs.
+func (x *extent) listedInstead(heir string, l *comparedLog) bool {
+	return slices.ContainsFunc(x.Room.Logs, func(peer *timeline.Log) bool {
+		return peer.Omits(&l.Log.Log, l.Replica) && slices.Contains(peer.Members, heir)
+	}) && x.listerOf(l.Replica) == nil
 }
 
 // openedBeside reports whether the nodes saw a log open before another's writer left.

@@ -19,6 +19,7 @@ var open = []issue{
 	}},
 	{"A false `agree` over missing records", nil, []string{
 		"agree-while-the-split-waits-in-the-writers-buffer",
+		"lists-that-are-all-stale-drop-two-members",
 		"agree-over-a-cut-off-move-with-no-close",
 	}},
 	{"A false `agree` over a split", []string{
@@ -42,6 +43,8 @@ var open = []issue{
 		"overlapping-imports-refuse-a-whole-room",
 		"unused-date-refuses-an-order-split",
 		"export-lacks-the-times-of-its-runs",
+		"handover-with-no-list-is-refused",
+		"closed-room-that-had-shrunk-is-refused",
 		"resync-after-a-bad-payload-refuses-the-room",
 	}},
 	{"Alerts", nil, []string{
