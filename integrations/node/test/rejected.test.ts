@@ -292,3 +292,27 @@ test("a wrong rejection counts though another event has since done what it shoul
     assert.equal(room.verdict("guarded.js"), want);
   }
 });
+
+test("two rejections that wait for their records keep their order", openBug("held-rejections-make-a-false-order-split"), async () => {
+  const room = newRoom("two held");
+  const [a, b] = [room.open("a", { k: { count: 0 } }), room.open("b", { k: { count: 0 } })];
+  const [deposit, withdrawal] = [{ id: "v:1", payload: 5 }, { id: "u:1", payload: -3 }];
+  for (const event of [deposit, withdrawal]) a.log.apply(event, guarded);
+  assert.throws(() => { b.log.apply(deposit, (event, state) => { guarded({ ...event, payload: -5 }, state); }); }, Rejected);
+  assert.throws(() => { b.log.apply(withdrawal, guarded); }, Rejected);
+  for (const { log } of [a, b]) log.apply({ id: "u:2", payload: 0 }, guarded);
+  await room.recorder.close();
+  assert.equal(room.verdict("guarded.js"), "split misapplied b v:1");
+});
+
+test("a wrong acceptance is named though its peer rejected the event on other values", openBug("concurrent-write-blames-the-right-reducer"), async () => {
+  const room = newRoom("accepted after a write");
+  const [a, b] = [room.open("a", { k: { count: 5 } }), room.open("b", { k: { count: 5 } })];
+  const withdrawal = { id: "w:1", payload: -99 };
+  assert.throws(() => { a.log.apply(withdrawal, guarded); }, Rejected);
+  for (const { log } of [a, b]) log.apply({ id: "u:1", payload: 1 }, guarded);
+  b.log.apply(withdrawal, ({ payload }, state) => { state.set("k", { count: 2 * (state.get("k")?.count ?? 0) + payload }); });
+  for (const { log } of [a, b]) for (const seq of [2, 3, 4]) log.apply({ id: `w:${seq}`, payload: 200 }, guarded);
+  await room.recorder.close();
+  assert.equal(room.verdict("guarded.js"), "split misapplied b w:1");
+});
