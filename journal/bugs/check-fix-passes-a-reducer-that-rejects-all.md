@@ -10,4 +10,4 @@
 
 **Test.** "a reducer that also rejects the events before it isn't the fix", which failed without the fix.
 
-**Cost.** A right fix that also rejects an earlier event gets exit 2. A case with no such earlier event can't tell a right rejection from a blanket one, and passes both.
+**Cost.** A right fix that also rejects an earlier event gets exit 2. A case with no such earlier event can't tell a right rejection from a blanket one, and [exits 2](rejecting-all-still-fixes-a-loaded-room.md).

@@ -215,14 +215,18 @@ test("a right rejection that is recorded late is a split of order", openBug("lat
   assert.match(await judgeOrders([-10, -9, 1], [-9, -10, 1]), /^split order/);
 });
 
-test("an event that should have been rejected is expected to leave its key, and a reducer that rejects it is the fix", async () => {
-  const [room, file, reducer] = [newRoom("accepted"), join(folder, "accepted.case"), ["--reducer-cmd", "node guarded.js"]];
-  const [a, b] = [room.open("a", { k: { count: 1 } }), room.open("b", { k: { count: 1 } })];
-  a.log.apply({ id: "u:1", payload: -5 }, (_, state) => { state.set("k", { count: -3 }); });
-  assert.throws(() => { b.log.apply({ id: "u:1", payload: -5 }, guarded); }, Rejected);
-  await room.recorder.close();
-  assert.match(room.run("bisect", "--case", file, ...reducer).stdout, /expected +{"count":1}/);
-  assert.equal(spawnSync(program, ["bisect", "--local", file, "--check-fix", ...reducer], { cwd: new URL(".", import.meta.url) }).status, 0);
+test("an event that should have been rejected is expected to leave its key, and a reducer that rejects it is the fix if it takes an earlier one", async () => {
+  for (const earlier of [true, false]) {
+    const [room, file, reducer] = [newRoom(`accepted ${earlier}`), join(folder, `accepted-${earlier}.case`), ["--reducer-cmd", "node guarded.js"]];
+    const count = earlier ? 0 : 1;
+    const [a, b] = [room.open("a", { k: { count } }), room.open("b", { k: { count } })];
+    if (earlier) for (const { log } of [a, b]) log.apply({ id: "v:1", payload: 1 }, guarded);
+    a.log.apply({ id: "u:1", payload: -5 }, (_, state) => { state.set("k", { count: -3 }); });
+    assert.throws(() => { b.log.apply({ id: "u:1", payload: -5 }, guarded); }, Rejected);
+    await room.recorder.close();
+    assert.match(room.run("bisect", "--case", file, ...reducer).stdout, /expected +{"count":1}/);
+    assert.equal(spawnSync(program, ["bisect", "--local", file, "--check-fix", ...reducer], { cwd: new URL(".", import.meta.url) }).status, earlier ? 0 : 2);
+  }
 });
 
 test("a reducer that is wrong only on the values that a late rejection read doesn't pass as its fix", async () => {

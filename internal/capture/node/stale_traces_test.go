@@ -365,3 +365,29 @@ func (r *rig) answerAfterAHandover(members ...string) string {
 	time.Sleep(12 * time.Second)
 	return r.answer(r.reader)
 }
+
+func TestALongerRetentionRevivesNoExpiredSeal(t *testing.T) {
+	OpenBug(t, "longer-retention-revives-an-expired-seal")
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Minute)
+		dead := r.recorder("dead")
+		loadNew(dead, "a", "b")
+		time.Sleep(5 * time.Second)
+		crash(dead)
+		time.Sleep(15 * time.Second)
+		for _, replica := range []string{"a", "b"} {
+			Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "r", Replica: replica}))
+		}
+		logs := loadAt(r.recorder("home"), 1, "a2", "b2")
+		for n := 2; n <= 5; n++ {
+			for _, log := range logs {
+				addOne(log, n, n)
+			}
+			time.Sleep(30 * time.Second)
+		}
+		Equal(r.T, "the answer once the seal has expired", r.answer(r.reader), "agree ")
+		r.retain(time.Hour)
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "the answer under a longer retention", r.answer(r.reader), "agree ")
+	})
+}

@@ -79,3 +79,29 @@ func TestAClockThatIsSetAfterASlowLoadProvesNoSkipOnAPage(t *testing.T) {
 		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Reason, source.Unflushed)
 	})
 }
+
+// Replica b skips u:2, and closes 20 seconds later. One of its peers gets the event only then.
+func TestALaggingPeerHidesNoOldSkip(t *testing.T) {
+	OpenBug(t, "lagging-peer-refuses-an-old-skip")
+	for _, peers := range [][2]string{{"a", "c"}, {"c", "a"}} {
+		withCluster(t, 3, func(r *rig) {
+			home, silent := r.recorder("home"), r.recorder("silent")
+			time.Sleep(5 * time.Second)
+			crash(silent)
+			prompt, lagging, b := Must(home.Log("r", peers[0])), Must(home.Log("r", peers[1])), Must(home.Log("r", "b"))
+			for n := 1; n <= 3; n++ {
+				addOne(prompt, n, n)
+			}
+			applyFound(b, 1, 0)
+			applyFound(b, 3, 1)
+			time.Sleep(20 * time.Second)
+			for n := 1; n <= 3; n++ {
+				addOne(lagging, n, n)
+			}
+			Check(b.Check(&recorder.State{Values: counterAt(0, 2).Values}))
+			Check(home.Close(r.soon()))
+			page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 3}}}
+			Equal(r.T, "the page, where "+peers[1]+" lags", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Split)
+		})
+	}
+}

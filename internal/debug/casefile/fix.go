@@ -100,6 +100,8 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 			return untestable, "this reducer rejects the event, but also rejects some earlier ones that had an effect" + recordAgain
 		} else if earlier[rejected] {
 			return unmended, "this reducer rejects the event, and lets the earlier ones change nothing either"
+		} else if !earlier[changed] {
+			return untestable, "this reducer rejects the event, and no earlier one in the case shows that it applies any" + recordAgain
 		}
 	}
 	return mended, "from what the faulty replica held, this reducer gives the expected values"

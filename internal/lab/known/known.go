@@ -44,6 +44,8 @@ var open = []issue{
 		"overlapping-imports-refuse-a-whole-room",
 		"unused-date-refuses-an-order-split",
 		"export-lacks-the-times-of-its-runs",
+		"lagging-peer-refuses-an-old-skip",
+		"longer-retention-revives-an-expired-seal",
 		"concurrent-write-blames-the-right-reducer",
 		"handover-with-no-list-is-refused",
 		"closed-room-that-had-shrunk-is-refused",
