@@ -88,3 +88,36 @@ A split takes about a quarter longer, and `agree` on a big room over twice as lo
 | `mendedInPart` tests its cheap condition first | That query's CPU fell from 1 s to 70 ms |
 
 Of those 70 ms, 50 are still `findings.doubt`, which keeps no results between calls. Keeping them wasn't tried, since the stages change the findings in between.
+
+## Against eaa506e6
+
+The command of the last section, in the same way. No answer was wrong or needlessly refused.
+
+| | eaa506e6 | 70c234f9 |
+| --- | --- | --- |
+| Nodes, CPU-s per million records of the load | 9.4, 10.0, 10.1 | 9.8, 8.8, 9.5 |
+| Sweepers, the same | 2.8, 5.2, 3.0 | 2.8, 2.5, 2.6 |
+| Acknowledgement p99, ms | 93, 97, 93 | 93, 93, 93 |
+| Sweeping the big room, CPU-s | 97, 114, 109 | 121, 97, 106 |
+| A split, p50, ms | 72, 74, 79 | 102, 99, 106 |
+| `agree` to its end, p50 | 107, 122, 116 | 146, 144, 173 |
+| `agree` on a small room, p50 | 39, 34, 37 | 48, 44, 46 |
+
+Capture and sweeping are within the noise, though three earlier runs had nodes at 8.0 to 8.8 against 8.8 to 11.5 on a2584a0d. A verdict takes about a third longer, which wasn't profiled.
+
+The shares are from seeds 8101 to 8103, with these two side by side:
+
+```sh
+splitpoint bench week --names pod --seed SEED
+splitpoint bench fleet --seed SEED --rooms 150 --rate 300 --servers 20 --keys 4 --pages 160 --healthy 80 --duration 70s --sick 2
+```
+
+| Right at the first try | eaa506e6 | 18971f5e |
+| --- | --- | --- |
+| The week's pages | 2,122 of 2,147 | 2,061 |
+| ... refused though all records were saved | 0 | 55, of which 44 are brief skips |
+| The fleet, in rooms that follow the guide: pages with two hashes | 247 of 249 | 241 of 243 |
+| ... with none | 249 of 249 | 127 of 243 |
+| ... healthy rooms | 128 of 128 | 56 of 124 |
+
+None was wrong. The aim was to lose one point of the pages at most. The week lost 2.8, and the fleet's pages with no hashes 48, since [every pause in a silence now refuses](missing-runs.md#with-every-pause). Both rules stay, because each ends a wrong answer that was shown.

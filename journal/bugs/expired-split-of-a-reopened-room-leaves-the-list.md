@@ -1,13 +1,9 @@
 # The expired split of a reopened room leaves the list
 
-**Found by.** A model tester of the alerts.
+Found by a model tester of the alerts, and kept as a case of [an open bug](reload-takes-an-expired-drift-off-every-list.md).
 
-**How it showed.** A room's earlier session had split and expired. Its next lasting split left the list at expiry, and its alert ended.
+**How it shows.** A room's earlier session had split and expired, and both replicas loaded one state with no `from`. The next lasting split leaves the list at expiry, and its alert ends.
 
-**Cause.** Not traced by itself. It has a load with no provenance, as [another bug](reload-takes-an-expired-drift-off-every-list.md) does.
+**Cause.** Not traced by itself. The first fix that was undone for that bug ended this one too, in three runs of three.
 
-**Fix.** That bug's fix. The tester's script then passed three times of three, and still showed on 42b27d61.
-
-**Test.** Only that bug's, `TestAnExpiredSplitStaysListedThroughWhatProvesNothing`.
-
-**Cost.** As there.
+**Test.** Only that bug's.

@@ -1,13 +1,13 @@
-# A reload takes an expired drift off every list
+# A reload takes an expired split off every list
 
-**Found by.** A model tester of the alerts.
+**Open in part.** Found by a model tester of the alerts.
 
-**How it showed.** Both replicas loaded their own snapshots, with no `from`. The alert ended, though they still differed.
+**How it shows.** A lasting split expires, and replicas load snapshots with no `from`. The alert ends, though they still differ.
 
-**Cause.** An expired split stayed listed only while a lineage in use was known to descend from each side. A restore with no provenance broke that descent.
+**Cause.** An expired split stayed listed only while a lineage in use was known to descend from each side.
 
-**Fix.** A side also counts as in use while its replica is, unless the judge sees the split heal. That alone failed once the restores had expired too, so a difference from before the range that shows after the split counts as that split. Counting any such difference listed equal replicas as differing, which `TestRoomsThatAreSweptAsTheyExpire` caught.
+**Fix.** A side also counts as in use while its replica is. That holds until those restores expire too. `TestAnExpiredSplitStaysListedThroughWhatProvesNothing` failed without it.
 
-**Test.** `TestAnExpiredSplitStaysListedThroughWhatProvesNothing`, seen to fail without the fix.
+**What failed.** After that, the judge sees only a difference from before the range. Taking any such difference for the split ended the bug, but listed equal replicas as differing, which `TestRoomsThatAreSweptAsTheyExpire` caught. Taking only a later one still did in one of 256 new rooms. Both were undone.
 
-**Cost.** Such a room stays listed until its replicas are seen equal, or one leaves.
+**Test.** `TestAnExpiredSplitStaysListedOnceALaterLoadHasExpired`.

@@ -118,15 +118,10 @@ func (a *analysis) outlastsItsRecords(was *Culprit) bool {
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
-		mayBeIt := was.mayBe(found) || found.Kind == judge.Earlier && (was.Kind == Skipped || was.precedes(found)) // which is all that a new pass sees of it
+		mayBeIt := was.mayBe(found) || was.Kind == Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
 		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
 	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
-}
-
-// precedes reports whether a finding shows only after a split's record in one log, as at a later load.
-func (c *Culprit) precedes(found *finding) bool {
-	return slices.ContainsFunc(found.At[:], func(at history.Place) bool { return c.Positions[at.Replica] > 0 && at.Pos > c.Positions[at.Replica] })
 }
 
 // heirInUse is holderInUse, or else that side's replica: neither a gap nor a load from nowhere shows that it has left.

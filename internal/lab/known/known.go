@@ -40,6 +40,7 @@ var open = []issue{
 		"held-rejections-make-a-false-order-split",
 	}},
 	{"Needless refusals", nil, []string{
+		"seal-refuses-a-log-that-came-whole",
 		"clock-step-refuses-a-parent-that-follows-a-rollback",
 		"overlapping-imports-refuse-a-whole-room",
 		"unused-date-refuses-an-order-split",
@@ -53,6 +54,7 @@ var open = []issue{
 	}},
 	{"Alerts", nil, []string{
 		"skips-are-listed-late-through-deploys",
+		"reload-takes-an-expired-drift-off-every-list",
 		"tenants-sweeper-that-goes-back-pages-again",
 		"alerts-are-lost-if-both-sides-restart-in-an-outage",
 	}},
