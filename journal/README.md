@@ -6,6 +6,8 @@ The designs that lost are in [experiments](../experiments).
 
 [bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and the `leads-` files how the others ended. [Some scripts are left out](scripts-left-out.md), and [What the fixes cost](cost-of-the-fixes.md) has their price.
 
+[The closing checks](closing-checks.md) say how the last fixes were tried.
+
 Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
 
 That core replaced the first one, which compared pairs of replicas in windows. These entries tell of the first:

@@ -69,6 +69,7 @@ var open = []issue{
 	{"Runaway work", []string{
 		"stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 		"known/acks-lag-after-an-outage",
+		"stalls/reads-of-one-room-starve-capture",
 		"known/until-inside-a-partition-replays-it-all",
 	}, []string{
 		"opening-copies-an-unclosed-run-while-a-home-is-down",
