@@ -19,6 +19,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -166,7 +167,7 @@ func (r *boundedRoom) run(file string, args ...string) (code int, out, notes str
 }
 
 // bisect returns nil for bounds in the wrong order.
-func (r *boundedRoom) bisect(file string, q verdict.Query) *verdict.Report {
+func (r *boundedRoom) bisect(file string, q verdict.Query) *report.Report {
 	src := Must(archive.Open(r.t.Context(), file, nil))
 	defer src.Close()
 	q.Room, q.Reducer = "r", r.Reducer
@@ -177,14 +178,14 @@ func (r *boundedRoom) bisect(file string, q verdict.Query) *verdict.Report {
 	return report
 }
 
-func culpritGist(c *verdict.Culprit) string {
+func culpritGist(c *report.Culprit) string {
 	if c == nil {
 		return "none"
 	}
 	return fmt.Sprintf("%s %v on %q", c.Kind, c.ID, c.Replica)
 }
 
-func reportGist(r *verdict.Report) string {
+func reportGist(r *report.Report) string {
 	if r == nil {
 		return "a wrong call"
 	}
@@ -195,7 +196,7 @@ func reportGist(r *verdict.Report) string {
 	return text
 }
 
-func refused(r *verdict.Report) bool { return r != nil && r.Outcome == verdict.Refused }
+func refused(r *report.Report) bool { return r != nil && r.Outcome == report.Refused }
 
 // positions lists those of cat's or replay's lines.
 func positions(out string) (listed []history.Pos) {
@@ -242,7 +243,7 @@ func (r *boundedRoom) checkWithheld() {
 			continue
 		}
 		whole, got := r.bisect(r.whole, q), r.bisect(file, q)
-		if whole != nil && got != nil && got.Outcome == verdict.Agree && whole.Outcome == verdict.Split {
+		if whole != nil && got != nil && got.Outcome == report.Agree && whole.Outcome == report.Split {
 			r.t.Errorf("bisect %v agrees, and the whole room has %s", boundArgs(q), reportGist(whole))
 		}
 		if q.Until.IsZero() {
@@ -334,7 +335,7 @@ func (r *boundedRoom) checkExports() {
 			}
 			continue
 		}
-		mayRefuse := func(got *verdict.Report) bool {
+		mayRefuse := func(got *report.Report) bool {
 			return !own.Since.IsZero() && refused(got) && (got.Reason == source.Earlier || got.Reason == source.Expired || refused(want))
 		}
 		some := own
@@ -367,7 +368,7 @@ func (r *boundedRoom) checkExports() {
 func TestASplitIsNamedBeforeABoundOrAfterIt(t *testing.T) {
 	eachBoundedRoom(t, 1, func(r *boundedRoom) {
 		whole := r.bisect(r.whole, verdict.Query{})
-		for i := 0; i < 12 && whole.Outcome == verdict.Split; i++ {
+		for i := 0; i < 12 && whole.Outcome == report.Split; i++ {
 			until := r.bound()
 			since := until
 			if since.Replica == "" {
@@ -485,7 +486,7 @@ func (r *boundedRoom) checkSuggestions() {
 		q = r.bounds()
 	}
 	var first struct {
-		verdict.Report
+		report.Report
 		Next []struct{ Why, Command string }
 	}
 	code, out, _ := r.run(file, append([]string{"bisect", "r", "--json"}, boundArgs(q)...)...)
@@ -499,7 +500,7 @@ func (r *boundedRoom) checkSuggestions() {
 			args = append(args, "--json")
 		}
 		code, out, notes := r.run(file, args...)
-		var next verdict.Report
+		var next report.Report
 		if args[0] == "bisect" && code != 2 {
 			Check(json.Unmarshal([]byte(out), &next))
 		}

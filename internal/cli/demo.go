@@ -14,6 +14,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
@@ -101,16 +102,16 @@ func (app *App) demo(ctx context.Context, dir string, run *simulation) error {
 		return err
 	}
 	defer src.Close()
-	var faulty *verdict.Report
+	var faulty *report.Report
 	for i, room := range run.rooms {
-		report, err := verdict.Bisect(ctx, src, verdict.Query{Room: room.Name(), Reducer: kv.Reducer{}})
+		r, err := verdict.Bisect(ctx, src, verdict.Query{Room: room.Name(), Reducer: kv.Reducer{}})
 		switch {
 		case err != nil:
 			return err
 		case i == 0:
-			faulty = report
-		case report.Outcome != verdict.Agree:
-			return errors.Join((&render.Verdict{Report: report}).Text(app.Stdout), fmt.Errorf("room %s is healthy, but the verdict is %s", room.Name(), report.Outcome))
+			faulty = r
+		case r.Outcome != report.Agree:
+			return errors.Join((&render.Verdict{Report: r}).Text(app.Stdout), fmt.Errorf("room %s is healthy, but the verdict is %s", room.Name(), r.Outcome))
 		}
 	}
 	if err := (&render.Verdict{Report: faulty}).Text(app.Stdout); err != nil {
@@ -119,11 +120,11 @@ func (app *App) demo(ctx context.Context, dir string, run *simulation) error {
 	return app.compareWithTruth(faulty.Culprit, run.rooms[0].Truth().Splits[0])
 }
 
-func (app *App) compareWithTruth(found *verdict.Culprit, planted *sim.Split) error {
+func (app *App) compareWithTruth(found *report.Culprit, planted *sim.Split) error {
 	if found == nil {
 		return fmt.Errorf("the debugger missed the %s fault at event %d", planted.Kind, planted.Event)
 	}
-	want := verdict.Culprit{Kind: verdict.Kind(planted.Kind), ID: planted.ID, With: planted.With, Keys: planted.Keys, Between: planted.Between}
+	want := report.Culprit{Kind: report.Kind(planted.Kind), ID: planted.ID, With: planted.With, Keys: planted.Keys, Between: planted.Between}
 	if planted.Kind != sim.Content { // nothing says which of two payloads is the true one
 		want.Replica = planted.Replica
 	}
@@ -135,7 +136,7 @@ func (app *App) compareWithTruth(found *verdict.Culprit, planted *sim.Split) err
 	return err
 }
 
-func summarize(c *verdict.Culprit) string {
+func summarize(c *report.Culprit) string {
 	text := string(c.Kind)
 	switch {
 	case c.ID != nil && c.With != nil:

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -34,6 +35,6 @@ func TestReplicasThatJoinAfterAQuestionDoNotProlongIt(t *testing.T) {
 		room += fmt.Sprintf(" \n b%02d: x1-3 live", i)
 	}
 	src := &everJoined{counters: newCounters(room)}
-	Equal(t, "the outcome", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Outcome, verdict.Agree)
+	Equal(t, "the outcome", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Outcome, report.Agree)
 	Equal(t, "the waits", src.waits, 2)
 }

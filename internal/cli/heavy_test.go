@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -40,9 +41,9 @@ func TestLargeEventsAreReadAndJudgedAFewAtATime(t *testing.T) {
 			}
 		}
 		var rounds atomic.Int64
-		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Progress: func(_, _ int64) { rounds.Add(1) }}))
-		if read == 0 || read == events || report.Outcome != verdict.Agree || rounds.Load() < 4 {
-			t.Errorf("%s: one read has %d records; %s after %d rounds", path, read, report.Outcome, rounds.Load())
+		r := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Progress: func(_, _ int64) { rounds.Add(1) }}))
+		if read == 0 || read == events || r.Outcome != report.Agree || rounds.Load() < 4 {
+			t.Errorf("%s: one read has %d records; %s after %d rounds", path, read, r.Outcome, rounds.Load())
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -125,8 +126,8 @@ func TestHistoryMarksADifferenceInTheKeysOfAWitnessedSplit(t *testing.T) {
 }
 
 // lacksAValueAround reports whether a culprit is a drift that doesn't lie between two records which give its key.
-func (r *boundedRoom) lacksAValueAround(c *verdict.Culprit) bool {
-	if c.Kind != verdict.Drift || r.Listed || c.Replica == "" {
+func (r *boundedRoom) lacksAValueAround(c *report.Culprit) bool {
+	if c.Kind != report.Drift || r.Listed || c.Replica == "" {
 		return false
 	}
 	return slices.ContainsFunc(c.Between[:], func(pos history.Pos) bool { return pos == 0 || r.logs[c.Replica][pos-1].Kind != history.Event })

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
@@ -81,7 +82,7 @@ func TestEachListedSplitIsFoundByItsName(t *testing.T) {
 	}
 }
 
-func identityOf(c *verdict.Culprit) string {
+func identityOf(c *report.Culprit) string {
 	if c == nil {
 		return "none"
 	}

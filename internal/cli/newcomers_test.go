@@ -7,7 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -23,7 +23,7 @@ func TestAPageWaitsForTheLogOfANewMember(t *testing.T) {
 		hash := func(x int) string { return hashOfCounts(map[string]int{"x": x, "y": 1}).String() }
 		page := ask.Question{Room: "r", Hashes: []string{"a=" + hash(3), "b=" + hash(2)}}
 		v := Must((&ask.Asker{Source: src, Reducer: kv.Reducer{}}).Bisect(t.Context(), page))
-		Equal(t, "the outcome "+string(v.Reason), v.Outcome, verdict.Split)
+		Equal(t, "the outcome "+string(v.Reason), v.Outcome, report.Split)
 		Equal(t, "the culprit", v.Culprit.ID.String(), "x:2")
 	})
 }

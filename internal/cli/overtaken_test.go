@@ -13,7 +13,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -70,7 +70,7 @@ func (s *searched) Head(ctx context.Context, room string) (source.Head, error) {
 	return s.changing.Head(ctx, room)
 }
 
-func askAboutEnds(t *testing.T, before, after *counters) (*verdict.Report, error) {
+func askAboutEnds(t *testing.T, before, after *counters) (*report.Report, error) {
 	var hashes []string
 	for _, log := range Must(inspect.Open(t.Context(), before, "r")).Logs {
 		hashes = append(hashes, log.Replica+"="+Must(log.ProgressAt(log.End)).State.String())

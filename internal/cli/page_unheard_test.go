@@ -8,6 +8,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -28,7 +29,7 @@ func TestSilenceRefusesAPageOfTwoLastStatesAsItDoesTheirRoom(t *testing.T) {
 		"closed while its peer runs":  {"a: y1 x1-3 check live \n b: y1 x1-2 check", source.ErrUnheard, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
-			gist := func(r *verdict.Report) string {
+			gist := func(r *report.Report) string {
 				text := fmt.Sprint(r.Outcome, " ", r.Reason)
 				for _, m := range r.Unheard {
 					if m.Replica == "b" {
@@ -96,6 +97,6 @@ func TestAHashWithNoReplicaMayRecurOnAThirdThatIsSilent(t *testing.T) {
 func TestSilenceRefusesAPagesYoungSkipAtAClose(t *testing.T) {
 	for name, last := range map[string]string{"unloaded": "check", "closed with no check": ""} {
 		src := unheardOf{newCounters("a: y1 x1-3 \n b: y1 x1 x3 " + last), source.ErrUnheard}
-		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, verdict.Refused)
+		Equal(t, name, answerPage(t, src, 3, 2).Report.Outcome, report.Refused)
 	}
 }

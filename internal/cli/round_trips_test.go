@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -37,7 +38,7 @@ func TestTheLogsOfACrowdAreNotReadOneAfterAnother(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		src, began := farRoom{newCounters(room.String())}, time.Now()
-		Equal(t, "the outcome", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Outcome, verdict.Agree)
+		Equal(t, "the outcome", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Outcome, report.Agree)
 		if trips := time.Since(began).Milliseconds(); trips >= guests {
 			t.Errorf("%d round trips in a row for %d logs", trips, guests)
 		}

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/internal/cli"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -43,7 +43,7 @@ func TestSimPlantsWhatBisectFinds(t *testing.T) {
 				t.Fatalf("exit %d: %s", code, stderr)
 			}
 			var truth sim.Truth
-			var report verdict.Report
+			var report report.Report
 			text, _ := os.ReadFile(truthFile)
 			code, stdout, stderr := runWithKV(t, "", "bisect", "room", "--json", "--local", folder)
 			if code != 1 || json.Unmarshal(text, &truth) != nil || json.Unmarshal([]byte(stdout), &report) != nil {

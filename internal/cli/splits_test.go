@@ -8,18 +8,19 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer/kv"
 )
 
 func TestSplitsShowsWhatIsNotSure(t *testing.T) {
-	readings := sweep.Cause{Readings: []verdict.Reading{"misapplied", verdict.OrReducer}}
+	readings := sweep.Cause{Readings: []report.Reading{"misapplied", report.OrReducer}}
 	summary := sweep.Summary{
-		Groups: []sweep.Group{{Kind: verdict.Misapplied, Cause: readings}},
+		Groups: []sweep.Group{{Kind: report.Misapplied, Cause: readings}},
 		Splits: []sweep.Finding{
-			{Room: "r", Incident: sweep.Incident{Kind: verdict.Misapplied}, Cause: readings, Unlisted: 3},
-			{Room: "r", Incident: sweep.Incident{Kind: verdict.Drift}, ShownBy: verdict.ByOwnHash, Healed: verdict.HealingUnknown, Unlisted: 3},
+			{Room: "r", Incident: sweep.Incident{Kind: report.Misapplied}, Cause: readings, Unlisted: 3},
+			{Room: "r", Incident: sweep.Incident{Kind: report.Drift}, ShownBy: report.ByOwnHash, Healed: report.HealingUnknown, Unlisted: 3},
 		},
 		Sweepers: []sweep.Status{{}},
 	}
@@ -58,7 +59,7 @@ func TestARefusedRoomIsListedIfItsReplicasDiffer(t *testing.T) {
 				time.Sleep(15 * time.Second)
 			}
 			for _, c := range swept.Splits {
-				Equal(t, "a suspect is listed as a split", c.Kind == verdict.Skipped, false)
+				Equal(t, "a suspect is listed as a split", c.Kind == report.Skipped, false)
 			}
 			listed = len(swept.Splits) > 0 || swept.Unexplained != ""
 		})

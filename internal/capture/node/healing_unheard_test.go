@@ -5,6 +5,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -43,23 +44,23 @@ func TestASplitIsNotListedAsHealedWhileAMemberIsOutOfSight(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, func(r *rig) {
 				far, sweeper := r.recorder("far"), verdict.NewSweeper(r.reader, nil, kv.Reducer{})
-				listed := func() verdict.Healing {
+				listed := func() report.Healing {
 					Must(sweeper.Sweep(r.soon(), "r")) // a first visit waits for a replica that is behind
 					return Must(sweeper.Sweep(r.soon(), "r")).Splits[0].Healed
 				}
 				hide(r, far)
 				r.resyncFromTheWrongSide()
-				Equal(r.T, "while c is out of sight", listed(), verdict.HealingUnknown)
+				Equal(r.T, "while c is out of sight", listed(), report.HealingUnknown)
 
 				r.heal()
 				Check(Must(far.Log("r", "c")).Restore(counterAt(2, 99)))
 				time.Sleep(15 * time.Second)
-				Equal(r.T, "once c is seen to be alike", listed(), verdict.Healed)
+				Equal(r.T, "once c is seen to be alike", listed(), report.Healed)
 
 				r.cut("far", "*")
 				for range 2 {
 					time.Sleep(15 * time.Second)
-					Equal(r.T, "in a later silence", listed(), verdict.Healed)
+					Equal(r.T, "in a later silence", listed(), report.Healed)
 				}
 			})
 		})
@@ -69,13 +70,13 @@ func TestASplitIsNotListedAsHealedWhileAMemberIsOutOfSight(t *testing.T) {
 func TestReplicasAreNotWrongAlikeWhileARunningOneHasYetToApplyTheCulprit(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		far := r.recorder("far")
-		healed := func() verdict.Healing {
+		healed := func() report.Healing {
 			return Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Culprit.Healed
 		}
 		addOne(Must(far.Log("r", "c")), 1, 1)
 		r.resyncFromTheWrongSide()
-		Equal(r.T, "before it does", healed(), verdict.HealingUnknown)
+		Equal(r.T, "before it does", healed(), report.HealingUnknown)
 		addOne(Must(far.Log("r", "c")), 2, 2)
-		Equal(r.T, "afterwards", healed(), verdict.Unhealed)
+		Equal(r.T, "afterwards", healed(), report.Unhealed)
 	})
 }

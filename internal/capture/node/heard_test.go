@@ -19,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
@@ -64,7 +65,7 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 				}
 				Equal(r.T, "an export", r.scoped(r.exported()), "refused unflushed 0")
 				before := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 1}}
-				Equal(r.T, "the range before", Must(verdict.Bisect(r.soon(), r.reader, before)).Outcome, verdict.Agree)
+				Equal(r.T, "the range before", Must(verdict.Bisect(r.soon(), r.reader, before)).Outcome, report.Agree)
 				r.restartInTurn()
 				Equal(r.T, "after the nodes' restart", r.scoped(r.reader), "refused unflushed 0")
 				r.heal()
@@ -80,11 +81,11 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 func (r *rig) watch() func() string {
 	sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
 	return func() string {
-		var named []verdict.Kind
+		var named []report.Kind
 		for range 4 {
 			time.Sleep(6 * time.Second)
 			if swept := Must(sweeper.Sweep(r.soon(), "r")); len(swept.Splits) > 0 {
-				named = []verdict.Kind{swept.Splits[0].Kind}
+				named = []report.Kind{swept.Splits[0].Kind}
 			}
 		}
 		if lead := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Lead; lead != nil {
@@ -141,7 +142,7 @@ func TestALateParentMayBeAppliedOnARecorderThatIsCutOff(t *testing.T) {
 				answers := r.watch()
 				Equal(r.T, "during the cut", answers(), "refused unflushed []")
 				bounded := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 2}}
-				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, verdict.Refused)
+				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, report.Refused)
 				r.heal()
 				r.flush(away)
 				Equal(r.T, "after it", answers(), want)
@@ -175,16 +176,16 @@ func TestAPageWaitsOnlyForARunThatMayLieBeforeItsStates(t *testing.T) {
 		home, away := r.stayAway(2)
 		addOne(Must(home.Log("r", "b")), 3, 3)
 		r.flush(home)
-		ask := func(a, b history.Pos) verdict.Outcome {
+		ask := func(a, b history.Pos) report.Outcome {
 			states := []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}
 			return Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: states})).Outcome
 		}
-		Equal(r.T, "before that run", ask(1, 1), verdict.Agree)
-		Equal(r.T, "after it", ask(3, 2), verdict.Refused)
+		Equal(r.T, "before that run", ask(1, 1), report.Agree)
+		Equal(r.T, "after it", ask(3, 2), report.Refused)
 		r.heal()
 		r.flush(away)
 		time.Sleep(5 * time.Second)
-		Equal(r.T, "once it has come", ask(3, 3), verdict.Agree)
+		Equal(r.T, "once it has come", ask(3, 3), report.Agree)
 	})
 }
 
@@ -261,7 +262,7 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 				Equal(r.T, "the answer", r.answer(r.reader), c.want)
 				Equal(r.T, "an export", r.answer(r.exported()), c.want)
 				bounded := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: 3}}
-				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, verdict.Agree)
+				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, report.Agree)
 				addOne(Must(home.Log("r", "a")), 3, 3)
 				addOne(Must(home.Log("r", "b")), 3, 99)
 				Equal(r.T, "a split", r.answer(r.reader), "misapplied on b")
@@ -440,9 +441,9 @@ func TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas(t *testing.T) 
 }
 
 func TestASplitThatOneRunShowsIsListedWhileARecorderIsCutOff(t *testing.T) {
-	for want, err := range map[verdict.Kind]func(b *recorder.Log){
-		verdict.Duplicate: func(b *recorder.Log) { addOne(b, 3, 3); applyFound(b, 3, 3) },
-		verdict.Drift:     func(b *recorder.Log) { applyFound(b, 3, 50) },
+	for want, err := range map[report.Kind]func(b *recorder.Log){
+		report.Duplicate: func(b *recorder.Log) { addOne(b, 3, 3); applyFound(b, 3, 3) },
+		report.Drift:     func(b *recorder.Log) { applyFound(b, 3, 50) },
 	} {
 		withCluster(t, 3, func(r *rig) {
 			r.retain(time.Hour)

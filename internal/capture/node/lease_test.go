@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/pump"
@@ -76,7 +77,7 @@ func TestARoomThatIsLoadedAgainInASilenceAnswersItsPageAndGivesALead(t *testing.
 		applyFound(Must(home.Log("r", "b")), 2, 2)
 		Equal(r.T, "at first", r.leadAcrossPauses(), "duplicate on b")
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 4}}}
-		Equal(r.T, "a page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Split)
+		Equal(r.T, "a page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Split)
 		time.Sleep(pastTheLease)
 		Equal(r.T, "much later", r.leadAcrossPauses(), "duplicate on b")
 	})

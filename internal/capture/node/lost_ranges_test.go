@@ -8,6 +8,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -107,7 +108,7 @@ func TestARestoreOfAllNodesMayHaveLostAJoiner(t *testing.T) {
 		r.putAllBack(true)()
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "the room", r.answer(r.reader), "refused gap")
-		Equal(r.T, "the replicas that it offers", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, verdict.Agree)
+		Equal(r.T, "the replicas that it offers", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, report.Agree)
 	})
 }
 

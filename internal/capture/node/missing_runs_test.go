@@ -9,13 +9,14 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
-func (r *rig) reportOf(src source.Source, replicas ...string) *verdict.Report {
+func (r *rig) reportOf(src source.Source, replicas ...string) *report.Report {
 	return Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Replicas: replicas, Reducer: kv.Reducer{}}))
 }
 
@@ -70,7 +71,7 @@ func TestNoSplitIsTheEarliestWhileAListedMemberLacksItsAncestors(t *testing.T) {
 			r.flush(peers)
 			Equal(r.T, "the answer", r.coverage(r.reader), "refused unflushed, lead misapplied on b, suspect misapplied on b")
 			Equal(r.T, "the logs in doubt", r.doubted(r.reader), "c")
-			Equal(r.T, "the others", r.reportOf(r.reader, "a", "b").Outcome, verdict.Split)
+			Equal(r.T, "the others", r.reportOf(r.reader, "a", "b").Outcome, report.Split)
 			time.Sleep(time.Minute)
 			if known[goesOn] = r.allKnown(); goesOn {
 				r.heal()
@@ -93,7 +94,7 @@ func TestANewcomerMayHaveJoinedARoomWithNoListOnASilentRecorder(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
 		Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
-		Equal(r.T, "the replicas that it suggests", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, verdict.Agree)
+		Equal(r.T, "the replicas that it suggests", r.reportOf(r.reader, r.reportOf(r.reader).Others...).Outcome, report.Agree)
 		r.heal()
 		r.flush(away)
 		Equal(r.T, "after it", r.answer(r.reader), "misapplied on c")
@@ -189,8 +190,8 @@ func TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent(t *testing.T) {
 		during := r.reportOf(r.reader, "x", "y").Outcome
 		r.heal()
 		r.flush(away)
-		Equal(r.T, "once the source is sent", r.reportOf(r.reader, "x", "y").Outcome, verdict.Split)
-		Equal(r.T, "before that", during, verdict.Refused)
+		Equal(r.T, "once the source is sent", r.reportOf(r.reader, "x", "y").Outcome, report.Split)
+		Equal(r.T, "before that", during, report.Refused)
 	})
 }
 
@@ -209,16 +210,16 @@ func TestARangeOfAnUnlistedRoomAgreesOnlyIfItEndedBeforeASilence(t *testing.T) {
 			addOne(b, n, n)
 			time.Sleep(8 * time.Second)
 		}
-		until := func(src source.Source, pos history.Pos) verdict.Outcome {
+		until := func(src source.Source, pos history.Pos) report.Outcome {
 			return Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: pos}})).Outcome
 		}
 		for _, src := range []source.Source{r.reader, r.exported()} {
-			Equal(r.T, "up to before the cut", until(src, 1), verdict.Agree)
-			Equal(r.T, "up to inside it", until(src, 3), verdict.Refused)
+			Equal(r.T, "up to before the cut", until(src, 1), report.Agree)
+			Equal(r.T, "up to inside it", until(src, 3), report.Refused)
 		}
 		r.heal()
 		r.flush(away)
-		Equal(r.T, "once it is over", until(r.reader, 3), verdict.Split)
+		Equal(r.T, "once it is over", until(r.reader, 3), report.Split)
 	})
 }
 
@@ -281,7 +282,7 @@ func TestAKillProvesNoSkipOnAPage(t *testing.T) {
 		Check(logs[1].Check(&recorder.State{Values: counterAt(0, 2).Values}))
 		Check(home.Close(r.soon()))
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 3}}}
-		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Refused)
+		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Refused)
 	})
 }
 
@@ -298,7 +299,7 @@ func TestAStepOfAClockProvesNoSkipOnAPage(t *testing.T) {
 		Check(logs[1].Check(&recorder.State{Values: counterAt(0, 2).Values, Time: time.Now().Add(30 * time.Second)}))
 		Check(home.Close(r.soon()))
 		page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 3}}}
-		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Refused)
+		Equal(r.T, "the page", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Refused)
 	})
 }
 
@@ -342,7 +343,7 @@ func TestASplitIsNotNamedAcrossAPauseThatMayHoldAnUnheardRun(t *testing.T) {
 		Equal(r.T, "the lead", r.leadAcrossPauses(), "misapplied on b")
 		since := source.Bound{Time: Must(time.Parse(time.RFC3339Nano, r.reportOf(r.reader).Whole.Since))}
 		rest := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Since: since}))
-		Equal(r.T, "the range that it offers", rest.Outcome, verdict.Split)
+		Equal(r.T, "the range that it offers", rest.Outcome, report.Split)
 		r.bringBack(away)
 		Equal(r.T, "once the run is sent", r.answer(r.reader), "drift on b")
 	})
@@ -379,7 +380,7 @@ func TestASplitIsNotNamedBesideANewcomerThatHasLeftATrace(t *testing.T) {
 			leave(home, a, b, c)
 			time.Sleep(15 * time.Second)
 			Equal(r.T, trace+": the lead", r.leadAcrossPauses(), "misapplied on b")
-			Equal(r.T, trace+": the others", r.reportOf(r.reader, "a", "b").Outcome, verdict.Split)
+			Equal(r.T, trace+": the others", r.reportOf(r.reader, "a", "b").Outcome, report.Split)
 			r.bringBack(away)
 			Equal(r.T, trace+": once its run is sent", r.answer(r.reader), "misapplied on c")
 		})
@@ -466,7 +467,7 @@ func TestOpenBugNoAgreementPassesOverAMoveWithNoClose(t *testing.T) {
 	OpenBug(t, "agree-over-a-cut-off-move-with-no-close")
 	withCluster(t, 3, func(r *rig) {
 		r.moveWithNoClose(true)
-		Equal(r.T, "during the cut", r.reportOf(r.reader).Outcome, verdict.Refused)
+		Equal(r.T, "during the cut", r.reportOf(r.reader).Outcome, report.Refused)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -67,7 +68,7 @@ func TestTheRangeThatARefusalGivesAnswersInARoomThatHasMoved(t *testing.T) {
 			}
 			replica, pos, _ := strings.Cut(refusal.Whole.Until, ":")
 			q.Until = source.Bound{Replica: replica, Pos: history.Pos(Must(strconv.Atoi(pos)))}
-			Equal(r.T, fmt.Sprint("seed ", seed, ", until ", refusal.Whole.Until), Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, verdict.Agree)
+			Equal(r.T, fmt.Sprint("seed ", seed, ", until ", refusal.Whole.Until), Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, report.Agree)
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -193,12 +194,12 @@ func TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers(t *testing.T)
 				Check(rec.Close(r.soon()))
 				r.freeze()
 				began, q := time.Now(), verdict.Query{Room: "r", Reducer: kv.Reducer{}}
-				report := Must(verdict.Bisect(r.soon(), r.reader, q))
-				Equal(r.T, "the reason", report.Reason, source.Unflushed)
-				Equal(r.T, "the range to ask for", fmt.Sprint(report.Whole), fmt.Sprint(&verdict.Range{Until: "a:3"}))
-				Equal(r.T, "its command names the replicas", report.Unlisted, true)
-				q.Replicas, q.Until = report.Replicas, source.Bound{Replica: "a", Pos: 3}
-				Equal(r.T, "its answer", Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, verdict.Agree)
+				answer := Must(verdict.Bisect(r.soon(), r.reader, q))
+				Equal(r.T, "the reason", answer.Reason, source.Unflushed)
+				Equal(r.T, "the range to ask for", fmt.Sprint(answer.Whole), fmt.Sprint(&report.Range{Until: "a:3"}))
+				Equal(r.T, "its command names the replicas", answer.Unlisted, true)
+				q.Replicas, q.Until = answer.Replicas, source.Bound{Replica: "a", Pos: 3}
+				Equal(r.T, "its answer", Must(verdict.Bisect(r.soon(), r.reader, q)).Outcome, report.Agree)
 				Equal(r.T, "on the fake clock, both came within 3 s of the freeze", time.Since(began) < 3*time.Second, true)
 				began = time.Now()
 				Equal(r.T, "the next answer", r.answer(r.reader), "refused unflushed")

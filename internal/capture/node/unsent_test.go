@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
@@ -23,17 +24,17 @@ import (
 // In each test a closed room stays closed in one past. In the other it splits, in a record that hasn't left its server.
 
 // agreesUpToTheClose demands an agreement that names only the records which unload made.
-func (r *rig) agreesUpToTheClose() *verdict.Report {
+func (r *rig) agreesUpToTheClose() *report.Report {
 	r.Helper()
-	report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
-	Equal(r.T, "the outcome", report.Outcome, verdict.Agree)
-	Equal(r.T, "what it covers", report.Logs, []verdict.Log{{Replica: "a", From: 1, To: 1}, {Replica: "b", From: 1, To: 1}})
-	r.says(report, "no split in the records read of replicas a and b", "As read, the logs hold positions a 1-1 and b 1-1.")
-	return report
+	answer := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+	Equal(r.T, "the outcome", answer.Outcome, report.Agree)
+	Equal(r.T, "what it covers", answer.Logs, []report.Log{{Replica: "a", From: 1, To: 1}, {Replica: "b", From: 1, To: 1}})
+	r.says(answer, "no split in the records read of replicas a and b", "As read, the logs hold positions a 1-1 and b 1-1.")
+	return answer
 }
 
 // says demands some words of a report's text.
-func (r *rig) says(report *verdict.Report, phrases ...string) {
+func (r *rig) says(report *report.Report, phrases ...string) {
 	r.Helper()
 	var text strings.Builder
 	Check((&render.Verdict{Report: report}).Text(&text))

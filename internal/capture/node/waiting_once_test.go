@@ -7,18 +7,18 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
 // refusalWithin asks about the room as on-call does.
-func (r *rig) refusalWithin(limit time.Duration, hashes ...string) (report *verdict.Report) {
+func (r *rig) refusalWithin(limit time.Duration, hashes ...string) (answer *report.Report) {
 	r.Helper()
 	asker := ask.Asker{Source: r.reader, OnCluster: true, Reducer: kv.Reducer{}}
-	r.takesUnder(limit, "the refusal", func() { report = Must(asker.Bisect(r.Context(), ask.Question{Room: "r", Hashes: hashes})).Report })
-	Equal(r.T, "the outcome", report.Outcome, verdict.Refused)
-	return report
+	r.takesUnder(limit, "the refusal", func() { answer = Must(asker.Bisect(r.Context(), ask.Question{Room: "r", Hashes: hashes})).Report })
+	Equal(r.T, "the outcome", answer.Outcome, report.Refused)
+	return answer
 }
 
 func TestADeadRecorderIsWaitedForOnlyOnce(t *testing.T) {

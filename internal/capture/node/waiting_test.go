@@ -9,7 +9,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -34,7 +34,7 @@ func TestAPageWaitsOnceAndSaysForWhat(t *testing.T) {
 		asker.Waiting = func(awaited string) { told <- fmt.Sprint(time.Since(began).Truncate(time.Second), " ", awaited) }
 		r.takesUnder(11*time.Second, "the refusal", func() {
 			answer := Must(asker.Bisect(r.Context(), ask.Question{Room: "r", Hashes: []string{hash(2), hash(99)}}))
-			Equal(r.T, "the outcome", answer.Outcome, verdict.Refused)
+			Equal(r.T, "the outcome", answer.Outcome, report.Refused)
 		})
 		Equal(r.T, "what it said first", <-told, "0s a replica that may be loading the room")
 	})

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -34,14 +35,14 @@ func (r *rig) server(name, spool string) *recorder.Recorder {
 
 // coverage spells a report's answer, and the places that it lists as unheard.
 func (r *rig) coverage(src source.Source) string {
-	report := Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
-	text := strings.TrimSpace(fmt.Sprint(report.Outcome, " ", report.Reason))
-	for i, c := range []*verdict.Culprit{report.Culprit, report.Lead, report.Suspect} {
+	answer := Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+	text := strings.TrimSpace(fmt.Sprint(answer.Outcome, " ", answer.Reason))
+	for i, c := range []*report.Culprit{answer.Culprit, answer.Lead, answer.Suspect} {
 		if c != nil {
 			text += fmt.Sprintf(", %s %s on %s", []string{"culprit", "lead", "suspect"}[i], c.Kind, c.Replica)
 		}
 	}
-	for _, m := range report.Unheard {
+	for _, m := range answer.Unheard {
 		text += fmt.Sprintf(", %s:%d on %v", m.Replica, m.From, m.Recorders)
 	}
 	return text

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -34,7 +35,7 @@ func TestASlowClockPutsNoUntilBeforeTheSilenceThatItLiesIn(t *testing.T) {
 			query := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: 2}}
 			Equal(r.T, "in the silence", Must(verdict.Bisect(r.soon(), r.reader, query)).Reason, source.Unflushed)
 			query.Until.Pos = 1
-			Equal(r.T, "before it", Must(verdict.Bisect(r.soon(), r.reader, query)).Outcome, verdict.Agree)
+			Equal(r.T, "before it", Must(verdict.Bisect(r.soon(), r.reader, query)).Outcome, report.Agree)
 		})
 	}
 }
@@ -101,7 +102,7 @@ func TestALaggingPeerHidesNoOldSkip(t *testing.T) {
 			Check(b.Check(&recorder.State{Values: counterAt(0, 2).Values}))
 			Check(home.Close(r.soon()))
 			page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 3}}}
-			Equal(r.T, "the page, where "+peers[1]+" lags", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, verdict.Split)
+			Equal(r.T, "the page, where "+peers[1]+" lags", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Split)
 		})
 	}
 }

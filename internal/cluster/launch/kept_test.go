@@ -11,8 +11,8 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // browse starts a serve, and returns a way to get the body at an address.
@@ -61,7 +61,7 @@ func TestAnIncidentOutlivesItsRecordsUntilItIsErased(t *testing.T) {
 	c.Nodes[0].Kill()
 	past := await("with-case", "is past", (*sweep.Finding).IsPast)
 	Equal(t, "the past incident", []any{past.Kind, past.ID, past.Replica, past.Kept.Replicas, past.Healed, past.Keys, past.Payload},
-		[]any{verdict.Misapplied, "a:5", "b", []string{"a", "b"}, verdict.HealingUnknown, []string{}, ""})
+		[]any{report.Misapplied, "a:5", "b", []string{"a", "b"}, report.HealingUnknown, []string{}, ""})
 
 	reader := filepath.Join(dir, "reader.json")
 	open, masked, link := browse(t, "--cluster", reader), browse(t, "--cluster", reader, "--mask-values"), past.Call().Address()

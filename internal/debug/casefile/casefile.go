@@ -17,7 +17,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/archive"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -26,7 +26,7 @@ const version = 1
 // Case is an opened case.
 type Case struct {
 	Version  int               `json:"version"`
-	Report   verdict.Report    `json:"report"`
+	Report   report.Report     `json:"report"`
 	Expected history.StateHash `json:"expected,omitzero"`
 	// Lasting is nil in a case that was written before it was kept.
 	Lasting *history.StateHash `json:"lasting,omitempty"`
@@ -66,9 +66,9 @@ func decode(attachment []byte) (*Case, error) {
 }
 
 // Culprits returns the splits that the case proves.
-func (c *Case) Culprits() []*verdict.Culprit {
+func (c *Case) Culprits() []*report.Culprit {
 	if c.Report.Lasting != nil {
-		return []*verdict.Culprit{c.Report.Culprit, c.Report.Lasting}
+		return []*report.Culprit{c.Report.Culprit, c.Report.Lasting}
 	}
-	return []*verdict.Culprit{c.Report.Culprit}
+	return []*report.Culprit{c.Report.Culprit}
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/memory"
@@ -33,11 +34,11 @@ func load(t *testing.T, logs [][]history.Record) *memory.Source {
 }
 
 // roundTrip writes a room's case, and checks that it gives the original's culprits, evidence included.
-func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *verdict.Report) {
+func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *report.Report) {
 	t.Helper()
 	original, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: "room", Reducer: r})
 	Check(err)
-	if original.Outcome != verdict.Split {
+	if original.Outcome != report.Split {
 		t.Fatalf("the room gives %s: %s", original.Outcome, original.Detail)
 	}
 	path := filepath.Join(t.TempDir(), "case")
@@ -53,7 +54,7 @@ func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *ver
 	Check(err)
 	again, _, err := c.Recheck(t.Context(), r)
 	Check(err)
-	for _, pair := range [][2]*verdict.Culprit{{original.Culprit, again.Culprit}, {original.Lasting, again.Lasting}} {
+	for _, pair := range [][2]*report.Culprit{{original.Culprit, again.Culprit}, {original.Lasting, again.Lasting}} {
 		if pair[0] != nil && pair[1] != nil {
 			pair[1].Evidence.Reproduced = pair[0].Evidence.Reproduced
 		}
@@ -187,10 +188,10 @@ func TestFixes(t *testing.T) {
 		Check(err)
 		saved, _ := roundTrip(t, load(t, logs), kv.Reducer{})
 		for i, r := range append(c.fixes, c.others...) {
-			report, recheck, err := saved.Recheck(t.Context(), r)
+			answer, recheck, err := saved.Recheck(t.Context(), r)
 			Check(err)
-			if want := i < len(c.fixes); *recheck.Fixed != want || !want && report.Outcome == verdict.Agree {
-				t.Errorf("%s, reducer %d: %s, and %s", c.kind, i, report.Outcome, recheck.Fix)
+			if want := i < len(c.fixes); *recheck.Fixed != want || !want && answer.Outcome == report.Agree {
+				t.Errorf("%s, reducer %d: %s, and %s", c.kind, i, answer.Outcome, recheck.Fix)
 			}
 		}
 	}

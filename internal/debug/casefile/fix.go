@@ -9,8 +9,8 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
@@ -25,7 +25,7 @@ const (
 // tryFix asks whether replicas that ran r would have split. It says yes or no only from replays whose outcomes are known.
 // A mended reducer may rightly depart from the records, so it needn't reproduce
 // them; but one that rejects or ignores the events commutes without mending anything.
-func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.StateHash, proved *verdict.Report, recheck *Recheck) (err error) {
+func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.StateHash, proved *report.Report, recheck *Recheck) (err error) {
 	t := &trial{culprit: recheck.Original}
 	if t.room, err = timeline.Open(ctx, c.src, c.Report.Room); err != nil {
 		return err
@@ -46,15 +46,15 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.
 
 	worth, why := untestable, "this kind of fault lies outside the reducer, so no reducer can mend it"
 	switch t.culprit.Kind {
-	case verdict.Misapplied:
+	case report.Misapplied:
 		worth, why = t.misapplied(expected)
-	case verdict.Disputed:
+	case report.Disputed:
 		worth, why = t.disputed()
-	case verdict.Duplicate:
+	case report.Duplicate:
 		worth, why = t.duplicate()
-	case verdict.Order, verdict.Content:
+	case report.Order, report.Content:
 		worth, why = t.twoSides()
-	case verdict.Skipped, verdict.Drift:
+	case report.Skipped, report.Drift:
 	}
 	if t.watch.reached {
 		worth, why = untestable, "this reducer uses a key that the case's records don't list, so its outcome is unknown"+recordAgain

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -19,50 +20,50 @@ type Recheck struct {
 	Fixed *bool  `json:"fixed"`
 	Fix   string `json:"fix"`
 	// Original is the split that the case was written for.
-	Original *verdict.Culprit `json:"-"`
+	Original *report.Culprit `json:"-"`
 }
 
 const everyByte = "Every byte of the file."
 
-var proofs = map[verdict.Kind]string{
-	verdict.Misapplied: "Replayed from the same inputs, twice, the event doesn't give what the replica recorded.",
-	verdict.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
-	verdict.Order:      "The replicas applied the two events in different orders, and replayed both ways, twice, they don't commute.",
-	verdict.Content:    "The two payloads differ, and replayed from the same state, twice, they have different effects.",
-	verdict.Duplicate:  "The replica's log holds the event twice, and the repeat changed its state.",
-	verdict.Skipped:    "The event changed the state of the replica that applied it.",
-	verdict.Drift:      "What the replica held is not what its records had left.",
+var proofs = map[report.Kind]string{
+	report.Misapplied: "Replayed from the same inputs, twice, the event doesn't give what the replica recorded.",
+	report.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
+	report.Order:      "The replicas applied the two events in different orders, and replayed both ways, twice, they don't commute.",
+	report.Content:    "The two payloads differ, and replayed from the same state, twice, they have different effects.",
+	report.Duplicate:  "The replica's log holds the event twice, and the repeat changed its state.",
+	report.Skipped:    "The event changed the state of the replica that applied it.",
+	report.Drift:      "What the replica held is not what its records had left.",
 }
 
 // Recheck proves the culprit again from the case's records, and the lasting split too.
 // The outcome is agree only if the reducer mends both.
-func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*verdict.Report, *Recheck, error) {
+func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*report.Report, *Recheck, error) {
 	original := &c.Report
-	report, recheck, err := c.recheck(ctx, r, original.Culprit, &c.Expected)
+	answer, recheck, err := c.recheck(ctx, r, original.Culprit, &c.Expected)
 	if err != nil || recheck == nil || original.Lasting == nil {
-		return report, recheck, err
+		return answer, recheck, err
 	}
 	lasting, other, err := c.recheck(ctx, r, original.Lasting, c.Lasting)
 	if err != nil || other == nil {
 		return lasting, nil, err
 	}
-	replayed, read := report.Replayed+lasting.Replayed, report.BytesRead+lasting.BytesRead
+	replayed, read := answer.Replayed+lasting.Replayed, answer.BytesRead+lasting.BytesRead
 	switch {
-	case report.Outcome == verdict.Agree:
-		report, recheck.Rechecked = lasting, other.Rechecked
-	case report.Outcome != verdict.Split:
+	case answer.Outcome == report.Agree:
+		answer, recheck.Rechecked = lasting, other.Rechecked
+	case answer.Outcome != report.Split:
 	case lasting.Culprit != nil:
-		report.Lasting, recheck.Rechecked = lasting.Culprit, append(recheck.Rechecked, "The lasting split, in the same way.")
+		answer.Lasting, recheck.Rechecked = lasting.Culprit, append(recheck.Rechecked, "The lasting split, in the same way.")
 	default:
-		report.Notes = append(report.Notes, "The original's lasting split doesn't stand under this reducer: "+lasting.Detail)
+		answer.Notes = append(answer.Notes, "The original's lasting split doesn't stand under this reducer: "+lasting.Detail)
 	}
-	report.Replayed, report.BytesRead = replayed, read
+	answer.Replayed, answer.BytesRead = replayed, read
 	if other.worth() <= recheck.worth() {
 		recheck.Fixed, recheck.Fix, recheck.Original = other.Fixed, other.Fix, other.Original
 	} else if other.worth() == mended {
 		recheck.Fix = "it mends the lasting split, but not the earlier one: " + recheck.Fix
 	}
-	return report, recheck, nil
+	return answer, recheck, nil
 }
 
 // What a reducer does for a split, from worst to best.
@@ -83,29 +84,29 @@ func (r *Recheck) worth() int {
 }
 
 // recheck is Recheck for one of the case's splits. It has only a report if records are missing.
-func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.Culprit, expected *history.StateHash) (*verdict.Report, *Recheck, error) {
+func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *report.Culprit, expected *history.StateHash) (*report.Report, *Recheck, error) {
 	original := &c.Report
-	report, err := verdict.Prove(ctx, c.src, verdict.Query{Room: original.Room, Replicas: original.Replicas, Reducer: r}, culprit)
-	if err != nil || len(report.Missing) > 0 {
-		return report, nil, err
+	answer, err := verdict.Prove(ctx, c.src, verdict.Query{Room: original.Room, Replicas: original.Replicas, Reducer: r}, culprit)
+	if err != nil || len(answer.Missing) > 0 {
+		return answer, nil, err
 	}
 	recheck := &Recheck{Rechecked: []string{everyByte}, Taken: c.taken(), Original: culprit}
-	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
+	if err := c.tryFix(ctx, r, expected, answer, recheck); err != nil {
 		return nil, nil, err
 	}
 	switch {
-	case report.Outcome == verdict.Split:
-		recheck.Rechecked = append(recheck.Rechecked, proofs[report.Culprit.Kind])
-		c.copyContext(report)
-	case report.Outcome == verdict.Agree && recheck.worth() != mended:
+	case answer.Outcome == report.Split:
+		recheck.Rechecked = append(recheck.Rechecked, proofs[answer.Culprit.Kind])
+		c.copyContext(answer)
+	case answer.Outcome == report.Agree && recheck.worth() != mended:
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
-		report.Outcome, report.Reason = verdict.Refused, source.Reducer
+		answer.Outcome, answer.Reason = report.Refused, source.Reducer
 	}
-	return report, recheck, nil
+	return answer, recheck, nil
 }
 
 // copyContext gives a report what only the original query knew.
-func (c *Case) copyContext(report *verdict.Report) {
+func (c *Case) copyContext(report *report.Report) {
 	original := &c.Report
 	report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
 	report.Unheard, report.Begins = original.Unheard, original.Begins
@@ -117,11 +118,11 @@ func (c *Case) taken() []string {
 		taken = append(taken, "That no split is earlier.")
 	}
 	switch c.Report.Culprit.Kind {
-	case verdict.Skipped:
+	case report.Skipped:
 		taken = append(taken, "That the replica had not applied the event by the end of the range.")
-	case verdict.Drift:
+	case report.Drift:
 		taken = append(taken, "That no record in between explains the change.")
-	case verdict.Order:
+	case report.Order:
 		taken = append(taken, "The state in which the two events met.")
 	}
 	return append(taken, "That the replicas came to differ by it, and whether it healed.")

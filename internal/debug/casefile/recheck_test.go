@@ -9,7 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/reducer"
 )
 
@@ -81,9 +81,9 @@ func TestARepeatIsTriedOnWhatTheFixLeaves(t *testing.T) {
 }
 
 func TestTheCaseOfAnIncidentHoldsNoOtherSplit(t *testing.T) {
-	first, later := new(verdict.Culprit), new(verdict.Culprit)
-	for _, incident := range []*verdict.Culprit{first, later} {
-		narrowed := narrow(&verdict.Report{Culprit: first, Lasting: later, Incident: incident})
+	first, later := new(report.Culprit), new(report.Culprit)
+	for _, incident := range []*report.Culprit{first, later} {
+		narrowed := narrow(&report.Report{Culprit: first, Lasting: later, Incident: incident})
 		Equal(t, "it is the culprit, and alone", narrowed.Culprit == incident && narrowed.Lasting == nil, true)
 	}
 }

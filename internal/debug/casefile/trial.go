@@ -9,14 +9,14 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // trial reads a culprit's records and replays them under a mended reducer. It keeps the first error.
 type trial struct {
 	room     *timeline.Room
-	culprit  *verdict.Culprit
+	culprit  *report.Culprit
 	claim    *proof.Claim
 	replayer *replay.Replayer
 	watch    *watched

@@ -8,8 +8,8 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
@@ -40,29 +40,29 @@ func TestFixesOfAMissedCascade(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		logs    [][]history.Record
-		culprit verdict.Culprit
+		culprit report.Culprit
 	}{
-		"misapplied": {[][]history.Record{{good}, {bad}}, verdict.Culprit{Kind: verdict.Misapplied, Replica: "b",
-			Evidence: verdict.Evidence{Pair: [2]string{"a", "b"}, Values: []verdict.Value{{Key: "comment", Before: one, Actual: one}}}}},
-		"disputed":            {[][]history.Record{{good}, {bad}}, verdict.Culprit{Kind: verdict.Disputed, Evidence: verdict.Evidence{Pair: [2]string{"a", "b"}}}},
-		"disputed in one log": {[][]history.Record{{good, rollback, bad}}, verdict.Culprit{Kind: verdict.Disputed, Evidence: verdict.Evidence{Pair: [2]string{"a", "a"}}}},
+		"misapplied": {[][]history.Record{{good}, {bad}}, report.Culprit{Kind: report.Misapplied, Replica: "b",
+			Evidence: report.Evidence{Pair: [2]string{"a", "b"}, Values: []report.Value{{Key: "comment", Before: one, Actual: one}}}}},
+		"disputed":            {[][]history.Record{{good}, {bad}}, report.Culprit{Kind: report.Disputed, Evidence: report.Evidence{Pair: [2]string{"a", "b"}}}},
+		"disputed in one log": {[][]history.Record{{good, rollback, bad}}, report.Culprit{Kind: report.Disputed, Evidence: report.Evidence{Pair: [2]string{"a", "a"}}}},
 	} {
 		c.culprit.ID, c.culprit.Positions = &id, map[string]history.Pos{"a": 1, "b": 1}
 		c.culprit.Proof = Must(json.Marshal(proof.Claim{Version: proof.Version, Kind: c.culprit.Kind, ID: id,
 			At: [2]history.Place{{Replica: "a", Pos: 1}, {Replica: "b", Pos: 1}}, From: []proof.Witness{{Key: "comment", Value: one}}}))
 		src := load(t, c.logs)
-		saved := Must(newCase(Must(timeline.Open(t.Context(), src, "room")), &verdict.Report{Room: "room", Culprit: &c.culprit}))
+		saved := Must(newCase(Must(timeline.Open(t.Context(), src, "room")), &report.Report{Room: "room", Culprit: &c.culprit}))
 		saved.src = src
 		fixes := func(r reducer.Reducer) bool {
 			recheck := Recheck{Original: saved.Report.Culprit}
-			Check(saved.tryFix(t.Context(), r, &saved.Expected, &verdict.Report{}, &recheck))
+			Check(saved.tryFix(t.Context(), r, &saved.Expected, &report.Report{}, &recheck))
 			return *recheck.Fixed
 		}
 		Equal(t, name+", mended", fixes(mended), true)
 		for other, r := range others {
 			Equal(t, name+", "+other, fixes(r), false)
 		}
-		if c.culprit.Kind == verdict.Disputed {
+		if c.culprit.Kind == report.Disputed {
 			Equal(t, name+", unsteady", fixes(deletes(func(reducer.Event) int { return 2 - int(calls.Add(1)%7/6) })), false)
 		}
 	}

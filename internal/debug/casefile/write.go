@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -30,7 +31,7 @@ var reaches = []history.Pos{256, 32, 4, 0}
 
 // Write saves the case of a report's culprit, and returns its size. The file
 // appears only once the culprit has been proved from it.
-func Write(ctx context.Context, path string, src source.Source, report *verdict.Report, r reducer.Reducer) (int64, error) {
+func Write(ctx context.Context, path string, src source.Source, report *report.Report, r reducer.Reducer) (int64, error) {
 	content, err := Encode(ctx, src, report, r)
 	if err != nil {
 		return 0, err
@@ -47,7 +48,7 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 }
 
 // Encode returns the content of the file that Write would save.
-func Encode(ctx context.Context, src source.Source, report *verdict.Report, r reducer.Reducer) (content []byte, _ error) {
+func Encode(ctx context.Context, src source.Source, report *report.Report, r reducer.Reducer) (content []byte, _ error) {
 	report = narrow(report)
 	head, err := src.Head(ctx, report.Room)
 	if err != nil {
@@ -82,7 +83,7 @@ func Encode(ctx context.Context, src source.Source, report *verdict.Report, r re
 
 // narrow makes a report's incident its culprit, so that a fix for it isn't held to the room's other splits.
 // It is then marked as Quick: real, and not known to be the earliest.
-func narrow(report *verdict.Report) *verdict.Report {
+func narrow(report *report.Report) *report.Report {
 	narrowed := *report
 	narrowed.Incident = nil
 	if report.Incident != nil && (report.Incident != report.Culprit || report.Lasting != nil) {
@@ -91,7 +92,7 @@ func narrow(report *verdict.Report) *verdict.Report {
 	return &narrowed
 }
 
-func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {
+func newCase(room *timeline.Room, report *report.Report) (*Case, error) {
 	c := &Case{Version: version, Report: *report}
 	c.Report.Culprit, c.Report.Lasting = slim(report.Culprit), slim(report.Lasting)
 	var err error
@@ -103,8 +104,8 @@ func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {
 }
 
 // expected is the hash of a misapplied event's keys as they should have been.
-func expected(room *timeline.Room, culprit *verdict.Culprit) (hash history.StateHash, _ error) {
-	if culprit.Kind != verdict.Misapplied {
+func expected(room *timeline.Room, culprit *report.Culprit) (hash history.StateHash, _ error) {
+	if culprit.Kind != report.Misapplied {
 		return hash, nil
 	}
 	e, err := recordOf(room, culprit.Replica, culprit.Positions[culprit.Replica])
@@ -120,12 +121,12 @@ func expected(room *timeline.Room, culprit *verdict.Culprit) (hash history.State
 	return hash, nil
 }
 
-func slim(c *verdict.Culprit) *verdict.Culprit {
+func slim(c *report.Culprit) *report.Culprit {
 	if c == nil {
 		return nil
 	}
 	kept := *c
-	kept.Evidence, kept.Outcomes = verdict.Evidence{Pair: c.Evidence.Pair}, slices.Clone(c.Outcomes)
+	kept.Evidence, kept.Outcomes = report.Evidence{Pair: c.Evidence.Pair}, slices.Clone(c.Outcomes)
 	size := 0
 	for _, value := range c.Evidence.Values {
 		size += len(value.Key) + len(value.Before) + len(value.Expected) + len(value.Actual)
@@ -154,7 +155,7 @@ func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.R
 		if err != nil {
 			return nil, err
 		}
-		proof, err := culprit.ProofPositions()
+		proof, err := verdict.ProofPositions(culprit)
 		if err != nil {
 			return nil, err
 		}
@@ -222,12 +223,12 @@ func (s exactSource) Checkpoint(_ context.Context, _, replica string, pos histor
 
 func (c *Case) prove(ctx context.Context, r reducer.Reducer) error {
 	for i, culprit := range c.Culprits() {
-		report, err := verdict.Prove(ctx, c.src, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}, culprit)
+		answer, err := verdict.Prove(ctx, c.src, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}, culprit)
 		if err != nil {
 			return err
 		}
-		if len(report.Missing) > 0 || i == 0 && report.Outcome != verdict.Split {
-			return errors.New(report.Detail)
+		if len(answer.Missing) > 0 || i == 0 && answer.Outcome != report.Split {
+			return errors.New(answer.Detail)
 		}
 	}
 	return nil

@@ -12,8 +12,8 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -158,17 +158,17 @@ func (s *countingSource) Checkpoint(ctx context.Context, room, replica string, p
 }
 
 func TestSettle(t *testing.T) {
-	healed, lags := &verdict.Culprit{Healed: verdict.Healed}, []verdict.Behind{{Replica: "a", Events: 2}}
+	healed, lags := &report.Culprit{Healed: report.Healed}, []report.Behind{{Replica: "a", Events: 2}}
 	for _, c := range []struct {
-		report verdict.Report
+		report report.Report
 		want   string
 	}{
-		{verdict.Report{Outcome: verdict.Agree}, "same 0 0"},
-		{verdict.Report{Outcome: verdict.Agree, Behind: lags}, "behind 0 2"},
-		{verdict.Report{Outcome: verdict.Split, Culprit: healed, Behind: lags}, "behind 0 2"},
-		{verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{}, Behind: lags}, "diverged 0 2"},
-		{verdict.Report{Outcome: verdict.Split, Culprit: healed, Lasting: &verdict.Culprit{}}, "diverged 0 0"},
-		{verdict.Report{Outcome: verdict.Refused}, "incomparable 0 0"},
+		{report.Report{Outcome: report.Agree}, "same 0 0"},
+		{report.Report{Outcome: report.Agree, Behind: lags}, "behind 0 2"},
+		{report.Report{Outcome: report.Split, Culprit: healed, Behind: lags}, "behind 0 2"},
+		{report.Report{Outcome: report.Split, Culprit: &report.Culprit{}, Behind: lags}, "diverged 0 2"},
+		{report.Report{Outcome: report.Split, Culprit: healed, Lasting: &report.Culprit{}}, "diverged 0 0"},
+		{report.Report{Outcome: report.Refused}, "incomparable 0 0"},
 	} {
 		alert := Alert{Hashes: [2]Sighting{{Replica: "a"}, {Replica: "b"}}}
 		alert.Settle(&c.report)

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -30,12 +30,12 @@ const mostChoices = 6
 
 // OtherPlace is another pair of places that a page's hashes have, and what lies behind it.
 type OtherPlace struct {
-	Meaning Meaning          `json:"meaning"`
-	Hashes  [2]Sighting      `json:"hashes"`
-	Split   *verdict.Culprit `json:"split,omitempty"`   // if Diverged
-	Lacks   *verdict.Behind  `json:"lacks,omitempty"`   // if Behind
-	Reason  source.Reason    `json:"reason,omitempty"`  // if Incomparable
-	Command string           `json:"command,omitempty"` // that asks about it; left to the command line
+	Meaning Meaning         `json:"meaning"`
+	Hashes  [2]Sighting     `json:"hashes"`
+	Split   *report.Culprit `json:"split,omitempty"`   // if Diverged
+	Lacks   *report.Behind  `json:"lacks,omitempty"`   // if Behind
+	Reason  source.Reason   `json:"reason,omitempty"`  // if Incomparable
+	Command string          `json:"command,omitempty"` // that asks about it; left to the command line
 }
 
 // Argument spells the sighting as a hash of AlertQuery that means only this place.

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -139,9 +140,9 @@ func TestWitnessesChangeNoAnswer(t *testing.T) {
 
 func (r *indexedRoom) bisect(src source.Source, q verdict.Query) string {
 	q.Room, q.Reducer, q.Pace = "room", script.Calculator, r.sweeper.Pace
-	report := Must(verdict.Bisect(r.t.Context(), src, q))
-	answer := fmt.Sprint(report.Outcome, " ", report.Reason)
-	for _, c := range []*verdict.Culprit{report.Culprit, report.Lasting} {
+	got := Must(verdict.Bisect(r.t.Context(), src, q))
+	answer := fmt.Sprint(got.Outcome, " ", got.Reason)
+	for _, c := range []*report.Culprit{got.Culprit, got.Lasting} {
 		if c != nil {
 			answer += fmt.Sprintf(" %v", c.ID)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/script"
@@ -30,7 +31,7 @@ func TestAPagesHashesNameNoReplicaForADriftThatNoLogShows(t *testing.T) {
 		named := func(a, b any) string {
 			search := AlertQuery{Room: "r", Hashes: [2]string{fmt.Sprint("a=", a), fmt.Sprint("b=", b)}}
 			culprit := Must(AnswerPage(t.Context(), src, search, verdict.Query{Reducer: script.Calculator})).Report.Culprit
-			Equal(t, "the kind", culprit.Kind, verdict.Drift)
+			Equal(t, "the kind", culprit.Kind, report.Drift)
 			return culprit.Replica
 		}
 		running := func(found int) history.StateHash { return term(stored).Sub(term(found)).Add(term(found + 1)) }

@@ -9,8 +9,8 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -55,7 +55,7 @@ type cast struct {
 }
 
 // Stage finds the scene of a culprit.
-func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene, error) {
+func Stage(logs []*timeline.Log, c *report.Culprit, r *replay.Replayer) (*Scene, error) {
 	casts, err := castAll(logs, c)
 	if err != nil || len(casts) == 0 {
 		return nil, err
@@ -110,7 +110,7 @@ func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene
 }
 
 // Landmarks lists, for each replica of a culprit's scene, the positions that matter to it.
-func Landmarks(logs []*timeline.Log, c *verdict.Culprit) (map[string][]history.Pos, error) {
+func Landmarks(logs []*timeline.Log, c *report.Culprit) (map[string][]history.Pos, error) {
 	casts, err := castAll(logs, c)
 	landmarks := map[string][]history.Pos{}
 	for _, cast := range casts {
@@ -123,7 +123,7 @@ func Landmarks(logs []*timeline.Log, c *verdict.Culprit) (map[string][]history.P
 const mostWitnesses = 2
 
 // Parties lists, in order, the replicas that have a part in a split, and a few that applied its event too.
-func Parties(c *verdict.Culprit) []string {
+func Parties(c *report.Culprit) []string {
 	parties := slices.DeleteFunc([]string{c.Evidence.Pair[0], c.Evidence.Pair[1], c.Replica}, func(name string) bool { return name == "" })
 	witnesses := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Positions)), func(name string) bool { return slices.Contains(parties, name) })
 	parties = append(parties, witnesses[:min(len(witnesses), mostWitnesses)]...)
@@ -132,7 +132,7 @@ func Parties(c *verdict.Culprit) []string {
 }
 
 // Involved returns the logs of a split's parties. In a small room the other compared replicas are shown too.
-func Involved(room *timeline.Room, report *verdict.Report, c *verdict.Culprit) []*timeline.Log {
+func Involved(room *timeline.Room, report *report.Report, c *report.Culprit) []*timeline.Log {
 	names := Parties(c)
 	if len(report.Replicas) <= 2+mostWitnesses {
 		names = append(names, report.Replicas...)
@@ -141,7 +141,7 @@ func Involved(room *timeline.Room, report *verdict.Report, c *verdict.Culprit) [
 }
 
 // Drifter is the replica whose positions a drift's Between gives, whether or not it is to blame.
-func Drifter(c *verdict.Culprit) string {
+func Drifter(c *report.Culprit) string {
 	for _, replica := range append([]string{c.Replica, c.Evidence.Pair[1], c.Evidence.Pair[0]}, Parties(c)...) {
 		if replica != "" && c.Between != nil && (replica == c.Replica || c.Positions[replica] == c.Between[1]) {
 			return replica
@@ -150,7 +150,7 @@ func Drifter(c *verdict.Culprit) string {
 	return ""
 }
 
-func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error) {
+func castAll(logs []*timeline.Log, c *report.Culprit) (casts []cast, err error) {
 	// A drift has no event, so the other replicas are shown at the one that found it.
 	id := c.ID
 	for _, log := range logs {
@@ -176,10 +176,10 @@ func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error)
 	return casts, nil
 }
 
-func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error) {
+func castOne(log *timeline.Log, c *report.Culprit, id *history.ID) (cast, error) {
 	k := cast{log: log, roles: map[history.Pos]Role{}, focus: c.Positions[log.Replica]}
 	atFault := log.Replica == c.Replica
-	skipper := atFault && c.Kind == verdict.Skipped
+	skipper := atFault && c.Kind == report.Skipped
 	if (k.focus == 0 || skipper) && id != nil {
 		positions, _, err := locate(log, *id, c.Positions[c.Evidence.Pair[0]], skipper)
 		if err != nil {
@@ -194,7 +194,7 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 	switch {
 	case skipper:
 		k.roles[k.focus] = Absent
-	case c.Kind == verdict.Drift && !atFault && log.Replica != Drifter(c):
+	case c.Kind == report.Drift && !atFault && log.Replica != Drifter(c):
 		k.roles[k.focus] = Bystander
 	case atFault:
 		k.roles[k.focus] = Wrong
@@ -207,7 +207,7 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 	}
 	if atFault && c.Original != 0 {
 		k.roles[c.Original], k.focus = Culprit, c.Original
-	} else if c.Kind == verdict.Duplicate {
+	} else if c.Kind == report.Duplicate {
 		k.sound = lifeAround(log, k.focus).End
 	}
 	if log.Replica == Drifter(c) {
@@ -224,7 +224,7 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 }
 
 // addOtherLives is for a split between two lineages of one replica, of which the report places only one.
-func (k cast) addOtherLives(c *verdict.Culprit) error {
+func (k cast) addOtherLives(c *report.Culprit) error {
 	for role, id := range map[Role]*history.ID{Culprit: c.ID, Other: c.With} {
 		if id == nil {
 			continue
@@ -241,7 +241,7 @@ func (k cast) addOtherLives(c *verdict.Culprit) error {
 }
 
 // lane reads the records near each role, and those on either side of edge.
-func (k cast) lane(c *verdict.Culprit, edge history.Pos) (Lane, error) {
+func (k cast) lane(c *report.Culprit, edge history.Pos) (Lane, error) {
 	shown := map[history.Pos]bool{}
 	show := func(pos, before, after history.Pos) {
 		for p := pos - min(before, pos); p <= min(pos+after, k.log.End); p++ {

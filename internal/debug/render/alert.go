@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // tellAlert leads with what the two reported hashes differ by, where that is no split.
@@ -36,7 +36,7 @@ func (v *Verdict) tellAlert(s *story) {
 	tellOtherPlaces(s, v.Alert.Others)
 }
 
-func lacksEvents(b verdict.Behind) string {
+func lacksEvents(b report.Behind) string {
 	text := fmt.Sprintf("replica %s lacks event %s", Name(b.Replica), eventName(&b.First))
 	if b.Events > 1 {
 		text += fmt.Sprintf(" and %s", Count(b.Events-1, "other"))
@@ -44,7 +44,7 @@ func lacksEvents(b verdict.Behind) string {
 	return text
 }
 
-func behind(all []verdict.Behind) (lines []string) {
+func behind(all []report.Behind) (lines []string) {
 	for _, b := range all {
 		line := Capital(lacksEvents(b)) + "."
 		if !b.Since.IsZero() {

@@ -3,7 +3,7 @@ package render
 import (
 	"fmt"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // tellCoverage says where an answer's knowledge ends.
@@ -14,7 +14,7 @@ func (v *Verdict) tellCoverage(s *story) {
 	s.add("Last checks of the whole state", lastChecks(v.LastChecks)...)
 }
 
-func sealed(logs []verdict.Log) (lines []string) {
+func sealed(logs []report.Log) (lines []string) {
 	for _, log := range logs {
 		for _, pos := range log.SealedAfter {
 			lines = append(lines, fmt.Sprintf("Replica %s was sealed after position %d. What it applied before it went on elsewhere was never captured.", Name(log.Replica), pos))
@@ -26,7 +26,7 @@ func sealed(logs []verdict.Log) (lines []string) {
 	return fold(lines, "more seal")
 }
 
-func unheard(places []verdict.Missing) (lines []string) {
+func unheard(places []report.Missing) (lines []string) {
 	for _, m := range places {
 		line := fmt.Sprintf("Replica %s may have a run there that belongs at position %d.", Name(m.Replica), m.From)
 		if len(m.Recorders) > 0 {
@@ -37,11 +37,11 @@ func unheard(places []verdict.Missing) (lines []string) {
 	return fold(lines, "more replica")
 }
 
-func beginnings(all []verdict.Beginning) []string {
+func beginnings(all []report.Beginning) []string {
 	if len(all) == 0 {
 		return nil
 	}
-	place := func(b verdict.Beginning) string {
+	place := func(b report.Beginning) string {
 		if b.Pos == nil {
 			return Name(b.Replica) + " not within the range"
 		}
@@ -53,7 +53,7 @@ func beginnings(all []verdict.Beginning) []string {
 	}
 }
 
-func lastChecks(all []verdict.LastCheck) (lines []string) {
+func lastChecks(all []report.LastCheck) (lines []string) {
 	someUnchecked := false
 	for _, last := range all {
 		name := Name(last.Replica)

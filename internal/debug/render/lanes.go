@@ -7,7 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // The lanes' grid, in pixels. A box is 62 by 36, as page.html draws it.
@@ -39,7 +39,7 @@ type box struct {
 	stop *inspect.Stop
 }
 
-func draw(scene *inspect.Scene, c *verdict.Culprit, masked bool) *drawing {
+func draw(scene *inspect.Scene, c *report.Culprit, masked bool) *drawing {
 	d := &drawing{Height: marginTop + (len(scene.Lanes)-1)*laneHeight + 2*halfBox}
 	rows := make([][]box, len(scene.Lanes))
 	left, focusColumn := 0, 0

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // outcomes lists who recorded what from the same inputs.
-func outcomes(c *verdict.Culprit, width int) (facts []fact) {
+func outcomes(c *report.Culprit, width int) (facts []fact) {
 	for _, result := range c.Outcomes[:min(len(c.Outcomes), mostItems)] {
 		who := Names(result.Replicas)
 		if slices.ContainsFunc(result.Builds, func(build string) bool { return build != history.DefaultBuild }) {

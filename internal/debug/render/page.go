@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // pageWidth is how much of a value the page shows.
@@ -64,7 +64,7 @@ func (v *Verdict) page() page {
 	if v.Scene != nil {
 		p.Splits[0].Lanes = draw(v.Scene, v.Leading(), v.Masked)
 	}
-	if v.Outcome != verdict.Split {
+	if v.Outcome != report.Split {
 		p.Extents, p.Folded = extents(v.Report)
 	}
 	for i, row := range probes(v.Probes) {
@@ -90,20 +90,20 @@ type hole struct {
 }
 
 // extents draws the logs that lack something, and a few others.
-func extents(report *verdict.Report) (bars []extent, folded int) {
+func extents(r *report.Report) (bars []extent, folded int) {
 	// The bars share one scale, and leave room for a range whose end is unknown.
 	const scale, mostHoles = 90, 200
-	byReplica, lacks := map[string]verdict.Log{}, map[string][]verdict.Missing{}
-	for _, replica := range report.Replicas {
-		byReplica[replica] = verdict.Log{Replica: replica, From: 1}
+	byReplica, lacks := map[string]report.Log{}, map[string][]report.Missing{}
+	for _, replica := range r.Replicas {
+		byReplica[replica] = report.Log{Replica: replica, From: 1}
 	}
-	for _, m := range report.Missing {
-		byReplica[m.Replica], lacks[m.Replica] = verdict.Log{Replica: m.Replica, From: 1}, append(lacks[m.Replica], m)
+	for _, m := range r.Missing {
+		byReplica[m.Replica], lacks[m.Replica] = report.Log{Replica: m.Replica, From: 1}, append(lacks[m.Replica], m)
 	}
-	for _, log := range report.Logs {
+	for _, log := range r.Logs {
 		byReplica[log.Replica] = log
 	}
-	logs := slices.SortedFunc(maps.Values(byReplica), func(x, y verdict.Log) int {
+	logs := slices.SortedFunc(maps.Values(byReplica), func(x, y report.Log) int {
 		return cmp.Or(min(len(lacks[y.Replica]), 1)-min(len(lacks[x.Replica]), 1), strings.Compare(x.Replica, y.Replica))
 	})
 	logs = logs[:min(len(logs), mostItems)]
@@ -111,7 +111,7 @@ func extents(report *verdict.Report) (bars []extent, folded int) {
 	for _, log := range logs {
 		first, last = min(first, log.From), max(last, log.To)
 	}
-	for _, m := range report.Missing {
+	for _, m := range r.Missing {
 		if first, last = min(first, m.From), max(last, m.From-1); m.To != nil {
 			last = max(last, *m.To)
 		}
@@ -144,7 +144,7 @@ type probe struct {
 	Left                         float64 // a percentage of the largest cut
 }
 
-func probes(all []verdict.Probe) []probe {
+func probes(all []report.Probe) []probe {
 	largest := uint64(1)
 	for _, p := range all {
 		largest = max(largest, p.Events)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -51,7 +51,7 @@ var reasons = map[source.Reason]struct{ means, settles string }{
 	source.Erased: {means: "An admin has erased it for good, and nothing of it is kept."},
 }
 
-func refusal(report *verdict.Report) (headline string, lead []string) {
+func refusal(report *report.Report) (headline string, lead []string) {
 	for _, m := range report.Missing {
 		lead = append(lead, fmt.Sprintf("%s (%s)", Lacks(m), cmp.Or(m.Reason, report.Reason)))
 	}
@@ -83,17 +83,17 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 	return fmt.Sprintf("%s (%s)", headline, report.Reason), lead
 }
 
-func repeatsRange(report *verdict.Report) bool {
-	return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool {
+func repeatsRange(r *report.Report) bool {
+	return slices.ContainsFunc(r.Missing, func(m report.Missing) bool {
 		lacks := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From, To: *cmp.Or(m.To, new(history.Pos))}, Reason: m.Reason}
-		return lacks.String() == report.Detail
+		return lacks.String() == r.Detail
 	})
 }
 
 // Lacks names a missing range.
-func Lacks(m verdict.Missing) string { return "replica " + Name(m.Replica) + " lacks " + span(m) }
+func Lacks(m report.Missing) string { return "replica " + Name(m.Replica) + " lacks " + span(m) }
 
-func span(m verdict.Missing) string {
+func span(m report.Missing) string {
 	switch {
 	case m.To == nil:
 		return fmt.Sprintf("positions from %d on", m.From)

@@ -9,14 +9,14 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // ReplicaRow is what is saved of one replica.
 type ReplicaRow struct {
-	verdict.Log
+	report.Log
 	Time     time.Time    `json:"time,omitzero"`
 	Tail     string       `json:"tail"`
 	Restores int          `json:"restores"`
@@ -41,7 +41,7 @@ func TailName(tail source.Tail) string { return tailNames[tail] }
 func ReplicaRows(head source.Head) (rows []ReplicaRow) {
 	for _, log := range head.Logs {
 		row := ReplicaRow{
-			Log:  verdict.Log{Replica: log.Replica, From: log.Expired + 1, To: log.End},
+			Log:  report.Log{Replica: log.Replica, From: log.Expired + 1, To: log.End},
 			Tail: tailNames[log.Tail], Restores: len(log.Restores), Missing: []missingRow{},
 		}
 		if log.End > log.Expired {
@@ -60,7 +60,7 @@ func ReplicaRows(head source.Head) (rows []ReplicaRow) {
 	}
 	for _, member := range head.Members {
 		if !slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Replica == member }) {
-			rows = append(rows, ReplicaRow{Log: verdict.Log{Replica: member, From: 1}, Tail: "uncaptured", Missing: []missingRow{{From: 1, Reason: source.Gap}}})
+			rows = append(rows, ReplicaRow{Log: report.Log{Replica: member, From: 1}, Tail: "uncaptured", Missing: []missingRow{{From: 1, Reason: source.Gap}}})
 		}
 	}
 	return rows

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // windowStep is the height of a bracket with its label, in pixels.
@@ -18,7 +18,7 @@ type window struct {
 }
 
 // windows says where a drift happened, and then where else its cause may lie.
-func windows(c *verdict.Culprit) []window {
+func windows(c *report.Culprit) []window {
 	all := []window{{c.Between[0], "window", "drifted " + between(c.Between)}}
 	switch {
 	case checkedEarlier(c):
@@ -29,10 +29,10 @@ func windows(c *verdict.Culprit) []window {
 	return all
 }
 
-func checkedEarlier(c *verdict.Culprit) bool { return c.Checked != nil && *c.Checked < c.Between[0] }
+func checkedEarlier(c *report.Culprit) bool { return c.Checked != nil && *c.Checked < c.Between[0] }
 
 // bracket draws a drift's windows under its lane. One that begins before the lane's first box is left open.
-func (d *drawing) bracket(row []box, c *verdict.Culprit) {
+func (d *drawing) bracket(row []box, c *report.Culprit) {
 	last := slices.IndexFunc(row, func(b box) bool { return b.stop != nil && b.stop.Pos == c.Between[1] })
 	if last < 0 {
 		return

@@ -13,8 +13,8 @@ import (
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // A page's size doesn't grow with the number of incidents. The JSON has them all.
@@ -129,9 +129,9 @@ type healing struct{ Unhealed, Unknown int }
 
 func (h *healing) count(split *sweep.Finding) {
 	switch split.Healed {
-	case verdict.Unhealed:
+	case report.Unhealed:
 		h.Unhealed++
-	case verdict.HealingUnknown:
+	case report.HealingUnknown:
 		h.Unknown++
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -16,13 +16,13 @@ import (
 func (s *Server) recall(ctx context.Context, q ask.Question, kept *sweep.Finding) (answer, error) {
 	if !kept.Kept.HasCase() {
 		const detail = "The records that remain don't prove this incident, and its case isn't kept."
-		return keptFacts{Room: q.Room, Outcome: verdict.Refused, Reason: source.Expired, Detail: detail, Incident: kept}, nil
+		return keptFacts{Room: q.Room, Outcome: report.Refused, Reason: source.Expired, Detail: detail, Incident: kept}, nil
 	}
 	v, err := s.Annals.Recall(ctx, q.Incident, kept)
 	if err != nil {
 		return nil, err
 	}
-	return report{Verdict: v, question: q, isKept: true}, nil
+	return bisected{Verdict: v, question: q, isKept: true}, nil
 }
 
 // linksToKept leads from a room that has lost records to its newest incidents that the nodes keep.
@@ -39,11 +39,11 @@ func (s *Server) linksToKept(ctx context.Context, q ask.Question) (links []rende
 
 // keptFacts is the refusal for an incident that has outlived its records with no case.
 type keptFacts struct {
-	Room     string          `json:"room"`
-	Outcome  verdict.Outcome `json:"outcome"`
-	Reason   source.Reason   `json:"reason"`
-	Detail   string          `json:"detail"`
-	Incident *sweep.Finding  `json:"kept_incident"`
+	Room     string         `json:"room"`
+	Outcome  report.Outcome `json:"outcome"`
+	Reason   source.Reason  `json:"reason"`
+	Detail   string         `json:"detail"`
+	Incident *sweep.Finding `json:"kept_incident"`
 }
 
 func (k keptFacts) page(*http.Request) (view, error) {

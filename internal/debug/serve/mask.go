@@ -11,7 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // masked returns a copy of an answer that has only what may be shown, with shapes in the place of captured JSON.
@@ -88,9 +88,9 @@ func fillInMasked(pointer any) {
 	switch part := pointer.(type) {
 	case *render.Verdict:
 		part.Masked = true
-	case *verdict.Circumstances:
+	case *report.Circumstances:
 		part.Paths = part.PathShapes
-	case *verdict.Value:
+	case *report.Value:
 		part.Paths = jsondiff.ChangedPaths(part.Key, part.Expected, part.Actual)
 	case *difference:
 		replicas := slices.Sorted(maps.Keys(part.Values))

@@ -66,7 +66,7 @@ func TestEachFieldOfAnAnswerIsShownOrHiddenOnPurpose(t *testing.T) {
 			}
 		}
 	}
-	for _, found := range []answer{report{}, event{}, differences{}, keptFacts{}, savedLogs{}, incidentList{}, failure{}} {
+	for _, found := range []answer{bisected{}, event{}, differences{}, keptFacts{}, savedLogs{}, incidentList{}, failure{}} {
 		check(reflect.TypeOf(found))
 	}
 	Equal(t, "listed structs that no answer has", len(unmet), 0)

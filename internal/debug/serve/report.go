@@ -13,12 +13,12 @@ import (
 	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// report is bisect's answer.
-type report struct {
+// bisected is bisect's answer.
+type bisected struct {
 	*render.Verdict
 	question ask.Question
 	isKept   bool // it is from a case on the nodes
@@ -30,7 +30,7 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := report{question: q}
+	found := bisected{question: q}
 	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
 		asker.ForPage, asker.ForOthers = !wantsJSON(r), true
 		found.Verdict, err = asker.Bisect(ctx, q)
@@ -62,9 +62,9 @@ type elsewhere string
 
 // pinned returns the question with the time at which its hashes were first found, since they may recur.
 // Positions wouldn't do, which a late run moves. Where other places lead to another event, the report lists them instead.
-func (found report) pinned() ask.Question {
+func (found bisected) pinned() ask.Question {
 	q := found.question
-	if found.Alert != nil && found.Outcome != verdict.Refused && len(found.Alert.Others) == 0 && q.Around.IsZero() {
+	if found.Alert != nil && found.Outcome != report.Refused && len(found.Alert.Others) == 0 && q.Around.IsZero() {
 		q.Around = slices.MinFunc(found.Alert.Hashes[:], func(x, y inspect.Sighting) int { return x.Time.Compare(y.Time) }).Time
 	}
 	return q
@@ -73,7 +73,7 @@ func (found report) pinned() ask.Question {
 // stepPages are the suggested commands that have a page.
 var stepPages = []string{"bisect", "show", "diff", "replicas"}
 
-func (found report) page(*http.Request) (view, error) {
+func (found bisected) page(*http.Request) (view, error) {
 	v := *found.Verdict
 	v.Next = nil
 	var links []render.Step

@@ -17,7 +17,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/reducer"
 )
 
@@ -181,7 +181,7 @@ func (a *Archivist) keepRoom(ctx context.Context, splits []Finding) (failures er
 // takeEnd gives a kept finding the end that one of the delisted has found, and reports whether that is news.
 func (f *Finding) takeEnd(splits []Finding) bool {
 	i := slices.IndexFunc(splits, func(now Finding) bool { return now.delisted && now.restates(f.Incident) })
-	if i < 0 || f.withdrawn || !splits[i].withdrawn && f.Healed == verdict.Healed {
+	if i < 0 || f.withdrawn || !splits[i].withdrawn && f.Healed == report.Healed {
 		return false
 	}
 	f.withdrawn, f.Healed = splits[i].withdrawn, splits[i].Healed

@@ -8,12 +8,13 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
-func driftOnB(path, peersBuild string, builds ...string) *verdict.Culprit {
-	return &verdict.Culprit{Kind: verdict.Drift, Replica: "b", Between: &[2]history.Pos{7, 9}, Circumstances: verdict.Circumstances{
-		Builds: map[string][]string{"a": {peersBuild}, "b": builds}, PathShapes: []string{path}, LastSoundCheck: &verdict.SoundCheck{Pos: 7},
+func driftOnB(path, peersBuild string, builds ...string) *report.Culprit {
+	return &report.Culprit{Kind: report.Drift, Replica: "b", Between: &[2]history.Pos{7, 9}, Circumstances: report.Circumstances{
+		Builds: map[string][]string{"a": {peersBuild}, "b": builds}, PathShapes: []string{path}, LastSoundCheck: &report.SoundCheck{Pos: 7},
 	}}
 }
 
@@ -36,7 +37,7 @@ func TestEachFormExplainsADriftAndRepeatsItsPathsOnlyWhileItIsListed(t *testing.
 			alerts, _, _ := sweeper.alertsToRepeat([]*file{f})
 			return strings.Contains(string(Must(json.Marshal(Must(form.body(alerts, Pointers{}))))), text)
 		}
-		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{driftOnB("cards", "v1", "v2")} })
+		w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{driftOnB("cards", "v1", "v2")} })
 		time.Sleep(promise)
 		for want, form := range map[string]Form{
 			`"build":"v2","builds":["v1","v2"],"paths":["cards"],"last_sound_check":{"pos":7`:             Forms["split"],

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -57,7 +58,7 @@ func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error
 	listed := slices.Clip(swept.Splits)
 	swept.Splits, swept.Behind = listed, swept.Behind || found.Behind
 	for _, c := range found.Splits {
-		isListed := func(other *verdict.Culprit) bool { return findingOf(room, c).restates(findingOf(room, other).Incident) }
+		isListed := func(other *report.Culprit) bool { return findingOf(room, c).restates(findingOf(room, other).Incident) }
 		if len(swept.Splits) < verdict.ListedSplits && !slices.ContainsFunc(listed, isListed) {
 			swept.Splits = append(swept.Splits, c)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -69,7 +70,7 @@ func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
 			swept, err = examiner.Visit(t.Context(), "r")
 			time.Sleep(10 * time.Second)
 		}
-		if err == nil || len(swept.Splits) != 1 || swept.Splits[0].Kind != verdict.Skipped {
+		if err == nil || len(swept.Splits) != 1 || swept.Splits[0].Kind != report.Skipped {
 			t.Errorf("got %+v, %v", swept, err)
 		}
 	})

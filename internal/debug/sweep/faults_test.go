@@ -14,12 +14,13 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // driftIn shows at position 1 of a log.
-func driftIn(log, blamed string) *verdict.Culprit {
+func driftIn(log, blamed string) *report.Culprit {
 	c := drift(blamed, 1)
 	c.Positions = map[string]history.Pos{log: 1}
 	return c
@@ -28,7 +29,7 @@ func driftIn(log, blamed string) *verdict.Culprit {
 func TestDriftsAtOnePositionOfOtherLogsAreEachPosted(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
-		for _, found := range [][]*verdict.Culprit{
+		for _, found := range [][]*report.Culprit{
 			{driftIn("monday", "")},
 			{driftIn("monday", "monday")},
 			{driftIn("tuesday", "tuesday")},
@@ -49,7 +50,7 @@ func TestLedgersOfLaterFormats(t *testing.T) {
 		withWorld(t, func(w *world) {
 			w.marks["r/"+ledgerKey] = source.Mark{Key: ledgerKey, Version: 2, Value: Must(hex.DecodeString(value))}
 			w.split("r")
-			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{driftIn("c", "c"), driftIn("b", "b")} })
+			w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{driftIn("c", "c"), driftIn("b", "b")} })
 			w.startSweeper()
 			time.Sleep(promise)
 			w.wantPosted("r ")
@@ -148,7 +149,7 @@ func TestASweeperThatReturnsWithdrawsWhatAnotherListedMeanwhile(t *testing.T) {
 		time.Sleep(promise)
 		for _, name := range its {
 			w.change(name, func(r *counters) {
-				r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
+				r.found.Lagging = []report.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
 			})
 		}
 		time.Sleep(behindAfter + promise)
@@ -203,7 +204,7 @@ func TestADriftIsPostedOnceWhateverItIsHeldAgainst(t *testing.T) {
 		for _, other := range []string{"n", "c", "b"} {
 			c := driftIn("m", map[bool]string{false: "m"}[other == "n"])
 			c.Positions[other] = 1
-			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+			w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{c} })
 			time.Sleep(promise)
 		}
 		w.wantPosted("r ")
@@ -215,8 +216,8 @@ func TestADriftIsPostedOnceThoughALaterRecordShowsWhoseItIs(t *testing.T) {
 		w.startSweeper()
 		hashes, key := driftIn("m", ""), driftIn("m", "m")
 		hashes.Time, key.Time, key.Between[1] = time.Unix(1, 0), time.Unix(2, 0), 6
-		for _, c := range []*verdict.Culprit{hashes, key} {
-			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+		for _, c := range []*report.Culprit{hashes, key} {
+			w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{c} })
 			time.Sleep(promise)
 		}
 		w.wantPosted("r ")
@@ -232,7 +233,7 @@ func TestADriftIsPostedOnceThoughALateTailMovesIt(t *testing.T) {
 			c := driftIn("m", "m")
 			c.Between[1], c.Time = at.pos, time.UnixMilli(at.written)
 			_, _, stop := w.startStoppable()
-			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+			w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{c} })
 			time.Sleep(promise)
 			stop()
 		}
@@ -248,7 +249,7 @@ func TestASweeperThatReturnsAloneWithdrawsWhatAnotherListed(t *testing.T) {
 		way.cutFrom(w.admin.Map.Nodes...)
 		_, _, stop := w.startStoppable()
 		w.change("r", func(r *counters) {
-			r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
+			r.found.Lagging = []report.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
 		})
 		time.Sleep(behindAfter + promise)
 		stop()
@@ -331,8 +332,8 @@ func TestADriftWithAKeyIsAnOlderOneOnlyIfItsWindowHoldsThat(t *testing.T) {
 				hashes, key := driftIn("m", blamed), driftIn("m", "m")
 				hashes.Time, hashes.Between[1], hashes.Positions["m"] = time.Unix(1, 0), 4, 4
 				key.Time, *key.Between, key.Keys, key.PathShapes = time.Unix(2, 0), [2]history.Pos{since, 40}, []string{"x"}, []string{"x"}
-				for _, c := range []*verdict.Culprit{hashes, key} {
-					w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+				for _, c := range []*report.Culprit{hashes, key} {
+					w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{c} })
 					_, _, stop := w.startStoppable()
 					time.Sleep(promise)
 					stop()

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -137,7 +138,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swe
 	}
 	left.putOff = len(listing.Withdrawn) == 0 && (!swept.Due.IsZero() || !swept.Overdue.IsZero())
 	mayDiffer := reach == partly || reach == byRecords && len(listing.Withdrawn) == 0
-	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != verdict.Healed })
+	mayDiffer = mayDiffer || listing.Unexplained != "" || slices.ContainsFunc(found, func(split Finding) bool { return split.Healed != report.Healed })
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, left, mayDiffer)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
@@ -174,11 +175,11 @@ func (s *Sweeper) readLedger(ctx context.Context, f *file) error {
 // followRecords heals and withdraws listed splits by a listing that had no reducer. They keep their kinds, which one may have told.
 func followRecords(listed []Finding, room string, listing verdict.Listing) (left []Finding) {
 	for _, split := range listed {
-		restates := func(c *verdict.Culprit) bool { return findingOf(room, c).restates(split.Incident) }
+		restates := func(c *report.Culprit) bool { return findingOf(room, c).restates(split.Incident) }
 		if slices.ContainsFunc(listing.Splits, restates) {
-			split.Healed = verdict.Healed
-		} else if split = *split.withoutContent(); split.Healed == verdict.Unhealed { // it may have expired or healed
-			split.Healed = verdict.HealingUnknown
+			split.Healed = report.Healed
+		} else if split = *split.withoutContent(); split.Healed == report.Unhealed { // it may have expired or healed
+			split.Healed = report.HealingUnknown
 		}
 		for _, c := range listing.Splits {
 			if restates(c) {

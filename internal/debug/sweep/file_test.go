@@ -13,25 +13,26 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
-func drift(replica string, at history.Pos) *verdict.Culprit {
-	return &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{0, at}}
+func drift(replica string, at history.Pos) *report.Culprit {
+	return &report.Culprit{Kind: report.Drift, Replica: replica, Between: &[2]history.Pos{0, at}}
 }
 
 func TestEachIncidentIsListedAndPostedOnce(t *testing.T) {
 	withWorld(t, func(w *world) {
 		_, crash := w.startSweeper()
 		event := &history.ID{Origin: "x", Seq: 1}
-		finds := func(culprits ...*verdict.Culprit) {
+		finds := func(culprits ...*report.Culprit) {
 			w.change("r", func(r *counters) { r.found.Splits = culprits })
 			time.Sleep(promise)
 		}
-		finds(&verdict.Culprit{Kind: verdict.Disputed, ID: event})
+		finds(&report.Culprit{Kind: report.Disputed, ID: event})
 		found := w.survey().Splits[0].Found
-		convicted := &verdict.Culprit{Kind: verdict.Misapplied, ID: event, Replica: "b"}
+		convicted := &report.Culprit{Kind: report.Misapplied, ID: event, Replica: "b"}
 		finds(convicted, drift("b", 7))
 		crash()
 		w.startSweeper()
@@ -39,35 +40,35 @@ func TestEachIncidentIsListedAndPostedOnce(t *testing.T) {
 		finds(convicted, drift("b", 7), drift("b", 90))
 		w.wantSplits("r", "r", "r")
 		w.wantPosted("r x:1", "r ", "r ")
-		if oldest := w.survey().Splits[2]; oldest.Kind != verdict.Misapplied || !oldest.Found.Equal(found) {
+		if oldest := w.survey().Splits[2]; oldest.Kind != report.Misapplied || !oldest.Found.Equal(found) {
 			t.Errorf("the first incident is now %+v", oldest)
 		}
 	})
 }
 
 func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
-	repeat := func(second int64, healed bool) *verdict.Culprit {
-		return &verdict.Culprit{Kind: verdict.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: verdict.HealedIf(healed)}
+	repeat := func(second int64, healed bool) *report.Culprit {
+		return &report.Culprit{Kind: report.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: report.HealedIf(healed)}
 	}
-	skip := func(replica string) *verdict.Culprit {
+	skip := func(replica string) *report.Culprit {
 		c := repeat(1, false)
-		c.Kind, c.Replica = verdict.Skipped, replica
+		c.Kind, c.Replica = report.Skipped, replica
 		return c
 	}
 	for name, c := range map[string]struct {
-		visits [][]*verdict.Culprit
+		visits [][]*report.Culprit
 		posts  int
 	}{
-		"after another's skip":                     {[][]*verdict.Culprit{{skip("a")}, {repeat(1, false)}}, 2},
-		"after its own skip":                       {[][]*verdict.Culprit{{skip("b")}, {repeat(2, false)}}, 2},
-		"on another replica":                       {[][]*verdict.Culprit{{skip("a")}, {skip("b")}}, 2},
-		"beside the first":                         {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
-		"in the same second":                       {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
-		"once the first has expired unhealed":      {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
-		"healed, once the first has left the list": {[][]*verdict.Culprit{{repeat(1, true)}, nil, {repeat(2, true)}}, 2},
-		"not if it is listed again":                {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(1, false)}}, 1},
-		"once the first has expired":               {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
-		"not if another record shows the first":    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
+		"after another's skip":                     {[][]*report.Culprit{{skip("a")}, {repeat(1, false)}}, 2},
+		"after its own skip":                       {[][]*report.Culprit{{skip("b")}, {repeat(2, false)}}, 2},
+		"on another replica":                       {[][]*report.Culprit{{skip("a")}, {skip("b")}}, 2},
+		"beside the first":                         {[][]*report.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
+		"in the same second":                       {[][]*report.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
+		"once the first has expired unhealed":      {[][]*report.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
+		"healed, once the first has left the list": {[][]*report.Culprit{{repeat(1, true)}, nil, {repeat(2, true)}}, 2},
+		"not if it is listed again":                {[][]*report.Culprit{{repeat(1, false)}, nil, {repeat(1, false)}}, 1},
+		"once the first has expired":               {[][]*report.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
+		"not if another record shows the first":    {[][]*report.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withWorld(t, func(w *world) {
@@ -87,12 +88,12 @@ func TestAllThatOneRecordShowsToHaveDriftedIsOneIncident(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
 		healed, lasting := drift("b", 1), drift("b", 1)
-		healed.Keys, healed.Healed, lasting.Keys = []string{"x"}, verdict.Healed, []string{"x", "y"}
-		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{healed, lasting} })
+		healed.Keys, healed.Healed, lasting.Keys = []string{"x"}, report.Healed, []string{"x", "y"}
+		w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{healed, lasting} })
 		time.Sleep(promise)
 		w.wantSplits("r")
 		w.wantPosted("r ")
-		Equal(t, "healed", w.survey().Splits[0].Healed, verdict.Unhealed)
+		Equal(t, "healed", w.survey().Splits[0].Healed, report.Unhealed)
 		Equal(t, "keys", w.survey().Splits[0].Keys, []string{"x", "y"})
 	})
 }
@@ -108,7 +109,7 @@ func testCrowdedOut(t *testing.T, restart bool) {
 		w.hook = func([]Finding) error { return map[bool]error{false: io.EOF}[up.Load()] }
 		_, crash := w.startSweeper()
 		for _, positions := range [][2]history.Pos{{100, 100}, {1, 1}, {1, verdict.ListedSplits}, {2, verdict.ListedSplits + 1}} { // the first is withdrawn
-			var found []*verdict.Culprit
+			var found []*report.Culprit
 			for pos := positions[0]; pos <= positions[1]; pos++ {
 				found = append(found, drift("b", pos))
 			}
@@ -138,7 +139,7 @@ func TestALedgerOfTheFirstFormat(t *testing.T) {
 		}
 		w.split("event")
 		w.split("event")
-		w.change("drift", func(r *counters) { r.found.Splits = []*verdict.Culprit{drift("b", 7)} })
+		w.change("drift", func(r *counters) { r.found.Splits = []*report.Culprit{drift("b", 7)} })
 		w.startSweeper()
 		time.Sleep(promise)
 		w.wantPosted("event a:2")
@@ -313,7 +314,7 @@ func TestOnlyAReplicaThatStaysBehindIsListed(t *testing.T) {
 		w.startSweeper()
 		lags := func(room string, seq uint64, since time.Time) {
 			w.change(room, func(r *counters) {
-				r.found.Lagging = []verdict.Behind{{Replica: "b", First: history.ID{Origin: "a", Seq: seq}, Events: 1, Since: since}}
+				r.found.Lagging = []report.Behind{{Replica: "b", First: history.ID{Origin: "a", Seq: seq}, Events: 1, Since: since}}
 			})
 		}
 		lags("idle", 1, time.Now())
@@ -337,7 +338,7 @@ func TestASlowClockListsNoReplicaAsBehind(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
 		w.change("r", func(r *counters) {
-			r.found.Lagging = []verdict.Behind{{Replica: "b", Since: time.Now().Add(-time.Hour)}}
+			r.found.Lagging = []report.Behind{{Replica: "b", Since: time.Now().Add(-time.Hour)}}
 		})
 		time.Sleep(promise)
 		Equal(t, "listed at first", len(w.survey().Behind), 0)
@@ -350,9 +351,9 @@ func TestRecordsMoveSplitsInTimeWhereTheReducerFails(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
 		w.change("r", func(r *counters) { r.found.Unaided, r.failure = true, errors.New("it crashed") })
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(time.Hour)
-		for _, healing := range []verdict.Healing{verdict.Healed, verdict.Unhealed, verdict.Healed} {
+		for _, healing := range []report.Healing{report.Healed, report.Unhealed, report.Healed} {
 			w.list(healing)
 			time.Sleep(promise / 2)
 			Equal(t, "its healing", w.survey().Splits[0].Healed, healing)
@@ -376,7 +377,7 @@ func TestAReplicaThatFallsEverFurtherBehindIsListed(t *testing.T) {
 			newest := 100 * (step + 6)
 			for room, first := range map[string]uint64{"slow": 500 + step, "a minute late": newest - 550} {
 				w.change(room, func(r *counters) {
-					r.found.Lagging = []verdict.Behind{{Replica: "b", First: history.ID{Origin: string("ac"[step%2]), Seq: first}}}
+					r.found.Lagging = []report.Behind{{Replica: "b", First: history.ID{Origin: string("ac"[step%2]), Seq: first}}}
 					r.found.Lacked = map[string]uint64{"a": newest, "c": newest}
 				})
 			}
@@ -409,7 +410,7 @@ func TestWithNoSweeperAListedKeyStillExpires(t *testing.T) {
 	withWorld(t, func(w *world) {
 		_, crash := w.startSweeper()
 		w.change("r", func(r *counters) {
-			r.found.Splits = []*verdict.Culprit{{Kind: verdict.Drift, Keys: []string{"secret"}}}
+			r.found.Splits = []*report.Culprit{{Kind: report.Drift, Keys: []string{"secret"}}}
 		})
 		time.Sleep(promise)
 		crash()
@@ -425,14 +426,14 @@ func TestARetriedPostSaysThatItsSplitHasHealed(t *testing.T) {
 		var up atomic.Bool
 		w.hook = func([]Finding) error { return map[bool]error{false: io.EOF}[up.Load()] }
 		w.startSweeper()
-		for _, healing := range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
+		for _, healing := range []report.Healing{report.Unhealed, report.Healed} {
 			w.list(healing)
 			time.Sleep(promise)
 		}
 		up.Store(true)
 		time.Sleep(2 * maxRetry)
 		w.wantPosted("r x:1")
-		Equal(t, "healed", w.posts[0][0].Healed, verdict.Healed)
+		Equal(t, "healed", w.posts[0][0].Healed, report.Healed)
 	})
 }
 
@@ -442,7 +443,7 @@ func TestSinceTheTimeInASplitsReportListsIt(t *testing.T) {
 }
 
 func TestASplitThatTheRecordsAloneNoLongerShowClaimsNothing(t *testing.T) {
-	split := findingOf("r", &verdict.Culprit{Kind: verdict.Order, ID: &history.ID{Origin: "x", Seq: 1}, Keys: []string{"salary"}, Healed: verdict.Unhealed})
+	split := findingOf("r", &report.Culprit{Kind: report.Order, ID: &history.ID{Origin: "x", Seq: 1}, Keys: []string{"salary"}, Healed: report.Unhealed})
 	left := followRecords([]Finding{split}, "r", verdict.Listing{})
-	Equal(t, "its healing and keys", fmt.Sprint(left[0].Healed, left[0].Keys), fmt.Sprint(verdict.HealingUnknown, []string{}))
+	Equal(t, "its healing and keys", fmt.Sprint(left[0].Healed, left[0].Keys), fmt.Sprint(report.HealingUnknown, []string{}))
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/ask"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Filter picks splits from a Summary. The zero Filter picks all.
@@ -85,7 +85,7 @@ func (f Filter) picksRoom(room *string) bool { return strings.HasPrefix(*room, f
 func (f Filter) picks(split *Finding) bool {
 	switch began := split.Began(); {
 	case f.Group != "" && split.Group != f.Group && split.FirstGroup != f.Group:
-	case f.Unhealed && split.Healed == verdict.Healed:
+	case f.Unhealed && split.Healed == report.Healed:
 	case began.Before(f.Since.Truncate(time.Second)) || !f.Until.IsZero() && began.After(f.Until): // a finding has whole seconds
 	case f.Build != "" && !split.implicates(f.Build):
 	default:

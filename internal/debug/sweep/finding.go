@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -41,15 +42,15 @@ type Laggard struct {
 type Finding struct {
 	Room string `json:"room"`
 	Incident
-	With   string          `json:"with,omitempty"` // order: the other event
-	Keys   []string        `json:"keys"`           // the first few
-	Healed verdict.Healing `json:"healed"`
-	Time   time.Time       `json:"time,omitzero"` // of the record that shows it
-	Found  time.Time       `json:"found"`
+	With   string         `json:"with,omitempty"` // order: the other event
+	Keys   []string       `json:"keys"`           // the first few
+	Healed report.Healing `json:"healed"`
+	Time   time.Time      `json:"time,omitzero"` // of the record that shows it
+	Found  time.Time      `json:"found"`
 	Cause
 	ShownBy string `json:"cause,omitempty"` // drift: own_hash, check or restore, unless an event showed it
 	// LastSoundCheck is where a drifted replica was last seen sound. It is no part of the Cause, since each room has its own.
-	LastSoundCheck *verdict.SoundCheck `json:"last_sound_check,omitempty"`
+	LastSoundCheck *report.SoundCheck `json:"last_sound_check,omitempty"`
 	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
 	Unlisted int `json:"unlisted,omitempty"`
 	// Suspect is set if it isn't proved. It is then posted, but is in no Report.
@@ -73,7 +74,7 @@ func (f Finding) isDelisted() bool { return f.delisted }
 func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {
 	for i, c := range slices.Concat(listing.Withdrawn, listing.Crowded) {
 		f := findingOf(room, c)
-		if f.delisted, f.withdrawn = true, i < len(listing.Withdrawn); f.withdrawn || f.Healed == verdict.Healed {
+		if f.delisted, f.withdrawn = true, i < len(listing.Withdrawn); f.withdrawn || f.Healed == report.Healed {
 			delisted = append(delisted, f)
 		}
 	}
@@ -82,11 +83,11 @@ func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {
 
 // Incident tells a room's findings apart.
 type Incident struct {
-	Kind    verdict.Kind `json:"kind"`
-	ID      string       `json:"id,omitempty"` // empty for drift
-	Replica string       `json:"replica,omitempty"`
-	Pos     history.Pos  `json:"pos,omitempty"`           // drift: where it showed
-	Logs    string       `cbor:"logs,omitempty" json:"-"` // drift: see logsOf
+	Kind    report.Kind `json:"kind"`
+	ID      string      `json:"id,omitempty"` // empty for drift
+	Replica string      `json:"replica,omitempty"`
+	Pos     history.Pos `json:"pos,omitempty"`           // drift: where it showed
+	Logs    string      `cbor:"logs,omitempty" json:"-"` // drift: see logsOf
 	// One event can split a room more than once. Shown is the time of the record that shows
 	// it, in nanoseconds, and Nth counts the earlier findings that are the same in all else.
 	Shown int64 `cbor:"shown,omitempty" json:"-"`
@@ -102,12 +103,12 @@ type Cause struct {
 	Paths   []string `json:"paths,omitempty"`   // drift: the shapes of the first few that changed
 	// Readings lists, the kind first, what may have happened if the kind isn't sure. A Group has those of any of its findings.
 	// They are no part of the digest, since one bad deploy is a minority in some rooms and a majority in others.
-	Readings []verdict.Reading `json:"readings,omitempty"`
+	Readings []report.Reading `json:"readings,omitempty"`
 }
 
 const maxFindingKeys, maxFindingPaths, maxFindingBuilds = 4, 4, 16
 
-func findingOf(room string, c *verdict.Culprit) Finding {
+func findingOf(room string, c *report.Culprit) Finding {
 	f := Finding{
 		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
 		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c), ShownBy: c.Cause,
@@ -128,7 +129,7 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 }
 
 // logsOf lists digests of the names of the logs that may be at fault for a drift. The one that it was held against changes as replicas join.
-func logsOf(c *verdict.Culprit) string {
+func logsOf(c *report.Culprit) string {
 	var logs []string
 	for replica := range c.Positions {
 		if c.Replica == "" || replica == c.Replica {
@@ -141,7 +142,7 @@ func logsOf(c *verdict.Culprit) string {
 
 func logDigest(replica string) string { return fmt.Sprintf("%016x", xxh3.HashString(replica)) }
 
-func keylessPlaces(c *verdict.Culprit) map[string]history.Pos {
+func keylessPlaces(c *report.Culprit) map[string]history.Pos {
 	if len(c.Keys) > 0 {
 		return nil
 	}
@@ -152,7 +153,7 @@ func keylessPlaces(c *verdict.Culprit) map[string]history.Pos {
 	return places
 }
 
-func causeOf(c *verdict.Culprit) Cause {
+func causeOf(c *report.Culprit) Cause {
 	cause := Cause{Payload: c.Evidence.Shape, Paths: c.PathShapes[:min(len(c.PathShapes), maxFindingPaths)], Readings: c.Readings}
 	for replica, ran := range c.BuildsByReplica() {
 		cause.Builds = append(cause.Builds, ran...)
@@ -171,15 +172,15 @@ func causeOf(c *verdict.Culprit) Cause {
 }
 
 // traits spells what the findings of one Group share.
-func (c Cause) traits(split *verdict.Culprit) string {
-	if split.Kind != verdict.Drift {
+func (c Cause) traits(split *report.Culprit) string {
+	if split.Kind != report.Drift {
 		return fmt.Sprintf("%q %q %q %q", split.Kind, c.Build, c.Builds, c.Payload)
 	}
 	if c.Build != "" { // a drift is one replica's own doing, whatever the others ran
 		c.Builds = nil
 	}
 	shownBy := split.Cause
-	if shownBy == verdict.ByCheck { // it is chance whether a check or an event comes upon it first
+	if shownBy == report.ByCheck { // it is chance whether a check or an event comes upon it first
 		shownBy = ""
 	}
 	return fmt.Sprintf("%q %q %q %q %q", split.Kind, c.Build, c.Builds, c.Paths, shownBy)
@@ -205,7 +206,7 @@ func (f Finding) addTo(found []Finding) []Finding {
 func (f Finding) restates(old Incident) bool {
 	if old.ID != "" {
 		// But a skip or a repeat is one replica's own, and no other split.
-		own := func(i Incident) bool { return i.Kind == verdict.Skipped || i.Kind == verdict.Duplicate }
+		own := func(i Incident) bool { return i.Kind == report.Skipped || i.Kind == report.Duplicate }
 		return (old.ID == f.ID || old.ID == f.With) && (!own(old) && !own(f.Incident) || old.Kind == f.Kind && old.Replica == f.Replica)
 	}
 	switch {
@@ -236,7 +237,7 @@ func (f Finding) sharesLog(old Incident) bool {
 
 // Group is the findings of one kind and cause.
 type Group struct {
-	Kind verdict.Kind `json:"kind"`
+	Kind report.Kind `json:"kind"`
 	Cause
 	Tally
 	Servers []Server `json:"servers"` // those with the most splits first
@@ -281,7 +282,7 @@ func buildsOf(findings []Finding) (builds []string) {
 	return builds[:min(len(builds), maxFindingBuilds)]
 }
 
-func readingsOf(findings []Finding) (readings []verdict.Reading) {
+func readingsOf(findings []Finding) (readings []report.Reading) {
 	for i := range findings {
 		for _, reading := range findings[i].Readings {
 			if !slices.Contains(readings, reading) {

@@ -4,12 +4,12 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func TestNoBuildIsBlamedForAWindowThatWasNotRead(t *testing.T) {
 	for unread, want := range map[bool]string{false: "v1", true: ""} {
-		c := &verdict.Culprit{Kind: verdict.Drift, Replica: "b"}
+		c := &report.Culprit{Kind: report.Drift, Replica: "b"}
 		c.Builds, c.BuildsUnread = map[string][]string{"b": {"v1"}}, unread
 		Equal(t, "the build at fault", causeOf(c).Build, want)
 	}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Form is what a webhook's receiver wants.
@@ -34,27 +34,27 @@ var Forms = map[string]Form{
 func splitBody(findings []Finding, pointers Pointers) (any, error) {
 	f := findings[0]
 	var drift Cause // it has no event to go by
-	if f.Kind == verdict.Drift {
+	if f.Kind == report.Drift {
 		drift = f.Cause
 	}
 	return struct {
 		Format int    `json:"format"`
 		Room   string `json:"room"`
 		Incident
-		Keys     []string          `json:"keys"`
-		Found    time.Time         `json:"found"`
-		Healed   verdict.Healing   `json:"healed"`
-		Readings []verdict.Reading `json:"readings,omitempty"`
-		ShownBy  string            `json:"cause,omitempty"`
-		Unlisted int               `json:"unlisted,omitempty"`
-		Suspect  *Suspicion        `json:"suspect,omitempty"`
-		Link     string            `json:"link,omitempty"`
+		Keys     []string         `json:"keys"`
+		Found    time.Time        `json:"found"`
+		Healed   report.Healing   `json:"healed"`
+		Readings []report.Reading `json:"readings,omitempty"`
+		ShownBy  string           `json:"cause,omitempty"`
+		Unlisted int              `json:"unlisted,omitempty"`
+		Suspect  *Suspicion       `json:"suspect,omitempty"`
+		Link     string           `json:"link,omitempty"`
 
-		Group          string              `json:"group,omitempty"`
-		Build          string              `json:"build,omitempty"`
-		Builds         []string            `json:"builds,omitempty"`
-		Paths          []string            `json:"paths,omitempty"`
-		LastSoundCheck *verdict.SoundCheck `json:"last_sound_check,omitempty"`
+		Group          string             `json:"group,omitempty"`
+		Build          string             `json:"build,omitempty"`
+		Builds         []string           `json:"builds,omitempty"`
+		Paths          []string           `json:"paths,omitempty"`
+		LastSoundCheck *report.SoundCheck `json:"last_sound_check,omitempty"`
 	}{
 		1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect, pointers.Link(&f),
 		drift.Group, drift.Build, drift.Builds, drift.Paths, f.LastSoundCheck,
@@ -92,7 +92,7 @@ func alertsOf(findings []Finding, pointers Pointers) []alert {
 	return alerts
 }
 
-func headline(kind verdict.Kind, c Cause) string {
+func headline(kind report.Kind, c Cause) string {
 	what := render.Kind(kind, c.Readings)
 	if len(c.Paths) > 0 {
 		what += " at " + c.ShapeText()
@@ -121,7 +121,7 @@ type templateData struct {
 	Payload, Room, First   string
 	Splits, Rooms          int
 	Unlisted               int
-	Readings               []verdict.Reading
+	Readings               []report.Reading
 	Servers                []Server
 	Findings               []templateFinding
 }
@@ -137,7 +137,7 @@ type templateFinding struct {
 func templateFindings(findings []Finding, pointers Pointers) []templateFinding {
 	all := make([]templateFinding, len(findings))
 	for i, f := range findings {
-		all[i] = templateFinding{f, f.Healed == verdict.Healed, f.Healed.String(), pointers.command(&f), pointers.Link(&f)}
+		all[i] = templateFinding{f, f.Healed == report.Healed, f.Healed.String(), pointers.command(&f), pointers.Link(&f)}
 	}
 	return all
 }

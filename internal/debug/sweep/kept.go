@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -46,14 +47,14 @@ type facts struct {
 	Format int
 	Incident
 	With             string
-	Healed           verdict.Healing
+	Healed           report.Healing
 	Group, Build     string
 	Builds, Replicas []string
-	Readings         []verdict.Reading
+	Readings         []report.Reading
 	ShownBy          string
-	LastSoundCheck   *verdict.SoundCheck `cbor:",omitempty"`
-	FirstGroup       string              `cbor:",omitempty"`
-	Withdrawn        bool                `cbor:",omitempty"`
+	LastSoundCheck   *report.SoundCheck `cbor:",omitempty"`
+	FirstGroup       string             `cbor:",omitempty"`
+	Withdrawn        bool               `cbor:",omitempty"`
 }
 
 func encodeFacts(f *Finding, replicas []string) []byte {
@@ -120,8 +121,8 @@ func pairWithKept(listed, kept []Finding) []*Finding {
 func (f Finding) asPast() Finding {
 	f.Kept = new(*f.Kept)
 	f.Kept.Past = true
-	if f.Healed == verdict.Unhealed {
-		f.Healed = verdict.HealingUnknown
+	if f.Healed == report.Unhealed {
+		f.Healed = report.HealingUnknown
 	}
 	return f
 }

@@ -7,6 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -18,26 +19,26 @@ func TestWhatOutlivesRetentionHoldsNoKeyOrPayload(t *testing.T) {
 }
 
 func TestARestatedIncidentIsListedOnceAndARepeatedOneTwice(t *testing.T) {
-	split := func(kind verdict.Kind, replica string, found int64) Finding {
+	split := func(kind report.Kind, replica string, found int64) Finding {
 		return Finding{Room: "r", Incident: Incident{Kind: kind, ID: "a:5", Replica: replica, Shown: found}, Found: time.Unix(found, 0)}
 	}
-	kept := split(verdict.Disputed, "", 1)
+	kept := split(report.Disputed, "", 1)
 	kept.Kept = new(Kept)
 	for name, test := range map[string]struct {
 		listed []Finding
 		past   int
 	}{
-		"restated":            {[]Finding{split(verdict.Misapplied, "b", 1)}, 0},
-		"found again later":   {[]Finding{split(verdict.Disputed, "", 2)}, 1},
+		"restated":            {[]Finding{split(report.Misapplied, "b", 1)}, 0},
+		"found again later":   {[]Finding{split(report.Disputed, "", 2)}, 1},
 		"no longer in a list": {nil, 1},
 	} {
 		past := markKept(test.listed, []Finding{kept})
 		Equal(t, name, len(past), test.past)
 		for _, f := range past {
-			Equal(t, name+": its healing", f.Healed, verdict.HealingUnknown)
+			Equal(t, name+": its healing", f.Healed, report.HealingUnknown)
 		}
 	}
-	both := []Finding{split(verdict.Misapplied, "c", 1), split(verdict.Disputed, "", 1)}
+	both := []Finding{split(report.Misapplied, "c", 1), split(report.Disputed, "", 1)}
 	markKept(both, []Finding{kept})
 	Equal(t, "which split of one event is the kept one", []bool{both[0].Kept != nil, both[1].Kept != nil}, []bool{false, true})
 }
@@ -45,8 +46,8 @@ func TestARestatedIncidentIsListedOnceAndARepeatedOneTwice(t *testing.T) {
 func TestAKeptSplitThatWasCrowdedOutTakesItsHealing(t *testing.T) {
 	crowded := drift("b", 7)
 	kept := findingOf("r", crowded)
-	for _, crowded.Healed = range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
-		kept.takeEnd(delistedOf("r", verdict.Listing{Crowded: []*verdict.Culprit{crowded}}))
+	for _, crowded.Healed = range []report.Healing{report.Unhealed, report.Healed} {
+		kept.takeEnd(delistedOf("r", verdict.Listing{Crowded: []*report.Culprit{crowded}}))
 		Equal(t, "healing, and withdrawn", []any{kept.Healed, kept.withdrawn}, []any{crowded.Healed, false})
 	}
 }
@@ -60,7 +61,7 @@ func TestWithNoSweeperOnlyExpiryMakesAnIncidentPast(t *testing.T) {
 }
 
 func TestAKeptReportCallsNoOtherSplitLasting(t *testing.T) {
-	report := &verdict.Report{Culprit: drift("a", 1), Lasting: drift("b", 7)}
-	bringUpToDate(report, &Finding{Healed: verdict.Healed})
-	Equal(t, "the later split's healing", report.Lasting.Healed, verdict.HealingUnknown)
+	r := &report.Report{Culprit: drift("a", 1), Lasting: drift("b", 7)}
+	bringUpToDate(r, &Finding{Healed: report.Healed})
+	Equal(t, "the later split's healing", r.Lasting.Healed, report.HealingUnknown)
 }

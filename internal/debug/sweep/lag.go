@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 const (
@@ -27,7 +27,7 @@ type sighting struct {
 }
 
 // advance takes in a visit. Since becomes the time of the first one that knew of the event which the replica now waits for.
-func (l *lag) advance(b verdict.Behind, now sighting) {
+func (l *lag) advance(b report.Behind, now sighting) {
 	since := now.at
 	if i := slices.IndexFunc(l.sightings, func(s sighting) bool { return b.First.Seq <= s.newest[b.First.Origin] }); i >= 0 {
 		since = l.sightings[i].at

@@ -11,7 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -172,7 +172,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	added := &entry{Incident: f.Incident, Group: f.Group, Keyless: f.keyless, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		ended := e.Gone || e.Over && f.Healed != verdict.Healed
+		ended := e.Gone || e.Over && f.Healed != report.Healed
 		again := ended && old.Shown != 0 && old.Shown != f.Shown
 		sameSplit := f.restates(old) && !again || !e.Over && f.explains(e)
 		nextSuspect := f.Suspect != nil && e.Suspected && e.watched && !e.Gone // the room has differed all along

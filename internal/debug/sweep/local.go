@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/casefile"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -77,15 +78,15 @@ func (l *Local) examine(ctx context.Context, room string) (verdict.Swept, error)
 }
 
 func listCase(ctx context.Context, c *casefile.Case) (swept verdict.Swept, _ error) {
-	report, _, err := c.Recall(ctx, noReducer{})
+	r, _, err := c.Recall(ctx, noReducer{})
 	if err != nil {
 		return swept, err
-	} else if report.Outcome == verdict.Refused {
-		return swept, errors.New(report.Detail)
+	} else if r.Outcome == report.Refused {
+		return swept, errors.New(r.Detail)
 	}
-	swept.Splits = []*verdict.Culprit{report.Culprit}
-	if report.Lasting != nil {
-		swept.Splits = append(swept.Splits, report.Lasting)
+	swept.Splits = []*report.Culprit{r.Culprit}
+	if r.Lasting != nil {
+		swept.Splits = append(swept.Splits, r.Lasting)
 	}
 	return swept, nil
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -75,12 +76,12 @@ func (s *Sweeper) isBroken(room string) bool {
 }
 
 // is reports whether a culprit bears out a finding's event, kind and blame.
-func (f *Finding) is(c *verdict.Culprit) bool {
+func (f *Finding) is(c *report.Culprit) bool {
 	return f.Name().Fits(c) && c.Kind == f.Kind && c.Replica == f.Replica
 }
 
 // replicasOf returns the two whose records prove a split, and the first few others that it involves.
-func replicasOf(c *verdict.Culprit) []string {
+func replicasOf(c *report.Culprit) []string {
 	involved := slices.Sorted(maps.Keys(c.Positions))
 	replicas := slices.Concat(c.Evidence.Pair[:], involved[:min(len(involved), maxKeptReplicas)])
 	slices.Sort(replicas)
@@ -88,7 +89,7 @@ func replicasOf(c *verdict.Culprit) []string {
 }
 
 // caseFile takes a lead's case from the whole range that gave it.
-func (a *Archivist) caseFile(ctx context.Context, split *Finding, query verdict.Query, report *verdict.Report) (_ []byte, err error) {
+func (a *Archivist) caseFile(ctx context.Context, split *Finding, query verdict.Query, report *report.Report) (_ []byte, err error) {
 	if report.Incident == nil && report.Whole != nil {
 		query.Since, _ = ask.ParseBound(report.Whole.Since) // a Bound wrote them, and an empty one gives the zero Bound
 		query.Until, _ = ask.ParseBound(report.Whole.Until)

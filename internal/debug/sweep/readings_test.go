@@ -8,16 +8,16 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func TestEachFormSaysWhatIsNotSureAndWhatIsNotPosted(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
 		w.change("r", func(r *counters) {
-			r.found.Unlisted, r.found.Splits = 7, []*verdict.Culprit{{
-				Kind: verdict.Misapplied, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b",
-				Healed: verdict.HealingUnknown, Readings: []verdict.Reading{"misapplied", verdict.OrDrift},
+			r.found.Unlisted, r.found.Splits = 7, []*report.Culprit{{
+				Kind: report.Misapplied, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b",
+				Healed: report.HealingUnknown, Readings: []report.Reading{"misapplied", report.OrDrift},
 			}}
 		})
 		time.Sleep(promise)
@@ -38,8 +38,8 @@ func TestEachFormSaysWhatIsNotSureAndWhatIsNotPosted(t *testing.T) {
 }
 
 func TestOneDeployIsOneGroupWhereverItIsTheMajority(t *testing.T) {
-	readings := []verdict.Reading{"misapplied", verdict.OrReducer}
-	groups := groupsOf([]Finding{findingOf("few", &verdict.Culprit{Kind: verdict.Misapplied}), findingOf("most", &verdict.Culprit{Kind: verdict.Misapplied, Readings: readings})})
+	readings := []report.Reading{"misapplied", report.OrReducer}
+	groups := groupsOf([]Finding{findingOf("few", &report.Culprit{Kind: report.Misapplied}), findingOf("most", &report.Culprit{Kind: report.Misapplied, Readings: readings})})
 	Equal(t, "groups", len(groups), 1)
 	Equal(t, "readings", groups[0].Readings, readings)
 }

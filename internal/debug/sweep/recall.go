@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -25,7 +26,7 @@ func (a *Annals) Outlived(ctx context.Context, q ask.Question, v *render.Verdict
 	if isNarrowed || !mayHaveExpired(q.Incident, v, err) {
 		return nil
 	}
-	isRefusedOtherwise := err == nil && v.Outcome == verdict.Refused && v.Reason != source.Expired
+	isRefusedOtherwise := err == nil && v.Outcome == report.Refused && v.Reason != source.Expired
 	kept, err := a.Find(ctx, q.Room, q.Incident)
 	if err != nil && v != nil && v.Report != nil { // the records' answer stands
 		v.Notes = append(v.Notes, "The nodes may keep this incident, and can't be asked: "+err.Error())
@@ -45,7 +46,7 @@ func mayHaveExpired(name verdict.IncidentName, v *render.Verdict, err error) boo
 	case v.Incident != nil:
 		// Another split of the same event may have outlasted the one that the tag names.
 		return len(v.Begins) > 0 && name.Tag != "" && name.Tag != verdict.IncidentTag(v.Incident.Replica, v.Incident.Time)
-	case v.Outcome == verdict.Refused:
+	case v.Outcome == report.Refused:
 		return v.Reason != source.Erased && v.Reason != source.Unavailable && !name.Fits(v.Lead)
 	}
 	return len(v.Begins) > 0
@@ -82,11 +83,11 @@ func (a *Annals) Proved(ctx context.Context, room string) ([]Finding, error) {
 func (a *Annals) NoteExport(ctx context.Context, room string) { a.nodes.NoteExport(ctx, room) }
 
 // bringUpToDate takes from a case's report what was true only when it was written. The facts follow its incident alone.
-func bringUpToDate(report *verdict.Report, kept *Finding) {
-	if report.Incident = report.Culprit; report.Culprit != nil {
-		report.Culprit.Healed, report.Culprit.Unfollowed = kept.Healed, kept.Healed == verdict.HealingUnknown
+func bringUpToDate(r *report.Report, kept *Finding) {
+	if r.Incident = r.Culprit; r.Culprit != nil {
+		r.Culprit.Healed, r.Culprit.Unfollowed = kept.Healed, kept.Healed == report.HealingUnknown
 	}
-	if report.Lasting != nil {
-		report.Lasting.Healed, report.Lasting.Unfollowed = verdict.HealingUnknown, true
+	if r.Lasting != nil {
+		r.Lasting.Healed, r.Lasting.Unfollowed = report.HealingUnknown, true
 	}
 }

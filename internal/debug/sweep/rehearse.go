@@ -9,7 +9,7 @@ import (
 	"text/template/parse"
 	"time"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // sampleFindings fills every field, and every list with more than a template would pick from.
@@ -20,8 +20,8 @@ func sampleFindings() []Finding {
 	for i := range findings {
 		findings[i] = Finding{
 			Room: text, Incident: Incident{Kind: "order", ID: text, Replica: fmt.Sprint(text, i), Pos: 1}, With: text, Keys: list,
-			Suspect: &Suspicion{Kind: "order", Replica: text, Reason: "undecided"}, LastSoundCheck: &verdict.SoundCheck{Pos: 1, Time: time.Now()},
-			Healed: verdict.Healed, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text, Paths: list, Readings: []verdict.Reading{"misapplied", verdict.OrDrift, verdict.OrReducer}},
+			Suspect: &Suspicion{Kind: "order", Replica: text, Reason: "undecided"}, LastSoundCheck: &report.SoundCheck{Pos: 1, Time: time.Now()},
+			Healed: report.Healed, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text, Paths: list, Readings: []report.Reading{"misapplied", report.OrDrift, report.OrReducer}},
 		}
 	}
 	return findings

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Alertmanager keeps alerts only in memory, and its instances don't pass them on. Its API asks
@@ -58,15 +58,15 @@ func (l *ledger) resolveAlert(e *entry) {
 // followHealing moves a listed split's entry and its alert, which only a proof does: of its healing, or that its damage is back.
 func (l *ledger) followHealing(e *entry, listed Finding) {
 	switch listed.Healed {
-	case verdict.Healed:
+	case report.Healed:
 		l.resolveAlert(e)
 		l.set(&e.Over, true)
-	case verdict.Unhealed:
+	case report.Unhealed:
 		if e.Over && e.Announced && !e.Alert.lasts() {
 			l.fireAlert(e, listed)
 		}
 		l.set(&e.Over, false)
-	case verdict.HealingUnknown:
+	case report.HealingUnknown:
 		if !e.Announced || e.Alert.lasts() { // it had only left the list
 			l.set(&e.Over, e.Over && !e.Gone)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -67,9 +68,9 @@ func (a *alertmanager) want(t *testing.T, when string, firing, resolved int) {
 }
 
 // list has the room "r" list one split.
-func (w *world) list(healed verdict.Healing) {
-	split := &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Healed: healed}
-	w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{split} })
+func (w *world) list(healed report.Healing) {
+	split := &report.Culprit{Kind: report.Misapplied, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Healed: healed}
+	w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{split} })
 }
 
 // wantRepeated lets time pass, and checks what an instance that restarts then is told.
@@ -85,16 +86,16 @@ func TestAnAlertFiresWhileItsSplitLastsAndIsRepeatedForFiveMinutesMore(t *testin
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		a.wantRepeated(t, time.Minute, "at first", 1, 0)
 		a.wantRepeated(t, alertLease+2*resolvedFor, "past its first lease", 1, 0)
-		w.list(verdict.HealingUnknown)
+		w.list(report.HealingUnknown)
 		a.wantRepeated(t, promise, "while nothing proves a healing", 1, 0)
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		a.wantRepeated(t, promise, "once it has healed", 0, 1)
 		a.wantRepeated(t, 2*time.Minute, "a little later", 0, 1)
 		a.wantRepeated(t, 3*time.Minute, "in the end", 0, 0)
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		a.wantRepeated(t, promise, "when its damage is back", 1, 0)
 	})
 }
@@ -103,7 +104,7 @@ func TestAnAlertOutlivesItsRecordsWhileTheRoomDiffers(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		w.change("r", func(r *counters) { r.found.Listing = verdict.Listing{Unexplained: "a and b differ"} })
 		a.wantRepeated(t, 2*resolvedFor, "after expiry", 1, 0)
@@ -119,7 +120,7 @@ func TestASplitThatHealedBeforeItsPostPagesBriefly(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		a.wantRepeated(t, leastAlertFor-2*time.Minute, "at first", 1, 0)
 		a.wantRepeated(t, 3*time.Minute, "after its time", 0, 1)
 	})
@@ -129,10 +130,10 @@ func TestTheNextSweeperResolvesWhatHealedWhileNoneRan(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		crash()
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		time.Sleep(alertLease / 2)
 		a.want(t, "in the outage", 1, 0)
 		w.startSweeper()
@@ -147,8 +148,8 @@ func TestTheNextSweeperRepeatsAnAlertAsItWasPosted(t *testing.T) {
 			a := w.addAlertmanager()
 			_, crash, stop := w.startStoppable()
 			event := &history.ID{Origin: "x", Seq: 1}
-			for _, restated := range []*verdict.Culprit{{Kind: verdict.Disputed, ID: event}, {Kind: verdict.Misapplied, ID: event, Replica: "b"}} {
-				w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{restated} })
+			for _, restated := range []*report.Culprit{{Kind: report.Disputed, ID: event}, {Kind: report.Misapplied, ID: event, Replica: "b"}} {
+				w.change("r", func(r *counters) { r.found.Splits = []*report.Culprit{restated} })
 				time.Sleep(5 * time.Minute)
 			}
 			a.want(t, "once it is restated", 1, 0)
@@ -163,7 +164,7 @@ func TestTheNextSweeperRepeatsAnAlertAsItWasPosted(t *testing.T) {
 			a.restart(nil)
 			time.Sleep(repeatEvery + time.Second)
 			a.want(t, "after a restart", 1, 0)
-			w.list(verdict.Healed)
+			w.list(report.Healed)
 			time.Sleep(promise + repeatEvery)
 			a.want(t, "once it has healed", 0, 1)
 		})
@@ -215,7 +216,7 @@ func TestASweeperRepeatsOnlyWhatItKnowsToHold(t *testing.T) {
 		w.hooks = append(w.hooks, nil)
 		w.startSweeper()
 		w.split("lasts")
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(2 * leastAlertFor)
 		for _, stop := range w.stop {
 			stop()
@@ -224,7 +225,7 @@ func TestASweeperRepeatsOnlyWhatItKnowsToHold(t *testing.T) {
 		mute.want(t, "by their leases", 2, 0)
 		askable.wantRepeated(t, 0, "where nobody else can have resolved them", 2, 0)
 		mute.wantRepeated(t, 0, "while another sweeper may have the rooms", 0, 0)
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		for i := range w.stop {
 			w.startNode(i)
 		}
@@ -238,7 +239,7 @@ func TestALastingSplitThatWasPostedInAnotherFormBecomesAnAlert(t *testing.T) {
 	withWorld(t, func(w *world) {
 		_, crash := w.startSweeper()
 		w.split("lasts")
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		time.Sleep(promise)
 		crash()
 		a := w.addAlertmanager()
@@ -251,10 +252,10 @@ func TestASplitThatHealsJustAfterItsPostStillPages(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		crash()
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		w.startSweeper()
 		a.wantRepeated(t, 8*time.Minute, "past any usual wait of its group", 1, 0)
 		a.wantRepeated(t, 2*time.Minute, "after its time", 0, 1)
@@ -265,13 +266,13 @@ func TestOnlyNewDamageFiresAResolvedAlertAgain(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(time.Hour)
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		time.Sleep(promise)
-		w.list(verdict.HealingUnknown)
+		w.list(report.HealingUnknown)
 		a.wantRepeated(t, promise, "while nothing is proved", 0, 1)
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		a.wantRepeated(t, promise, "when its damage is back", 1, 0)
 	})
 }
@@ -280,7 +281,7 @@ func TestTheNextSweeperSendsTheEndOfAWithdrawnAlert(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		_, _, stop := w.startStoppable()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(2*leastAlertFor + time.Second)
 		w.change("r", func(r *counters) { r.found.Splits, r.found.Withdrawn = nil, r.found.Splits })
 		time.Sleep(repeatEvery / 2)
@@ -296,7 +297,7 @@ func TestTheNextSweeperSendsTheEndOfAnAlertWhoseRoomListsNothing(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		_, _, stop := w.startStoppable()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(2*leastAlertFor + time.Second)
 		w.change("r", func(r *counters) { r.found.Splits = nil })
 		time.Sleep(repeatEvery / 2)
@@ -314,7 +315,7 @@ func TestASplitThatLeavesTheListUnpostedIsPostedUnlessWithdrawn(t *testing.T) {
 			a := w.addAlertmanager()
 			a.restart(func(context.Context, []Finding) error { return io.EOF })
 			_, crash := w.startSweeper()
-			w.list(verdict.Unhealed)
+			w.list(report.Unhealed)
 			time.Sleep(promise)
 			split := w.room("r").found.Splits
 			for _, listing := range []verdict.Listing{{Unsettled: split, Unexplained: "it may last"}, {Withdrawn: split}}[:2-posts] {
@@ -339,7 +340,7 @@ func TestAnAlertOutlastsAListingThatIsPutOff(t *testing.T) {
 		withWorld(t, func(w *world) {
 			a := w.addAlertmanager()
 			w.startSweeper()
-			w.list(verdict.Unhealed)
+			w.list(report.Unhealed)
 			time.Sleep(2 * leastAlertFor)
 			w.change("r", func(r *counters) {
 				r.found.Listing = verdict.Listing{}
@@ -359,7 +360,7 @@ func TestASplitThatIsSettledUnpostedIsPostedAfterARestart(t *testing.T) {
 		a := w.addAlertmanager()
 		a.restart(func(context.Context, []Finding) error { return io.EOF })
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		w.change("r", func(r *counters) { r.found.Listing = verdict.Listing{Settled: true} })
 		time.Sleep(promise)
@@ -375,7 +376,7 @@ func TestLaterHolesKeepNoEndedAlertFiring(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAlertmanager()
 		w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		for _, next := range []verdict.Swept{{Listing: verdict.Listing{Unexplained: "it has expired"}}, {Due: time.Now().Add(2 * time.Hour)}} {
 			time.Sleep(leastAlertFor)
 			w.change("r", func(r *counters) { r.found = next })

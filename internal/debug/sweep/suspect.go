@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -21,11 +22,11 @@ import (
 // was applied.
 
 // suspected is a suspect's kind in a post.
-const suspected verdict.Kind = "suspect"
+const suspected report.Kind = "suspect"
 
 // Suspicion is what a finding would be if it were proved, and why it isn't.
 type Suspicion struct {
-	Kind    verdict.Kind  `json:"kind"`
+	Kind    report.Kind   `json:"kind"`
 	Replica string        `json:"replica,omitempty"`
 	Reason  source.Reason `json:"reason"`
 }

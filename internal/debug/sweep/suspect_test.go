@@ -10,14 +10,15 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 func provedSkip(seq uint64) verdict.Listing {
-	return verdict.Listing{Splits: []*verdict.Culprit{{
-		Kind: verdict.Skipped, ID: &history.ID{Origin: "x", Seq: seq}, Replica: "b", Keys: []string{"k"},
-		Evidence: verdict.Evidence{Builds: map[string]string{"a": "v1", "b": "v2"}},
+	return verdict.Listing{Splits: []*report.Culprit{{
+		Kind: report.Skipped, ID: &history.ID{Origin: "x", Seq: seq}, Replica: "b", Keys: []string{"k"},
+		Evidence: report.Evidence{Builds: map[string]string{"a": "v1", "b": "v2"}},
 	}}}
 }
 

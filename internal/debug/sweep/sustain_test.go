@@ -11,6 +11,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -57,7 +58,7 @@ func TestAlertsFireThroughALongOutageOfTheNodes(t *testing.T) {
 			a := w.addAskable()
 			_, crash := w.startSweeper()
 			w.split("lasts")
-			w.list(verdict.Healed)
+			w.list(report.Healed)
 			time.Sleep(promise)
 			for _, stop := range w.stop[:down] {
 				stop()
@@ -81,11 +82,11 @@ func TestACutOffSweeperLeavesResolvedWhatAnotherHasResolved(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a, way := w.addAskable(), new(link)
 		w.startOn(way.connect(w))
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(2 * leastAlertFor)
 		way.cutFrom(w.admin.Map.Nodes...)
 		w.startSweeper()
-		w.list(verdict.Healed)
+		w.list(report.Healed)
 		time.Sleep(promise + repeatEvery)
 		for range 2 * resolvedFor / time.Second {
 			time.Sleep(time.Second)
@@ -99,7 +100,7 @@ func TestAnAlertThatHealedBeforeAnOutageResolvesInIt(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAskable()
 		w.startSweeper()
-		for _, healing := range []verdict.Healing{verdict.Unhealed, verdict.Healed} {
+		for _, healing := range []report.Healing{report.Unhealed, report.Healed} {
 			w.list(healing)
 			time.Sleep(promise)
 		}
@@ -154,7 +155,7 @@ func TestAlertsAreRepeatedWhileTheirRoomIsSweptAgain(t *testing.T) {
 	withWorld(t, func(w *world) {
 		a := w.addAskable()
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		crash()
 		w.change("r", func(r *counters) { r.found, r.events = verdict.Swept{}, 10_000*slice })
@@ -167,7 +168,7 @@ func TestANewSweeperKeepsUpTheAlertsOfRoomsThatItCannotRead(t *testing.T) {
 	withNodes(t, 5, func(w *world) {
 		a, m := w.addAskable(), w.admin.Map
 		_, crash := w.startSweeper()
-		w.list(verdict.Unhealed)
+		w.list(report.Unhealed)
 		time.Sleep(promise)
 		crash()
 		down := 0

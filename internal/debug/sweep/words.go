@@ -9,12 +9,13 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // KeysText lists a finding's keys.
 func (f *Finding) KeysText() string {
-	if f.ShownBy == verdict.ByOwnHash {
+	if f.ShownBy == report.ByOwnHash {
 		return "(only own hashes differ)"
 	}
 	if f.Kept != nil && f.Kept.unfollowed {

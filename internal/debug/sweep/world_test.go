@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/cluster/wire/wiretest"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -268,7 +269,7 @@ func (w *world) visit(by *Sweeper, name string) (verdict.Swept, error) {
 	swept.Examined, swept.Behind, swept.Splits = int64(r.swept/3-(r.swept-events)/3), r.swept < r.events, slices.Clone(swept.Splits)
 	for _, seq := range r.splitsAt {
 		if r.swept >= seq {
-			swept.Splits = append(swept.Splits, &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})
+			swept.Splits = append(swept.Splits, &report.Culprit{Kind: report.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})
 		}
 	}
 	cores, delay, failure := w.cores, w.delay, r.failure

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -20,7 +21,7 @@ func (d *decision) agree(older []*finding) error {
 			return cmp.Or(d.requirePlaced(), d.refuseOlder(found))
 		}
 	}
-	d.report.Outcome = Agree
+	d.report.Outcome = report.Agree
 	if err := cmp.Or(d.requirePlaced(), d.requireCompared(), d.compareWithoutLateParents(), d.requireAbandonedEqual()); err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (in *inquiry) requireWholeEdges() error {
 	}
 	r := refuse(edges)
 	r.detail += ", which may hold a repeat, a check or a restore at the cut of --until"
-	if in.report.Outcome == Agree {
+	if in.report.Outcome == report.Agree {
 		return r
 	}
 	in.report.Notes = append(in.report.Notes, r.detail)

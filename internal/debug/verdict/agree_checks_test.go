@@ -6,6 +6,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -38,9 +39,9 @@ func TestNoAgreementOverACheckThatFollowsAnEventInFlight(t *testing.T) {
 			src.SetTail(room, "b", source.Live)
 			deliver()
 			time.AfterFunc(300*time.Millisecond, func() { p.captureMore(src, sent) })
-			report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
-			if named := report.Culprit; named == nil || named.Kind != verdict.Drift || named.Replica != "b" {
-				t.Errorf("%v: %s", c, gist(report))
+			r := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+			if named := r.Culprit; named == nil || named.Kind != report.Drift || named.Replica != "b" {
+				t.Errorf("%v: %s", c, gist(r))
 			}
 		})
 	}

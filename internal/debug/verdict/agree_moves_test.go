@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -70,7 +71,7 @@ func TestMovesThatCommuteNeverSplit(t *testing.T) {
 		r, err := verdict.Bisect(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
-		} else if r.Outcome == verdict.Split || r.Outcome == verdict.Refused && len(orders[0]) == len(columns) && len(orders[1]) == len(columns) {
+		} else if r.Outcome == report.Split || r.Outcome == report.Refused && len(orders[0]) == len(columns) && len(orders[1]) == len(columns) {
 			t.Errorf("seed %d: %s (%s)\n%v %v %v", seed, gist(r), r.Detail, columns, orders, unrecorded)
 		}
 	}

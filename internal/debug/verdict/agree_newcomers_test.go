@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -44,16 +45,16 @@ func TestALogWithNoRecordIsNotCompared(t *testing.T) {
 				src.SetTail(room, replica, tail)
 			}
 			synctest.Test(t, func(t *testing.T) {
-				report, swept := p.askEveryWay(t, src)
-				Equal(t, fmt.Sprint(c), gist(report), c.want)
-				Equal(t, "replicas that are said to lack events", len(report.Behind)+len(swept.Lagging), 0)
+				r, swept := p.askEveryWay(t, src)
+				Equal(t, fmt.Sprint(c), gist(r), c.want)
+				Equal(t, "replicas that are said to lack events", len(r.Behind)+len(swept.Lagging), 0)
 				listed := ""
 				for _, split := range swept.Splits {
-					listed += gist(&verdict.Report{Culprit: split})
+					listed += gist(&report.Report{Culprit: split})
 				}
 				Equal(t, "the listing", listed+swept.Unexplained, c.listed)
-				said := strings.Contains(fmt.Sprint(report.Notes, report.Detail), fmt.Sprintf("replica %q has no record", c.blank[0]))
-				Equal(t, "the blank log is named", said, report.Outcome != verdict.Split)
+				said := strings.Contains(fmt.Sprint(r.Notes, r.Detail), fmt.Sprintf("replica %q has no record", c.blank[0]))
+				Equal(t, "the blank log is named", said, r.Outcome != report.Split)
 			})
 		}
 	}

@@ -6,13 +6,14 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // apart returns the last states of two replicas in use that a split still has apart, or nil.
 // They needn't be the two that showed it, since a wrong state may live on only in a copy.
 func (d *decision) apart() ([]history.Place, error) {
 	c := cmp.Or(d.report.Incident, d.report.Lasting, d.report.Culprit)
-	if c == nil || c.Healed == Healed {
+	if c == nil || c.Healed == report.Healed {
 		return nil, nil
 	}
 	repeat, err := d.repeatsCut(c)
@@ -62,7 +63,7 @@ func (d *decision) apart() ([]history.Place, error) {
 }
 
 // showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
-func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
+func (d *decision) showsBetween(c *report.Culprit, pair []*end) (bool, error) {
 	if err := d.learnCuts(pair); err != nil {
 		return false, err
 	}
@@ -81,7 +82,7 @@ func (d *decision) showsBetween(c *Culprit, pair []*end) (bool, error) {
 	}
 	at := history.Place{Replica: replica, Pos: c.Positions[replica]}
 	life := d.extent.At(at)
-	ofOneRecord := c.Kind == Misapplied || c.Kind == Drift
+	ofOneRecord := c.Kind == report.Misapplied || c.Kind == report.Drift
 	if !ofOneRecord || life == nil || at.Pos < life.FirstRecord() {
 		return true, nil
 	}
@@ -136,8 +137,8 @@ func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *h
 
 // repeatsCut returns the events that a replica had when it applied one again, or nil for any other split.
 // A repeat lies where its cut does, so it shows only beside a replica that has those too.
-func (d *decision) repeatsCut(c *Culprit) (*history.Cut, error) {
-	if c.Kind != Duplicate {
+func (d *decision) repeatsCut(c *report.Culprit) (*history.Cut, error) {
+	if c.Kind != report.Duplicate {
 		return nil, nil
 	}
 	if err := d.learnCuts(d.inUse); err != nil {

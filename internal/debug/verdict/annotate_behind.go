@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -15,13 +16,13 @@ import (
 const inFlight = time.Minute
 
 // behind lists the replicas in use that lack events which another has.
-func (f *findings) behind() ([]Behind, error) {
+func (f *findings) behind() ([]report.Behind, error) {
 	found, _, err := f.behindBy()
 	return found, err
 }
 
 // behindBy is behind, with the distinct sets of events that they lack.
-func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
+func (f *findings) behindBy() ([]report.Behind, []*history.Cut, error) {
 	placed := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return e.life.Root().FollowsGap() || unwritten(e.place()) })
 	if err := f.learnCuts(placed); err != nil {
 		return nil, nil, err
@@ -40,7 +41,7 @@ func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
 	if f.extent.until != nil {
 		all = all.Intersect(f.extent.until)
 	}
-	var found []Behind
+	var found []report.Behind
 	var lacks []*history.Cut
 	alike := map[string][]int{} // of found, by what they lack
 	for _, e := range placed {
@@ -62,7 +63,7 @@ func (f *findings) behindBy() ([]Behind, []*history.Cut, error) {
 			if len(alike[key]) == 1 {
 				lacks = append(lacks, lacking)
 			}
-			found = append(found, Behind{Replica: e.life.Begins.Replica, Events: lacking.Size()})
+			found = append(found, report.Behind{Replica: e.life.Begins.Replica, Events: lacking.Size()})
 		}
 	}
 	ladder := ladderOf(placed)
@@ -157,7 +158,7 @@ func (f *facts) brought(e *end) (*history.Cut, error) {
 
 // lagging is behind, without the replicas that have left the room: each was sealed, or checked
 // its state and closed its log before it had lacked an event for long. It also returns Listing.Lacked.
-func (f *findings) lagging() (lagging []Behind, lacked map[string]uint64, err error) {
+func (f *findings) lagging() (lagging []report.Behind, lacked map[string]uint64, err error) {
 	behind, lacks, err := f.behindBy()
 	if len(lacks) > 0 {
 		lacked = map[string]uint64{}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -16,25 +17,9 @@ import (
 // checkSearch is how many records back a check is sought in a log whose lane the pass has let go.
 const checkSearch = 256
 
-// LastCheck is where a replica in use last gave its whole state, or the hash of that.
-// A drift after it shows only once a record gives the key.
-type LastCheck struct {
-	Replica string       `json:"replica"`
-	Pos     *history.Pos `json:"pos"` // nil if there is none, as far back as Unchecked reaches
-	// Unchecked is the first and the last of the range's records that no check follows.
-	Unchecked *[2]history.Pos `json:"unchecked,omitempty"`
-}
-
-// Beginning is the position by which a replica has every event that has expired on another.
-// The range begins at the first match at which each side is that far.
-type Beginning struct {
-	Replica string       `json:"replica"`
-	Pos     *history.Pos `json:"pos"` // nil if it doesn't get that far in the range
-}
-
 func (d *decision) describeCoverage() {
 	d.report.Begins = d.beginnings()
-	if d.report.Outcome == Agree {
+	if d.report.Outcome == report.Agree {
 		d.report.LastChecks = fromEach(d.inUse, d.lastCheck)
 	}
 }
@@ -58,7 +43,7 @@ func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
 	return answers
 }
 
-func (d *decision) lastCheck(e *end) *LastCheck {
+func (d *decision) lastCheck(e *end) *report.LastCheck {
 	first := e.life.FirstRecord()
 	if e.pos < first {
 		return nil
@@ -76,7 +61,7 @@ func (d *decision) lastCheck(e *end) *LastCheck {
 			}
 		}
 	}
-	last := &LastCheck{Replica: e.life.Log.Replica}
+	last := &report.LastCheck{Replica: e.life.Log.Replica}
 	if checked >= first {
 		last.Pos, first = &checked, checked+1
 	}
@@ -94,7 +79,7 @@ func givesWholeState(e *timeline.Entry) bool {
 }
 
 // beginnings returns nothing unless it is retention that bounds the range.
-func (d *decision) beginnings() []Beginning {
+func (d *decision) beginnings() []report.Beginning {
 	lost, reachesExpiry := history.NewCut(d.origins), false
 	for _, e := range d.extent.ends {
 		if root := e.life.Root(); root.Start == timeline.AfterExpiry && e.lost != nil {
@@ -105,19 +90,19 @@ func (d *decision) beginnings() []Beginning {
 	if !reachesExpiry {
 		return nil
 	}
-	all := fromEach(d.inUse, func(e *end) *Beginning {
+	all := fromEach(d.inUse, func(e *end) *report.Beginning {
 		at, err := firstHolding(e.life, e.pos, lost)
 		switch {
 		case err != nil:
 			return nil
 		case at.Replica == "":
-			return &Beginning{Replica: e.life.Log.Replica}
+			return &report.Beginning{Replica: e.life.Log.Replica}
 		}
-		return &Beginning{at.Replica, &at.Pos}
+		return &report.Beginning{Replica: at.Replica, Pos: &at.Pos}
 	})
 	// Lineages that were copied from one log begin at one place in it.
-	slices.SortStableFunc(all, func(a, b Beginning) int { return cmp.Compare(a.Replica, b.Replica) })
-	return slices.CompactFunc(all, func(a, b Beginning) bool {
+	slices.SortStableFunc(all, func(a, b report.Beginning) int { return cmp.Compare(a.Replica, b.Replica) })
+	return slices.CompactFunc(all, func(a, b report.Beginning) bool {
 		return a.Replica == b.Replica && a.Pos != nil && b.Pos != nil && *a.Pos == *b.Pos
 	})
 }

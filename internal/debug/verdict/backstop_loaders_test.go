@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -14,12 +15,12 @@ import (
 // wantInnocent demands that two replicas which differ get no agreement, and that no answer names the one that only loaded a snapshot.
 func (p *play) wantInnocent(t *testing.T, src *memory.Source, loader, peer *actor) {
 	t.Helper()
-	var splits []*verdict.Culprit
+	var splits []*report.Culprit
 	for _, q := range []verdict.Query{{}, {Replicas: []string{peer.name, loader.name}}, {States: []history.Place{peer.end(), loader.end()}}} {
 		q.Reducer = p.reducer()
-		report := ask(t, src, q)
-		Equal(t, "they agree", report.Outcome == verdict.Agree, false)
-		splits = append(splits, report.Culprit, report.Lasting, report.Lead)
+		r := ask(t, src, q)
+		Equal(t, "they agree", r.Outcome == report.Agree, false)
+		splits = append(splits, r.Culprit, r.Lasting, r.Lead)
 	}
 	for _, c := range slices.Concat(splits, p.sweep(t, src).Splits) {
 		if c != nil && c.Replica == loader.name {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -41,9 +42,9 @@ func TestTwoMovesWithNoEventBetweenKeepNoSplitUnhealed(t *testing.T) {
 		b = heir
 	}
 	run(1, "k=3", a, b)
-	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-	Equal(t, "the culprit", *report.Culprit.ID, history.ID{Origin: "a", Seq: 1})
-	Equal(t, "it lasts", report.Culprit.Healed == verdict.Unhealed, false)
+	r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the culprit", *r.Culprit.ID, history.ID{Origin: "a", Seq: 1})
+	Equal(t, "it lasts", r.Culprit.Healed == report.Unhealed, false)
 }
 
 func TestALateLogWhoseOwnHashWasNeverEqualIsRefused(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -49,7 +50,7 @@ func (in *inquiry) probe(pair [2]*end, events uint64) (probe, error) {
 	// Left out, a skipped event would hide its split, and have the other side read everything after it.
 	p, err := in.construct(pair, events, (*history.Cut).Filled)
 	if p.sure() && err == nil {
-		in.report.Probes = append(in.report.Probes, Probe{
+		in.report.Probes = append(in.report.Probes, report.Probe{
 			Replicas: [2]string{p.lives[0].Begins.Replica, p.lives[1].Begins.Replica}, Events: p.cut.Size(), Hashes: [2]history.StateHash{p.at[0].Hash, p.at[1].Hash},
 		})
 	}
@@ -164,7 +165,7 @@ func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 	if c == nil {
 		c = window.report.Culprit
 	}
-	nothingLasts := err == nil && (c == nil || c.Healed == Healed)
+	nothingLasts := err == nil && (c == nil || c.Healed == report.Healed)
 	if nothingLasts || errors.As(err, new(*refusal)) {
 		return false, nil
 	} else if err != nil {
@@ -178,13 +179,13 @@ func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 		return false, err
 	}
 	// It may heal past its window, while another split keeps the hashes apart.
-	c.Healed, c.Unfollowed = HealingUnknown, true
-	in.report.Outcome, in.report.Culprit, in.report.Quick = Split, c, true
+	c.Healed, c.Unfollowed = report.HealingUnknown, true
+	in.report.Outcome, in.report.Culprit, in.report.Quick = report.Split, c, true
 	return true, nil
 }
 
 // showsBeforeSince reports whether any of a culprit's records precedes --since. A skip's include its first descendant.
-func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
+func (in *inquiry) showsBeforeSince(c *report.Culprit) (bool, error) {
 	if in.Since.IsZero() {
 		return false, nil
 	}
@@ -192,7 +193,7 @@ func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
 	for replica, pos := range c.Positions {
 		places = append(places, history.Place{Replica: replica, Pos: pos})
 	}
-	for i, lives := 0, in.extent.Of(c.Replica); i < len(lives) && c.Kind == Skipped; i++ {
+	for i, lives := 0, in.extent.Of(c.Replica); i < len(lives) && c.Kind == report.Skipped; i++ {
 		if pos, heard, err := lives[i].Locate(*c.ID, c.Positions[c.Evidence.Pair[0]], true); err != nil {
 			return false, err
 		} else if heard {
@@ -210,7 +211,7 @@ func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
 			return false, err
 		}
 		eventPrecedes := in.extent.since != nil && e.Kind == history.Event && in.extent.since.Has(e.Dot)
-		if c.Kind == Drift && eventPrecedes {
+		if c.Kind == report.Drift && eventPrecedes {
 			return true, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -23,9 +24,9 @@ func TestALoadOfAPeersDriftDoesNotPassForABadRollback(t *testing.T) {
 		c.apply(second, ownEvent)
 		b.apply(second, ownEvent)
 		a.apply(ownEvent)
-		report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-		if report.Outcome != verdict.Split || report.Culprit.Replica == "c" {
-			t.Errorf("whole %t: got %s, though c only loaded b's state", whole, gist(report))
+		r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+		if r.Outcome != report.Split || r.Culprit.Replica == "c" {
+			t.Errorf("whole %t: got %s, though c only loaded b's state", whole, gist(r))
 		}
 	}
 }
@@ -36,8 +37,8 @@ func TestASourcesOpeningRestoreConvictsNoLoader(t *testing.T) {
 	a.secretly("x=9")
 	b.restores(a, "", "state", true)
 	b.apply(a.make("n+1"))
-	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-	if report.Outcome != verdict.Split || report.Culprit.Replica == "b" {
-		t.Errorf("got %s, though b only loaded a's state", gist(report))
+	r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+	if r.Outcome != report.Split || r.Culprit.Replica == "b" {
+		t.Errorf("got %s, though b only loaded a's state", gist(r))
 	}
 }

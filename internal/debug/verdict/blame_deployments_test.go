@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -141,14 +142,14 @@ func eachDeployment(t *testing.T, withOdd bool, test func(*testing.T, *deploymen
 // Its other answers may then lack a split, but those that they give must be true.
 func (d *deployment) isOnlySuspected(t *testing.T) bool {
 	src := d.source()
-	report, swept := d.askEveryWay(t, src)
-	if report.Reason != source.Earlier || report.Suspect == nil || report.Suspect.Kind != verdict.Drift {
+	r, swept := d.askEveryWay(t, src)
+	if r.Reason != source.Earlier || r.Suspect == nil || r.Suspect.Kind != report.Drift {
 		return false
 	}
 	splits := slices.Clone(swept.Splits)
 	if d.odd == nil {
 		for _, c := range splits {
-			Equal(t, spell(c)+" outlasts the old build", c.Healed != verdict.Healed && !d.oldStays, false)
+			Equal(t, spell(c)+" outlasts the old build", c.Healed != report.Healed && !d.oldStays, false)
 		}
 		return true
 	}
@@ -161,7 +162,7 @@ func (d *deployment) isOnlySuspected(t *testing.T) bool {
 		splits = append(splits, splitsIn(ask(t, src, q))...)
 	}
 	for _, c := range splits {
-		Equal(t, spell(c)+" is a drift", c.Kind, verdict.Drift)
+		Equal(t, spell(c)+" is a drift", c.Kind, report.Drift)
 		Equal(t, spell(c)+" names a sound replica", c.Replica != "" && c.Replica != d.odd.name, false)
 	}
 	return true
@@ -189,16 +190,16 @@ func TestOfLoadersThatMigrateOnlyTheOddOneIsNamed(t *testing.T) {
 		sourceIsSound := d.oddSource == d.odd || d.oddSaysFrom && d.oddChecked
 		sourceIsMute := d.oddSaysFrom && !sourceIsSound && !d.odd.whole && d.oddSourceAt == len(d.oddSource.records)
 		outvoted := d.voters >= 2 && !d.seconded && !sourceIsAGuess && (sourceIsSound || !d.oddSaysFrom || d.odd.whole)
-		judge := func(way string, splits []*verdict.Culprit, mustName bool) {
+		judge := func(way string, splits []*report.Culprit, mustName bool) {
 			for _, c := range splits {
-				if c.Kind != verdict.Drift || c.Replica != "" && (c.Replica != d.odd.name || sourceIsMute) {
+				if c.Kind != report.Drift || c.Replica != "" && (c.Replica != d.odd.name || sourceIsMute) {
 					t.Errorf("%s gives %s, and the odd one is %s", way, spell(c), d.odd.name)
 				}
 			}
-			if mustName && !slices.ContainsFunc(splits, func(c *verdict.Culprit) bool { return c.Replica == d.odd.name }) {
+			if mustName && !slices.ContainsFunc(splits, func(c *report.Culprit) bool { return c.Replica == d.odd.name }) {
 				t.Errorf("%s doesn't name %s", way, d.odd.name)
 			}
-			if !slices.ContainsFunc(splits, func(c *verdict.Culprit) bool { return c.Healed != verdict.Healed }) && len(d.sound()) > 0 {
+			if !slices.ContainsFunc(splits, func(c *report.Culprit) bool { return c.Healed != report.Healed }) && len(d.sound()) > 0 {
 				t.Errorf("%s gives no split that lasts", way)
 			}
 		}
@@ -229,10 +230,10 @@ func (d *deployment) sound() []*actor {
 
 func TestAMigrationThatAllShareHealsOnceTheOldBuildHasLeft(t *testing.T) {
 	eachDeployment(t, false, func(t *testing.T, d *deployment) {
-		report, swept := d.askEveryWay(t, d.source())
-		lasts := func(c *verdict.Culprit) bool { return c.Healed != verdict.Healed }
-		Equal(t, gist(report)+" is a refusal", report.Outcome == verdict.Refused, false)
-		Equal(t, gist(report)+" lasts", slices.ContainsFunc(splitsIn(report), lasts), d.oldStays)
+		r, swept := d.askEveryWay(t, d.source())
+		lasts := func(c *report.Culprit) bool { return c.Healed != report.Healed }
+		Equal(t, gist(r)+" is a refusal", r.Outcome == report.Refused, false)
+		Equal(t, gist(r)+" lasts", slices.ContainsFunc(splitsIn(r), lasts), d.oldStays)
 		Equal(t, "a listed split lasts", slices.ContainsFunc(swept.Splits, lasts), d.oldStays)
 	})
 }

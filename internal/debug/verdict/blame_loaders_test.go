@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -47,12 +48,12 @@ func namesOf(actors []*actor) (names []string) {
 }
 
 // splitsIn returns every split that a report gives.
-func splitsIn(r *verdict.Report) []*verdict.Culprit {
-	return slices.DeleteFunc([]*verdict.Culprit{r.Culprit, r.Lasting, r.Lead, r.Suspect}, func(c *verdict.Culprit) bool { return c == nil })
+func splitsIn(r *report.Report) []*report.Culprit {
+	return slices.DeleteFunc([]*report.Culprit{r.Culprit, r.Lasting, r.Lead, r.Suspect}, func(c *report.Culprit) bool { return c == nil })
 }
 
 // askEveryWay returns the room's answer, which the sweeper's marks, the oracle and an export must give too, and the sweeper's listing.
-func (p *play) askEveryWay(t *testing.T, src *memory.Source) (*verdict.Report, verdict.Swept) {
+func (p *play) askEveryWay(t *testing.T, src *memory.Source) (*report.Report, verdict.Swept) {
 	t.Helper()
 	q := verdict.Query{Reducer: p.reducer()}
 	report := ask(t, src, q)

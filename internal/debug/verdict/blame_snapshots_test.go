@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -57,12 +58,12 @@ func TestAFaultThatOnlyOneLogHoldsIsNoDriftOfALaterLog(t *testing.T) {
 		t.Run(fmt.Sprint(seed, " ", form, " ", third, " whole ", whole), func(t *testing.T) {
 			src := p.capture()
 			src.SetMembers(room, namesOf(slices.DeleteFunc(p.actors, func(a *actor) bool { return a.records == nil }))...)
-			report, swept := p.askEveryWay(t, src)
+			answer, swept := p.askEveryWay(t, src)
 			page := ask(t, src, verdict.Query{Reducer: p.reducer(), States: []history.Place{a.end(), b.end()}})
-			for way, splits := range map[string][]*verdict.Culprit{"room": splitsIn(report), "page": splitsIn(page), "listing": swept.Splits} {
+			for way, splits := range map[string][]*report.Culprit{"room": splitsIn(answer), "page": splitsIn(page), "listing": swept.Splits} {
 				var got []string
 				for _, c := range splits {
-					got = append(got, fmt.Sprint(c.Kind, " ", c.ID, " on ", c.Replica, " ", c.Healed == verdict.Healed))
+					got = append(got, fmt.Sprint(c.Kind, " ", c.ID, " on ", c.Replica, " ", c.Healed == report.Healed))
 				}
 				if len(got) == 0 || slices.ContainsFunc(got, func(split string) bool { return !slices.Contains(guilty, split) }) {
 					t.Errorf("the %s gives %q, want only %q", way, got, guilty)
@@ -86,10 +87,10 @@ func (p *play) wantEverywhere(t *testing.T, want string, x, y *actor) {
 	t.Helper()
 	src := p.capture()
 	src.SetMembers(room, namesOf(p.actors)...)
-	report, swept := p.askEveryWay(t, src)
-	Equal(t, "the room", gist(report), want)
+	r, swept := p.askEveryWay(t, src)
+	Equal(t, "the room", gist(r), want)
 	Equal(t, "listed splits", len(swept.Splits), 1)
-	Equal(t, "the listing", gist(&verdict.Report{Culprit: swept.Splits[0]}), want)
+	Equal(t, "the listing", gist(&report.Report{Culprit: swept.Splits[0]}), want)
 	Equal(t, "the page", gist(ask(t, src, verdict.Query{Reducer: p.reducer(), States: []history.Place{x.end(), y.end()}})), want)
 }
 

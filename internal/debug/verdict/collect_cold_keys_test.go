@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -96,8 +97,8 @@ func TestAColdDriftThatConvictsNobodyNeedsBothSidesToLast(t *testing.T) {
 		src.SetMembers(room, members...)
 		src.Expire(room, "a", 16)
 		src.Expire(room, "b", 16)
-		report := ask(t, src, verdict.Query{Reducer: p.reducer(), Replicas: []string{"a", "b"}})
-		Equal(t, fmt.Sprint("it lasts among ", members), report.Culprit.Healed == verdict.Unhealed, len(members) == 2)
+		r := ask(t, src, verdict.Query{Reducer: p.reducer(), Replicas: []string{"a", "b"}})
+		Equal(t, fmt.Sprint("it lasts among ", members), r.Culprit.Healed == report.Unhealed, len(members) == 2)
 	}
 }
 
@@ -118,19 +119,19 @@ func TestAColdDriftPastRetentionNamesNoSoundReplica(t *testing.T) {
 			for _, each := range p.actors {
 				src.Expire(room, each.name, 16)
 			}
-			report := ask(t, src, verdict.Query{Reducer: p.reducer()})
-			what := fmt.Sprint("seed ", seed, " gives ", doubts(report))
-			for _, c := range splitsIn(report) {
-				Equal(t, what+", which is real", c.Kind == verdict.Drift && cmp.Or(c.Replica, drifter.name) == drifter.name, true)
+			r := ask(t, src, verdict.Query{Reducer: p.reducer()})
+			what := fmt.Sprint("seed ", seed, " gives ", doubts(r))
+			for _, c := range splitsIn(r) {
+				Equal(t, what+", which is real", c.Kind == report.Drift && cmp.Or(c.Replica, drifter.name) == drifter.name, true)
 			}
-			if report.Outcome == verdict.Refused {
+			if r.Outcome == report.Refused {
 				continue
 			}
 			differ := slices.ContainsFunc(p.actors, func(a *actor) bool { return a.hash() != drifter.hash() })
-			mayLast := slices.ContainsFunc(splitsIn(report), func(c *verdict.Culprit) bool { return c.Healed != verdict.Healed })
-			lasts := slices.ContainsFunc(splitsIn(report), func(c *verdict.Culprit) bool { return c.Healed == verdict.Unhealed })
+			mayLast := slices.ContainsFunc(splitsIn(r), func(c *report.Culprit) bool { return c.Healed != report.Healed })
+			lasts := slices.ContainsFunc(splitsIn(r), func(c *report.Culprit) bool { return c.Healed == report.Unhealed })
 			Equal(t, what+", which fits the ends", differ && mayLast || !differ && !lasts, true)
-			splits[gist(report)] = true
+			splits[gist(r)] = true
 		}
 		Equal(t, fmt.Sprint("seed ", seed, " has one answer in ", splits), len(splits) <= 1, true)
 		named += len(splits)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -81,7 +82,7 @@ func TestLoadsThatMigrateDoNotSendThePassBackForEachPair(t *testing.T) {
 	}
 	rounds := 0
 	q := verdict.Query{Room: room, Reducer: p.reducer(), Progress: func(int64, int64) { rounds++ }}
-	Equal(t, "the kind", Must(verdict.Bisect(t.Context(), p.capture(), q)).Culprit.Kind, verdict.Drift)
+	Equal(t, "the kind", Must(verdict.Bisect(t.Context(), p.capture(), q)).Culprit.Kind, report.Drift)
 	if rounds > loads {
 		t.Errorf("%d loads took %d rounds", loads, rounds)
 	}

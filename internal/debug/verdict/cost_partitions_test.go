@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -31,12 +32,12 @@ func TestAWidePartitionTakesNoTimeByTheSquare(t *testing.T) {
 		expired history.Pos
 		behind  int // events that a has yet to get
 		mute    bool
-		want    verdict.Outcome
+		want    report.Outcome
 	}{
-		"a fault writes another key":      {"k0+3", 0, 0, true, verdict.Split},
-		"a fault leaves out a key":        {"k1000+1", 0, 500, true, verdict.Split},
-		"a blind start":                   {"", 208, 500, true, verdict.Agree},
-		"a record lists an untouched key": {"k1000+1 k1001+1 k5+0", 0, 500, false, verdict.Agree},
+		"a fault writes another key":      {"k0+3", 0, 0, true, report.Split},
+		"a fault leaves out a key":        {"k1000+1", 0, 500, true, report.Split},
+		"a blind start":                   {"", 208, 500, true, report.Agree},
+		"a record lists an untouched key": {"k1000+1 k1001+1 k5+0", 0, 500, false, report.Agree},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -76,8 +77,8 @@ func TestAHealingThatTheStatesProveNeedsNoProofOfAStart(t *testing.T) {
 	run(10, "n+1", a, b)
 	p.captureMore(src, swept)
 	meter := &preludeMeter{Source: src}
-	report := ask(t, meter, verdict.Query{Reducer: p.reducer()})
-	Equal(t, "the culprit's healing", report.Culprit.Healed, verdict.Healed)
-	Equal(t, "the lasting split's keys", report.Lasting.Keys, []string{"y"})
+	r := ask(t, meter, verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the culprit's healing", r.Culprit.Healed, report.Healed)
+	Equal(t, "the lasting split's keys", r.Lasting.Keys, []string{"y"})
 	Equal(t, "bytes read of the preludes", meter.bytes.Load(), int64(0))
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -72,6 +73,6 @@ func TestAQueryReadsNoKeysOfASweptLogThatHasEnded(t *testing.T) {
 	p.captureMore(src, 3000)
 	p.sweep(t, src)
 	counted := &tally{Source: src}
-	Equal(t, "outcome", ask(t, counted, verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Agree)
+	Equal(t, "outcome", ask(t, counted, verdict.Query{Reducer: p.reducer()}).Outcome, report.Agree)
 	Equal(t, "lists of keys read", counted.keyLists.Load(), int64(0))
 }

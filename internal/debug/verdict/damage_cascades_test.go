@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -37,16 +38,16 @@ func cardList(faulty bool) func(reducer.Event, reducer.State) error {
 }
 
 // spoilVote has each way for b to get a's vote for x wrong.
-var spoilVote = map[verdict.Kind]func(b *actor, vote deed){
-	verdict.Duplicate:  func(b *actor, vote deed) { b.apply(vote, vote) },
-	verdict.Misapplied: func(b *actor, vote deed) { b.botch(vote, "x+5") },
-	verdict.Drift:      func(b *actor, vote deed) { b.apply(vote); b.secretly("x+5") },
-	verdict.Content:    func(b *actor, vote deed) { vote.payload = "x+5"; b.apply(vote) },
+var spoilVote = map[report.Kind]func(b *actor, vote deed){
+	report.Duplicate:  func(b *actor, vote deed) { b.apply(vote, vote) },
+	report.Misapplied: func(b *actor, vote deed) { b.botch(vote, "x+5") },
+	report.Drift:      func(b *actor, vote deed) { b.apply(vote); b.secretly("x+5") },
+	report.Content:    func(b *actor, vote deed) { vote.payload = "x+5"; b.apply(vote) },
 }
 
 // dropSpoiledCard has b spoil x, and then both drop the list. The first of the faulty replicas has just noted a card,
 // and the other replica gets that note after its drop. Both have had the other card's note all along, if it is noted.
-func dropSpoiledCard(first verdict.Kind, card, payload string, otherIsNoted bool, faulty ...string) (p *play, a, b *actor) {
+func dropSpoiledCard(first report.Kind, card, payload string, otherIsNoted bool, faulty ...string) (p *play, a, b *actor) {
 	p, a, b = newPlay()
 	p.rule = cardList(false)
 	openEmpty(a, b)
@@ -77,14 +78,14 @@ func wantOfEachBoard(t *testing.T, want, drop string, otherIsNoted bool, faulty 
 				p, a, b := dropSpoiledCard(first, card, drop, otherIsNoted, faulty...)
 				whole, _ := p.askEveryWay(t, p.capture())
 				page := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), States: []history.Place{a.end(), b.end()}})
-				for _, report := range []*verdict.Report{whole, page} {
-					Equal(t, gist(report), report.Outcome, verdict.Split)
-					Equal(t, "the culprit", report.Culprit.Kind, first)
-					got := map[verdict.Healing]string{verdict.Healed: "healed", verdict.Unhealed: "lasts", verdict.HealingUnknown: "unknown"}[report.Culprit.Healed]
-					if c := report.Lasting; c != nil {
+				for _, r := range []*report.Report{whole, page} {
+					Equal(t, gist(r), r.Outcome, report.Split)
+					Equal(t, "the culprit", r.Culprit.Kind, first)
+					got := map[report.Healing]string{report.Healed: "healed", report.Unhealed: "lasts", report.HealingUnknown: "unknown"}[r.Culprit.Healed]
+					if c := r.Lasting; c != nil {
 						got += fmt.Sprint(", and ", c.Kind, " ", c.ID, " on ", c.Replica, " lasts")
 					}
-					Equal(t, gist(report), got, want)
+					Equal(t, gist(r), got, want)
 				}
 			})
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -56,10 +57,10 @@ func TestADifferenceSpreadsOnlyByAnEventThatDependsOnIt(t *testing.T) {
 		}
 		a.apply(append(late, note)...)
 
-		report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-		got := fmt.Sprint(report.Culprit.ID, " lasts")
-		if report.Culprit.Healed == verdict.Healed {
-			got = fmt.Sprint(report.Culprit.ID, " healed, and ", report.Lasting.ID, " lasts")
+		answer := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+		got := fmt.Sprint(answer.Culprit.ID, " lasts")
+		if answer.Culprit.Healed == report.Healed {
+			got = fmt.Sprint(answer.Culprit.ID, " healed, and ", answer.Lasting.ID, " lasts")
 		}
 		Equal(t, fmt.Sprint(c), got, c.want)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -14,7 +15,7 @@ import (
 type decision struct {
 	*analysis
 	inquiry *inquiry
-	report  *Report
+	report  *report.Report
 
 	ledgers map[history.Place]*ledger
 }
@@ -51,7 +52,7 @@ func (d *decision) decide() error {
 			return err
 		}
 	}
-	r.Outcome = Split
+	r.Outcome = report.Split
 	if r.Culprit, err = d.describer.name(first); err == nil && lasting != nil {
 		r.Lasting, err = d.describer.name(lasting)
 	}
@@ -68,7 +69,7 @@ func (d *decision) decide() error {
 }
 
 // leadOf returns the first event whose records differ from the same inputs. A reducer that has passed its trial takes a side in that.
-func (d *decision) leadOf(r *refusal, current []*finding) (*Culprit, error) {
+func (d *decision) leadOf(r *refusal, current []*finding) (*report.Culprit, error) {
 	lead, err := d.describer.firstDispute(current)
 	if lead == nil || err != nil || r.reason == source.Reducer {
 		return lead, err
@@ -90,10 +91,10 @@ func (d *decision) leadOf(r *refusal, current []*finding) (*Culprit, error) {
 // that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
 func (d *decision) lastingBeside(first *finding, current, older []*finding) (*finding, error) {
 	healing := d.healer.healing(first)
-	if healing == Unhealed || d.damage.lastsBesideEchoes(first) {
+	if healing == report.Unhealed || d.damage.lastsBesideEchoes(first) {
 		return nil, nil
 	}
-	if healing == HealingUnknown && d.healer.mayHaveMissedAKey(first) {
+	if healing == report.HealingUnknown && d.healer.mayHaveMissedAKey(first) {
 		return nil, nil
 	}
 	current = d.contenders(current)
@@ -107,7 +108,7 @@ func (d *decision) lastingBeside(first *finding, current, older []*finding) (*fi
 	}
 	return d.ranking.earliestSure(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool {
 		later := d.healer.healing(found)
-		return later == Healed || later == healing
+		return later == report.Healed || later == healing
 	}))
 }
 
@@ -158,7 +159,7 @@ func (d *decision) requirePremises(first, lasting *finding) error {
 		if r != nil {
 			r.suspect = d.report.Lasting
 		}
-	case d.report.Culprit.Healed == Healed: // such a report says that no split lasts
+	case d.report.Culprit.Healed == report.Healed: // such a report says that no split lasts
 		r, err = d.gate.doubtEquality()
 	}
 	if r == nil || err != nil {

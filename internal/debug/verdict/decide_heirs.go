@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // followHeirs keeps a split from passing for healed only because a named replica has moved to one that isn't named.
@@ -47,7 +48,7 @@ func (d *decision) followHeirs() error {
 		}
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
-	healings, alike, wider := map[identity]Healing{}, map[identity]Healing{}, newInquiry(d.ctx, d.src, q)
+	healings, alike, wider := map[identity]report.Healing{}, map[identity]report.Healing{}, newInquiry(d.ctx, d.src, q)
 	wider.replayer, wider.asked, wider.holesDue = d.replayer, d.inquiry.asked, d.inquiry.holesDue
 	wider.borrowBook(d.inquiry)
 	d.inquiry.sat += wider.sat
@@ -70,7 +71,7 @@ func (d *decision) followHeirs() error {
 			own[identify(found.Split)] = true
 		}
 		for _, found := range all.all {
-			if id := identify(found.Split); healings[id] != Healed && !own[id] && found.ID.Seq != 0 {
+			if id := identify(found.Split); healings[id] != report.Healed && !own[id] && found.ID.Seq != 0 {
 				alike[identity{kind: found.Kind, x: found.ID}] = healings[id]
 			}
 		}
@@ -78,12 +79,12 @@ func (d *decision) followHeirs() error {
 	for _, found := range retired {
 		healing, followed := healings[identify(found.Split)]
 		if !followed {
-			healing = HealingUnknown
+			healing = report.HealingUnknown
 		}
 		if other, exists := alike[identity{kind: found.Kind, x: found.ID}]; exists {
 			healing = healing.And(other)
 		}
-		found.lasts, found.onHeirs = healing != Healed, &healing
+		found.lasts, found.onHeirs = healing != report.Healed, &healing
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -69,7 +70,7 @@ func (n IncidentName) String() string {
 
 // Fits reports whether a split may be the one that is named. A late tail can move a drift's record, which keeps its tag.
 // A later record can show its key, and the window then holds the record that showed it first.
-func (n IncidentName) Fits(c *Culprit) bool {
+func (n IncidentName) Fits(c *report.Culprit) bool {
 	switch {
 	case c == nil || n.IsZero():
 		return false
@@ -80,13 +81,13 @@ func (n IncidentName) Fits(c *Culprit) bool {
 	return isNamed(c.ID) || isNamed(c.With)
 }
 
-func (n IncidentName) tags(c *Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
+func (n IncidentName) tags(c *report.Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
 
 // nameIncident adds the split that was asked for to a report that has a culprit, if it passes all that a culprit must.
 func (d *decision) nameIncident() error {
 	r := d.report
 	r.Incident = nil
-	if d.Incident.IsZero() || r.Outcome != Split {
+	if d.Incident.IsZero() || r.Outcome != report.Split {
 		return nil
 	}
 	found, err := d.findIncident()
@@ -96,7 +97,7 @@ func (d *decision) nameIncident() error {
 	if r.Incident, err = d.nameIfSure(found); r.Incident == nil {
 		return err
 	}
-	for _, named := range []*Culprit{r.Lasting, r.Culprit} {
+	for _, named := range []*report.Culprit{r.Lasting, r.Culprit} {
 		if named != nil && string(named.Proof) == string(r.Incident.Proof) {
 			r.Incident = named
 			return nil
@@ -164,7 +165,7 @@ func (n IncidentName) candidates(all []*finding) []*finding {
 	for _, found := range all {
 		split := cmp.Or(found.cause, found)
 		switch {
-		case split.Kind == judge.Unexplained || n.isDrift() != (kinds[split.Kind] == Drift):
+		case split.Kind == judge.Unexplained || n.isDrift() != (kinds[split.Kind] == report.Drift):
 		case !n.isDrift():
 			if split.ID == n.Event || split.With == n.Event {
 				inPlace = append(inPlace, found)
@@ -182,11 +183,11 @@ func (n IncidentName) candidates(all []*finding) []*finding {
 }
 
 // nameIfSure is name, and gives nil for a split that a verdict would refuse.
-func (d *decision) nameIfSure(found *finding) (*Culprit, error) {
+func (d *decision) nameIfSure(found *finding) (*report.Culprit, error) {
 	if doubt, err := d.gate.doubt(found); doubt != nil || err != nil {
 		return nil, err
 	}
-	var c *Culprit
+	var c *report.Culprit
 	err := d.requireNeverCame(found)
 	if err == nil {
 		c, err = d.describer.name(found)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -14,7 +15,7 @@ func (d *decision) decideAcrossSince() error {
 	refused, isRefusal := errors.AsType[*refusal](err)
 	excerpt := d.extent.Room.Window != nil && !d.extent.Room.Window.Since.IsZero() // which holds only a part of that range
 	saidToHaveDiffered := isRefusal && refused.reason == source.Earlier && !excerpt
-	leftToRangeBefore := err == nil && d.report.Outcome == Agree && d.ranking.hasRetained()
+	leftToRangeBefore := err == nil && d.report.Outcome == report.Agree && d.ranking.hasRetained()
 	switch {
 	case !saidToHaveDiffered && !leftToRangeBefore:
 		return err
@@ -38,7 +39,7 @@ func (in *inquiry) agreesBefore() bool {
 	if ok {
 		return refused.reason == source.Disjoint
 	}
-	return err == nil && before.report.Outcome == Agree
+	return err == nil && before.report.Outcome == report.Agree
 }
 
 // rangeBefore returns the inquiry into the range that ends just before --since.
@@ -74,7 +75,7 @@ func (in *inquiry) findSplitsBefore() ([]*finding, error) {
 	switch err := in.judgeBefore(before); {
 	case errors.As(err, new(*refusal)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
 		return nil, nil
-	case err != nil || before.report.Outcome != Split:
+	case err != nil || before.report.Outcome != report.Split:
 		return nil, err
 	}
 	splits, _, err := before.judged.ranking.sortOut()

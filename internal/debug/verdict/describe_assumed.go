@@ -5,10 +5,11 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // confirmAssumed proves a misapplied event anew if its assumed values are borne out.
-func (d *describer) confirmAssumed(c *Culprit, claim *proof.Claim) error {
+func (d *describer) confirmAssumed(c *report.Culprit, claim *proof.Claim) error {
 	if claim.Confirmed = c.Assumed && d.findsAssumed(c, claim.At[1]); !claim.Confirmed {
 		return nil
 	}
@@ -17,7 +18,7 @@ func (d *describer) confirmAssumed(c *Culprit, claim *proof.Claim) error {
 
 // findsAssumed reports whether the next record to show each assumed key finds that value.
 // A drift that had put the key out of the event's reach would still be there.
-func (d *describer) findsAssumed(c *Culprit, at history.Place) bool {
+func (d *describer) findsAssumed(c *report.Culprit, at history.Place) bool {
 	life := d.extent.At(at)
 	if life == nil {
 		return false

@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -25,51 +25,21 @@ const (
 	mostPaths     = 16
 )
 
-// Circumstances point to the cause of a drift or a skip.
-type Circumstances struct {
-	// Builds has what the replicas ran at the time. One that changed its build within a drift's window has each, the oldest first.
-	Builds map[string][]string `json:"builds,omitempty"`
-	// BuildsUnread says that a drift's window is too long to read, so its replica may have run other builds too.
-	BuildsUnread bool `json:"builds_unread,omitempty"`
-	// Paths says where a drift changed its keys' values, and PathShapes the same without indexes and ids. Each has the first few.
-	Paths      []string `json:"paths,omitempty"`
-	PathShapes []string `json:"path_shapes,omitempty"`
-	// LastSoundCheck lies in the log that Between refers to.
-	LastSoundCheck *SoundCheck `json:"last_sound_check,omitempty"`
-}
-
-// SoundCheck is a check that found no change since the one before but those of events, or else the restore that a state began with.
-type SoundCheck struct {
-	Pos       history.Pos `json:"pos"`
-	Time      time.Time   `json:"time"`
-	IsRestore bool        `json:"restore,omitempty"`
-}
-
-// BuildsByReplica returns the builds that had a part in a split of any kind.
-func (c *Culprit) BuildsByReplica() map[string][]string {
-	builds := map[string][]string{}
-	for replica, build := range c.Evidence.Builds {
-		builds[replica] = []string{build}
-	}
-	maps.Copy(builds, c.Builds)
-	return builds
-}
-
-func (d *describer) noteCircumstances(c *Culprit, claim *proof.Claim) {
+func (d *describer) noteCircumstances(c *report.Culprit, claim *proof.Claim) {
 	shown := claim.At[1]
 	switch c.Kind {
-	case Skipped:
-		c.noteBuild(shown.Replica, d.buildAt(shown))
-	case Drift:
-		if c.Cause != ByOwnHash { // checks don't cover state that isn't recorded
+	case report.Skipped:
+		noteBuild(c, shown.Replica, d.buildAt(shown))
+	case report.Drift:
+		if c.Cause != report.ByOwnHash { // checks don't cover state that isn't recorded
 			c.LastSoundCheck = d.lastSoundCheck(c, shown)
 		}
 		d.noteDriftBuilds(c, claim)
-		c.notePaths(slices.Concat(c.Evidence.Values, d.valuesUnderHash(claim)))
+		notePaths(c, slices.Concat(c.Evidence.Values, d.valuesUnderHash(claim)))
 	}
 }
 
-func (c *Circumstances) noteBuild(replica, build string) {
+func noteBuild(c *report.Culprit, replica, build string) {
 	if build == "" || slices.Contains(c.Builds[replica], build) {
 		return
 	}
@@ -79,7 +49,7 @@ func (c *Circumstances) noteBuild(replica, build string) {
 	c.Builds[replica] = append(c.Builds[replica], strings.Clone(build))
 }
 
-func (c *Circumstances) notePaths(values []Value) {
+func notePaths(c *report.Culprit, values []report.Value) {
 	paths, shapes := map[string]bool{}, map[string]bool{}
 	for _, value := range values {
 		if value.Key == history.WholeKey { // its values are hashes
@@ -93,7 +63,7 @@ func (c *Circumstances) notePaths(values []Value) {
 	c.PathShapes = slices.Sorted(maps.Keys(shapes))[:min(len(shapes), mostPaths)]
 }
 
-func (d *describer) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
+func (d *describer) noteDriftBuilds(c *report.Culprit, claim *proof.Claim) {
 	shown, peer := claim.At[1], claim.At[0]
 	build := d.buildAt(shown)
 	if build == "" { // any other would pass for the one at fault
@@ -103,17 +73,17 @@ func (d *describer) noteDriftBuilds(c *Culprit, claim *proof.Claim) {
 	if c.LastSoundCheck != nil {
 		sound.Pos = max(sound.Pos, c.LastSoundCheck.Pos)
 	}
-	c.noteBuild(shown.Replica, d.buildAt(sound))
+	noteBuild(c, shown.Replica, d.buildAt(sound))
 	c.BuildsUnread = !d.noteBuildsBetween(c, sound.Pos, shown)
-	c.noteBuild(shown.Replica, build)
+	noteBuild(c, shown.Replica, build)
 	if peer.Replica == "" {
 		peer = d.sameEventOn(c.Evidence.Pair[0], shown)
 	}
-	c.noteBuild(peer.Replica, d.buildAt(peer))
+	noteBuild(c, peer.Replica, d.buildAt(peer))
 }
 
 // noteBuildsBetween notes the build of each event in a drift's window, and reports whether it has read them all.
-func (d *describer) noteBuildsBetween(c *Culprit, sound history.Pos, shown history.Place) bool {
+func (d *describer) noteBuildsBetween(c *report.Culprit, sound history.Pos, shown history.Place) bool {
 	life := d.extent.At(shown)
 	if life == nil || shown.Pos <= sound+1 {
 		return true
@@ -126,7 +96,7 @@ func (d *describer) noteBuildsBetween(c *Culprit, sound history.Pos, shown histo
 			return false
 		}
 		if isEvent(e) {
-			c.noteBuild(shown.Replica, e.Build())
+			noteBuild(c, shown.Replica, e.Build())
 		}
 	}
 	return true
@@ -178,7 +148,7 @@ func (d *describer) sameEventOn(replica string, at history.Place) history.Place 
 }
 
 // lastSoundCheck returns the last before any check in a drift's window that found a change, or nil.
-func (d *describer) lastSoundCheck(c *Culprit, shown history.Place) (sound *SoundCheck) {
+func (d *describer) lastSoundCheck(c *report.Culprit, shown history.Place) (sound *report.SoundCheck) {
 	last := history.Place{Replica: shown.Replica, Pos: max(shown.Pos, 1) - 1}
 	if c.Checked != nil && *c.Checked == c.Between[0] { // however far back that is
 		last.Pos = *c.Checked
@@ -205,7 +175,7 @@ func (d *describer) lastSoundCheck(c *Culprit, shown history.Place) (sound *Soun
 		switch {
 		case isEvent(e):
 		case (isRestore || e.Extra.State == state) && !d.isBlamed(life.Place(e.Pos)):
-			sound = &SoundCheck{e.Pos, timeOf(e), isRestore}
+			sound = &report.SoundCheck{Pos: e.Pos, Time: timeOf(e), IsRestore: isRestore}
 		case e.Pos > c.Between[0]: // it may have taken this drift in, and later ones would then find nothing new
 			return sound
 		}
@@ -219,7 +189,7 @@ func (d *describer) isBlamed(at history.Place) bool {
 }
 
 // valuesUnderHash is for a drift that a hash showed. It sets what its keys had held against what the next events found there.
-func (d *describer) valuesUnderHash(claim *proof.Claim) (values []Value) {
+func (d *describer) valuesUnderHash(claim *proof.Claim) (values []report.Value) {
 	at := claim.At[1]
 	shown, _ := d.retained(at)
 	life := d.extent.At(at)
@@ -240,7 +210,7 @@ func (d *describer) valuesUnderHash(claim *proof.Claim) (values []Value) {
 		for _, change := range e.Changes {
 			if left, isSought := sought[change.Key]; isSought {
 				found := append([]byte(nil), proof.ValueFound(e, change.Key)...) // nil if it is absent
-				values = append(values, Value{Key: strings.Clone(change.Key), Expected: left, Actual: found})
+				values = append(values, report.Value{Key: strings.Clone(change.Key), Expected: left, Actual: found})
 				delete(sought, change.Key)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/script"
 )
@@ -34,7 +35,7 @@ func TestADriftAndASkipHaveTheirCircumstances(t *testing.T) {
 		"a skip": {"p:1 x=1 build v1, p:3 x=2 build v3", "map[a:[v1] b:[v3]] [] 0"},
 	} {
 		w := &world{Source: script.NewRoom(peer + c.script).Source()}
-		for _, split := range []*verdict.Culprit{ask(t, w, verdict.Query{}).Culprit, sweep(t, w.sweeper(w)).Splits[0]} {
+		for _, split := range []*report.Culprit{ask(t, w, verdict.Query{}).Culprit, sweep(t, w.sweeper(w)).Splits[0]} {
 			var sound history.Pos
 			if split.LastSoundCheck != nil {
 				sound = split.LastSoundCheck.Pos

@@ -9,10 +9,11 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim *proof.Claim) error {
+func (d *describer) describeDrift(found *finding, actual int, c *report.Culprit, claim *proof.Claim) error {
 	at := claim.At[1]
 	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
 	switch found.Kind {
@@ -61,7 +62,7 @@ func (d *describer) describeDrift(found *finding, actual int, c *Culprit, claim 
 }
 
 // describeStart names the keys on which two roots' snapshots differ, as far as they list them.
-func (d *describer) describeStart(c *Culprit, claim *proof.Claim) error {
+func (d *describer) describeStart(c *report.Culprit, claim *proof.Claim) error {
 	var states [2]*history.Record
 	for side, at := range claim.At {
 		states[side] = &history.Record{Extra: &history.Extra{Listed: true}}
@@ -98,7 +99,7 @@ func (d *describer) describeStart(c *Culprit, claim *proof.Claim) error {
 }
 
 // noteLastCheck says when the state that a check found wrong was last seen itself. Events may be recorded on a copy of it.
-func (d *describer) noteLastCheck(at history.Place, c *Culprit) error {
+func (d *describer) noteLastCheck(at history.Place, c *report.Culprit) error {
 	life := d.extent.At(at)
 	if shown, err := d.retained(at); shown == nil || shown.Kind != history.Check || life == nil {
 		return err
@@ -122,7 +123,7 @@ func (d *describer) noteLastCheck(at history.Place, c *Culprit) error {
 }
 
 // noteHeldSince follows a restore's wrong values back through the replica's own log, which its lineage leaves there.
-func (d *describer) noteHeldSince(at history.Place, c *Culprit) error {
+func (d *describer) noteHeldSince(at history.Place, c *report.Culprit) error {
 	for since := d.heldBefore(at, c.Keys); since > 0; since = d.heldBefore(at, c.Keys) {
 		c.HeldSince, at.Pos = since, since
 	}
@@ -151,7 +152,7 @@ func (d *describer) heldBefore(restore history.Place, keys []string) (since hist
 }
 
 // attributeDrift takes the replica's name off a drift unless the records convict it.
-func (d *describer) attributeDrift(found *finding, c *Culprit, claim *proof.Claim) error {
+func (d *describer) attributeDrift(found *finding, c *report.Culprit, claim *proof.Claim) error {
 	convicted, err := d.blame.convicts(found)
 	if err != nil {
 		return err
@@ -174,11 +175,11 @@ func (d *describer) attributeDrift(found *finding, c *Culprit, claim *proof.Clai
 
 // dropGuessedKeys takes off a load's drift the keys on which its guessed source differs from another replica by an event.
 // The snapshot may have come from that one, with those keys unchanged.
-func (d *describer) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
+func (d *describer) dropGuessedKeys(l *load, c *report.Culprit, claim *proof.Claim) {
 	inSource := func(at history.Place) bool { return l.life.Source.Through(l.life.From.Pos, at) }
 	byAnEvent := func(s *judge.Split) bool {
 		kind, named := kinds[s.Kind] // a difference with no cause may have any event of its stretch
-		return named && kind != Drift && slices.ContainsFunc(s.At[:], inSource)
+		return named && kind != report.Drift && slices.ContainsFunc(s.At[:], inSource)
 	}
 	guessed := func(key string) bool {
 		return slices.ContainsFunc(d.damagers(key), func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, byAnEvent) })
@@ -192,7 +193,7 @@ func (d *describer) dropGuessedKeys(l *load, c *Culprit, claim *proof.Claim) {
 }
 
 // showRival gives as a load's evidence what a rival made of the same values, if both list their states.
-func (d *describer) showRival(l *load, c *Culprit, claim *proof.Claim) error {
+func (d *describer) showRival(l *load, c *report.Culprit, claim *proof.Claim) error {
 	for _, rival := range l.rivals() {
 		theirs, err := d.madeOtherwise(l, rival)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Nearly all of a query's replays look for splits past the sweeper's last state. But if the book has a split that
@@ -68,7 +69,7 @@ func (a *analysis) settled() (settled bool, _ error) {
 			return false, nil
 		} else if a.guessUnder(found) != nil { // any split may bear on who is named
 			return false, nil
-		} else if a.healer.healing(found) == HealingUnknown { // or show that it lasts
+		} else if a.healer.healing(found) == report.HealingUnknown { // or show that it lasts
 			return false, nil
 		} else if found.Kind == judge.OwnDrift && found.cause == nil { // or be the drift that the own hashes showed
 			return false, nil

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -79,7 +80,7 @@ func TestAnOddRoomIsExaminedAfresh(t *testing.T) {
 		swept := ask(t, src, q)
 		Equal(t, "the answer", answer(swept), answer(unswept))
 		Equal(t, "it names the loader", strings.HasPrefix(gist(swept), "drift on b [k]"), true)
-		Equal(t, "the sweeper's share", swept.Background, verdict.Background{})
+		Equal(t, "the sweeper's share", swept.Background, report.Background{})
 		Equal(t, "the pass began again, in rounds", starts > 1, inRounds)
 		Equal(t, "a note says why", slices.Contains(swept.Notes, "a restore differs from its source, so the history was examined afresh"), true)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
@@ -113,7 +114,7 @@ func TestARestorePastAGapProvesNoHealing(t *testing.T) {
 	a.log("restore", "state")
 	run(1, "k+1", b, a)
 	listed := p.sweep(t, p.capture()).Splits
-	Equal(t, "listed", gist(&verdict.Report{Culprit: listed[0]}), "misapplied b:1 on a [k] healing unknown")
+	Equal(t, "listed", gist(&report.Report{Culprit: listed[0]}), "misapplied b:1 on a [k] healing unknown")
 }
 
 func TestLogsThatBeganInARunningRoom(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -105,8 +106,8 @@ func TestUntilBeforeALateLogsFirstHole(t *testing.T) {
 		checkAll(a, b)
 		p.want(t, "agree")
 		for _, until := range []verdict.Bound{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 2}} {
-			if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: until}); report.Outcome == verdict.Split {
-				t.Errorf("after %s, until %v a healthy room got %s", first, until, gist(report))
+			if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: until}); r.Outcome == report.Split {
+				t.Errorf("after %s, until %v a healthy room got %s", first, until, gist(r))
 			}
 		}
 	}
@@ -133,7 +134,7 @@ func TestABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
 		p.sweep(t, src)
 		swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 		Equal(t, "the answer", gist(swept), gist(unswept))
-		Equal(t, "it is misapplied", swept.Culprit.Kind == verdict.Misapplied, botched)
+		Equal(t, "it is misapplied", swept.Culprit.Kind == report.Misapplied, botched)
 		if swept.Replayed > 5000 {
 			t.Errorf("a swept room took %d replays", swept.Replayed)
 		}
@@ -203,7 +204,7 @@ func TestABadMergeOfALateParentIsNoLastingSkip(t *testing.T) {
 		delete(b.state, "y")
 		b.log("restore", form)
 		b.apply(a.make("x+1"), a.make("y+1"))
-		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && r.Culprit.Healed == verdict.Unhealed {
+		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == report.Agree || r.Culprit != nil && r.Culprit.Kind == report.Skipped && r.Culprit.Healed == report.Unhealed {
 			t.Errorf("by its %s it got %s", form, gist(r))
 		}
 	}

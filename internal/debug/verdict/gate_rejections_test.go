@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -26,8 +27,8 @@ func TestAGarbledPayloadIsNamedThoughItsRejecterResyncs(t *testing.T) {
 		}
 		return reducer.ErrRejected
 	})
-	report := ask(t, p.capture(), verdict.Query{Reducer: strict})
-	if report.Outcome != verdict.Split || report.Culprit.Kind != verdict.Content {
-		t.Errorf("got %s, want a split of content", gist(report))
+	r := ask(t, p.capture(), verdict.Query{Reducer: strict})
+	if r.Outcome != report.Split || r.Culprit.Kind != report.Content {
+		t.Errorf("got %s, want a split of content", gist(r))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -44,7 +45,7 @@ func holeBeforeASeal(lasted time.Duration) (p *play, a, b *actor) {
 func failOver(a, b *actor) { b.loads(*a, len(a.records)) }
 
 func listsTheHole(swept verdict.Swept) bool {
-	return slices.ContainsFunc(swept.Splits, func(c *verdict.Culprit) bool { return c.ID != nil && c.ID.String() == "a:1" })
+	return slices.ContainsFunc(swept.Splits, func(c *report.Culprit) bool { return c.ID != nil && c.ID.String() == "a:1" })
 }
 
 func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
@@ -89,9 +90,9 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 			if c.query.Reducer = p.reducer(); c.unsealed {
 				src.seals = nil
 			}
-			report := ask(t, src, c.query)
-			Equal(t, "unswept", doubts(report), c.want)
-			Equal(t, "it is listed", listsTheHole(sweep(t, verdict.NewSweeper(src, src, p.reducer()))), report.Outcome == verdict.Split)
+			r := ask(t, src, c.query)
+			Equal(t, "unswept", doubts(r), c.want)
+			Equal(t, "it is listed", listsTheHole(sweep(t, verdict.NewSweeper(src, src, p.reducer()))), r.Outcome == report.Split)
 			Equal(t, "swept", doubts(ask(t, src, c.query)), c.want)
 			c.query.Exhaustive = true
 			Equal(t, "exhaustive", doubts(ask(t, src, c.query)), c.want)

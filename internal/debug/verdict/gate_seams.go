@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -58,7 +59,7 @@ func (g *gate) tornSeams() map[*lineage.Life]history.Pos {
 		for _, s := range found.sightings {
 			for side, at := range s.At {
 				life := g.extent.At(at)
-				if life == nil || kinds[s.Kind] != Drift || clears(s.Split, side) {
+				if life == nil || kinds[s.Kind] != report.Drift || clears(s.Split, side) {
 					continue
 				}
 				if seam := seamTornBy(life, s.Since[side], at.Pos); seam > 0 {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -118,10 +119,10 @@ func playSeams(t *testing.T, mishap string, told bool) (tally seamTally) {
 				}
 				src := seamed{p.capture(), seams}
 				tally.rooms++
-				switch report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()})); {
-				case report.Culprit != nil || report.Lead != nil:
+				switch r := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()})); {
+				case r.Culprit != nil || r.Lead != nil:
 					tally.named++
-				case report.Outcome == verdict.Agree:
+				case r.Outcome == report.Agree:
 					tally.agreed++
 				}
 				sweeper := verdict.NewSweeper(src, src, p.reducer())
@@ -193,7 +194,7 @@ func TestATornSeamCallsNoEventDisputedThatTheReducerDecides(t *testing.T) {
 	b.apply(a.makeAs("u", "lost+1"))
 	b.records = b.records[:1]
 	b.botch(a.makeAs("u", "k+2"), "k+20")
-	report := Must(verdict.Bisect(t.Context(), seamed{p.capture(), []history.Pos{2}}, verdict.Query{Room: room, Reducer: p.reducer()}))
-	Equal(t, "the reason", report.Reason, source.Gap)
-	Equal(t, "a disputed lead", report.Lead != nil && report.Lead.Kind == verdict.Disputed, false)
+	r := Must(verdict.Bisect(t.Context(), seamed{p.capture(), []history.Pos{2}}, verdict.Query{Room: room, Reducer: p.reducer()}))
+	Equal(t, "the reason", r.Reason, source.Gap)
+	Equal(t, "a disputed lead", r.Lead != nil && r.Lead.Kind == report.Disputed, false)
 }

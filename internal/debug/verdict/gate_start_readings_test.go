@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -70,7 +71,7 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 		if !strings.HasPrefix(want, "earlier") {
 			t.Run("the healthy past", func(t *testing.T) {
 				OpenBug(t, "numbered-late-log-convicts-a-healthy-replica")
-				Equal(t, "the outcome", ask(t, late.capture(), verdict.Query{Reducer: late.reducer()}).Outcome, verdict.Refused)
+				Equal(t, "the outcome", ask(t, late.capture(), verdict.Query{Reducer: late.reducer()}).Outcome, report.Refused)
 			})
 		}
 	}
@@ -162,7 +163,7 @@ func TestADriftAtAFirstCheckIsNamedWhateverItsKeysAreCalled(t *testing.T) {
 	run(1, "z+1", a, b)
 	a.secretly("a=1 b=1 c=1 d=1 e=1 f=1 g=1 h=1 z=5")
 	a.log("check", "state")
-	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, report.Split)
 }
 
 func TestAJoinerThatOpensEmptyAndLoadsRulesOutNoStoredState(t *testing.T) {
@@ -209,8 +210,8 @@ func TestALoaderShowsNoDriftOfASourceThatBeganStored(t *testing.T) {
 	beginCapture(b)
 	b.log("restore", "state")["from"] = object{"replica": "a", "pos": 1, "hash": a.hash()}
 	run(2, "n+1", a, b)
-	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); report.Outcome == verdict.Split {
-		t.Errorf("a healthy room gets %s", gist(report))
+	if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == report.Split {
+		t.Errorf("a healthy room gets %s", gist(r))
 	}
 	p.want(t, "earlier", verdict.Query{States: []history.Place{a.end(), b.end()}})
 }
@@ -256,9 +257,9 @@ func TestASkipInALogWithNoTimesHasTheRecordsOfALateStart(t *testing.T) {
 		records[past] = string(Must(json.Marshal([][]object{a.records, b.records})))
 		src := p.capture()
 		src.Automatic = true
-		report := ask(t, src, verdict.Query{Reducer: p.reducer()})
-		Equal(t, "the answer", gist(report), "earlier")
-		Equal(t, "the suspect", gist(&verdict.Report{Outcome: verdict.Split, Culprit: report.Suspect}), "skipped v:1 on b [cold]")
+		r := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		Equal(t, "the answer", gist(r), "earlier")
+		Equal(t, "the suspect", gist(&report.Report{Outcome: report.Split, Culprit: r.Suspect}), "skipped v:1 on b [cold]")
 	}
 	Equal(t, "the records", records[0], records[1])
 }

@@ -7,18 +7,19 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
 // doubts is a report's gist, with its suspect and its lead.
-func doubts(r *verdict.Report) string {
+func doubts(r *report.Report) string {
 	text := gist(r)
 	if r.Suspect != nil {
-		text += "; suspect " + gist(&verdict.Report{Culprit: r.Suspect})
+		text += "; suspect " + gist(&report.Report{Culprit: r.Suspect})
 	}
 	if r.Lead != nil {
-		text += "; lead " + gist(&verdict.Report{Culprit: r.Lead})
+		text += "; lead " + gist(&report.Report{Culprit: r.Lead})
 	}
 	return text
 }
@@ -37,7 +38,7 @@ func (p *play) wantDoubts(t *testing.T, want string) {
 		check("quick", verdict.Query{Quick: true})
 	}
 	for _, listed := range p.sweep(t, src).Splits {
-		if named := gist(&verdict.Report{Culprit: listed}); strings.Contains(want, "suspect "+named) {
+		if named := gist(&report.Report{Culprit: listed}); strings.Contains(want, "suspect "+named) {
 			t.Errorf("the sweeper lists %s", named)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -29,7 +30,7 @@ func TestAnEventThatBothRecordedAlikeHidesNoDrift(t *testing.T) {
 	b.secretly("q=1")
 	run(5, "n+1", a, b)
 	forgetSnapshots(a, b)
-	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
+	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, report.Split)
 }
 
 func TestAPeersSnapshotServesCrossingEnds(t *testing.T) {
@@ -51,7 +52,7 @@ func TestAPeersSnapshotServesCrossingEnds(t *testing.T) {
 		forgetSnapshots(b, c)
 		if sent.agrees {
 			p.want(t, "agree")
-		} else if ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == verdict.Agree {
+		} else if ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == report.Agree {
 			t.Errorf("%v agrees", sent)
 		}
 	}
@@ -80,9 +81,9 @@ func TestASweptWholeStateIsHeldAgainstALogThatHasWhollyExpired(t *testing.T) {
 			if kind != "restore" {
 				p.captureMore(src, 64)
 			}
-			report := ask(t, src, verdict.Query{Reducer: p.reducer()})
-			if agrees := report.Outcome == verdict.Agree; agrees != (drift == "") {
-				t.Errorf("a %s after drift %q: %s %s", kind, drift, gist(report), report.Detail)
+			r := ask(t, src, verdict.Query{Reducer: p.reducer()})
+			if agrees := r.Outcome == report.Agree; agrees != (drift == "") {
+				t.Errorf("a %s after drift %q: %s %s", kind, drift, gist(r), r.Detail)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -59,19 +60,19 @@ type healer struct {
 }
 
 // healing says what the records prove of a split's damage. Reports and listings both take it from here.
-func (h *healer) healing(found *finding) Healing {
+func (h *healer) healing(found *finding) report.Healing {
 	found = cmp.Or(found.cause, found)
 	switch {
 	case slices.ContainsFunc(h.inUse, h.mayNotBeLast):
-		return HealingUnknown
-	case found.onHeirs != nil && *found.onHeirs != Healed:
+		return report.HealingUnknown
+	case found.onHeirs != nil && *found.onHeirs != report.Healed:
 		return *found.onHeirs
 	case h.damage.seemsHealed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
-		return Healed
+		return report.Healed
 	case h.seenToLast(found):
-		return Unhealed
+		return report.Unhealed
 	}
-	return HealingUnknown
+	return report.HealingUnknown
 }
 
 // mayNotBeLast reports whether only a clock that no node could check says that a lineage is its log's last:

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -52,7 +53,7 @@ func (h *healer) causeMayLast(found *finding) bool {
 		return false
 	}
 	original := h.bySplit[found.Split]
-	return original != nil && original.cause != nil && h.healing(original) != Healed
+	return original != nil && original.cause != nil && h.healing(original) != report.Healed
 }
 
 // mayGoOnUnseen reports whether a lineage that ended with a split's damage may only seem to be out of use.

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -49,7 +50,7 @@ func (h *healer) masked(found *finding, s sighting) bool {
 		return true // its own keys are equal again, and the others may have differed all along
 	case s.incident.MayHaveHealed(), h.lastsOnlyByALink(found, s), h.pageMayBypass(s):
 		return true
-	case kinds[s.Kind] != Drift || !onlyHashesShow(s.incident):
+	case kinds[s.Kind] != report.Drift || !onlyHashesShow(s.incident):
 		return false
 	case s.Kind != judge.OwnDrift && h.mayHaveBegunLate(s): // its running hash lacks its start
 		return true

@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func TestASplitLastsThroughADeployOfLogsThatOpenedInARunningRoom(t *testing.T) {
-	for bothFromA, want := range map[bool]verdict.Healing{false: verdict.Unhealed, true: verdict.Healed} {
+	for bothFromA, want := range map[bool]report.Healing{false: report.Unhealed, true: report.Healed} {
 		p, a, b := runningRoom()
 		a.log("restore", "state")
 		b.log("restore", "state")

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -33,7 +34,7 @@ func TestARestoreThatIsWrongAgainProvesNoHealing(t *testing.T) {
 	badResyncs(a, b)
 	p.want(t, "drift on b [k] between [1 2] healing unknown; lasting drift on b [k] between [3 4]")
 	Equal(t, "held since", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Lasting.HeldSince, history.Pos(2))
-	Equal(t, "the listed healing", p.sweep(t, p.capture()).Splits[0].Healed, verdict.HealingUnknown)
+	Equal(t, "the listed healing", p.sweep(t, p.capture()).Splits[0].Healed, report.HealingUnknown)
 }
 
 func TestASplitThatMayLastIsNotPassedOverAsHealed(t *testing.T) {

@@ -6,15 +6,16 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // unlistedKeys returns the keys that a sighting may have left different, though it doesn't list them.
 func (h *healer) unlistedKeys(s sighting) []string {
 	switch kinds[s.Kind] {
-	case Skipped:
+	case report.Skipped:
 		return h.keysPastASkip(s)
-	case Misapplied, Disputed, Content:
+	case report.Misapplied, report.Disputed, report.Content:
 		return h.keysPastACascade(s.Split)
 	default:
 		return nil

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -45,7 +46,7 @@ func TestAParentThatComesAfterARollbackIsNoSkip(t *testing.T) {
 		b.apply(child)
 		run(5, "n+1", a, b)
 		p.want(t, want)
-		Equal(t, "until the hole", ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")}).Outcome == verdict.Agree, comes)
+		Equal(t, "until the hole", ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")}).Outcome == report.Agree, comes)
 	}
 }
 
@@ -95,8 +96,8 @@ func TestABoundMakesNoSkipOfAParentThatARestartClaims(t *testing.T) {
 				b.apply(parent)
 			}
 			run(5, "n+1", a, b)
-			report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")})
-			Equal(t, gist(report)+" is agreement", report.Outcome == verdict.Agree, comes)
+			r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")})
+			Equal(t, gist(r)+" is agreement", r.Outcome == report.Agree, comes)
 		}
 	}
 }
@@ -256,7 +257,7 @@ func TestAnExportWithABoundWaitsForAParentThatIsOnItsWay(t *testing.T) {
 
 // Only b has k<1 on record, and only after it has moved. By then k<2 has overwritten it.
 func TestAnExpiredParentThatIsOverwrittenBeforeAMoveLeavesNoDifference(t *testing.T) {
-	for comes, want := range map[bool]verdict.Outcome{true: verdict.Agree, false: verdict.Refused} {
+	for comes, want := range map[bool]report.Outcome{true: report.Agree, false: report.Refused} {
 		p, a, b := newPlay()
 		run(15, "n+1", a, b)
 		parent, child := a.make("k<1"), a.make("j+1")
@@ -354,7 +355,7 @@ func TestAnOldSkipStaysOneAfterASealAndAFailover(t *testing.T) {
 	b.records[5]["time"] = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	b.loads(*a, len(a.records))
 	run(5, "n+1", a, b)
-	if report := ask(t, sealedAfter{p.capture(), []history.Pos{6}}, verdict.Query{Reducer: p.reducer(), Exhaustive: true}); report.Outcome == verdict.Agree {
+	if r := ask(t, sealedAfter{p.capture(), []history.Pos{6}}, verdict.Query{Reducer: p.reducer(), Exhaustive: true}); r.Outcome == report.Agree {
 		t.Error("the replicas agree")
 	}
 }

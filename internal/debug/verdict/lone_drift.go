@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -16,7 +17,7 @@ import (
 // LoneDrift proves the drift that a record shows from that record's own lineage, for a peer's
 // state whose lineage doesn't go on so far. If it does, and Bisect has agreed there, there is no culprit.
 // A record that is no event is taken to show one: the caller has found that its hash is off.
-func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history.Place, agreed bool) (*Report, error) {
+func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history.Place, agreed bool) (*report.Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
@@ -25,7 +26,7 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 		if err != nil {
 			return err
 		}
-		in.report.Outcome = Agree
+		in.report.Outcome = report.Agree
 		forest, err := lineage.Trace(room)
 		if err != nil {
 			return err
@@ -50,7 +51,7 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 }
 
 // admitLone reports a drift that no pass has found, if it passes the gate. Shown has a split for each of its keys.
-func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Split, peer history.Place) error {
+func (in *inquiry) admitLone(room *timeline.Room, c *report.Culprit, shown []*judge.Split, peer history.Place) error {
 	at := shown[0].Shown()
 	in.Since, in.Until, in.States = Bound{}, Bound{}, []history.Place{peer, at}
 	if err := in.measure(room.Head()); err != nil {
@@ -70,7 +71,7 @@ func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Spl
 	}
 	found := f.bySplit[shown[0]]
 	if found == nil {
-		in.report.Outcome = Agree
+		in.report.Outcome = report.Agree
 		return nil
 	}
 	if err := f.gate.refuseAcrossSeam(found); err != nil {
@@ -89,7 +90,7 @@ func (in *inquiry) admitLone(room *timeline.Room, c *Culprit, shown []*judge.Spl
 	} else if !convicted {
 		c.Replica = ""
 	}
-	in.report.Outcome, in.report.Culprit = Split, c
+	in.report.Outcome, in.report.Culprit = report.Split, c
 	return nil
 }
 
@@ -112,13 +113,13 @@ func reachesWhole(forest *lineage.Forest, state, at history.Place) (bool, error)
 }
 
 // describeLone names the keys that a record didn't find as its lineage had left them, and gives that as the judge would.
-func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *proof.Claim, []*judge.Split, error) {
+func describeLone(forest *lineage.Forest, at history.Place) (*report.Culprit, *proof.Claim, []*judge.Split, error) {
 	e, err := forest.Entry(at)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	c := &Culprit{Kind: Drift, Replica: at.Replica, Keys: []string{}, Positions: map[string]history.Pos{at.Replica: at.Pos}, Witnessed: true, Time: timeOf(e)}
-	claim := &proof.Claim{Version: proof.Version, Kind: Drift, At: [2]history.Place{1: at}}
+	c := &report.Culprit{Kind: report.Drift, Replica: at.Replica, Keys: []string{}, Positions: map[string]history.Pos{at.Replica: at.Pos}, Witnessed: true, Time: timeOf(e)}
+	claim := &proof.Claim{Version: proof.Version, Kind: report.Drift, At: [2]history.Place{1: at}}
 	var base history.Pos
 	if life := forest.At(at); life != nil {
 		base = min(life.Base, at.Pos-1)

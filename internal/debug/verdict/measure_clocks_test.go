@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -55,15 +56,15 @@ func TestUntilFindsABrieflySlowClockWithoutReadingASweptRoom(t *testing.T) {
 				sweep(t, sweeper)
 			}
 			appendThrough(events)
-			until := func(second int64) (*verdict.Report, int64) {
+			until := func(second int64) (*report.Report, int64) {
 				counter := &recordCounter{Source: src}
 				report := Must(verdict.Bisect(t.Context(), counter, verdict.Query{Room: room, Reducer: kv.Reducer{}, Until: verdict.Bound{Time: time.Unix(second, 0)}}))
 				return report, counter.read.Load()
 			}
-			report, _ := until(500)
-			Equal(t, "the outcome through the slow record", report.Outcome, verdict.Split)
-			report, read := until(499)
-			Equal(t, "the outcome before it", report.Outcome, verdict.Agree)
+			r, _ := until(500)
+			Equal(t, "the outcome through the slow record", r.Outcome, report.Split)
+			r, read := until(499)
+			Equal(t, "the outcome before it", r.Outcome, report.Agree)
 			if len(sweptTo) > 0 && sweptTo[len(sweptTo)-1] == events && read > events/2 {
 				t.Errorf("it read %d records", read)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -44,7 +45,7 @@ func TestAQueryWaitsForALogThatIsOpenedWhileItWaitsForAnother(t *testing.T) {
 	a.apply(last)
 	closed := Must(p.capture().Head(t.Context(), room))
 	a.apply(last)
-	report := Must(verdict.Bisect(t.Context(), reopening{p.capture(), closed}, verdict.Query{Room: room, Reducer: p.reducer()}))
-	Equal(t, "the outcome", report.Outcome, verdict.Split)
-	Equal(t, "the culprit", []any{report.Culprit.Kind, report.Culprit.Replica}, []any{verdict.Duplicate, "a"})
+	r := Must(verdict.Bisect(t.Context(), reopening{p.capture(), closed}, verdict.Query{Room: room, Reducer: p.reducer()}))
+	Equal(t, "the outcome", r.Outcome, report.Split)
+	Equal(t, "the culprit", []any{r.Culprit.Kind, r.Culprit.Replica}, []any{report.Duplicate, "a"})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -21,8 +22,8 @@ func TestAReplicaHasMovedThoughItChecksItsStateAgainAsItCloses(t *testing.T) {
 		a.log("check", "state")
 		heir.restores(a, "", "state", true)
 		run(1, "n+1", a, heir)
-		report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
-		Equal(t, "it has healed", report.Culprit.Healed == verdict.Healed, moved)
-		Equal(t, "nobody is behind", len(report.Behind) == 0, moved)
+		r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+		Equal(t, "it has healed", r.Culprit.Healed == report.Healed, moved)
+		Equal(t, "nobody is behind", len(r.Behind) == 0, moved)
 	}
 }

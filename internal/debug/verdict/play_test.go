@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/lines"
@@ -227,8 +228,8 @@ func (p *play) captureMore(src *memory.Source, past int) {
 }
 
 // gist is an answer without positions, outcomes and who is behind.
-func gist(r *verdict.Report) string {
-	short := func(c *verdict.Culprit) *verdict.Culprit {
+func gist(r *report.Report) string {
+	short := func(c *report.Culprit) *report.Culprit {
 		if c == nil {
 			return nil
 		}
@@ -236,7 +237,7 @@ func gist(r *verdict.Report) string {
 		brief.Positions, brief.Outcomes, brief.Keys = nil, nil, c.Keys[:min(len(c.Keys), 3)]
 		return &brief
 	}
-	return strings.ReplaceAll(answer(&verdict.Report{Outcome: r.Outcome, Reason: r.Reason, Culprit: short(r.Culprit), Lasting: short(r.Lasting)}), " at []", "")
+	return strings.ReplaceAll(answer(&report.Report{Outcome: r.Outcome, Reason: r.Reason, Culprit: short(r.Culprit), Lasting: short(r.Lasting)}), " at []", "")
 }
 
 // want asks with no marks, then with the sweeper's, then ignoring those, and then the judge alone.

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -18,7 +19,7 @@ import (
 // Prove proves a culprit from an earlier report again, reading only near it.
 // The outcome is a split if it stands, and agree if under this reducer its
 // events are no split. That it is the earliest, and whether it healed, are taken as given.
-func Prove(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*Report, error) {
+func Prove(ctx context.Context, src source.Source, q Query, culprit *report.Culprit) (*report.Report, error) {
 	claim, err := readProof(culprit)
 	if err != nil {
 		return nil, err
@@ -30,9 +31,9 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*
 			return err
 		}
 		proved := *culprit
-		proved.Evidence = Evidence{Pair: culprit.Evidence.Pair}
+		proved.Evidence = report.Evidence{Pair: culprit.Evidence.Pair}
 		if err := in.prove(room, claim, &proved); errors.Is(err, proof.ErrUnproved) {
-			in.report.Outcome, in.report.Detail = Agree, err.Error()
+			in.report.Outcome, in.report.Detail = report.Agree, err.Error()
 			return nil
 		} else if err != nil {
 			return err
@@ -40,15 +41,15 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*
 		if proved.Outcomes, err = recallOutcomes(room, claim, culprit); err != nil {
 			return err
 		}
-		proved.weighEvidence()
-		in.report.Outcome, in.report.Culprit = Split, &proved
+		proved.WeighEvidence()
+		in.report.Outcome, in.report.Culprit = report.Split, &proved
 		proved.Evidence.Reproduced, err = in.tryReducer(room, claim, true)
 		return err
 	})
 }
 
 // ProofPositions lists, by replica, the records of a culprit's events that Prove must read.
-func (c *Culprit) ProofPositions() (map[string][]history.Pos, error) {
+func ProofPositions(c *report.Culprit) (map[string][]history.Pos, error) {
 	claim, err := readProof(c)
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func (c *Culprit) ProofPositions() (map[string][]history.Pos, error) {
 }
 
 // recallOutcomes reads a culprit's outcomes again, since a case doesn't repeat what its records hold.
-func recallOutcomes(room *timeline.Room, claim *proof.Claim, c *Culprit) (outcomes []Result, err error) {
+func recallOutcomes(room *timeline.Room, claim *proof.Claim, c *report.Culprit) (outcomes []report.Result, err error) {
 	for _, o := range c.Outcomes {
 		for i := 0; i < len(o.Replicas) && o.After == nil; i++ {
 			e, err := proof.ReadIfKept(room, history.Place{Replica: o.Replicas[i], Pos: c.Positions[o.Replicas[i]]})
@@ -79,7 +80,7 @@ func recallOutcomes(room *timeline.Room, claim *proof.Claim, c *Culprit) (outcom
 }
 
 // prove checks a claim, and gives its culprit the evidence.
-func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *Culprit) error {
+func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *report.Culprit) error {
 	k, err := proof.NewChecker(room, in.replayer, claim)
 	if err != nil {
 		return err
@@ -88,15 +89,15 @@ func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *Culprit) erro
 	if err != nil {
 		return err
 	}
-	c.noteRecords(k)
-	c.weighEvidence()
+	noteRecords(c, k)
+	c.WeighEvidence()
 	c.Proof, err = json.Marshal(claim)
 	return err
 }
 
 // Recall is Prove for someone who lacks the reducer. It reads a culprit's evidence from the records,
 // and keeps the culprit's own values where only replay could give them again. Nothing is replayed.
-func Recall(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*Report, error) {
+func Recall(ctx context.Context, src source.Source, q Query, culprit *report.Culprit) (*report.Report, error) {
 	claim, err := readProof(culprit)
 	if err != nil {
 		return nil, err
@@ -119,23 +120,23 @@ func Recall(ctx context.Context, src source.Source, q Query, culprit *Culprit) (
 		if recalled.Outcomes, err = recallOutcomes(room, claim, culprit); err != nil {
 			return err
 		}
-		recalled.noteRecords(k)
-		in.report.Outcome, in.report.Culprit = Split, &recalled
+		noteRecords(&recalled, k)
+		in.report.Outcome, in.report.Culprit = report.Split, &recalled
 		return nil
 	})
 }
 
 // noteRecords gives a culprit the evidence that needs no replay.
-func (c *Culprit) noteRecords(k *proof.Checker) {
+func noteRecords(c *report.Culprit, k *proof.Checker) {
 	k.NotePayloads(&c.Evidence)
 	c.Cause = cmp.Or(k.Cause(), c.Cause)
-	if k.Cause() == ByOwnHash {
+	if k.Cause() == report.ByOwnHash {
 		c.Evidence.OwnHashes = k.OwnHashes()
 	}
 }
 
 // readProof reads a culprit's proof. Version 1 named only witnessed splits, and didn't say so.
-func readProof(c *Culprit) (*proof.Claim, error) {
+func readProof(c *report.Culprit) (*proof.Claim, error) {
 	claim, version, err := proof.Read(c.Proof, c.Kind, c.Cause)
 	if err == nil && version == 1 {
 		c.Witnessed = true

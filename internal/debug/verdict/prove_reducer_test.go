@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/reducer"
@@ -58,7 +59,7 @@ func TestALoaderIsNotBlamedForWhatItsSourceMisapplied(t *testing.T) {
 			w.addOnes("c", 99)
 		}
 		s := verdict.NewSweeper(w, w, adder)
-		for _, culprit := range append([]*verdict.Culprit{ask(t, w, verdict.Query{Reducer: adder}).Culprit}, sweep(t, s).Splits...) {
+		for _, culprit := range append([]*report.Culprit{ask(t, w, verdict.Query{Reducer: adder}).Culprit}, sweep(t, s).Splits...) {
 			Equal(t, fmt.Sprintf("the culprit in %+v", c), fmt.Sprintf("%s %v on %s", culprit.Kind, culprit.ID, culprit.Replica), c.want)
 		}
 	}
@@ -70,8 +71,8 @@ func TestASnapshotThatNoReplayBearsOutConvictsNoEvent(t *testing.T) {
 	w.addOnes("b", 99)
 	Equal(t, "the culprit", ask(t, w, verdict.Query{Reducer: adder}).Culprit.ID.String(), "p:3")
 	for _, since := range []string{"a:4", "a:6", "a:12"} {
-		if report := ask(t, w, verdict.Query{Reducer: adder, Since: at(since)}); report.Outcome != verdict.Refused {
-			t.Errorf("since %s: %s", since, answer(report))
+		if r := ask(t, w, verdict.Query{Reducer: adder, Since: at(since)}); r.Outcome != report.Refused {
+			t.Errorf("since %s: %s", since, answer(r))
 		}
 	}
 }

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
-func prove(t *testing.T, w *world, c *verdict.Culprit) (*verdict.Report, error) {
+func prove(t *testing.T, w *world, c *report.Culprit) (*report.Report, error) {
 	return verdict.Prove(t.Context(), w, verdict.Query{Room: room, Reducer: calculator}, c)
 }
 
@@ -18,22 +19,22 @@ func TestTheCheckerRejectsAFalseClaimOfEachKind(t *testing.T) {
 	places := func(x, y string) [2]verdict.Bound { return [2]verdict.Bound{at(x), at(y)} }
 	type edit = map[string]any
 	for _, c := range []struct {
-		kind verdict.Kind
+		kind report.Kind
 		edit edit
 		want string
 	}{
-		{verdict.Misapplied, edit{"At": places("b:2", "a:2")}, "the reducer gives what the replica recorded"},
-		{verdict.Misapplied, edit{"At": places("b:2", "a:2"), "Faint": true}, "the reducer gives what the replica recorded"},
-		{verdict.Misapplied, edit{"ID": "p:3"}, `a record is not event "p:3"`},
-		{verdict.Disputed, edit{"ID": "p:3", "At": places("a:3", "b:3")}, "the replicas recorded the same outcome"},
-		{verdict.Order, edit{"At": places("a:1", "a:1"), "WithAt": places("a:2", "a:2")}, "the replicas applied the two events in the same order"},
-		{verdict.Order, edit{"With": "p:2"}, `a record is not event "p:2"`},
-		{verdict.Content, edit{"ID": "p:3", "At": places("a:3", "b:3")}, "the two records have one payload"},
-		{verdict.Duplicate, edit{"At": places("a:1", "b:1")}, "the event was not applied before"},
-		{verdict.Duplicate, edit{"Original": at("b:2")}, `a record is not event "p:1"`},
-		{verdict.Skipped, edit{"ID": "p:1", "At": places("a:1", "b:1")}, "the replica applied the event"},
-		{verdict.Drift, edit{"At": places("a:3", "a:3")}, "the key held its value"},
-		{verdict.Drift, edit{"Left": []verdict.Bound{at("b:2")}}, "the earlier record left another value"},
+		{report.Misapplied, edit{"At": places("b:2", "a:2")}, "the reducer gives what the replica recorded"},
+		{report.Misapplied, edit{"At": places("b:2", "a:2"), "Faint": true}, "the reducer gives what the replica recorded"},
+		{report.Misapplied, edit{"ID": "p:3"}, `a record is not event "p:3"`},
+		{report.Disputed, edit{"ID": "p:3", "At": places("a:3", "b:3")}, "the replicas recorded the same outcome"},
+		{report.Order, edit{"At": places("a:1", "a:1"), "WithAt": places("a:2", "a:2")}, "the replicas applied the two events in the same order"},
+		{report.Order, edit{"With": "p:2"}, `a record is not event "p:2"`},
+		{report.Content, edit{"ID": "p:3", "At": places("a:3", "b:3")}, "the two records have one payload"},
+		{report.Duplicate, edit{"At": places("a:1", "b:1")}, "the event was not applied before"},
+		{report.Duplicate, edit{"Original": at("b:2")}, `a record is not event "p:1"`},
+		{report.Skipped, edit{"ID": "p:1", "At": places("a:1", "b:1")}, "the replica applied the event"},
+		{report.Drift, edit{"At": places("a:3", "a:3")}, "the key held its value"},
+		{report.Drift, edit{"Left": []verdict.Bound{at("b:2")}}, "the earlier record left another value"},
 	} {
 		w := newWorld(kinds[c.kind].script)
 		culprit := ask(t, w, verdict.Query{}).Culprit
@@ -61,13 +62,13 @@ func FuzzProof(f *testing.F) {
 		b: p:1 x+1, from a:3, q:1 x?y own h`)
 	f.Fuzz(func(t *testing.T, kind string, proof []byte) {
 		var claim struct {
-			Kind verdict.Kind
+			Kind report.Kind
 			From []any
 		}
 		_ = json.Unmarshal(proof, &claim)
-		report, err := prove(t, w, &verdict.Culprit{Kind: verdict.Kind(kind), Proof: proof})
-		if err == nil && report.Culprit != nil && claim.Kind == verdict.Misapplied && claim.From == nil {
-			t.Errorf("it proves %s", spell(report.Culprit))
+		r, err := prove(t, w, &report.Culprit{Kind: report.Kind(kind), Proof: proof})
+		if err == nil && r.Culprit != nil && claim.Kind == report.Misapplied && claim.From == nil {
+			t.Errorf("it proves %s", spell(r.Culprit))
 		}
 	})
 }

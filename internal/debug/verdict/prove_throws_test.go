@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"testing"
 
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -72,8 +73,8 @@ func TestARejectionConvictsNoRecordThatListsNoKey(t *testing.T) {
 		}
 		return compute(event, state)
 	}
-	if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Exhaustive: true}); report.Outcome == verdict.Split {
-		t.Errorf("a healthy room gets %s", gist(report))
+	if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Exhaustive: true}); r.Outcome == report.Split {
+		t.Errorf("a healthy room gets %s", gist(r))
 	}
 }
 

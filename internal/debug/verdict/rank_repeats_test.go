@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -96,7 +97,7 @@ func TestAResyncUnderANewNameHidesNoDuplicate(t *testing.T) {
 	d.apply(next)
 	src := p.capture()
 	src.SetMembers(room, "a", "c", "d")
-	if report := ask(t, src, verdict.Query{Reducer: p.reducer()}); report.Outcome != verdict.Split {
-		t.Errorf("got %s, though b applied a:1 only once", gist(report))
+	if r := ask(t, src, verdict.Query{Reducer: p.reducer()}); r.Outcome != report.Split {
+		t.Errorf("got %s, though b applied a:1 only once", gist(r))
 	}
 }

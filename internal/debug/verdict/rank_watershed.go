@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // To prove that a split has healed takes its records, and at times those of its log's start. But most of a long room's
@@ -54,7 +55,7 @@ func (a *analysis) firstToLast(current []*finding) (first *finding, events uint6
 			first, events = found, n
 		}
 	}
-	if first == nil || a.healer.healing(first) != Unhealed {
+	if first == nil || a.healer.healing(first) != report.Unhealed {
 		return nil, 0
 	}
 	return first, events

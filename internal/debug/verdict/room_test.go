@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -184,7 +185,7 @@ func sweep(t *testing.T, s *verdict.Sweeper) (swept verdict.Swept) {
 	return swept
 }
 
-func ask(t *testing.T, src source.Source, q verdict.Query) *verdict.Report {
+func ask(t *testing.T, src source.Source, q verdict.Query) *report.Report {
 	t.Helper()
 	if q.Room, q.Pace = room, pace; q.Reducer == nil {
 		q.Reducer = calculator
@@ -197,7 +198,7 @@ func ask(t *testing.T, src source.Source, q verdict.Query) *verdict.Report {
 }
 
 // answer spells all that the contract has a report say.
-func answer(r *verdict.Report) string {
+func answer(r *report.Report) string {
 	parts := []string{cmp.Or(string(r.Reason), string(r.Outcome))}
 	for _, m := range r.Missing {
 		parts[0] += fmt.Sprintf(" %s:%d-%d", m.Replica, m.From, *cmp.Or(m.To, new(history.Pos)))
@@ -217,7 +218,7 @@ func answer(r *verdict.Report) string {
 	return strings.Join(parts, "; ")
 }
 
-func spell(c *verdict.Culprit) string {
+func spell(c *report.Culprit) string {
 	text := string(c.Kind)
 	add := func(given bool, value ...any) {
 		if given {
@@ -233,8 +234,8 @@ func spell(c *verdict.Culprit) string {
 	for _, o := range c.Outcomes {
 		add(true, strings.Join(o.Replicas, "+"), "/", strings.Join(o.Builds, "+"), strings.ReplaceAll(string(Must(json.Marshal(o.After))), `"`, ""))
 	}
-	add(c.Healed == verdict.Healed, "healed")
-	add(c.Healed == verdict.HealingUnknown && !c.Unfollowed, "healing unknown")
+	add(c.Healed == report.Healed, "healed")
+	add(c.Healed == report.HealingUnknown && !c.Unfollowed, "healing unknown")
 	add(!c.Witnessed, "unwitnessed")
 	return text
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -80,8 +81,8 @@ func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
 					(&play{actors: []*actor{c}}).captureMore(src, 0)
 				}
 				for range 2 {
-					report := ask(t, src, verdict.Query{Reducer: p.reducer()})
-					Equal(t, "whether "+gist(report)+" is to agree", report.Outcome == verdict.Agree, next != "a new drift")
+					r := ask(t, src, verdict.Query{Reducer: p.reducer()})
+					Equal(t, "whether "+gist(r)+" is to agree", r.Outcome == report.Agree, next != "a new drift")
 					p.sweep(t, src)
 				}
 			})

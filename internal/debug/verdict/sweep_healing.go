@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -20,28 +21,28 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 
 // listedHealing is healer.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
-func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *Culprit, allAreHeard func() bool) Healing {
+func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *report.Culprit, allAreHeard func() bool) report.Healing {
 	healing := f.healer.healing(found)
-	if healing == HealingUnknown && r.wasListedAsHealed(c) { // only new damage undoes a proof
-		return Healed
+	if healing == report.HealingUnknown && r.wasListedAsHealed(c) { // only new damage undoes a proof
+		return report.Healed
 	}
-	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != Healed {
+	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != report.Healed {
 		return healing
 	}
 	if !f.healsByDeparture(cmp.Or(found.cause, found)) || r.wasListedAsHealed(c) || allAreHeard() {
-		return Healed
+		return report.Healed
 	}
 	r.listed.holeDue = cmp.Or(r.listed.holeDue, time.Now().Add(holeGrace)) // a vouch brings no visit
-	return HealingUnknown
+	return report.HealingUnknown
 }
 
-func (r *sweptRoom) wasListedAsHealed(c *Culprit) bool {
-	return slices.ContainsFunc(readListed(r.book.Listing).Splits, func(was *Culprit) bool {
-		return was.Healed == Healed && was.Kind == c.Kind && was.Replica == c.Replica && sameEventOrPlace(was, c)
+func (r *sweptRoom) wasListedAsHealed(c *report.Culprit) bool {
+	return slices.ContainsFunc(readListed(r.book.Listing).Splits, func(was *report.Culprit) bool {
+		return was.Healed == report.Healed && was.Kind == c.Kind && was.Replica == c.Replica && sameEventOrPlace(was, c)
 	})
 }
 
-func sameEventOrPlace(x, y *Culprit) bool {
+func sameEventOrPlace(x, y *report.Culprit) bool {
 	if x.ID != nil && y.ID != nil {
 		return *x.ID == *y.ID
 	}

@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -34,15 +35,15 @@ const (
 
 // Listing is what the sweeper has to say of a room.
 type Listing struct {
-	Splits       []*Culprit `json:",omitempty"` // the first split of each of the room's incidents, the earliest first
-	Unlisted     int        `json:",omitempty"` // the incidents for which Splits has no place
-	Lagging      []Behind   `json:",omitempty"` // as in Report.Behind
-	WrongReducer bool       `json:",omitempty"` // the reducer doesn't reproduce what the replicas agree on, so Splits rests on the records alone
-	Unexplained  string     `json:",omitempty"` // says which replicas still differ, where no split can be named for it
-	Suspect      *Suspect   `json:",omitempty"` // what may explain that
-	Unsettled    []*Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
-	Withdrawn    []*Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
-	Crowded      []*Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
+	Splits       []*report.Culprit `json:",omitempty"` // the first split of each of the room's incidents, the earliest first
+	Unlisted     int               `json:",omitempty"` // the incidents for which Splits has no place
+	Lagging      []report.Behind   `json:",omitempty"` // as in Report.Behind
+	WrongReducer bool              `json:",omitempty"` // the reducer doesn't reproduce what the replicas agree on, so Splits rests on the records alone
+	Unexplained  string            `json:",omitempty"` // says which replicas still differ, where no split can be named for it
+	Suspect      *Suspect          `json:",omitempty"` // what may explain that
+	Unsettled    []*report.Culprit `json:",omitempty"` // those that were listed, and are now neither proved nor ended
+	Withdrawn    []*report.Culprit `json:",omitempty"` // the skips that were listed, and whose events have come since
+	Crowded      []*report.Culprit `json:",omitempty"` // those that were listed before they had healed, and have made way for others
 	// Settled says that a split of the last listing can no longer be proved, and that the replicas have since been equal.
 	Settled bool `json:"-"`
 	// Lacked has, by origin, the newest event that some replica lacks.
@@ -72,7 +73,7 @@ type listed struct {
 	vouchDue       time.Time // when to see whether a silent recorder is back, which no feed tells
 	overdue        time.Time // as Swept.Overdue
 	savedPending   int
-	named          map[identity]*Culprit
+	named          map[identity]*report.Culprit
 	called         map[identity]bool // the findings for which the roll has been called
 	// partial says that the last listing was made amid a backlog.
 	partial bool
@@ -266,7 +267,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 	if stranger || l.WrongReducer { // a write-up holds only under the reducer's trial that it had
 		known = nil
 	}
-	l.Listing, l.named = Listing{WrongReducer: stranger, Unlisted: unlisted}, map[identity]*Culprit{}
+	l.Listing, l.named = Listing{WrongReducer: stranger, Unlisted: unlisted}, map[identity]*report.Culprit{}
 	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f.analysis) })
 	for _, found := range chosen {
 		named := found.listedAs()
@@ -299,7 +300,7 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 			unnamed = append(unnamed, found)
 		}
 	}
-	if stranger || r.extent.isDeserted() || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
+	if stranger || r.extent.isDeserted() || slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed == report.Unhealed }) {
 		return nil
 	}
 	if i := slices.IndexFunc(unnamed, f.provesDifference); i >= 0 {
@@ -345,8 +346,8 @@ func (a *analysis) thin(byAge []*finding, most int) []*finding {
 }
 
 // stillDescribes reports whether an earlier write-up of a finding holds. Later records can change whose a drift is, and where.
-func (a *analysis) stillDescribes(c *Culprit, found *finding) bool {
-	if c.Kind != Drift {
+func (a *analysis) stillDescribes(c *report.Culprit, found *finding) bool {
+	if c.Kind != report.Drift {
 		return true
 	}
 	now, claim, err := a.describer.describe(cmp.Or(found.cause, found))
@@ -363,7 +364,7 @@ func (a *analysis) stillDescribes(c *Culprit, found *finding) bool {
 }
 
 // describeBriefly returns nil for a split that can't be proved.
-func (a *analysis) describeBriefly(found *finding, stranger bool) (*Culprit, error) {
+func (a *analysis) describeBriefly(found *finding, stranger bool) (*report.Culprit, error) {
 	describe := a.describer.name
 	if stranger {
 		describe = a.describer.dispute
@@ -378,12 +379,12 @@ func (a *analysis) describeBriefly(found *finding, stranger bool) (*Culprit, err
 }
 
 // abridge leaves of a culprit what a listing keeps.
-func abridge(c *Culprit) (*Culprit, error) {
+func abridge(c *report.Culprit) (*report.Culprit, error) {
 	builds := maps.Clone(c.Evidence.Builds)
 	for replica, build := range builds {
 		builds[replica] = shorten(build)
 	}
-	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: builds, Shape: shorten(payloadShapes(c.Evidence))}, nil
+	c.Evidence, c.Proof = report.Evidence{Pair: c.Evidence.Pair, Builds: builds, Shape: shorten(payloadShapes(c.Evidence))}, nil
 	c.Keys = shortenAll(c.Keys[:min(len(c.Keys), listedKeys)])
 	c.Paths, c.PathShapes = nil, shortenAll(c.PathShapes)
 	for replica, ran := range c.Builds {
@@ -397,7 +398,7 @@ func abridge(c *Culprit) (*Culprit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c = new(Culprit)
+	c = new(report.Culprit)
 	return c, json.Unmarshal(text, c)
 }
 

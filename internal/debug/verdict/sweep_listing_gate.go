@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // The premises are argued for a split that no other precedes. A listing has later ones too, and those may be only
@@ -23,7 +24,7 @@ type listingGate struct {
 // newListingGate takes all the splits in the range, also those that are held back.
 func (a *analysis) newListingGate(current []*finding) (listingGate, error) {
 	g := listingGate{analysis: a, firstOpen: sync.OnceValues(func() (*finding, error) {
-		return a.ranking.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return a.healer.healing(found) == Healed }))
+		return a.ranking.earliest(slices.DeleteFunc(slices.Clone(current), func(found *finding) bool { return a.healer.healing(found) == report.Healed }))
 	})}
 	first, err := a.ranking.earliestSure(current)
 	if first == nil {
@@ -55,7 +56,7 @@ func (g listingGate) doubtListing(found *finding) (*refusal, error) {
 
 // outlastsAllBefore reports whether a split lasts though all before it have healed, so that a verdict names it too.
 func (g listingGate) outlastsAllBefore(found *finding) (bool, error) {
-	if g.first == nil || g.healer.healing(found) != Unhealed {
+	if g.first == nil || g.healer.healing(found) != report.Unhealed {
 		return false, nil
 	}
 	open, err := g.firstOpen()

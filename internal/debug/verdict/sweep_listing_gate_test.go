@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -12,7 +13,7 @@ import (
 func listedGists(swept verdict.Swept) string {
 	var gists []string
 	for _, c := range swept.Splits {
-		gists = append(gists, gist(&verdict.Report{Culprit: c}))
+		gists = append(gists, gist(&report.Report{Culprit: c}))
 	}
 	return strings.Join(gists, "; ")
 }

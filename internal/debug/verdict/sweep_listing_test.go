@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
@@ -134,7 +135,7 @@ func TestTheRightReducerListsWhatAWrongOneSwept(t *testing.T) {
 	wrong := verdict.NewSweeper(w, w, reducer.Func("wrong", func(reducer.Event, reducer.State) error { return reducer.ErrRejected }))
 	wrong.Pace = pace
 	Equal(t, "listed under the wrong reducer", len(sweep(t, wrong).Splits), 0)
-	if swept := sweep(t, w.sweeper(w)); swept.WrongReducer || len(swept.Splits) != 1 || swept.Splits[0].Kind != verdict.Order {
+	if swept := sweep(t, w.sweeper(w)); swept.WrongReducer || len(swept.Splits) != 1 || swept.Splits[0].Kind != report.Order {
 		t.Errorf("got %+v", swept)
 	}
 }
@@ -201,7 +202,7 @@ func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	Equal(t, "listed", len(splits), verdict.ListedSplits)
 	Equal(t, "the earliest", splits[0].ID.String(), "a:1")
 	for _, c := range splits {
-		if c.Healed != verdict.Healed {
+		if c.Healed != report.Healed {
 			got = append(got, *c.ID)
 		}
 	}

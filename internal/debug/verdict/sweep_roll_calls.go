@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -68,7 +69,7 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 			return nil, nil, err
 		case mayBeLate:
 			holding[found], least, reach = silence, min(least, silence), source.Now
-		case kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed):
+		case kinds[cause.Kind] == report.Drift && r.mayHaveLoadedUnheard(cause.blamed):
 			holding[found], least = source.SomeSilent, source.SomeSilent
 		}
 	}
@@ -140,7 +141,7 @@ func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) 
 	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}
-	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == Drift && r.mayHaveLoadedUnheard(cause.blamed) {
+	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == report.Drift && r.mayHaveLoadedUnheard(cause.blamed) {
 		return r.lostRunAt(unflushedFrom(cause.blamed.Replica, cause.blamed.Pos)) != nil, nil
 	}
 	for _, s := range found.sightings {

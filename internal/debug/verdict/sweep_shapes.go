@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 const (
@@ -25,7 +26,7 @@ var (
 )
 
 // payloadShapes describes the payloads in an order of its own, since which came first says nothing of the bug.
-func payloadShapes(e Evidence) string {
+func payloadShapes(e report.Evidence) string {
 	var shapes []string
 	for _, payload := range append(slices.Collect(maps.Values(e.Payloads)), e.WithPayload) {
 		if len(payload) > 0 {

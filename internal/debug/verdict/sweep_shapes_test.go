@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func TestShapes(t *testing.T) {
@@ -22,5 +23,5 @@ func TestShapes(t *testing.T) {
 
 func TestALateRejectionsShapeHasNothingOfTheStateThatItRead(t *testing.T) {
 	late := []byte(`{"read":{"alice":{"method":"secret"}},"rejected":{"n":1,"op":"charge"}}`)
-	expect.Equal(t, "the shape", payloadShapes(Evidence{WithPayload: late}), "{n,op:charge}")
+	expect.Equal(t, "the shape", payloadShapes(report.Evidence{WithPayload: late}), "{n,op:charge}")
 }

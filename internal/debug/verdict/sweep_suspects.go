@@ -7,12 +7,13 @@ import (
 
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // Suspect is the split that there is if a guess holds, in a room whose replicas are known to differ.
 type Suspect struct {
-	Split  *Culprit
+	Split  *report.Culprit
 	Reason source.Reason // for which a verdict on it is refused
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func TestTheSweeperHasNoSuspectWhereNoRecordShowsADifference(t *testing.T) {
@@ -33,5 +33,5 @@ func (p *play) sweptSuspect(t *testing.T) string {
 	if s == nil {
 		return "none"
 	}
-	return fmt.Sprint(s.Reason, ": ", gist(&verdict.Report{Culprit: s.Split}))
+	return fmt.Sprint(s.Reason, ": ", gist(&report.Report{Culprit: s.Split}))
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // The sweeper pages for replicas that differ though no split can be named. It goes only by a key, or by hashes that
@@ -19,7 +20,7 @@ func (g listingGate) provesDifference(found *finding) bool {
 	if found.Rounded || g.damage.seemsHealed(found) {
 		return false
 	}
-	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healer.healing(found) == Unhealed {
+	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healer.healing(found) == report.Unhealed {
 		// It was judged on its own records, which may have expired since.
 		if doubt, err := g.doubtListing(found); doubt == nil && err == nil {
 			return true

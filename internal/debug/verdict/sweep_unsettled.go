@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -22,47 +23,47 @@ const mostCrowded = 4 * ListedSplits
 // followUp says what has become of the splits that the last listing had and this one lacks.
 func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 	l := &r.listed
-	isOver := func(was *Culprit) bool {
-		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *Culprit) bool { return mayRestate(now, was) })
+	isOver := func(was *report.Culprit) bool {
+		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *report.Culprit) bool { return mayRestate(now, was) })
 	}
 	l.Withdrawn = slices.DeleteFunc(slices.Clone(last.Withdrawn), isOver)
-	l.Crowded = slices.DeleteFunc(slices.Clone(last.Crowded), func(was *Culprit) bool { return was.Healed != Healed || isOver(was) })
+	l.Crowded = slices.DeleteFunc(slices.Clone(last.Crowded), func(was *report.Culprit) bool { return was.Healed != report.Healed || isOver(was) })
 	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f) })
 	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
-		case was.Healed == Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was):
-			l.Unsettled = append(l.Unsettled, was.unsettled())
-		case was.Healed == Healed, isOver(was):
-		case !behind && !slices.ContainsFunc(f.all, was.mayBe) && f.hasArrived(was):
-			l.Withdrawn = append(l.Withdrawn, was.outline())
-		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, was.mayBe):
+		case was.Healed == report.Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was):
+			l.Unsettled = append(l.Unsettled, unsettledOf(was))
+		case was.Healed == report.Healed, isOver(was):
+		case !behind && !slices.ContainsFunc(f.all, concerning(was)) && f.hasArrived(was):
+			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
+		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, concerning(was)):
 			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
 		case isBlind() || f.stillSuspects(was):
 			if f.checkedEqualAfter(was) {
 				l.Settled = true
 			} else {
-				l.Unsettled = append(l.Unsettled, was.unsettled())
+				l.Unsettled = append(l.Unsettled, unsettledOf(was))
 			}
-		case was.Kind == Skipped && !slices.ContainsFunc(f.all, was.mayBe):
-			l.Withdrawn = append(l.Withdrawn, was.outline())
+		case was.Kind == report.Skipped && !slices.ContainsFunc(f.all, concerning(was)):
+			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
 		}
 	}
 	l.Crowded = l.Crowded[max(len(l.Crowded)-mostCrowded, 0):]
-	newest := func(splits []*Culprit) []*Culprit { return splits[max(len(splits)-ListedSplits, 0):] }
+	newest := func(splits []*report.Culprit) []*report.Culprit { return splits[max(len(splits)-ListedSplits, 0):] }
 	l.Unsettled, l.Withdrawn = newest(l.Unsettled), newest(l.Withdrawn)
-	if len(l.Unsettled) > 0 && !slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return c.Healed == Unhealed }) {
+	if len(l.Unsettled) > 0 && !slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed == report.Unhealed }) {
 		l.Unexplained = cmp.Or(l.Unexplained, fmt.Sprintf(
 			"a split (%s) can no longer be proved, and nothing shows that it has healed: a check on each replica at the same events settles it", l.Unsettled[0].Kind))
 	}
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.
-func (r *sweptRoom) followCrowded(f *analysis, was *Culprit, allAreHeard func() bool) *Culprit {
-	now := was.outline()
-	now.Healed = Healed
+func (r *sweptRoom) followCrowded(f *analysis, was *report.Culprit, allAreHeard func() bool) *report.Culprit {
+	now := outlineOf(was)
+	now.Healed = report.Healed
 	for _, found := range f.all {
-		if was.mayBe(found) {
+		if concerning(was)(found) {
 			now.Healed = now.Healed.And(r.listedHealing(f, found, was, allAreHeard))
 		}
 	}
@@ -71,8 +72,8 @@ func (r *sweptRoom) followCrowded(f *analysis, was *Culprit, allAreHeard func() 
 
 // hasArrived reports whether a replica's own log is whole, and applies the event that it had skipped.
 // No other log's gap and no reducer can put that in doubt.
-func (a *analysis) hasArrived(c *Culprit) bool {
-	return c.Kind == Skipped && slices.ContainsFunc(a.extent.Lives, func(life *lineage.Life) bool {
+func (a *analysis) hasArrived(c *report.Culprit) bool {
+	return c.Kind == report.Skipped && slices.ContainsFunc(a.extent.Lives, func(life *lineage.Life) bool {
 		if life.Log.Replica != c.Replica || len(life.Log.Missing) > 0 {
 			return false
 		}
@@ -81,44 +82,46 @@ func (a *analysis) hasArrived(c *Culprit) bool {
 	})
 }
 
-// outline has no key or value, so it may outlast its records.
-func (c *Culprit) outline() *Culprit {
-	return &Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Time: c.Time, Healed: HealingUnknown}
+// outlineOf has no key or value, so it may outlast its records.
+func outlineOf(c *report.Culprit) *report.Culprit {
+	return &report.Culprit{ID: c.ID, Kind: c.Kind, Replica: c.Replica, Positions: c.Positions, Between: c.Between, Time: c.Time, Healed: report.HealingUnknown}
 }
 
-// unsettled is an outline that has the split's healing as it was last listed.
-func (c *Culprit) unsettled() *Culprit {
-	outline := c.outline()
+// unsettledOf is an outline that has the split's healing as it was last listed.
+func unsettledOf(c *report.Culprit) *report.Culprit {
+	outline := outlineOf(c)
 	outline.Healed = c.Healed
 	return outline
 }
 
 // mayRestate reports whether a listed split may be an earlier one. A skip is one replica's own.
-func mayRestate(now, was *Culprit) bool {
-	return sameEventOrPlace(now, was) && (was.Kind != Skipped || now.Kind == Skipped && now.Replica == was.Replica)
+func mayRestate(now, was *report.Culprit) bool {
+	return sameEventOrPlace(now, was) && (was.Kind != report.Skipped || now.Kind == report.Skipped && now.Replica == was.Replica)
 }
 
-// mayBe reports whether a finding is about a listed split's event or, for a drift, its record.
-func (c *Culprit) mayBe(found *finding) bool {
-	if c.ID != nil {
-		return found.ID == *c.ID || found.With == *c.ID
+// concerning tests whether a finding is about a listed split's event or, for a drift, its record.
+func concerning(c *report.Culprit) func(*finding) bool {
+	return func(found *finding) bool {
+		if c.ID != nil {
+			return found.ID == *c.ID || found.With == *c.ID
+		}
+		return slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Pos > 0 && c.Positions[at.Replica] == at.Pos })
 	}
-	return slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Pos > 0 && c.Positions[at.Replica] == at.Pos })
 }
 
 // stillSuspects reports whether the judge still finds a split, and doesn't see it heal.
-func (a *analysis) stillSuspects(was *Culprit) bool {
-	return slices.ContainsFunc(a.all, func(found *finding) bool { return was.mayBe(found) && !a.damage.seemsHealed(found) })
+func (a *analysis) stillSuspects(was *report.Culprit) bool {
+	return slices.ContainsFunc(a.all, func(found *finding) bool { return concerning(was)(found) && !a.damage.seemsHealed(found) })
 }
 
 // outlastsItsRecords reports whether nothing shows an expired split to have healed, and each of its sides is still in use.
-func (a *analysis) outlastsItsRecords(was *Culprit) bool {
+func (a *analysis) outlastsItsRecords(was *report.Culprit) bool {
 	isBetweenUsers := func(s sighting) bool {
 		x, y := a.heirInUse(s.incident, 0), a.heirInUse(s.incident, 1)
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
-		mayBeIt := was.mayBe(found) || was.Kind == Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
+		mayBeIt := concerning(was)(found) || was.Kind == report.Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
 		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
 	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
@@ -139,7 +142,7 @@ func (x *extent) isDeserted() bool {
 }
 
 // hasLost reports whether some record of a split has expired.
-func (x *extent) hasLost(c *Culprit) bool {
+func (x *extent) hasLost(c *report.Culprit) bool {
 	for replica, pos := range c.Positions {
 		if log, err := x.Log(replica); err != nil || log.Expired > 0 && pos <= log.Expired {
 			return true
@@ -149,7 +152,7 @@ func (x *extent) hasLost(c *Culprit) bool {
 }
 
 // hasGapAfter reports whether some log lacks records that aren't known to precede a split.
-func (x *extent) hasGapAfter(c *Culprit) bool {
+func (x *extent) hasGapAfter(c *report.Culprit) bool {
 	return slices.ContainsFunc(x.Room.Head().Logs, func(l source.Log) bool {
 		return slices.ContainsFunc(l.Missing, func(m source.Missing) bool { return m.To >= c.Positions[l.Replica] })
 	})
@@ -170,7 +173,7 @@ type checkRound struct {
 
 // checkedEqualAfter reports whether, past a split, all the replicas in use have given one hash at the same events, and none differ since.
 // One that had no part in the split may have been copied from such a state instead.
-func (a *analysis) checkedEqualAfter(c *Culprit) bool {
+func (a *analysis) checkedEqualAfter(c *report.Culprit) bool {
 	if len(a.inUse) < 2 {
 		return true
 	}
@@ -186,7 +189,7 @@ func (a *analysis) checkedEqualAfter(c *Culprit) bool {
 }
 
 // checkRoundsAfter returns the recent checks past a split, those at the most events first.
-func (a *analysis) checkRoundsAfter(c *Culprit) (rounds []*checkRound) {
+func (a *analysis) checkRoundsAfter(c *report.Culprit) (rounds []*checkRound) {
 	for _, e := range a.inUse {
 		replica, rest := e.life.Log.Replica, &end{life: e.life, pos: e.pos}
 		for range checksToSettle {

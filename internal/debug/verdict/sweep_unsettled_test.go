@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -57,9 +58,9 @@ func TestAnEventInFlightDoesNotUndoAListedHealing(t *testing.T) {
 		w := newWorld("")
 		w.listedAfter(t, "p:1 x+1, p:2 x+1, p:3 x+1, p:4 y+1, check", "p:1 x+1, p:3 x+1, p:4 y+1")
 		listing := w.listedAfter(t, "p:5 x+1, check", "copy a:5, p:5 x+1, check")
-		Equal(t, "after the resync", listing.Splits[0].Healed, verdict.Healed)
+		Equal(t, "after the resync", listing.Splits[0].Healed, report.Healed)
 		listing = w.listedAfter(t, "p:6 x+1, p:7 x+1", "p:6 x+1")
-		Equal(t, "while b is an event behind", listing.Splits[0].Healed, verdict.Healed)
+		Equal(t, "while b is an event behind", listing.Splits[0].Healed, report.Healed)
 	})
 }
 
@@ -67,7 +68,7 @@ func TestAWrongReducerEndsNoListedSplit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const alike = "p:1 y+1, p:2 y+1, p:3 y+1, p:4 y+1, p:5 y+1, p:6 y+1, p:7 y+1, p:8 y+1, "
 		w := newWorld("")
-		Equal(t, "the split", w.listedAfter(t, alike+"q:1 x=1, r:1 x=2", alike+"r:1 x=2, q:1 x=1").Splits[0].Kind, verdict.Order)
+		Equal(t, "the split", w.listedAfter(t, alike+"q:1 x=1, r:1 x=2", alike+"r:1 x=2, q:1 x=1").Splits[0].Kind, report.Order)
 		w.count(9, 100, only(0))
 		doesNothing := reducer.Func("wrong", func(reducer.Event, reducer.State) error { return nil })
 		listing := sweep(t, verdict.NewSweeper(w, w, doesNothing))
@@ -95,7 +96,7 @@ func TestASplitThatIsCrowdedOutIsFollowedUntilItHeals(t *testing.T) {
 		}
 		return sweep(t, w.sweeper(w)).Listing
 	}
-	healings := func(l verdict.Listing) (all []verdict.Healing) {
+	healings := func(l verdict.Listing) (all []report.Healing) {
 		for _, c := range l.Crowded {
 			all = append(all, c.Healed)
 		}
@@ -103,8 +104,8 @@ func TestASplitThatIsCrowdedOutIsFollowedUntilItHeals(t *testing.T) {
 	}
 	each("p", 1, verdict.ListedSplits, "+1", "+2")
 	const all = verdict.ListedSplits + 2
-	Equal(t, "once two have made way", healings(each("p", all-1, all, "+1", "+2")), []verdict.Healing{verdict.Unhealed, verdict.Unhealed})
-	Equal(t, "once all keys are overwritten", healings(each("q", 1, all, "=0", "=0")), []verdict.Healing{verdict.Healed, verdict.Healed})
+	Equal(t, "once two have made way", healings(each("p", all-1, all, "+1", "+2")), []report.Healing{report.Unhealed, report.Unhealed})
+	Equal(t, "once all keys are overwritten", healings(each("q", 1, all, "=0", "=0")), []report.Healing{report.Healed, report.Healed})
 }
 
 func TestEqualChecksSettleASplitWhateverFollowsThem(t *testing.T) {

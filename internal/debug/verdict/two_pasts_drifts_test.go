@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -32,7 +33,7 @@ func retainedIn(t *testing.T, src source.Source) string {
 
 func TestADriftThatNoRecordGivesHasTheRecordsOfASoundRoom(t *testing.T) {
 	var twins []string
-	for drifts, afterChecks := range map[bool]verdict.Outcome{false: verdict.Agree, true: verdict.Split} {
+	for drifts, afterChecks := range map[bool]report.Outcome{false: report.Agree, true: report.Split} {
 		p, a, b := newPlay()
 		run(1, "idle=1", a, b)
 		checkAll(a, b)
@@ -118,7 +119,7 @@ func TestAnExpiredDriftThatHealedHasTheRecordsOfASplitThatLasts(t *testing.T) {
 				Equal(t, refused.Detail, strings.Contains(refused.Detail, "aren't known to be equal"), true)
 
 				step(func() { checkAll(p.actors...) })
-				Equal(t, "they agree after a check on each", ask(t, src, verdict.Query{Reducer: p.reducer()}).Outcome == verdict.Agree, equal)
+				Equal(t, "they agree after a check on each", ask(t, src, verdict.Query{Reducer: p.reducer()}).Outcome == report.Agree, equal)
 			}
 			Equal(t, "the twins' records", twins[0], twins[1])
 		})

@@ -6,15 +6,16 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // runsBeforeBadLoads lists the opening restores at which some culprits are drifts, though each
 // may be a faithful load of an unheard run's snapshot. That would blame the wrong replica, so any silence refuses.
-func (in *inquiry) runsBeforeBadLoads(culprits ...*Culprit) (runs []unheardRun) {
+func (in *inquiry) runsBeforeBadLoads(culprits ...*report.Culprit) (runs []unheardRun) {
 	for _, c := range culprits {
-		if c == nil || c.Kind != Drift || c.Between == nil {
+		if c == nil || c.Kind != report.Drift || c.Between == nil {
 			continue
 		}
 		if at := (history.Place{Replica: c.Evidence.Pair[1], Pos: c.Between[1]}); in.mayHaveLoadedUnheard(at) {
@@ -69,7 +70,7 @@ func (in *inquiry) runsBetween() (runs []unheardRun, _ error) {
 // With no restore, such a log goes on from any earlier run, and that one may hold what it lacks.
 func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
 	for _, l := range in.extent.logs {
-		if l.BeganInDoubt() && (l.End == 0 || in.report.behindOf(l.Replica) != nil) {
+		if l.BeganInDoubt() && (l.End == 0 || in.report.BehindOf(l.Replica) != nil) {
 			runs = append(runs, unheardRun{unflushedFrom(l.Replica, 1), onlyListed, source.Lately}) // every newcomer looks so, which is worth no wait
 		}
 	}
@@ -79,7 +80,7 @@ func (in *inquiry) runsBeforeFirsts() (runs []unheardRun) {
 // refusingPause says what it takes to suspect a run before the one that begins at a position. Any silence does, since the
 // state of a stay there may have been thrown away. Only a room's first runs are spared: the empty ones, and for a split all.
 func (in *inquiry) refusingPause(log *timeline.Log, pos history.Pos) (source.Silence, error) {
-	if pos > 1 || in.report.Outcome == Agree && !in.opensEmpty(log, pos) {
+	if pos > 1 || in.report.Outcome == report.Agree && !in.opensEmpty(log, pos) {
 		return source.SomeSilent, nil
 	}
 	if first, err := in.beginsTheRoom(log); first || err != nil {
@@ -184,14 +185,14 @@ func (in *inquiry) reachesUntil(l *comparedLog) bool {
 }
 
 // mayUndo reports whether a run just before a position may explain a culprit, or go wrong before it.
-func (in *inquiry) mayUndo(l *comparedLog, pos history.Pos, c *Culprit) bool {
+func (in *inquiry) mayUndo(l *comparedLog, pos history.Pos, c *report.Culprit) bool {
 	if c == nil || in.Quick && c.Replica != l.Replica {
 		return false
 	} else if at, applied := c.Positions[l.Replica]; applied && at < pos {
 		return false
 	}
 	at := c.Positions[c.Replica]
-	if c.Kind != Misapplied || at == 0 { // any other kind rests on the records before it
+	if c.Kind != report.Misapplied || at == 0 { // any other kind rests on the records before it
 		return true
 	}
 	past, err := in.extent.cutAt(c.Replica, at)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -14,12 +15,12 @@ import (
 // runsOfTheLeftBehind lists, for an agreement, the ends of the replicas in use that lack
 // events and have no writer. That hints at a move, so any silence refuses.
 func (in *inquiry) runsOfTheLeftBehind() (runs []unheardRun) {
-	if in.report.Outcome != Agree {
+	if in.report.Outcome != report.Agree {
 		return nil
 	}
 	unloaded := sync.OnceValue(in.unloadedTogether)
 	for _, l := range in.extent.logs {
-		if in.mayGoOn(l) && in.report.behindOf(l.Replica) != nil && !unloaded() {
+		if in.mayGoOn(l) && in.report.BehindOf(l.Replica) != nil && !unloaded() {
 			runs = append(runs, runAfter(l.Log, source.SomeSilent))
 		}
 	}
@@ -47,7 +48,7 @@ func (in *inquiry) runsAfterEnds(hinted []unheardRun) (runs []unheardRun) {
 		case l == nil:
 		case !e.inUse:
 			runs = append(runs, in.runAfterLeaving(l))
-		case in.report.Outcome == Agree || in.mayPrecedeCulprit(e):
+		case in.report.Outcome == report.Agree || in.mayPrecedeCulprit(e):
 			runs = append(runs, runAfter(l, source.SomeSilent))
 		default: // it may only have healed there
 			runs = append(runs, runAfter(l, onlyListed))
@@ -74,7 +75,7 @@ func (in *inquiry) standsStill(l *comparedLog) bool {
 	if len(in.States) > 0 || !l.Running || !l.part.Open {
 		return false
 	}
-	behind := in.report.behindOf(l.Replica)
+	behind := in.report.BehindOf(l.Replica)
 	mayBeIdle := l.Idle >= scope.Grace || in.extent.Room.Window != nil // an export doesn't say
 	return behind != nil && (mayBeIdle || behind.Since.Before(in.asked) && lastChange(l.Log).Before(behind.Since.Add(clockSkew)))
 }
@@ -103,7 +104,7 @@ func (in *inquiry) runsOfStrangers() []unheardRun {
 	if !in.isUnlisted() || !in.endsAfter(heard) {
 		return nil
 	}
-	if in.report.Outcome != Agree && (in.Quick || !in.extent.gainedOriginSince(heard.Add(-clockSkew))) {
+	if in.report.Outcome != report.Agree && (in.Quick || !in.extent.gainedOriginSince(heard.Add(-clockSkew))) {
 		return nil
 	}
 	return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
@@ -132,18 +133,18 @@ func (in *inquiry) isUnlisted() bool {
 // That may have moved with no close. Silence is listed for those that lack events, which as a rule only lag.
 func (in *inquiry) awaitOpenings() error {
 	isRunning := func(l *comparedLog) bool { return l.Running && l.part.Open }
-	if in.report.Outcome != Agree || len(in.States) > 0 || !slices.ContainsFunc(in.extent.logs, isRunning) {
+	if in.report.Outcome != report.Agree || len(in.States) > 0 || !slices.ContainsFunc(in.extent.logs, isRunning) {
 		return nil
 	}
 	var runs []unheardRun
 	for _, l := range in.extent.logs {
-		if isRunning(l) && in.report.behindOf(l.Replica) != nil {
+		if isRunning(l) && in.report.BehindOf(l.Replica) != nil {
 			runs = append(runs, runAfter(l.Log, onlyListed))
 		}
 	}
 	silent, err := in.view.HearTheSound(in.ctx, in.extent.Room)
 	if err == nil {
-		in.report.listUnheard(runs, silent)
+		in.listUnheard(runs, silent)
 	}
 	return err
 }
@@ -152,7 +153,7 @@ func (in *inquiry) awaitOpenings() error {
 // An agreement that was asked about it by name also covers the last seconds, in which capture may lag.
 func (in *inquiry) runAfterLeaving(l *timeline.Log) unheardRun {
 	run := runAfter(l, onlyListed)
-	if in.report.Outcome == Agree && slices.Contains(in.Replicas, l.Replica) {
+	if in.report.Outcome == report.Agree && slices.Contains(in.Replicas, l.Replica) {
 		run.reach = source.Now
 	}
 	return run
@@ -180,13 +181,6 @@ func (in *inquiry) mayGoOn(l *comparedLog) bool {
 	return len(in.States) == 0 && l.part.Open && l.Unwritten()
 }
 
-func (r *Report) behindOf(replica string) *Behind {
-	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
-		return &r.Behind[i]
-	}
-	return nil
-}
-
 // mayHaveReturned lists the members among expiredAfterClosing.
 func (in *inquiry) mayHaveReturned() []*timeline.Log {
 	return slices.DeleteFunc(in.expiredAfterClosing(), func(l *timeline.Log) bool { return !slices.Contains(in.extent.Room.Members, l.Replica) })
@@ -195,7 +189,7 @@ func (in *inquiry) mayHaveReturned() []*timeline.Log {
 // expiredAfterClosing lists the closed logs that an agreement on the whole history leaves out for having expired.
 func (in *inquiry) expiredAfterClosing() (logs []*timeline.Log) {
 	x := in.extent
-	if in.report.Outcome != Agree || len(in.States) > 0 || !in.Until.IsZero() {
+	if in.report.Outcome != report.Agree || len(in.States) > 0 || !in.Until.IsZero() {
 		return nil
 	}
 	for _, replica := range x.departed {
@@ -218,12 +212,12 @@ func (in *inquiry) lacksEvents(l *timeline.Log) bool {
 
 // mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.
 func (in *inquiry) mayPrecedeCulprit(e *end) bool {
-	c, behind := in.report.Culprit, in.report.behindOf(e.life.Begins.Replica)
+	c, behind := in.report.Culprit, in.report.BehindOf(e.life.Begins.Replica)
 	switch {
 	case c == nil || behind == nil || in.Quick:
 		return false
 	case c.ID == nil:
-		shown := c.shownAt()
+		shown := c.ShownAt()
 		past, err := in.extent.cutAt(shown.Replica, shown.Pos)
 		return err != nil || shown.Pos == 0 || e.cut == nil || !e.cut.Contains(past)
 	case e.cut == nil:

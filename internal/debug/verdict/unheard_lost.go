@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -33,7 +34,7 @@ func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
 	if err := in.missRestored(runs); err != nil {
 		return err
 	}
-	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+	for _, c := range []*report.Culprit{in.report.Culprit, in.report.Lasting} {
 		if lost := in.lostRunBehind(c); lost != nil {
 			refused := undecided("replica %q may have had a run at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
 				lost.log.Replica, lost.Pos, lost.Err())
@@ -43,7 +44,7 @@ func (in *inquiry) weighWriteOffs(runs []unheardRun) error {
 	}
 	for _, run := range runs {
 		if lost := in.lostRunAt(run.Missing); lost != nil {
-			in.report.AddUnheard([]Missing{{Replica: run.Replica, From: run.From}}, lost.Err())
+			in.report.AddUnheard([]report.Missing{{Replica: run.Replica, From: run.From}}, lost.Err())
 		}
 	}
 	return nil
@@ -70,7 +71,7 @@ func (in *inquiry) missRestored(runs []unheardRun) error {
 // missUndoneJoiners refuses an agreement on all of a room's replicas, if that restore may have lost one whole, with the lists that named it.
 func (in *inquiry) missUndoneJoiners() error {
 	undone := in.extent.Room.Undone
-	if in.report.Outcome != Agree || len(in.Replicas)+len(in.States) > 0 || !in.beganBy(undone.Through) || !in.endsAfter(undone.From) {
+	if in.report.Outcome != report.Agree || len(in.Replicas)+len(in.States) > 0 || !in.beganBy(undone.Through) || !in.endsAfter(undone.From) {
 		return nil
 	}
 	return &refusal{reason: source.Gap, unlisted: true, detail: fmt.Sprintf(
@@ -78,13 +79,13 @@ func (in *inquiry) missUndoneJoiners() error {
 }
 
 // lostRunBehind returns one that may have made the snapshot that a culprit blames, or applied its skipped event, or else nil.
-func (in *inquiry) lostRunBehind(c *Culprit) *lostRun {
+func (in *inquiry) lostRunBehind(c *report.Culprit) *lostRun {
 	for _, run := range append(in.runsBeforeBadLoads(c), in.runsBehindSkip(c)...) {
 		if lost := in.lostRunAt(run.Missing); lost != nil && run.refusing == source.SomeSilent {
 			return lost
 		}
 	}
-	if c == nil || c.Kind != Skipped {
+	if c == nil || c.Kind != report.Skipped {
 		return nil
 	}
 	claim, err := readProof(c)

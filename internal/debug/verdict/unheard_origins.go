@@ -26,7 +26,7 @@ func (in *inquiry) missOwnEvents() error {
 	newest := sync.OnceValues(x.newestEvents)
 	var places []source.Missing
 	for _, l := range x.logs {
-		stopped := in.mayGoOn(l) || l.sealed() || l.Idle >= scope.Grace && in.standsStill(l) && in.asked.Sub(in.report.behindOf(l.Replica).Since) >= scope.Grace
+		stopped := in.mayGoOn(l) || l.sealed() || l.Idle >= scope.Grace && in.standsStill(l) && in.asked.Sub(in.report.BehindOf(l.Replica).Since) >= scope.Grace
 		if !stopped || renamed[l.Replica] || l.End <= l.Expired {
 			continue
 		}

@@ -6,14 +6,15 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // runsBehindSkip lists where an unheard run may have applied an event that seems skipped. That makes it a late parent, in whatever range.
-func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
-	if c == nil || c.Kind != Skipped {
+func (in *inquiry) runsBehindSkip(c *report.Culprit) []unheardRun {
+	if c == nil || c.Kind != report.Skipped {
 		return nil
 	}
 	log, err := in.extent.Log(c.Replica)
@@ -22,10 +23,10 @@ func (in *inquiry) runsBehindSkip(c *Culprit) []unheardRun {
 	}
 	youngHole := in.isYoungSkip(c)
 	refusing := in.refusingHole(youngHole)
-	endsInHole := log.Unwritten() && c.Healed != Healed
+	endsInHole := log.Unwritten() && c.Healed != report.Healed
 	switch {
 	case !youngHole && len(in.States) > 0: // later records can't refuse a page
-	case endsInHole && in.report.behindOf(c.Replica) != nil && !in.unloadedTogether(): // it was left behind, which hints at a move
+	case endsInHole && in.report.BehindOf(c.Replica) != nil && !in.unloadedTogether(): // it was left behind, which hints at a move
 		return []unheardRun{runAfter(log, source.SomeSilent)}
 	case endsInHole:
 		return []unheardRun{runAfter(log, refusing)}
@@ -57,7 +58,7 @@ func (in *inquiry) leftWithout(log *timeline.Log, id history.ID) bool {
 }
 
 // restoreBeforeHole returns the position of the restore with which a skip's life began, if that had yet to hear of the event, or else zero.
-func (in *inquiry) restoreBeforeHole(c *Culprit) history.Pos {
+func (in *inquiry) restoreBeforeHole(c *report.Culprit) history.Pos {
 	claim, err := readProof(c)
 	if err != nil || claim.At[1].Replica != c.Replica {
 		return 0
@@ -75,7 +76,7 @@ func (in *inquiry) restoreBeforeHole(c *Culprit) history.Pos {
 
 // runsAfterYoungHoles lists the ends of the logs at which a parent may have been on its way, though the report calls it skipped.
 func (in *inquiry) runsAfterYoungHoles() (runs []unheardRun) {
-	for _, c := range []*Culprit{in.report.Culprit, in.report.Lasting} {
+	for _, c := range []*report.Culprit{in.report.Culprit, in.report.Lasting} {
 		if log := in.closedInYoungHole(c); log != nil {
 			runs = append(runs, runAfter(log, source.SomeSilent))
 		}
@@ -84,8 +85,8 @@ func (in *inquiry) runsAfterYoungHoles() (runs []unheardRun) {
 }
 
 // closedInYoungHole returns a skip's log if it has no writer, and ends before the hole had lasted. Later records can't refuse a page.
-func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
-	if c == nil || c.Kind != Skipped || c.Healed == Healed || len(in.States) > 0 {
+func (in *inquiry) closedInYoungHole(c *report.Culprit) *timeline.Log {
+	if c == nil || c.Kind != report.Skipped || c.Healed == report.Healed || len(in.States) > 0 {
 		return nil
 	}
 	log, err := in.extent.Log(c.Replica)
@@ -96,7 +97,7 @@ func (in *inquiry) closedInYoungHole(c *Culprit) *timeline.Log {
 }
 
 // isYoungSkip is isYoungHole for a culprit.
-func (in *inquiry) isYoungSkip(c *Culprit) bool {
+func (in *inquiry) isYoungSkip(c *report.Culprit) bool {
 	claim, err := readProof(c)
 	return err != nil || in.isYoungHole(lack{dot: in.origins.Dot(*c.ID), shown: claim.At[1], held: claim.At[0]})
 }

@@ -8,37 +8,38 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // kinds has the plainest room of each kind.
-var kinds = map[verdict.Kind]struct{ script, want string }{
-	verdict.Misapplied: {`
+var kinds = map[report.Kind]struct{ script, want string }{
+	report.Misapplied: {`
 		a: p:1 x+1, p:2 x+1, p:3 y+1
 		b: p:1 x+1, p:2 x+1 as x+5, p:3 y+1`,
 		"misapplied p:2 on b [x] at [a:2 b:2] a/kv{x:2} b/kv{x:6}"},
-	verdict.Disputed: {`
+	report.Disputed: {`
 		a: p:1 x=1, p:2 x+1 build v1, p:3 y=1
 		b: p:1 x=1, p:2 x+1 build v2, p:3 y=1`,
 		"disputed p:2 [x] at [a:2 b:2] a/v1{x:2} b/v2{x:3}"},
-	verdict.Order: {`
+	report.Order: {`
 		a: p:1 x=1, q:1 x=2, p:2 y+1
 		b: q:1 x=2, p:1 x=1, p:2 y+1`,
 		"order p:1 with q:1 [x] at [a:1 b:2]"},
-	verdict.Content: {`
+	report.Content: {`
 		a: p:1 x+1, p:2 x+1, p:3 y+1
 		b: p:1 x+1, p:2 x+3, p:3 y+1`,
 		"content p:2 [x] at [a:2 b:2]"},
-	verdict.Duplicate: {`
+	report.Duplicate: {`
 		a: p:1 x+1, p:2 y+1
 		b: p:1 x+1, p:2 y+1, p:1 x+1`,
 		"duplicate p:1 on b [x] at [a:1 b:3]"},
-	verdict.Skipped: {`
+	report.Skipped: {`
 		a: p:1 x+1, p:2 x+1, p:3 y+1
 		b: p:1 x+1, p:3 y+1`,
 		"skipped p:2 on b [x] at [a:2]"},
-	verdict.Drift: {`
+	report.Drift: {`
 		a: p:1 x+1, p:2 y+1, p:3 x+1
 		b: p:1 x+1, p:2 y+1, secretly x=7, p:3 x+1`,
 		"drift on b [x] between [1 3]"},
@@ -153,7 +154,7 @@ func TestAnswers(t *testing.T) {
 			want: "gap c:4-4; lead misapplied p:1 on b [x] at [a:1 b:1 c:1] a+c/kv{x:1} b/kv{x:2} healed"},
 		{name: "a page ends at its states, and no other replica refuses it", script: twoIncidents, query: page(1, 1),
 			want: "misapplied p:1 on b [x] at [a:1 b:1] a/kv{x:1} b/kv{x:2}"},
-		{name: "a page of a replica that is behind", script: kinds[verdict.Content].script, query: page(3, 1),
+		{name: "a page of a replica that is behind", script: kinds[report.Content].script, query: page(3, 1),
 			want: "agree; b lacks 2 from p:2"},
 	} {
 		t.Run(c.name, func(t *testing.T) { wantAnswer(t, newWorld(c.script), c.query, c.want) })

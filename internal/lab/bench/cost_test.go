@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -47,11 +48,11 @@ func TestAQueryDoesNotSearchBackToARepeatOnAColdKey(t *testing.T) {
 		config := sim.Config{Room: "big", Seed: 1, Replicas: 3, Origins: 10, Rate: 20, Keys: 100, Events: 80_000}
 		config.Faults = []sim.Fault{{Kind: sim.Duplicate, Event: 1000, Replicas: []int{2}, Key: "cold", Add: true}}
 		q := verdict.Query{Room: "big", Until: verdict.Bound{Replica: "a", Pos: history.Pos(events)}, Reducer: kv.Reducer{}}
-		report := expect.Must(verdict.Bisect(t.Context(), swept(t, config), q))
-		if report.Culprit == nil || report.Culprit.Kind != verdict.Duplicate {
-			t.Fatalf("through %d: %s", events, gist(report))
+		r := expect.Must(verdict.Bisect(t.Context(), swept(t, config), q))
+		if r.Culprit == nil || r.Culprit.Kind != report.Duplicate {
+			t.Fatalf("through %d: %s", events, gist(r))
 		}
-		return report.BytesRead
+		return r.BytesRead
 	}
 	if near, far := read(18_000), read(67_152); far > near*3/2 {
 		t.Errorf("it reads %d bytes near the repeat, and %d far from it", near, far)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/inspect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Debugger runs splitpoint's commands, in a new process each time.
@@ -39,7 +39,7 @@ type call struct {
 type answer struct {
 	args   []string
 	report struct {
-		verdict.Report
+		report.Report
 		Alert inspect.Alert `json:"alert"`
 	}
 	stderr  string

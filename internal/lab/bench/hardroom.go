@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -50,14 +50,14 @@ var hardRooms = []hardRoom{
 	{"lost", "%d events after one that a replica never gets", 1_000_000, func(s *script, n int) {
 		replicas, lost := s.join(3), s.event("lost", "k0")
 		s.deliver(replicas[:2], false, lost)
-		s.last, s.want.Behind = nil, []verdict.Behind{{Replica: replicas[2].name, First: lost.id, Events: 1}}
+		s.last, s.want.Behind = nil, []report.Behind{{Replica: replicas[2].name, First: lost.id, Events: 1}}
 		s.long(replicas, n)
 	}},
 	{"skipped", "%d descendants of one that a replica skips", 1_000_000, func(s *script, n int) {
 		replicas, skipped, faulty := s.join(3), s.event("skipped", "k0"), s.faulty
 		s.faulty = false
 		if s.deliver(replicas[:2], false, skipped); faulty {
-			s.blame(verdict.Skipped, skipped, replicas[2])
+			s.blame(report.Skipped, skipped, replicas[2])
 		} else {
 			s.deliver(replicas[2:], false, skipped)
 		}
@@ -76,7 +76,7 @@ var hardRooms = []hardRoom{
 		replicas := s.join(3)
 		replicas[0].lossy = true
 		s.long(replicas, 2*n+1)
-		s.want.Report = verdict.Report{Outcome: verdict.Refused, Reason: source.Gap}
+		s.want.Report = report.Report{Outcome: report.Refused, Reason: source.Gap}
 	}},
 }
 
@@ -102,7 +102,7 @@ type script struct {
 
 // expectation is the verdict on a script's room.
 type expectation struct {
-	verdict.Report
+	report.Report
 	// AnyBehind is set where the logs don't say which of three equal replicas a newcomer replaced.
 	AnyBehind bool
 }
@@ -159,7 +159,7 @@ func (s *script) deliver(replicas []*counters, place bool, events ...addition) {
 				before := r.value(key)
 				if r.counts[key]++; wrong && k == len(e.keys)/2 {
 					r.counts[key]++
-					s.blame(verdict.Misapplied, e, r)
+					s.blame(report.Misapplied, e, r)
 				}
 				record.Changes = append(record.Changes, history.Change{Key: key, Before: before, After: r.value(key)})
 			}
@@ -168,8 +168,8 @@ func (s *script) deliver(replicas []*counters, place bool, events ...addition) {
 	}
 }
 
-func (s *script) blame(kind verdict.Kind, e addition, r *counters) {
-	s.want.Outcome, s.want.Culprit = verdict.Split, &verdict.Culprit{Kind: kind, ID: &e.id, Replica: r.name}
+func (s *script) blame(kind report.Kind, e addition, r *counters) {
+	s.want.Outcome, s.want.Culprit = report.Split, &report.Culprit{Kind: kind, ID: &e.id, Replica: r.name}
 }
 
 func (r *counters) value(key string) []byte {

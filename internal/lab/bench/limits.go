@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Limits measures recording, reading and judging rooms that are each large in one dimension.
@@ -76,7 +76,7 @@ func (l Limits) measure(ctx context.Context, room hardRoom, health string) (cost
 		reader, writer := io.Pipe()
 		defer reader.Close()
 		s := &script{out: bufio.NewWriterSize(writer, 1<<20), faulty: health == "faulty", stride: 1, tops: map[string]uint64{}}
-		s.want.Outcome = verdict.Agree
+		s.want.Outcome = report.Agree
 		go func() {
 			room.write(s, room.size)
 			writer.CloseWithError(s.out.Flush())
@@ -93,7 +93,7 @@ func (l Limits) measure(ctx context.Context, room hardRoom, health string) (cost
 	if err := errors.Join(run(l.Time, nil, nil, "cat", scriptRoom, "r0"), run(l.Time, nil, &answer, "bisect", scriptRoom, "--json")); err != nil {
 		return costs, err
 	}
-	var got verdict.Report
+	var got report.Report
 	var want expectation
 	text, err := os.ReadFile(truth)
 	if err = cmp.Or(err, json.Unmarshal(text, &want), json.Unmarshal(answer.Bytes(), &got)); want.AnyBehind {
@@ -106,9 +106,9 @@ func (l Limits) measure(ctx context.Context, room hardRoom, health string) (cost
 }
 
 // gist is the part of a report that a script knows.
-func gist(r *verdict.Report) string {
+func gist(r *report.Report) string {
 	text := strings.TrimSpace(fmt.Sprint(r.Outcome, " ", r.Reason))
-	for _, c := range []*verdict.Culprit{r.Culprit, r.Lasting} {
+	for _, c := range []*report.Culprit{r.Culprit, r.Lasting} {
 		if c != nil {
 			text += fmt.Sprintf(", %s %v on %q", c.Kind, c.ID, c.Replica)
 		}

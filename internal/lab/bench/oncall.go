@@ -20,7 +20,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -41,7 +41,7 @@ type page struct {
 	guilty  map[blame]bool
 	lineage []segment
 
-	report  verdict.Report
+	report  report.Report
 	failed  error
 	unknown bool // it failed on a name or a hash, as where a pod died before it could open or reopen its log
 	elapsed time.Duration
@@ -110,15 +110,15 @@ func (o *onCall) compare(b *board) (paged bool) {
 // position wasn't known yet can't be told from an equal one of another replica.
 func (p *page) judge() error {
 	c := cmp.Or(p.report.Lasting, p.report.Culprit)
-	if (c == nil || c.Healed == verdict.Healed) && len(p.report.Behind) > 0 { // a dropped event with no descendant yet
-		c = &verdict.Culprit{Kind: verdict.Skipped, ID: &p.report.Behind[0].First}
+	if (c == nil || c.Healed == report.Healed) && len(p.report.Behind) > 0 { // a dropped event with no descendant yet
+		c = &report.Culprit{Kind: report.Skipped, ID: &p.report.Behind[0].First}
 	}
-	if p.failed != nil || c == nil || c.Healed == verdict.Healed {
+	if p.failed != nil || c == nil || c.Healed == report.Healed {
 		return cmp.Or(p.failed, errors.New("it names nothing that lasts"))
 	}
 	at := slices.IndexFunc(p.causes, func(f fault) bool {
 		named := c.ID != nil && *c.ID == f.event.ID || c.With != nil && *c.With == f.event.ID
-		return named && (c.Replica == "" || p.guilty[blame{f.event.ID, c.Replica}] || f.skipped && c.Kind == verdict.Skipped)
+		return named && (c.Replica == "" || p.guilty[blame{f.event.ID, c.Replica}] || f.skipped && c.Kind == report.Skipped)
 	})
 	if at < 0 {
 		return fmt.Errorf("it names %s", describe(c))
@@ -135,7 +135,7 @@ func (p *page) judge() error {
 // Here those are a second or so, and too few steps of a clock to prove more, so a late parent would leave the same records.
 func (p *page) suspectsBriefSkip() bool {
 	c := p.report.Suspect
-	return p.report.Reason == source.Unflushed && c != nil && c.Kind == verdict.Skipped && slices.ContainsFunc(p.causes, func(f fault) bool {
+	return p.report.Reason == source.Unflushed && c != nil && c.Kind == report.Skipped && slices.ContainsFunc(p.causes, func(f fault) bool {
 		hours, held := f.heldIn[c.Replica]
 		return f.skipped && f.event.ID == *c.ID && held && len(hours) < 6
 	})
@@ -144,7 +144,7 @@ func (p *page) suspectsBriefSkip() bool {
 // suspectIsRight reports whether the suspect would pass as the culprit.
 func (p *page) suspectIsRight() bool {
 	answered := *p
-	answered.report = verdict.Report{Culprit: p.report.Suspect}
+	answered.report = report.Report{Culprit: p.report.Suspect}
 	return answered.judge() == nil
 }
 
@@ -165,13 +165,13 @@ func (o *onCall) report(out Output) (err error) {
 	for _, p := range o.pages {
 		var miss error
 		switch times = append(times, p.elapsed); {
-		case (p.report.Outcome == verdict.Refused || p.unknown) && o.lostRecords(p):
+		case (p.report.Outcome == report.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
 		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
 			brief++
 			continue
-		case p.report.Outcome != verdict.Refused:
+		case p.report.Outcome != report.Refused:
 			if miss = p.judge(); miss == nil {
 				right++
 				continue

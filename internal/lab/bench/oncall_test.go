@@ -8,7 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer"
 )
@@ -18,21 +18,21 @@ func TestAPageIsRightOnlyWithItsEarliestCause(t *testing.T) {
 	cause := func(seq uint64) fault {
 		return fault{event: &busEvent{Event: recorder.Event{ID: *id(seq)}, past: map[string]uint64{"u": seq - 1}}, replica: "b"}
 	}
-	named := func(seq uint64, replica string, healed bool) *verdict.Culprit {
-		return &verdict.Culprit{ID: id(seq), Replica: replica, Healed: verdict.HealedIf(healed)}
+	named := func(seq uint64, replica string, healed bool) *report.Culprit {
+		return &report.Culprit{ID: id(seq), Replica: replica, Healed: report.HealedIf(healed)}
 	}
 	for name, c := range map[string]struct {
-		report verdict.Report
+		report report.Report
 		right  bool
 	}{
-		"the cause":             {verdict.Report{Culprit: named(3, "b", false)}, true},
-		"after one that healed": {verdict.Report{Culprit: named(1, "a", true), Lasting: named(3, "b", false)}, true},
-		"the one that b lacks":  {verdict.Report{Behind: []verdict.Behind{{Replica: "b", First: *id(3)}}}, true},
-		"a later cause":         {verdict.Report{Culprit: named(5, "b", false)}, false},
-		"another incident":      {verdict.Report{Culprit: named(1, "b", false)}, false},
-		"an innocent replica":   {verdict.Report{Culprit: named(3, "a", false)}, false},
-		"called healed":         {verdict.Report{Culprit: named(3, "b", true)}, false},
-		"agree":                 {verdict.Report{}, false},
+		"the cause":             {report.Report{Culprit: named(3, "b", false)}, true},
+		"after one that healed": {report.Report{Culprit: named(1, "a", true), Lasting: named(3, "b", false)}, true},
+		"the one that b lacks":  {report.Report{Behind: []report.Behind{{Replica: "b", First: *id(3)}}}, true},
+		"a later cause":         {report.Report{Culprit: named(5, "b", false)}, false},
+		"another incident":      {report.Report{Culprit: named(1, "b", false)}, false},
+		"an innocent replica":   {report.Report{Culprit: named(3, "a", false)}, false},
+		"called healed":         {report.Report{Culprit: named(3, "b", true)}, false},
+		"agree":                 {report.Report{}, false},
 	} {
 		p := page{causes: []fault{cause(3), cause(5)}, report: c.report, guilty: map[blame]bool{{*id(3), "b"}: true, {*id(5), "b"}: true}}
 		Equal(t, name, p.judge() == nil, c.right)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -50,32 +50,32 @@ func (q *question) wanted() string {
 }
 
 // judge returns nil for a right report, and otherwise what is wrong with it.
-func (q *question) judge(report *verdict.Report) error {
-	want := map[string]verdict.Outcome{groupSplit: verdict.Split, groupEarlier: verdict.Refused}[q.group()]
-	if want = cmp.Or(want, verdict.Agree); report.Outcome != want || want == verdict.Refused && report.Reason != source.Earlier {
-		return fmt.Errorf("want %s, got %s %s %s%s", q.wanted(), report.Outcome, report.Reason, report.Detail, describe(report.Culprit))
+func (q *question) judge(r *report.Report) error {
+	want := map[string]report.Outcome{groupSplit: report.Split, groupEarlier: report.Refused}[q.group()]
+	if want = cmp.Or(want, report.Agree); r.Outcome != want || want == report.Refused && r.Reason != source.Earlier {
+		return fmt.Errorf("want %s, got %s %s %s%s", q.wanted(), r.Outcome, r.Reason, r.Detail, describe(r.Culprit))
 	}
-	if want != verdict.Split {
+	if want != report.Split {
 		return nil
 	}
-	at := slices.IndexFunc(q.want.Earliest, func(s *sim.Split) bool { return matches(report.Culprit, s) })
+	at := slices.IndexFunc(q.want.Earliest, func(s *sim.Split) bool { return matches(r.Culprit, s) })
 	if at < 0 {
-		return fmt.Errorf("want %s, got %s", q.wanted(), describe(report.Culprit))
+		return fmt.Errorf("want %s, got %s", q.wanted(), describe(r.Culprit))
 	}
 	healed := !slices.Contains(q.want.Lasting, q.want.Earliest[at])
-	if report.Culprit.Healed != verdict.HealedIf(healed) {
-		return fmt.Errorf("want healed %v for %s", healed, describe(report.Culprit))
+	if r.Culprit.Healed != report.HealedIf(healed) {
+		return fmt.Errorf("want healed %v for %s", healed, describe(r.Culprit))
 	}
-	if report.Lasting == nil && healed && len(q.want.FirstLasting) > 0 {
-		return fmt.Errorf("want a lasting split beside %s", describe(report.Culprit))
+	if r.Lasting == nil && healed && len(q.want.FirstLasting) > 0 {
+		return fmt.Errorf("want a lasting split beside %s", describe(r.Culprit))
 	}
-	if report.Lasting != nil && !slices.ContainsFunc(q.want.FirstLasting, func(s *sim.Split) bool { return matches(report.Lasting, s) }) {
-		return fmt.Errorf("%s is not the earliest lasting split", describe(report.Lasting))
+	if r.Lasting != nil && !slices.ContainsFunc(q.want.FirstLasting, func(s *sim.Split) bool { return matches(r.Lasting, s) }) {
+		return fmt.Errorf("%s is not the earliest lasting split", describe(r.Lasting))
 	}
 	return nil
 }
 
-func matches(c *verdict.Culprit, s *sim.Split) bool {
+func matches(c *report.Culprit, s *sim.Split) bool {
 	switch {
 	case c == nil || string(c.Kind) != string(s.Kind):
 		return false
@@ -90,7 +90,7 @@ func matches(c *verdict.Culprit, s *sim.Split) bool {
 	}
 }
 
-func describe(c *verdict.Culprit) string {
+func describe(c *report.Culprit) string {
 	if c == nil {
 		return ""
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -65,23 +65,23 @@ func TestJudge(t *testing.T) {
 	id, other := history.ID{Origin: "a", Seq: 4}, history.ID{Origin: "a", Seq: 5}
 	planted := []*sim.Split{{Kind: sim.Misapplied, ID: &id, Replica: "c"}}
 	split := question{want: sim.Expected{Earliest: planted, Lasting: planted}}
-	naming := func(c verdict.Culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
-	culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c"}
-	refusal := func(r source.Reason) verdict.Report { return verdict.Report{Outcome: verdict.Refused, Reason: r} }
+	naming := func(c report.Culprit) report.Report { return report.Report{Outcome: report.Split, Culprit: &c} }
+	culprit := report.Culprit{Kind: report.Misapplied, ID: &id, Replica: "c"}
+	refusal := func(r source.Reason) report.Report { return report.Report{Outcome: report.Refused, Reason: r} }
 	for name, c := range map[string]struct {
 		question
-		report verdict.Report
+		report report.Report
 		right  bool
 	}{
 		"the culprit":        {split, naming(culprit), true},
-		"another event":      {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &other, Replica: "c"}), false},
-		"another replica":    {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "b"}), false},
-		"another kind":       {split, naming(verdict.Culprit{Kind: verdict.Skipped, ID: &id, Replica: "c"}), false},
-		"wrongly healed":     {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c", Healed: verdict.Healed}), false},
-		"a missed split":     {split, verdict.Report{Outcome: verdict.Agree}, false},
+		"another event":      {split, naming(report.Culprit{Kind: report.Misapplied, ID: &other, Replica: "c"}), false},
+		"another replica":    {split, naming(report.Culprit{Kind: report.Misapplied, ID: &id, Replica: "b"}), false},
+		"another kind":       {split, naming(report.Culprit{Kind: report.Skipped, ID: &id, Replica: "c"}), false},
+		"wrongly healed":     {split, naming(report.Culprit{Kind: report.Misapplied, ID: &id, Replica: "c", Healed: report.Healed}), false},
+		"a missed split":     {split, report.Report{Outcome: report.Agree}, false},
 		"a false culprit":    {question{}, naming(culprit), false},
 		"a needless refusal": {question{}, refusal(source.Unflushed), false},
-		"agreement":          {question{}, verdict.Report{Outcome: verdict.Agree}, true},
+		"agreement":          {question{}, report.Report{Outcome: report.Agree}, true},
 		"earlier":            {question{want: sim.Expected{Earlier: true}}, refusal(source.Earlier), true},
 		"another reason":     {question{want: sim.Expected{Earlier: true}}, refusal(source.Gap), false},
 	} {

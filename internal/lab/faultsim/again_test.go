@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -92,23 +93,23 @@ func (w *world) checkAskingAgain(ctx context.Context, src source.Source, away *s
 
 // blamesTheTraceless reports whether a split is that of a replica to which no list, origin or record on any node
 // pointed during the cut. A split then need only be the earliest among the replicas that its report names.
-func (o *outing) blamesTheTraceless(r *verdict.Report) bool {
+func (o *outing) blamesTheTraceless(r *report.Report) bool {
 	c := r.Culprit
-	return c != nil && c.Kind == verdict.Misapplied && slices.ContainsFunc(o.travellers, func(t *traveller) bool {
+	return c != nil && c.Kind == report.Misapplied && slices.ContainsFunc(o.travellers, func(t *traveller) bool {
 		return t.name == c.Replica && t.traceless
 	})
 }
 
-func gist(r *verdict.Report) string {
+func gist(r *report.Report) string {
 	if c := r.Culprit; c != nil {
 		return fmt.Sprint(c.Kind, c.ID, c.Replica)
 	}
 	return string(r.Outcome)
 }
 
-func (w *world) checkSameAnswer(first, again *verdict.Report) {
+func (w *world) checkSameAnswer(first, again *report.Report) {
 	switch {
-	case first.Outcome == verdict.Refused:
+	case first.Outcome == report.Refused:
 		w.countAnswer("refused, and then " + string(again.Outcome))
 	case gist(first) != gist(again):
 		w.violate(promise4, "while a recorder was cut off: %s; and once it was back: %s", describe(first), describe(again))
@@ -117,16 +118,16 @@ func (w *world) checkSameAnswer(first, again *verdict.Report) {
 	}
 }
 
-func (o *outing) askAll(ctx context.Context, src source.Source, queries []verdict.Query) (reports []*verdict.Report) {
+func (o *outing) askAll(ctx context.Context, src source.Source, queries []verdict.Query) (reports []*report.Report) {
 	for _, q := range queries {
 		q.Room, q.Reducer = outingRoom, kv.Reducer{}
-		report, err := verdict.Bisect(ctx, src, q)
+		r, err := verdict.Bisect(ctx, src, q)
 		if err != nil {
 			o.violate(promise4, "%s: an error in place of a verdict or a refusal: %v", q.Room, err)
-			report = &verdict.Report{Outcome: verdict.Refused}
+			r = &report.Report{Outcome: report.Refused}
 		}
-		o.note("%s %v, until %v: %s", q.Room, q.Replicas, max(0, q.Until.Time.Sub(o.began)), describe(report))
-		reports = append(reports, report)
+		o.note("%s %v, until %v: %s", q.Room, q.Replicas, max(0, q.Until.Time.Sub(o.began)), describe(r))
+		reports = append(reports, r)
 	}
 	return reports
 }

@@ -10,7 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -103,8 +103,8 @@ func TestDisjointMustCoverWhatWasAcknowledged(t *testing.T) {
 		Equal(t, "a log is left out that was acknowledged "+name, brokenPromises(t, func(w *world) {
 			r := generateRoom("r", rand.New(rand.NewPCG(1, 1)), sim.Sizes{}, 0)
 			r.logs[1].at(1).acked = time.Now().Add(c.acked)
-			logs := []verdict.Log{{Replica: r.replicas[0], From: 1, To: r.logs[0].end()}}
-			q := question{world: w, room: r, asked: time.Now(), report: &verdict.Report{Outcome: verdict.Refused, Reason: source.Disjoint, Logs: logs}}
+			logs := []report.Log{{Replica: r.replicas[0], From: 1, To: r.logs[0].end()}}
+			q := question{world: w, room: r, asked: time.Now(), report: &report.Report{Outcome: report.Refused, Reason: source.Disjoint, Logs: logs}}
 			q.checkRefusal()
 		}), c.want)
 	}
@@ -119,8 +119,8 @@ func TestASplitMayRestOnASealedLogOnlyIfThatHasItsAncestors(t *testing.T) {
 			r := generateRoom("r", rand.New(rand.NewPCG(1, 1)), sim.Sizes{}, 0)
 			l := r.logs[0]
 			l.sealed = true
-			logs := []verdict.Log{{Replica: l.replica, From: 1, To: l.end() * c.share / 4, Sealed: true}}
-			w.checkSeals(r, &verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{ID: &l.at(l.end()).record.ID}, Logs: logs})
+			logs := []report.Log{{Replica: l.replica, From: 1, To: l.end() * c.share / 4, Sealed: true}}
+			w.checkSeals(r, &report.Report{Outcome: report.Split, Culprit: &report.Culprit{ID: &l.at(l.end()).record.ID}, Logs: logs})
 		}), c.want)
 	}
 }

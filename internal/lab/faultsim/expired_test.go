@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -41,8 +42,8 @@ func TestASplitThatHasExpiredIsNoAgreement(t *testing.T) {
 			at := src.Expire("r", l.replica, min(end/2+history.Pos(random.Uint64N(uint64(end))), end))
 			told += fmt.Sprintf(" [%s: gap %d-%d, expired %d, end %d]", l.replica, from+1, to, at, end)
 		}
-		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Pace: pace}))
-		if report.Outcome == verdict.Agree && slices.Contains(report.Replicas, bug.Replica) {
+		answer := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Pace: pace}))
+		if answer.Outcome == report.Agree && slices.Contains(answer.Replicas, bug.Replica) {
 			t.Errorf("seed %d: %v on %s at %v is missed:%s", seed, bug.ID, bug.Replica, bug.Positions, told)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer/kv"
@@ -214,82 +215,82 @@ func (r *replica) unsavedAt(moment time.Time) bool {
 func (room *liveRoom) ask(ctx context.Context, src source.Source) { room.bisect(ctx, src) }
 
 // bisect asks for the verdict, and checks it. It returns nil after an error.
-func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Report {
+func (room *liveRoom) bisect(ctx context.Context, src source.Source) *report.Report {
 	asked := time.Now()
-	report, err := verdict.Bisect(ctx, src, verdict.Query{Room: room.name, Reducer: kv.Reducer{}})
+	got, err := verdict.Bisect(ctx, src, verdict.Query{Room: room.name, Reducer: kv.Reducer{}})
 	room.mu.Lock()
 	defer room.mu.Unlock()
 	if err != nil {
 		room.checkError(err, asked)
 		return nil
 	}
-	answer := fmt.Sprintf("%s, asked at %v: %s", room.name, asked.Sub(room.began), describe(report))
+	answer := fmt.Sprintf("%s, asked at %v: %s", room.name, asked.Sub(room.began), describe(got))
 	room.note("%s", answer)
 	unheardOf := slices.ContainsFunc(room.replicas, func(r *replica) bool { return r.unheardOf(asked) })
-	for _, c := range []*verdict.Culprit{report.Culprit, report.Lasting, report.Lead} {
+	for _, c := range []*report.Culprit{got.Culprit, got.Lasting, got.Lead} {
 		if c != nil && !room.isBug(c) {
 			room.violate(promise3, "a false culprit, %s %v on %s: %s", c.Kind, c.ID, c.Replica, answer)
 		}
 	}
-	switch report.Reason {
+	switch got.Reason {
 	case "":
-		room.tally.Answers[string(report.Outcome)]++
+		room.tally.Answers[string(got.Outcome)]++
 		for _, r := range room.replicas {
-			r.checkCovered(report, asked, answer)
+			r.checkCovered(got, asked, answer)
 		}
-		return report
+		return got
 	case source.Gap, source.Chain, source.Unflushed:
-		if len(report.Missing) == 0 && (!namesUnknown(report) || !slices.ContainsFunc(room.replicas, func(r *replica) bool { return r.unsavedAt(asked) })) {
+		if len(got.Missing) == 0 && (!namesUnknown(got) || !slices.ContainsFunc(room.replicas, func(r *replica) bool { return r.unsavedAt(asked) })) {
 			room.violate(promise4, "a refusal names no range: %s", answer)
 		}
 	case source.Unavailable, source.Expired:
 	default:
 		switch {
-		case report.Reason == source.Disjoint && room.onlyOneHasBegun(report, asked):
-		case report.Reason == source.Earlier && unheardOf:
+		case got.Reason == source.Disjoint && room.onlyOneHasBegun(got, asked):
+		case got.Reason == source.Earlier && unheardOf:
 			room.tally.UnheardOf++
 		default:
 			room.violate(promise4, "a refusal for a false reason: %s", answer)
 		}
 	}
-	room.tally.Answers[string(report.Reason)]++
-	room.checkReason(report.Reason, answer)
-	return report
+	room.tally.Answers[string(got.Reason)]++
+	room.checkReason(got.Reason, answer)
+	return got
 }
 
 // onlyOneHasBegun reports whether the range holds records of one replica, and rightly none of the other.
 // Nothing else makes them disjoint, since both apply the same events from the first.
-func (room *liveRoom) onlyOneHasBegun(report *verdict.Report, asked time.Time) bool {
+func (room *liveRoom) onlyOneHasBegun(answer *report.Report, asked time.Time) bool {
 	empty := slices.DeleteFunc(slices.Clone(room.replicas), func(r *replica) bool {
-		return slices.ContainsFunc(report.Logs, func(log verdict.Log) bool { return log.Replica == r.name && log.To > 0 })
+		return slices.ContainsFunc(answer.Logs, func(log report.Log) bool { return log.Replica == r.name && log.To > 0 })
 	})
-	return len(empty) == 1 && len(empty[0].due(verdict.Agree, asked)) == 0
+	return len(empty) == 1 && len(empty[0].due(report.Agree, asked)) == 0
 }
 
-func (room *liveRoom) isBug(c *verdict.Culprit) bool {
+func (room *liveRoom) isBug(c *report.Culprit) bool {
 	b := room.bug
-	return b != nil && c.Kind == verdict.Misapplied && c.Replica == b.replica.name && c.ID != nil && *c.ID == history.ID{Origin: origin, Seq: b.event}
+	return b != nil && c.Kind == report.Misapplied && c.Replica == b.replica.name && c.ID != nil && *c.ID == history.ID{Origin: origin, Seq: b.event}
 }
 
 // due returns the records that a verdict must cover: for an agreement all that came before
 // the query, and for a split all that was acknowledged or is ten seconds old.
-func (r *replica) due(outcome verdict.Outcome, asked time.Time) []*liveRecord {
+func (r *replica) due(outcome report.Outcome, asked time.Time) []*liveRecord {
 	return slices.DeleteFunc(slices.Clone(r.records), func(record *liveRecord) bool {
-		lagging := outcome == verdict.Split && !before(record.acked, asked) && !before(record.offered, asked.Add(-mostLag))
-		awaited := outcome == verdict.Agree && record.run.process.isAwaited(asked)
+		lagging := outcome == report.Split && !before(record.acked, asked) && !before(record.offered, asked.Add(-mostLag))
+		awaited := outcome == report.Agree && record.run.process.isAwaited(asked)
 		return lagging || !before(record.offered, asked) || (!awaited && !r.knowable(record.run, asked))
 	})
 }
 
 // checkCovered is the checker of promises 3, 4 and 5 for a verdict: a short history never passes for a whole one.
-func (r *replica) checkCovered(report *verdict.Report, asked time.Time, answer string) {
-	room, due := r.room, r.due(report.Outcome, asked)
-	if b := room.bug; b != nil && b.replica == r && report.Outcome == verdict.Agree {
+func (r *replica) checkCovered(got *report.Report, asked time.Time, answer string) {
+	room, due := r.room, r.due(got.Outcome, asked)
+	if b := room.bug; b != nil && b.replica == r && got.Outcome == report.Agree {
 		other := room.replicas[1-slices.Index(room.replicas, r)]
 		shows := func(record *liveRecord) bool {
 			return record.event == b.event && (b.lasts || !room.tooOld(record.offered, time.Now()))
 		}
-		if slices.ContainsFunc(due, shows) && slices.ContainsFunc(other.due(report.Outcome, asked), shows) {
+		if slices.ContainsFunc(due, shows) && slices.ContainsFunc(other.due(got.Outcome, asked), shows) {
 			room.violate(promise3, "%v misapplied event %d, but: %s", r, b.event, answer)
 		}
 	}
@@ -300,8 +301,8 @@ func (r *replica) checkCovered(report *verdict.Report, asked time.Time, answer s
 	if len(due) == 0 || room.tooOld(due[len(due)-1].offered, time.Now()) {
 		return
 	}
-	i := slices.IndexFunc(report.Logs, func(log verdict.Log) bool { return log.Replica == r.name })
-	if i < 0 || int(report.Logs[i].To) < len(due) {
+	i := slices.IndexFunc(got.Logs, func(log report.Log) bool { return log.Replica == r.name })
+	if i < 0 || int(got.Logs[i].To) < len(due) {
 		room.violate(promise5, "%v had made %d records, but: %s", r, len(due), answer)
 		return
 	}
@@ -310,7 +311,7 @@ func (r *replica) checkCovered(report *verdict.Report, asked time.Time, answer s
 			continue
 		}
 		// A split may rest on the lost recorder's last word for ten seconds.
-		stale := report.Outcome == verdict.Agree || before(run.lost, asked.Add(-mostLag))
+		stale := got.Outcome == report.Agree || before(run.lost, asked.Add(-mostLag))
 		byNumber := !r.automatic && slices.ContainsFunc(r.runs[n+1:], func(later *liveRun) bool { return len(later.records) > 0 })
 		if stale && !byNumber {
 			room.violate(promise4, "%v lost the spool of a run that never closed, but: %s", r, answer)

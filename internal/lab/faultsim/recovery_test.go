@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -154,14 +155,14 @@ func (w *world) checkEveryRoom(when string) {
 
 // forkHasSurfaced reports whether a room is refused only for logs that had two writers, and whose forks all the nodes together show.
 // The loser's records may lie unacknowledged on one node, which an earlier read did without.
-func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *room, report *verdict.Report) bool {
-	if report == nil || report.Reason != source.Chain || len(report.Missing) == 0 {
+func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *room, answer *report.Report) bool {
+	if answer == nil || answer.Reason != source.Chain || len(answer.Missing) == 0 {
 		return false
 	}
 	logs, err := nodes.Logs(ctx, r.name)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return err == nil && !slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool {
+	return err == nil && !slices.ContainsFunc(answer.Missing, func(m report.Missing) bool {
 		log := succession.Find(logs, m.Replica)
 		isTheFork := func(held source.Missing) bool { return held.Reason == source.Chain && held.From == m.From }
 		return log == nil || !r.logs[slices.Index(r.replicas, m.Replica)].contested || !slices.ContainsFunc(log.Missing(true), isTheFork)
@@ -169,7 +170,7 @@ func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *ro
 }
 
 // demandForksInReads demands that no log which a verdict found forked reads as whole. That is an open bug.
-func (w *world) demandForksInReads(ctx context.Context, src source.Source, r *room, report *verdict.Report, when string) {
+func (w *world) demandForksInReads(ctx context.Context, src source.Source, r *room, report *report.Report, when string) {
 	if !ShowsOpenBugs() {
 		return
 	}

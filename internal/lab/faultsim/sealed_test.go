@@ -4,39 +4,39 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // checkSeals demands that no agreement rests on a sealed log, nor a split whose ancestors that lacks.
 // It reports whether a refusal is for just such logs' unknown ends.
 // One with a suspect may leave out those that have its ancestors, and no others. It is needless if all have got past the suspect.
-func (w *world) checkSeals(r *room, report *verdict.Report) bool {
+func (w *world) checkSeals(r *room, answer *report.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	sealed := slices.DeleteFunc(slices.Clone(report.Logs), func(log verdict.Log) bool {
+	sealed := slices.DeleteFunc(slices.Clone(answer.Logs), func(log report.Log) bool {
 		return !log.Sealed || !r.logs[slices.Index(r.replicas, log.Replica)].sealed || log.From > max(log.To, 1)
 	})
-	if len(sealed) > 0 && report.Outcome == verdict.Agree {
+	if len(sealed) > 0 && answer.Outcome == report.Agree {
 		w.violate(promise4, "%s agrees, though the log of %s is sealed", r.name, sealed[0].Replica)
 	}
 	for _, log := range sealed {
-		if report.Culprit != nil && !r.hasAncestorsOf(report.Culprit, log) {
-			w.violate(promise4, "the log of %s is sealed short of the split's ancestors, but %s gets: %s", log.Replica, r.name, describe(report))
+		if answer.Culprit != nil && !r.hasAncestorsOf(answer.Culprit, log) {
+			w.violate(promise4, "the log of %s is sealed short of the split's ancestors, but %s gets: %s", log.Replica, r.name, describe(answer))
 		}
 	}
-	if report.Suspect != nil && !slices.ContainsFunc(sealed, func(log verdict.Log) bool { return !r.hasAllThrough(report.Suspect, log) }) {
+	if answer.Suspect != nil && !slices.ContainsFunc(sealed, func(log report.Log) bool { return !r.hasAllThrough(answer.Suspect, log) }) {
 		return false
 	}
-	named := func(log verdict.Log) bool {
-		return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
+	named := func(log report.Log) bool {
+		return slices.ContainsFunc(answer.Missing, func(m report.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
 	}
-	due := slices.DeleteFunc(sealed, func(log verdict.Log) bool { return !named(log) && r.hasAncestorsOf(report.Suspect, log) })
-	return report.Reason == source.Gap && len(due) > 0 && len(due) == len(report.Missing) && !slices.ContainsFunc(due, func(log verdict.Log) bool { return !named(log) })
+	due := slices.DeleteFunc(sealed, func(log report.Log) bool { return !named(log) && r.hasAncestorsOf(answer.Suspect, log) })
+	return answer.Reason == source.Gap && len(due) > 0 && len(due) == len(answer.Missing) && !slices.ContainsFunc(due, func(log report.Log) bool { return !named(log) })
 }
 
 // hasAllThrough reports whether a log holds every event that a split's replica had applied by then.
-func (r *room) hasAllThrough(split *verdict.Culprit, log verdict.Log) bool {
+func (r *room) hasAllThrough(split *report.Culprit, log report.Log) bool {
 	i := slices.Index(r.replicas, split.Replica)
 	if i < 0 || split.ID == nil {
 		return false
@@ -46,7 +46,7 @@ func (r *room) hasAllThrough(split *verdict.Culprit, log verdict.Log) bool {
 }
 
 // hasAncestorsOf reports whether there is a split, and a log holds all the ancestors of its event, if it has one.
-func (r *room) hasAncestorsOf(split *verdict.Culprit, log verdict.Log) bool {
+func (r *room) hasAncestorsOf(split *report.Culprit, log report.Log) bool {
 	if split == nil || split.ID == nil {
 		return split != nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -35,7 +36,7 @@ func (w *world) checkBesideASilentStranger() {
 	defer cancel()
 	nodes := w.connect(readerMachine)
 	defer nodes.Close()
-	src, earlier := w.sabotage.source(nodes), map[*room]*verdict.Report{}
+	src, earlier := w.sabotage.source(nodes), map[*room]*report.Report{}
 	for _, r := range w.rooms {
 		earlier[r] = w.ask(ctx, src, r, verdict.Query{})
 	}
@@ -45,14 +46,14 @@ func (w *world) checkBesideASilentStranger() {
 	time.Sleep(mostLag + time.Second)
 	for _, r := range w.rooms {
 		asked := time.Now()
-		report := w.ask(ctx, src, r, verdict.Query{})
+		answer := w.ask(ctx, src, r, verdict.Query{})
 		switch unbroken, closed := w.countLogs(r); {
-		case earlier[r] == nil || earlier[r].Outcome == verdict.Refused:
+		case earlier[r] == nil || earlier[r].Outcome == report.Refused:
 		case unbroken == len(r.logs):
-			w.demandVerdict(r.name, r.began(), report, asked, "beside a silent stranger")
+			w.demandVerdict(r.name, r.began(), answer, asked, "beside a silent stranger")
 			w.countAnswer("given beside a stranger")
-		case closed > 0 && earlier[r].Outcome == verdict.Agree:
-			w.demandPromptRefusal(r, report, asked)
+		case closed > 0 && earlier[r].Outcome == report.Agree:
+			w.demandPromptRefusal(r, answer, asked)
 			w.countAnswer("refused for a stranger")
 		}
 	}
@@ -96,7 +97,7 @@ func (w *world) countLogs(r *room) (unbroken, closed int) {
 	return unbroken, closed
 }
 
-func (w *world) demandPromptRefusal(r *room, report *verdict.Report, asked time.Time) {
+func (w *world) demandPromptRefusal(r *room, report *report.Report, asked time.Time) {
 	switch took := time.Since(asked); {
 	case report == nil:
 		w.violate(liveness, "beside a silent stranger, %s gets an error", r.name)

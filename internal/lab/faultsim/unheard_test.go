@@ -8,7 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/client"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -29,7 +29,7 @@ func (h hearsAll) Muster(ctx context.Context, room string, reach source.Reach) e
 func TestAnAgreementPassesOverNoRunOfASilentRecorder(t *testing.T) {
 	type past struct {
 		*replica
-		report *verdict.Report
+		report *report.Report
 		mend   func()
 	}
 	stale := []promise{promise5}
@@ -64,8 +64,8 @@ func TestAnAgreementPassesOverNoRunOfASilentRecorder(t *testing.T) {
 			acknowledge([]*liveRecord{a.records[0], a.records[2]})
 			b := *a
 			a.room.replicas, b.name = []*replica{a, &b}, "b"
-			report := &verdict.Report{
-				Outcome: verdict.Agree, Logs: []verdict.Log{{Replica: "a", From: 1, To: 2}}, Unheard: []verdict.Missing{{Replica: "a", From: 2}},
+			report := &report.Report{
+				Outcome: report.Agree, Logs: []report.Log{{Replica: "a", From: 1, To: 2}}, Unheard: []report.Missing{{Replica: "a", From: 2}},
 			}
 			c.change(past{a, report, w.network.cut(isolating("s1")...)})
 			time.Sleep(time.Second)

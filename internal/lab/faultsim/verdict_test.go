@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -31,11 +32,11 @@ type question struct {
 	room   *room
 	until  verdict.Bound
 	asked  time.Time
-	report *verdict.Report
+	report *report.Report
 }
 
 // ask puts a query, and checks the answer. It returns nil after an error.
-func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdict.Query) *verdict.Report {
+func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdict.Query) *report.Report {
 	query.Room, query.Reducer, query.Pace, query.Quick = r.name, kv.Reducer{}, pace, w.sabotage.onlyBisect
 	q := question{world: w, room: r, until: query.Until, asked: time.Now()}
 	var err error
@@ -46,7 +47,7 @@ func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdi
 	w.note("%v", &q)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if q.report.Outcome == verdict.Refused {
+	if q.report.Outcome == report.Refused {
 		w.tally.Answers[string(q.report.Reason)]++
 		q.checkRefusal()
 		return q.report
@@ -54,7 +55,7 @@ func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdi
 	w.tally.Answers[string(q.report.Outcome)]++
 	q.checkCulprit()
 	for _, l := range r.logs {
-		if i := slices.IndexFunc(q.report.Logs, func(log verdict.Log) bool { return log.Replica == l.replica }); i >= 0 {
+		if i := slices.IndexFunc(q.report.Logs, func(log report.Log) bool { return log.Replica == l.replica }); i >= 0 {
 			q.checkWhole(l, q.report.Logs[i])
 			q.checkFresh(l, q.report.Logs[i].To)
 		} else if !q.departed(l) || len(q.report.Logs) < 2 {
@@ -75,7 +76,7 @@ func (q *question) String() string {
 	return fmt.Sprintf("%s, asked at %v until %s:%d: %s", q.room.name, q.asked.Sub(q.began), q.until.Replica, q.until.Pos, describe(q.report))
 }
 
-func describe(r *verdict.Report) string {
+func describe(r *report.Report) string {
 	text := fmt.Sprintf("%s over %v", r.Outcome, r.Logs)
 	if r.Culprit != nil {
 		text += fmt.Sprintf(", %s %v on %s", r.Culprit.Kind, r.Culprit.ID, r.Culprit.Replica)
@@ -150,7 +151,7 @@ func (q *question) checkCulprit() {
 	}
 }
 
-func isSplit(c *verdict.Culprit, s *sim.Split) bool {
+func isSplit(c *report.Culprit, s *sim.Split) bool {
 	return c.ID != nil && *c.ID == *s.ID && string(c.Kind) == string(s.Kind) && c.Replica == s.Replica
 }
 
@@ -180,7 +181,7 @@ func (w *world) checkPosted(f sweep.Finding) {
 
 // checkWhole is the checker of promise 4 for a verdict: no recorder has turned
 // away a position in its range, and no two writers were both acknowledged there when it was asked for.
-func (q *question) checkWhole(l *ledger, log verdict.Log) {
+func (q *question) checkWhole(l *ledger, log report.Log) {
 	to := max(log.To, l.highest(ackedBefore(q.asked)))
 	if !q.until.IsZero() {
 		to = min(to, q.room.reach(l, q.until))
@@ -194,7 +195,7 @@ func (q *question) checkWhole(l *ledger, log verdict.Log) {
 }
 
 // alone reports whether a log has events in the range, and shares none of those with the rest of the report's.
-func (q *question) alone(log verdict.Log) bool {
+func (q *question) alone(log report.Log) bool {
 	ledgerOf := func(replica string) *ledger { return q.room.logs[slices.Index(q.room.replicas, replica)] }
 	inRange := slices.DeleteFunc(slices.Clone(ledgerOf(log.Replica).entries[:log.To]), func(e entry) bool {
 		if q.until.IsZero() {
@@ -204,7 +205,7 @@ func (q *question) alone(log verdict.Log) bool {
 		return pos == 0 || pos > q.until.Pos
 	})
 	return len(inRange) > 0 && !slices.ContainsFunc(inRange, func(e entry) bool {
-		return slices.ContainsFunc(q.report.Logs, func(other verdict.Log) bool {
+		return slices.ContainsFunc(q.report.Logs, func(other report.Log) bool {
 			pos := ledgerOf(other.Replica).places[e.record.ID]
 			return other.Replica != log.Replica && 0 < pos && pos <= other.To
 		})
@@ -217,11 +218,11 @@ func (q *question) cutShort(l *ledger) bool {
 	if !q.until.IsZero() {
 		due = min(due, q.room.reach(l, q.until))
 	}
-	return due > 0 && !slices.ContainsFunc(q.report.Logs, func(log verdict.Log) bool { return log.Replica == l.replica && log.To >= due })
+	return due > 0 && !slices.ContainsFunc(q.report.Logs, func(log report.Log) bool { return log.Replica == l.replica && log.To >= due })
 }
 
 // namesUnknown reports whether a refusal stands for the word that a name is unknown so far, and so has no log to name.
-func namesUnknown(r *verdict.Report) bool {
+func namesUnknown(r *report.Report) bool {
 	return r.Reason == source.Unflushed && strings.Contains(r.Detail, ", but "+source.ErrUnheard.Error())
 }
 
@@ -268,10 +269,10 @@ func (q *question) checkFresh(l *ledger, covered history.Pos) {
 		needed = q.until.Pos
 	} else if !q.until.IsZero() {
 		needed = min(needed, q.room.reach(l, q.until)) // a replica may be behind
-	} else if q.report.Outcome == verdict.Split {
+	} else if q.report.Outcome == report.Split {
 		needed = max(acked, l.highest(func(e *entry) bool { return e.owed && before(e.last, q.asked.Add(-mostLag)) }))
 	}
-	agreesToNow := q.report.Outcome == verdict.Agree && q.until.IsZero()
+	agreesToNow := q.report.Outcome == report.Agree && q.until.IsZero()
 	switch {
 	case covered >= needed:
 	case agreesToNow && !l.sealed && !l.contested && l.at(needed).taker.isAwaited(q.asked):
@@ -285,17 +286,17 @@ func (q *question) checkFresh(l *ledger, covered history.Pos) {
 }
 
 // demandVerdict is the checker of liveness, for a history that is known to be whole.
-func (w *world) demandVerdict(room string, began time.Time, report *verdict.Report, asked time.Time, when string) {
+func (w *world) demandVerdict(room string, began time.Time, r *report.Report, asked time.Time, when string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := time.Since(asked)
 	w.tally.SlowestVerdict = max(w.tally.SlowestVerdict, took)
 	switch {
-	case report == nil:
+	case r == nil:
 		w.violate(liveness, "%s, %s gets an error", when, room)
-	case report.Reason == source.Disjoint: // the checker of refusals has seen that they share no event
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || !w.tooOld(began, time.Now())):
-		w.violate(liveness, "%s, %s is whole but refused: %s: %s", when, room, report.Reason, report.Detail)
+	case r.Reason == source.Disjoint: // the checker of refusals has seen that they share no event
+	case r.Outcome == report.Refused && (r.Reason != source.Expired || !w.tooOld(began, time.Now())):
+		w.violate(liveness, "%s, %s is whole but refused: %s: %s", when, room, r.Reason, r.Detail)
 	case took > atOnce:
 		w.violate(liveness, "%s, the verdict on %s takes %v", when, room, took)
 	}

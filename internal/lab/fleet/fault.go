@@ -4,12 +4,12 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/objects"
 )
 
 // kinds are planted in turn.
-var kinds = []verdict.Kind{verdict.Misapplied, verdict.Disputed, verdict.Order, verdict.Content, verdict.Duplicate, verdict.Skipped, verdict.Drift}
+var kinds = []report.Kind{report.Misapplied, report.Disputed, report.Order, report.Content, report.Duplicate, report.Skipped, report.Drift}
 
 // excess is what a fault adds to a count.
 const excess = 1_000_000
@@ -24,7 +24,7 @@ type planting struct {
 
 // plant makes one replica differ from the others, if the room can take a fault now.
 // When it returns, the records that show the fault have been given to the recorders.
-func (r *room) plant(kind verdict.Kind) bool {
+func (r *room) plant(kind report.Kind) bool {
 	running := r.running()
 	if r.Fault != nil || r.questions > 0 || len(running) < 2 {
 		return false
@@ -34,9 +34,9 @@ func (r *room) plant(kind verdict.Kind) bool {
 	p := planting{room: r, victim: running[0], peer: running[1], key: r.generator.PickKey()}
 	r.Fault = &fault{Kind: kind, Planted: r.now, Key: objects.Key(p.key), Applied: map[string][]history.Pos{}}
 	switch kind {
-	case verdict.Order:
+	case report.Order:
 		p.race()
-	case verdict.Drift:
+	case report.Drift:
 		p.drift()
 	default:
 		p.misdeliver(kind)
@@ -65,23 +65,23 @@ func (p *planting) race() {
 }
 
 // misdeliver has the victim get an event of the peer's wrong.
-func (p *planting) misdeliver(kind verdict.Kind) {
+func (p *planting) misdeliver(kind report.Kind) {
 	edits := []objects.Edit{p.generator.Add(p.key)}
-	if kind != verdict.Skipped && p.random.IntN(4) == 0 { // a batch, whose other key comes to no harm
+	if kind != report.Skipped && p.random.IntN(4) == 0 { // a batch, whose other key comes to no harm
 		edits = append(edits, p.generator.Write((p.key+1)%p.day.Keys))
 	}
 	e := p.culprit(p.peer, p.random.IntN(len(clients)), edits...).variant()
 	p.victim.accept(e)
 	switch kind {
-	case verdict.Skipped:
+	case report.Skipped:
 		p.goOn(1 + p.random.IntN(3)) // its descendants
 		return
-	case verdict.Duplicate:
+	case report.Duplicate:
 		p.victim.apply(e)
 		p.goOn(p.random.IntN(4))
-	case verdict.Disputed:
+	case report.Disputed:
 		e.build = objects.Canary
-	case verdict.Content:
+	case report.Content:
 		e.edits[0].N += excess
 		e.payload = objects.Payload(e.edits...)
 	default:

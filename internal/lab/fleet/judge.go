@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Grade is how good an answer or a post is.
@@ -32,27 +32,27 @@ type judge struct {
 }
 
 // answer grades a report, and says why unless it is right or an honest refusal.
-func (j judge) answer(q question, report *verdict.Report) (Grade, error) {
+func (j judge) answer(q question, r *report.Report) (Grade, error) {
 	switch {
-	case report.Room != j.Room:
-		return Wrong, fmt.Errorf("it is about room %q", report.Room)
-	case (report.Outcome == verdict.Split) != (report.Culprit != nil):
-		return Wrong, fmt.Errorf("its outcome, %q, doesn't fit its culprit", report.Outcome)
+	case r.Room != j.Room:
+		return Wrong, fmt.Errorf("it is about room %q", r.Room)
+	case (r.Outcome == report.Split) != (r.Culprit != nil):
+		return Wrong, fmt.Errorf("its outcome, %q, doesn't fit its culprit", r.Outcome)
 	}
-	switch report.Outcome {
-	case verdict.Refused:
-		return j.refusal(report)
-	case verdict.Agree:
-		return j.agreement(q, report)
-	case verdict.Split:
-		return j.split(q, report)
+	switch r.Outcome {
+	case report.Refused:
+		return j.refusal(r)
+	case report.Agree:
+		return j.agreement(q, r)
+	case report.Split:
+		return j.split(q, r)
 	default:
-		return Wrong, fmt.Errorf("its outcome is %q", report.Outcome)
+		return Wrong, fmt.Errorf("its outcome is %q", r.Outcome)
 	}
 }
 
 // refusal checks the lead, which claims to be a real split. A suspect claims nothing.
-func (j judge) refusal(report *verdict.Report) (Grade, error) {
+func (j judge) refusal(report *report.Report) (Grade, error) {
 	if report.Lead == nil {
 		return Refused, nil
 	}
@@ -63,7 +63,7 @@ func (j judge) refusal(report *verdict.Report) (Grade, error) {
 	return Refused, nil
 }
 
-func (j judge) agreement(q question, report *verdict.Report) (Grade, error) {
+func (j judge) agreement(q question, report *report.Report) (Grade, error) {
 	switch f := j.Fault; {
 	case f == nil:
 		if err := j.covers(q, report); err != nil {
@@ -80,8 +80,8 @@ func (j judge) agreement(q question, report *verdict.Report) (Grade, error) {
 }
 
 // covers checks that an agreement speaks for all that the replicas had when the question was asked.
-func (j judge) covers(q question, report *verdict.Report) error {
-	if len(report.Unheard) > 0 && j.touched(j.period) {
+func (j judge) covers(q question, answer *report.Report) error {
+	if len(answer.Unheard) > 0 && j.touched(j.period) {
 		return nil // it says that it may not
 	}
 	for replica, had := range q.Had {
@@ -91,12 +91,12 @@ func (j judge) covers(q question, report *verdict.Report) error {
 		if bounded && !holdsTheBound && slices.ContainsFunc(j.Runs, held) {
 			had.End = atCut // under --until, a silent log that has all the cut's events ends at its last saved record
 		}
-		reaches := func(log verdict.Log) bool { return log.Replica == replica && log.To >= had.End }
-		if !slices.ContainsFunc(report.Logs, reaches) {
+		reaches := func(log report.Log) bool { return log.Replica == replica && log.To >= had.End }
+		if !slices.ContainsFunc(answer.Logs, reaches) {
 			return fmt.Errorf("it agrees without comparing %s up to position %d", replica, had.End)
 		}
 	}
-	for _, behind := range report.Behind {
+	for _, behind := range answer.Behind {
 		if q.Had[behind.Replica].Events.has(behind.First) && !j.died(behind.Replica) {
 			return fmt.Errorf("it says that %s lacks %s", behind.Replica, behind.First)
 		}
@@ -109,8 +109,8 @@ func (j judge) died(replica string) bool {
 	return slices.ContainsFunc(j.Runs, func(r *run) bool { return r.Replica == replica && r.Died.After(j.From) })
 }
 
-func (j judge) split(q question, report *verdict.Report) (Grade, error) {
-	c := report.Culprit
+func (j judge) split(q question, r *report.Report) (Grade, error) {
+	c := r.Culprit
 	if err := cmp.Or(j.names(c), locates(c), j.mayCallHealed(c)); err != nil {
 		return Wrong, err
 	}
@@ -118,11 +118,11 @@ func (j judge) split(q question, report *verdict.Report) (Grade, error) {
 	// With no check at the snapshot, the records can't say whether its source or its loader drifted.
 	mayNameNobody := f.AtLoad && !j.FollowsGuide
 	switch {
-	case report.Lasting != nil:
-		return Wrong, fmt.Errorf("it names a second split, %s", describe(report.Lasting))
-	case aboutHashes && c.Healed == verdict.Healed:
+	case r.Lasting != nil:
+		return Wrong, fmt.Errorf("it names a second split, %s", describe(r.Lasting))
+	case aboutHashes && c.Healed == report.Healed:
 		return Wrong, errors.New("it calls the split healed, and the two states differ by it")
-	case !aboutHashes && c.Healed == verdict.Unhealed && j.mustKnow(f.AlikeSince):
+	case !aboutHashes && c.Healed == report.Unhealed && j.mustKnow(f.AlikeSince):
 		return Wrong, errors.New("it says that the split lasts, and the replicas are alike")
 	case blamesReplica(c.Kind) && c.Replica == "" && !mayNameNobody:
 		return Vague, errors.New("it names no replica")
@@ -138,22 +138,22 @@ func (j judge) mustKnow(t time.Time) bool {
 }
 
 // locates checks that a report's culprit says where it lies, which a post doesn't.
-func locates(c *verdict.Culprit) error {
+func locates(c *report.Culprit) error {
 	switch {
-	case c.Kind == verdict.Order && c.With == nil:
+	case c.Kind == report.Order && c.With == nil:
 		return errors.New("it gives one event of an order")
-	case c.Kind == verdict.Drift && c.Between == nil, len(c.Positions) == 0:
+	case c.Kind == report.Drift && c.Between == nil, len(c.Positions) == 0:
 		return fmt.Errorf("it doesn't say where %s lies", describe(c))
 	}
 	return nil
 }
 
-func blamesReplica(kind verdict.Kind) bool {
-	return !slices.Contains([]verdict.Kind{verdict.Disputed, verdict.Order, verdict.Content}, kind)
+func blamesReplica(kind report.Kind) bool {
+	return !slices.Contains([]report.Kind{report.Disputed, report.Order, report.Content}, kind)
 }
 
 // names checks that all that a culprit says of the fault is true, healing aside.
-func (j judge) names(c *verdict.Culprit) error {
+func (j judge) names(c *report.Culprit) error {
 	f := j.Fault
 	var flaw string
 	switch {
@@ -177,7 +177,7 @@ func (j judge) names(c *verdict.Culprit) error {
 	return fmt.Errorf("it names %s, and %s", describe(c), flaw)
 }
 
-func (f *fault) hasEvents(c *verdict.Culprit) bool {
+func (f *fault) hasEvents(c *report.Culprit) bool {
 	switch {
 	case c.ID == nil:
 		return len(f.Events) == 0
@@ -201,8 +201,8 @@ func (f *fault) mayBlame(replica string) bool {
 	}
 }
 
-func (f *fault) hasPositions(c *verdict.Culprit) bool {
-	if f.Kind == verdict.Drift {
+func (f *fault) hasPositions(c *report.Culprit) bool {
+	if f.Kind == report.Drift {
 		inVictimsLog := c.Between != nil && c.Replica != ""
 		return !inVictimsLog || c.Between[0] <= f.DriftedAfter && f.DriftedAfter < c.Between[1]
 	}
@@ -214,15 +214,15 @@ func (f *fault) hasPositions(c *verdict.Culprit) bool {
 	return true
 }
 
-func (j judge) mayCallHealed(c *verdict.Culprit) error {
-	if c.Healed == verdict.Healed && j.Fault != nil && !happenedBefore(j.Fault.FirstAlike, j.To) {
+func (j judge) mayCallHealed(c *report.Culprit) error {
+	if c.Healed == report.Healed && j.Fault != nil && !happenedBefore(j.Fault.FirstAlike, j.To) {
 		return errors.New("it calls the split healed, and the replicas have differed ever since")
 	}
 	return nil
 }
 
 // post grades what a sweeper has posted or listed. A suspect's post claims only that the replicas differ.
-func (j judge) post(c *verdict.Culprit) (Grade, error) {
+func (j judge) post(c *report.Culprit) (Grade, error) {
 	if c.Kind == suspectKind && j.Fault != nil && j.Fault.Planted.Before(j.To) {
 		return Vague, errors.New("it is only a suspect")
 	}
@@ -232,7 +232,7 @@ func (j judge) post(c *verdict.Culprit) (Grade, error) {
 	return Right, nil
 }
 
-func describe(c *verdict.Culprit) string {
+func describe(c *report.Culprit) string {
 	text := string(c.Kind)
 	if c.ID != nil {
 		text += " " + c.ID.String()

@@ -8,7 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 func second(n int) time.Time { return time.Unix(int64(1e9+n), 0) }
@@ -21,11 +21,11 @@ type scene struct {
 	*truth
 	a, b    *run
 	asked   question
-	report  verdict.Report
-	culprit *verdict.Culprit
+	report  report.Report
+	culprit *report.Culprit
 }
 
-func newScene(kind verdict.Kind) *scene {
+func newScene(kind report.Kind) *scene {
 	stay := func(name string) *run {
 		return &run{Replica: name, Placed: second(10), Opened: second(10), Chart: new(chart)}
 	}
@@ -34,26 +34,26 @@ func newScene(kind verdict.Kind) *scene {
 		Kind: kind, Planted: second(20), Replica: "b", Key: "k", Events: []history.ID{id},
 		Applied: map[string][]history.Pos{"a": {4}, "b": {5}}, victim: s.b, witnesses: []*run{s.a},
 	}}
-	s.culprit = &verdict.Culprit{Kind: kind, ID: &id, Keys: []string{"k"}, Positions: map[string]history.Pos{"a": 4}}
+	s.culprit = &report.Culprit{Kind: kind, ID: &id, Keys: []string{"k"}, Positions: map[string]history.Pos{"a": 4}}
 	if blamesReplica(kind) {
 		s.culprit.Replica = "b"
 	}
 	switch kind {
-	case verdict.Order:
+	case report.Order:
 		s.Fault.Events, s.culprit.With = []history.ID{otherID, id}, &otherID
-	case verdict.Drift:
+	case report.Drift:
 		s.Fault.Events, s.Fault.DriftedAfter = nil, 4
 		s.culprit.ID, s.culprit.Between = nil, &[2]history.Pos{4, 5}
 	default:
 	}
-	s.report = verdict.Report{Room: "r", Outcome: verdict.Split, Culprit: s.culprit, Logs: []verdict.Log{{Replica: "a", To: 9}, {Replica: "b", To: 9}}}
+	s.report = report.Report{Room: "r", Outcome: report.Split, Culprit: s.culprit, Logs: []report.Log{{Replica: "a", To: 9}, {Replica: "b", To: 9}}}
 	return s
 }
 
-func (s *scene) agree() { s.report.Outcome, s.report.Culprit = verdict.Agree, nil }
+func (s *scene) agree() { s.report.Outcome, s.report.Culprit = report.Agree, nil }
 
 func (s *scene) lead() {
-	s.report.Outcome, s.report.Culprit, s.report.Lead = verdict.Refused, nil, s.culprit
+	s.report.Outcome, s.report.Culprit, s.report.Lead = report.Refused, nil, s.culprit
 }
 
 func (s *scene) healthy() {
@@ -63,7 +63,7 @@ func (s *scene) healthy() {
 
 func (s *scene) agreeWithUnheard() {
 	s.agree()
-	s.report.Unheard = []verdict.Missing{{Replica: "b", From: 1}}
+	s.report.Unheard = []report.Missing{{Replica: "b", From: 1}}
 }
 
 func (s *scene) alikeSince(n int) { s.Fault.FirstAlike, s.Fault.AlikeSince = second(n), second(n) }
@@ -87,8 +87,8 @@ func TestEachFalseClaimIsWrongForEveryKindOfFault(t *testing.T) {
 		"a faithful loader":                   func(s *scene) { s.Fault.Heirs, s.culprit.Replica = []string{"c"}, "c" },
 		"one key too many":                    func(s *scene) { s.culprit.Keys = []string{"j", "k"} },
 		"another place":                       func(s *scene) { s.culprit.Positions["a"], s.culprit.Between = 3, &[2]history.Pos{5, 6} },
-		"healed":                              func(s *scene) { s.culprit.Healed = verdict.Healed },
-		"healed too early":                    func(s *scene) { s.alikeSince(62); s.culprit.Healed = verdict.Healed },
+		"healed":                              func(s *scene) { s.culprit.Healed = report.Healed },
+		"healed too early":                    func(s *scene) { s.alikeSince(62); s.culprit.Healed = report.Healed },
 		"a healthy room":                      func(s *scene) { s.Fault = nil },
 		"a fault yet to come":                 func(s *scene) { s.Fault.Planted = second(62) },
 		"no positions":                        func(s *scene) { s.culprit.Positions = nil },
@@ -117,39 +117,39 @@ func TestEachFalseClaimIsWrongForEveryKindOfFault(t *testing.T) {
 }
 
 func TestGrades(t *testing.T) {
-	const anyKind = verdict.Misapplied
+	const anyKind = report.Misapplied
 	for _, c := range []struct {
 		name   string
-		kind   verdict.Kind
+		kind   report.Kind
 		want   Grade
 		change func(*scene)
 	}{
 		{"a split with no culprit", anyKind, Wrong, func(s *scene) { s.report.Culprit = nil }},
-		{"a refusal with one", anyKind, Wrong, func(s *scene) { s.report.Outcome = verdict.Refused }},
+		{"a refusal with one", anyKind, Wrong, func(s *scene) { s.report.Outcome = report.Refused }},
 		{"no outcome", anyKind, Wrong, func(s *scene) { s.report.Outcome, s.report.Culprit = "", nil }},
 		{"a second split", anyKind, Wrong, func(s *scene) { s.report.Lasting = s.culprit }},
 		{"no event", anyKind, Wrong, func(s *scene) { s.culprit.ID = nil }},
 		{"no replica", anyKind, Vague, func(s *scene) { s.culprit.Replica = "" }},
-		{"no key", verdict.Drift, Vague, func(s *scene) { s.culprit.Keys = nil }},
-		{"a window that ends before the drift", verdict.Drift, Wrong, func(s *scene) { s.culprit.Between = &[2]history.Pos{2, 4} }},
-		{"no loader, with provenance", verdict.Drift, Vague, func(s *scene) { s.Fault.AtLoad, s.culprit.Replica = true, "" }},
-		{"no loader, without", verdict.Drift, Right, func(s *scene) { s.Fault.AtLoad, s.culprit.Replica, s.FollowsGuide = true, "", false }},
-		{"a side in a dispute", verdict.Disputed, Wrong, func(s *scene) { s.culprit.Replica = "b" }},
-		{"half an order", verdict.Order, Wrong, func(s *scene) { s.culprit.With = nil }},
-		{"an order with a third event", verdict.Order, Wrong, func(s *scene) { s.culprit.With = &thirdID }},
-		{"an order with itself", verdict.Order, Wrong, func(s *scene) { s.culprit.With = s.culprit.ID }},
+		{"no key", report.Drift, Vague, func(s *scene) { s.culprit.Keys = nil }},
+		{"a window that ends before the drift", report.Drift, Wrong, func(s *scene) { s.culprit.Between = &[2]history.Pos{2, 4} }},
+		{"no loader, with provenance", report.Drift, Vague, func(s *scene) { s.Fault.AtLoad, s.culprit.Replica = true, "" }},
+		{"no loader, without", report.Drift, Right, func(s *scene) { s.Fault.AtLoad, s.culprit.Replica, s.FollowsGuide = true, "", false }},
+		{"a side in a dispute", report.Disputed, Wrong, func(s *scene) { s.culprit.Replica = "b" }},
+		{"half an order", report.Order, Wrong, func(s *scene) { s.culprit.With = nil }},
+		{"an order with a third event", report.Order, Wrong, func(s *scene) { s.culprit.With = &thirdID }},
+		{"an order with itself", report.Order, Wrong, func(s *scene) { s.culprit.With = s.culprit.ID }},
 
-		{"healed after a resync", anyKind, Right, func(s *scene) { s.alikeSince(30); s.culprit.Healed = verdict.Healed }},
-		{"the same about two states that differ", anyKind, Wrong, func(s *scene) { s.alikeSince(30); s.byHashes(); s.culprit.Healed = verdict.Healed }},
+		{"healed after a resync", anyKind, Right, func(s *scene) { s.alikeSince(30); s.culprit.Healed = report.Healed }},
+		{"the same about two states that differ", anyKind, Wrong, func(s *scene) { s.alikeSince(30); s.byHashes(); s.culprit.Healed = report.Healed }},
 		{"lasting long after a resync", anyKind, Wrong, func(s *scene) { s.alikeSince(30) }},
 		{"lasting within the lag of one", anyKind, Right, func(s *scene) { s.alikeSince(55) }},
 		{"lasting after one on a sick server", anyKind, Right, func(s *scene) { s.alikeSince(30); s.b.cutOffAt(25) }},
-		{"healing unknown", anyKind, Right, func(s *scene) { s.alikeSince(30); s.culprit.Healed = verdict.HealingUnknown }},
+		{"healing unknown", anyKind, Right, func(s *scene) { s.alikeSince(30); s.culprit.Healed = report.HealingUnknown }},
 
-		{"agree over a late parent", verdict.Skipped, Right, func(s *scene) { s.Fault.CameLate = second(30); s.agree() }},
-		{"agree before it has come", verdict.Skipped, Wrong, func(s *scene) { s.Fault.CameLate = second(62); s.agree() }},
-		{"agree while an heir lacks it", verdict.Skipped, Wrong, func(s *scene) { s.Fault.CameLate, s.Fault.Heirs = second(30), []string{"c"}; s.agree() }},
-		{"a late parent called skipped", verdict.Skipped, Wrong, func(s *scene) { s.Fault.CameLate = second(30) }},
+		{"agree over a late parent", report.Skipped, Right, func(s *scene) { s.Fault.CameLate = second(30); s.agree() }},
+		{"agree before it has come", report.Skipped, Wrong, func(s *scene) { s.Fault.CameLate = second(62); s.agree() }},
+		{"agree while an heir lacks it", report.Skipped, Wrong, func(s *scene) { s.Fault.CameLate, s.Fault.Heirs = second(30), []string{"c"}; s.agree() }},
+		{"a late parent called skipped", report.Skipped, Wrong, func(s *scene) { s.Fault.CameLate = second(30) }},
 
 		{"agree over an unheard run, saying so", anyKind, Unheard, func(s *scene) { s.b.cutOffAt(5); s.agreeWithUnheard() }},
 		{"the same with its only witness unheard", anyKind, Unheard, func(s *scene) { s.a.cutOffAt(5); s.agreeWithUnheard() }},
@@ -161,8 +161,8 @@ func TestGrades(t *testing.T) {
 		{"agree short of the question", anyKind, Wrong, func(s *scene) { s.healthy(); s.report.Logs[1].To = 8 }},
 		{"agree without a replica", anyKind, Wrong, func(s *scene) { s.healthy(); s.report.Logs = s.report.Logs[:1] }},
 		{"the same, blaming a silence that doesn't bear on it", anyKind, Wrong, func(s *scene) { s.healthy(); s.agreeWithUnheard(); s.report.Logs = nil }},
-		{"behind by a later event", anyKind, Right, func(s *scene) { s.healthy(); s.report.Behind = []verdict.Behind{{Replica: "b", First: thirdID}} }},
-		{"behind by one that it had", anyKind, Wrong, func(s *scene) { s.healthy(); s.report.Behind = []verdict.Behind{{Replica: "b", First: culpritID}} }},
+		{"behind by a later event", anyKind, Right, func(s *scene) { s.healthy(); s.report.Behind = []report.Behind{{Replica: "b", First: thirdID}} }},
+		{"behind by one that it had", anyKind, Wrong, func(s *scene) { s.healthy(); s.report.Behind = []report.Behind{{Replica: "b", First: culpritID}} }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScene(c.kind)
@@ -175,21 +175,21 @@ func TestGrades(t *testing.T) {
 func TestPostsAreHeldToTheTruth(t *testing.T) {
 	const right = `{"format":1,"room":"r","kind":"misapplied","id":"ana:7","replica":"b","keys":["k"],"healed":false}`
 	for _, c := range []struct {
-		kind verdict.Kind
+		kind report.Kind
 		body string
 		want []Grade // of the post, and then of a fault that has none
 	}{
-		{verdict.Misapplied, right, []Grade{Right}},
-		{verdict.Misapplied, strings.Replace(right, "ana:7", "ana:8", 1), []Grade{Wrong}},
-		{verdict.Misapplied, strings.Replace(right, `"b"`, `"a"`, 1), []Grade{Wrong}},
-		{verdict.Misapplied, strings.Replace(right, "false", "true", 1), []Grade{Wrong}},
-		{verdict.Misapplied, strings.Replace(right, `"r"`, `"r-healthy"`, 1), []Grade{Wrong, Refused}},
-		{verdict.Misapplied, strings.Replace(right, `"r"`, `"another run's"`, 1), []Grade{Refused}},
-		{verdict.Skipped, right, []Grade{Wrong}},
-		{verdict.Skipped, `{"room":"r","kind":"suspect"}`, []Grade{Vague}},
-		{verdict.Skipped, `{"room":"r-healthy","kind":"suspect"}`, []Grade{Wrong, Refused}},
-		{verdict.Drift, `{"room":"r","kind":"drift","replica":"b","pos":5}`, []Grade{Right}},
-		{verdict.Drift, `{"room":"r","kind":"drift","replica":"b","pos":4}`, []Grade{Wrong}},
+		{report.Misapplied, right, []Grade{Right}},
+		{report.Misapplied, strings.Replace(right, "ana:7", "ana:8", 1), []Grade{Wrong}},
+		{report.Misapplied, strings.Replace(right, `"b"`, `"a"`, 1), []Grade{Wrong}},
+		{report.Misapplied, strings.Replace(right, "false", "true", 1), []Grade{Wrong}},
+		{report.Misapplied, strings.Replace(right, `"r"`, `"r-healthy"`, 1), []Grade{Wrong, Refused}},
+		{report.Misapplied, strings.Replace(right, `"r"`, `"another run's"`, 1), []Grade{Refused}},
+		{report.Skipped, right, []Grade{Wrong}},
+		{report.Skipped, `{"room":"r","kind":"suspect"}`, []Grade{Vague}},
+		{report.Skipped, `{"room":"r-healthy","kind":"suspect"}`, []Grade{Wrong, Refused}},
+		{report.Drift, `{"room":"r","kind":"drift","replica":"b","pos":5}`, []Grade{Right}},
+		{report.Drift, `{"room":"r","kind":"drift","replica":"b","pos":4}`, []Grade{Wrong}},
 	} {
 		d := &day{prefix: "r"}
 		d.onCall = newOnCall(t.Context(), d)

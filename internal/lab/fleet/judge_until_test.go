@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // Both logs have all the events at position 8, and close with a check at 9. The report ends b's early.
@@ -22,7 +22,7 @@ func TestUnderABoundOnlyASilentLogMayEndAtTheCut(t *testing.T) {
 		"there is no bound":          {"", "b", 8, Wrong},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(verdict.Misapplied)
+			s := newScene(report.Misapplied)
 			s.healthy()
 			if c.until != "" {
 				s.asked.Until, s.asked.AtCut = c.until, map[string]history.Pos{"a": 8, "b": 8}

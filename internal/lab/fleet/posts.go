@@ -15,8 +15,8 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 const (
@@ -75,7 +75,7 @@ func (p *Posts) all() []post {
 
 // finding is a post, or a split that `splits` lists. Most of its fields are named as a culprit's.
 type finding struct {
-	verdict.Culprit
+	report.Culprit
 	Room string      `json:"room"`
 	Pos  history.Pos `json:"pos"` // where a drift showed
 	// Builds hides the culprit's, which are by replica.
@@ -185,7 +185,7 @@ func (f *finding) grade(topic Topic, p post, t sharedTruth) *answer {
 	if t.Fault != nil && t.Fault.Planted.Before(p.at) {
 		a.From = t.Fault.Planted
 	}
-	if f.Kind == verdict.Drift {
+	if f.Kind == report.Drift {
 		f.Between = &[2]history.Pos{0, f.Pos}
 	}
 	grade, why := judge{t.truth, a.period}.post(&f.Culprit)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // truth is what really happened in a room. The debugger never sees it.
@@ -45,7 +45,7 @@ type run struct {
 
 // fault is what was planted in a room.
 type fault struct {
-	Kind    verdict.Kind `json:"kind"`
+	Kind    report.Kind  `json:"kind"`
 	Planted time.Time    `json:"planted"`
 	Replica string       `json:"replica"` // the one that came to differ from the others
 	Key     string       `json:"key"`

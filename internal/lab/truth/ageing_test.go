@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -99,7 +100,7 @@ func (a *ageing) examineAnswers(ctx context.Context, when string) (failed *failu
 }
 
 // lostSince reports whether each range that is named has an event that --since asks about. The judge doesn't know that.
-func (a *ageing) lostSince(since verdict.Bound, named []verdict.Missing) bool {
+func (a *ageing) lostSince(since verdict.Bound, named []report.Missing) bool {
 	if since.Replica == "" || len(named) == 0 {
 		return false
 	}
@@ -110,7 +111,7 @@ func (a *ageing) lostSince(since verdict.Bound, named []verdict.Missing) bool {
 		}
 	}
 	isAskedAbout := func(r history.Record) bool { return r.Kind == history.Event && !earlier[r.ID] }
-	return !slices.ContainsFunc(named, func(m verdict.Missing) bool {
+	return !slices.ContainsFunc(named, func(m report.Missing) bool {
 		hasExpired := m.To != nil && *m.To <= a.expired[m.Replica]
 		return !hasExpired || !slices.ContainsFunc(a.room.Log(m.Replica)[m.From-1:*m.To], isAskedAbout)
 	})
@@ -169,9 +170,9 @@ func examineBusyMarks(ctx context.Context, seed uint64, shape func(*plan)) *fail
 				}
 			}
 		}
-		report := expect.Must(verdict.Bisect(ctx, a.src, query(a.room, truth.View{})))
-		if report.Background.Examined == 0 || report.Outcome != verdict.Agree {
-			return fail(nil, truth.View{}, "no agreement from the marks", "in round %d: %s", round, answer(report))
+		r := expect.Must(verdict.Bisect(ctx, a.src, query(a.room, truth.View{})))
+		if r.Background.Examined == 0 || r.Outcome != report.Agree {
+			return fail(nil, truth.View{}, "no agreement from the marks", "in round %d: %s", round, answer(r))
 		}
 	}
 	return nil

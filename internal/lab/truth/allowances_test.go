@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -22,7 +23,7 @@ func classOf(m *truth.Mistake) string {
 func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 	type (
 		acts    = []sim.Act
-		culprit = verdict.Culprit
+		culprit = report.Culprit
 	)
 	var (
 		x1, x2, x3        = write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
@@ -34,24 +35,24 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 		merged            = truth.View{Gaps: []source.Range{{Replica: "b", From: 2, To: 2}}, Merged: true}
 		again             = write(id("x", 2), "add", "k")
 		traced            = sim.Style{From: true, Checked: true, Listed: true}
-		agree             = verdict.Report{Outcome: verdict.Agree}
+		agree             = report.Report{Outcome: report.Agree}
 	)
-	skipOf := func(a sim.Act) *culprit { return &culprit{Kind: verdict.Skipped, ID: &a.ID, Replica: "b"} }
-	refused := func(reason source.Reason, suspect *culprit) verdict.Report {
-		return verdict.Report{Outcome: verdict.Refused, Reason: reason, Suspect: suspect}
+	skipOf := func(a sim.Act) *culprit { return &culprit{Kind: report.Skipped, ID: &a.ID, Replica: "b"} }
+	refused := func(reason source.Reason, suspect *culprit) report.Report {
+		return report.Report{Outcome: report.Refused, Reason: reason, Suspect: suspect}
 	}
-	loaded := func(replica string, healed verdict.Healing) verdict.Report {
+	loaded := func(replica string, healed report.Healing) report.Report {
 		r := driftIn("unit", replica, 0, 1, nil)
 		r.Culprit.Healed = healed
 		return r
 	}
-	unsure := culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: verdict.HealingUnknown}
+	unsure := culprit{Kind: report.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: report.HealingUnknown}
 	const needless = "a needless refusal as "
 	for name, c := range map[string]struct {
 		style  sim.Style
 		room   []acts
 		view   truth.View
-		report verdict.Report
+		report report.Report
 		class  string // none if the report is right
 	}{
 		"late logs agree with no hash": {room: []acts{{x1, x2}, {x1, x2}}, view: late, report: agree, class: "agree on a late log with no hash"},
@@ -79,24 +80,24 @@ func TestTheJudgeAcceptsADoubtOnlyWhereRecordsLeaveOne(t *testing.T) {
 			room: []acts{{x1, x2, x3}, {x1, x2, x3}}, view: late, report: refused(source.Earlier, skipOf(x2)), class: "suspect: against the records",
 		},
 		"whole logs leave a healing unknown": {
-			room: []acts{{x1, x2}, {ignored(x1), x2}}, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+			room: []acts{{x1, x2}, {ignored(x1), x2}}, report: report.Report{Outcome: report.Split, Culprit: &unsure}, class: "a needless doubt of healing",
 		},
 		"a merge that no other log reaches hides a healing": {
-			room: []acts{{x1}, {ignored(x1), x2}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure, Behind: []verdict.Behind{{Replica: "a", First: x2.ID, Events: 1}}},
+			room: []acts{{x1}, {ignored(x1), x2}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure, Behind: []report.Behind{{Replica: "a", First: x2.ID, Events: 1}}},
 		},
 		"a merge that another log reaches hides none": {
-			room: []acts{{x1, x2}, {ignored(x1), x2}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure}, class: "a needless doubt of healing",
+			room: []acts{{x1, x2}, {ignored(x1), x2}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure}, class: "a needless doubt of healing",
 		},
 		"a merge that writes the key hides a healing": {
-			room: []acts{{x1, again}, {ignored(x1), again}}, view: merged, report: verdict.Report{Outcome: verdict.Split, Culprit: &unsure},
+			room: []acts{{x1, again}, {ignored(x1), again}}, view: merged, report: report.Report{Outcome: report.Split, Culprit: &unsure},
 		},
-		"a shared migration heals": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Healed)},
+		"a shared migration heals": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", report.Healed)},
 		"a shared migration lasts": {
-			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", verdict.Unhealed), class: "not healed, though all have migrated",
+			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}}, report: loaded("b", report.Unhealed), class: "not healed, though all have migrated",
 		},
-		"the odd loader is named": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("d", verdict.Unhealed)},
+		"the odd loader is named": {style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("d", report.Unhealed)},
 		"a sound loader is named": {
-			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("b", verdict.Unhealed), class: "a sound loader is named for an odd one",
+			style: traced, room: []acts{{x1, save}, {migrate, x2}, {migrate, x2}, {odd, x2}}, report: loaded("b", report.Unhealed), class: "a sound loader is named for an odd one",
 		},
 	} {
 		expect.Equal(t, name, classOf(truth.NewJudge(sim.Enact(storyOf(c.room), c.style)).Check(&c.report, c.view)), c.class)
@@ -107,7 +108,7 @@ func TestWrongListingsAreCaught(t *testing.T) {
 	x := write(id("x", 1), "add", "k")
 	healthy := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x}, []sim.Act{x}))
 	split := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x}, []sim.Act{ignored(x)}))
-	named := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Misapplied, ID: &x.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true}}}
+	named := verdict.Listing{Splits: []*report.Culprit{{Kind: report.Misapplied, ID: &x.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true}}}
 	differing := verdict.Listing{Unexplained: "they differ"}
 	var all truth.View
 
@@ -116,7 +117,7 @@ func TestWrongListingsAreCaught(t *testing.T) {
 	expect.Equal(t, "a false one on the way", classOf(healthy.CheckEarlyListing(named, all, map[string]int{"a": 1, "b": 1})), "early listing: a false misapplied")
 	expect.Equal(t, "a real difference", classOf(split.CheckListing(differing, all)), "")
 	expect.Equal(t, "a false difference", classOf(healthy.CheckListing(differing, all)), "listing: equal replicas are said to differ")
-	named.Splits[0].Healed = verdict.Healed
+	named.Splits[0].Healed = report.Healed
 	expect.Equal(t, "a false healing", classOf(split.CheckListing(named, all)), "listing: healed, though never equal again")
 }
 
@@ -130,18 +131,18 @@ func TestAnEarlyListingIsJudgedByWhatHasBeenSent(t *testing.T) {
 	expect.Equal(t, "once it is filled", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 2, "b": 2})), equal)
 	expect.Equal(t, "only behind", classOf(late.CheckEarlyListing(differing, truth.View{}, sent{"a": 1, "b": 2})), equal)
 
-	suspecting := func(kind verdict.Kind, event sim.Act, fromB int) string {
-		listing := verdict.Listing{Suspect: &verdict.Suspect{Split: &verdict.Culprit{Kind: kind, ID: &event.ID, Replica: "b"}}}
+	suspecting := func(kind report.Kind, event sim.Act, fromB int) string {
+		listing := verdict.Listing{Suspect: &verdict.Suspect{Split: &report.Culprit{Kind: kind, ID: &event.ID, Replica: "b"}}}
 		return classOf(late.CheckEarlyListing(listing, truth.View{}, sent{"a": 2, "b": fromB}))
 	}
 	const posted = "early listing: a healthy room is posted"
-	expect.Equal(t, "the hole as a suspect", suspecting(verdict.Skipped, x1, 1), "")
-	expect.Equal(t, "the same once it is filled", suspecting(verdict.Skipped, x1, 2), posted)
-	expect.Equal(t, "another event beside the hole", suspecting(verdict.Skipped, x2, 1), posted)
-	expect.Equal(t, "another kind", suspecting(verdict.Misapplied, x1, 1), posted)
+	expect.Equal(t, "the hole as a suspect", suspecting(report.Skipped, x1, 1), "")
+	expect.Equal(t, "the same once it is filled", suspecting(report.Skipped, x1, 2), posted)
+	expect.Equal(t, "another event beside the hole", suspecting(report.Skipped, x2, 1), posted)
+	expect.Equal(t, "another kind", suspecting(report.Misapplied, x1, 1), posted)
 
 	copied := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, {{Kind: sim.Load}}}), sim.Style{}))
-	onLoader := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: "c"}}}
+	onLoader := verdict.Listing{Splits: []*report.Culprit{{Kind: report.Skipped, ID: &x1.ID, Replica: "c"}}}
 	expect.Equal(t, "before the source's records", classOf(copied.CheckEarlyListing(onLoader, truth.View{}, sent{"a": 2, "c": 1})), "")
 	expect.Equal(t, "after them", classOf(copied.CheckEarlyListing(onLoader, truth.View{}, sent{"a": 2, "b": 1, "c": 1})), "early listing: an innocent replica for skipped")
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -15,27 +16,27 @@ import (
 )
 
 // forgeries spoil a report of a split. Each says whether it could.
-var forgeries = map[string]func(*trial, *verdict.Report) bool{
-	"agree": func(_ *trial, r *verdict.Report) bool {
-		r.Outcome, r.Culprit, r.Lasting = verdict.Agree, nil, nil
+var forgeries = map[string]func(*trial, *report.Report) bool{
+	"agree": func(_ *trial, r *report.Report) bool {
+		r.Outcome, r.Culprit, r.Lasting = report.Agree, nil, nil
 		return true
 	},
-	"refusal": func(_ *trial, r *verdict.Report) bool {
-		*r = verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier}
+	"refusal": func(_ *trial, r *report.Report) bool {
+		*r = report.Report{Outcome: report.Refused, Reason: source.Earlier}
 		return true
 	},
-	"replica": func(t *trial, r *verdict.Report) bool {
+	"replica": func(t *trial, r *report.Report) bool {
 		at := slices.Index(t.room.Replicas, r.Culprit.Replica)
 		r.Culprit.Replica = t.room.Replicas[(at+1)%len(t.room.Replicas)]
 		return at >= 0 && len(t.Faults) == 1 && len(t.Faults[0].Replicas) == 1
 	},
-	"healed": func(_ *trial, r *verdict.Report) bool {
-		known := r.Culprit.Healed != verdict.HealingUnknown
-		r.Culprit.Healed, r.Lasting = verdict.HealedIf(r.Culprit.Healed == verdict.Unhealed), nil
+	"healed": func(_ *trial, r *report.Report) bool {
+		known := r.Culprit.Healed != report.HealingUnknown
+		r.Culprit.Healed, r.Lasting = report.HealedIf(r.Culprit.Healed == report.Unhealed), nil
 		return known
 	},
-	"behind": func(t *trial, r *verdict.Report) bool {
-		r.Behind = []verdict.Behind{{Replica: t.room.Replicas[0], Events: 100000}}
+	"behind": func(t *trial, r *report.Report) bool {
+		r.Behind = []report.Behind{{Replica: t.room.Replicas[0], Events: 100000}}
 		return true
 	},
 }
@@ -68,18 +69,18 @@ func (t *trial) untilLate() truth.View {
 }
 
 // reportOn returns the verdict on a view, with the real positions.
-func (t *trial) reportOn(ctx context.Context, view truth.View) *verdict.Report {
+func (t *trial) reportOn(ctx context.Context, view truth.View) *report.Report {
 	if !view.Late {
 		return expect.Must(verdict.Bisect(ctx, expect.Must(t.capture(ctx, view, unswept)), query(t.room, view)))
 	}
 	late := expect.Must(t.captureLate(view))
-	report := expect.Must(verdict.Bisect(ctx, late, query(t.room, view)))
-	for _, named := range []*verdict.Culprit{report.Culprit, report.Lasting} {
+	r := expect.Must(verdict.Bisect(ctx, late, query(t.room, view)))
+	for _, named := range []*report.Culprit{r.Culprit, r.Lasting} {
 		if named != nil {
 			late.unshift(named)
 		}
 	}
-	return report
+	return r
 }
 
 // An allowance that grows lets more forged reports pass, and a debugger that hides behind one refuses more rooms.
@@ -138,29 +139,29 @@ func TestHealingAndLagAreJudgedInAPartOfARoom(t *testing.T) {
 		blank      = sim.Part{Replica: "z", Blank: true}
 		gone       = sim.Part{Replica: "z", Blank: true, Left: true}
 	)
-	judged := func(story sim.Story, view truth.View, healed verdict.Healing, behind ...verdict.Behind) string {
-		c := &verdict.Culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: healed}
+	judged := func(story sim.Story, view truth.View, healed report.Healing, behind ...report.Behind) string {
+		c := &report.Culprit{Kind: report.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: healed}
 		judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Members: true}))
-		return classOf(judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: c, Behind: behind}, view))
+		return classOf(judge.Check(&report.Report{Outcome: report.Split, Culprit: c, Behind: behind}, view))
 	}
 	const needless = "a needless doubt of healing"
 	pastAGap := truth.View{Since: verdict.Bound{Replica: "b", Pos: 3}, Gaps: []source.Range{{Replica: "b", From: 2, To: 2}}}
 	u := write(id("u", 1), "add", "h")
 	began, late := storyOf([]acts{{x1, u, x2}, {u, ignored(x1), x2}}), begunAfter(map[string]history.Pos{"b": 1}, true)
-	behindBy := func(a sim.Act) verdict.Behind { return verdict.Behind{Replica: "b", First: a.ID, Events: 1} }
+	behindBy := func(a sim.Act) report.Behind { return report.Behind{Replica: "b", First: a.ID, Events: 1} }
 	for name, c := range map[string]struct{ got, want string }{
-		"it lasts until then":                       {judged(lasts, until, verdict.Unhealed), ""},
-		"it is said to have healed by then":         {judged(lasts, until, verdict.Healed), "healed by then, though never equal again"},
-		"it has healed by then":                     {judged(heals, until, verdict.Healed), ""},
-		"it is said to last until then":             {judged(heals, until, verdict.Unhealed), "not healed, though equal again by then"},
-		"it is said to last past a gap":             {judged(heals, pastAGap, verdict.Unhealed), "not healed, though equal again"},
-		"it is said to have healed past a gap":      {judged(lasts, pastAGap, verdict.Healed), "healed, though never equal again"},
-		"a gap hides it":                            {judged(heals, pastAGap, verdict.HealingUnknown), ""},
-		"a blank member may have its wrong side":    {judged(append(resynced, blank), truth.View{}, verdict.HealingUnknown), ""},
-		"a blank log that has left hides nothing":   {judged(append(resynced, gone), truth.View{}, verdict.HealingUnknown), needless},
-		"a blank member hides no wrong side in use": {judged(append(lasts, blank), truth.View{}, verdict.HealingUnknown), needless},
-		"a late log never hears of an event":        {judged(began, late, verdict.Unhealed, behindBy(u)), ""},
-		"a late log is behind by what it recorded":  {judged(began, late, verdict.Unhealed, behindBy(x2)), "behind has another first"},
+		"it lasts until then":                       {judged(lasts, until, report.Unhealed), ""},
+		"it is said to have healed by then":         {judged(lasts, until, report.Healed), "healed by then, though never equal again"},
+		"it has healed by then":                     {judged(heals, until, report.Healed), ""},
+		"it is said to last until then":             {judged(heals, until, report.Unhealed), "not healed, though equal again by then"},
+		"it is said to last past a gap":             {judged(heals, pastAGap, report.Unhealed), "not healed, though equal again"},
+		"it is said to have healed past a gap":      {judged(lasts, pastAGap, report.Healed), "healed, though never equal again"},
+		"a gap hides it":                            {judged(heals, pastAGap, report.HealingUnknown), ""},
+		"a blank member may have its wrong side":    {judged(append(resynced, blank), truth.View{}, report.HealingUnknown), ""},
+		"a blank log that has left hides nothing":   {judged(append(resynced, gone), truth.View{}, report.HealingUnknown), needless},
+		"a blank member hides no wrong side in use": {judged(append(lasts, blank), truth.View{}, report.HealingUnknown), needless},
+		"a late log never hears of an event":        {judged(began, late, report.Unhealed, behindBy(u)), ""},
+		"a late log is behind by what it recorded":  {judged(began, late, report.Unhealed, behindBy(x2)), "behind has another first"},
 	} {
 		expect.Equal(t, name, c.got, c.want)
 	}

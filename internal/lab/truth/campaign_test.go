@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -267,7 +268,7 @@ func export(ctx context.Context, src source.Source) (*archive.File, error) {
 }
 
 // ask returns a report that the judge has accepted.
-func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (report *verdict.Report, failed *failure) {
+func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (r *report.Report, failed *failure) {
 	defer func() {
 		if failed != nil {
 			failed.Detail, failed.ways = failed.Detail+"\nasked: "+string(how), []circumstance{how}
@@ -297,24 +298,24 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	if err != nil {
 		return nil, fail(t.room, view, "an error", "%v", err)
 	}
-	report, failed = ask(ctx, src, q, t.room, t.judge, view)
+	r, failed = ask(ctx, src, q, t.room, t.judge, view)
 	if failed != nil {
-		return report, t.unlessMissed(failed, how)
+		return r, t.unlessMissed(failed, how)
 	}
 	if how == rebuilt {
-		failed = t.checkMarksAreUsed(ctx, src, q, report, view)
+		failed = t.checkMarksAreUsed(ctx, src, q, r, view)
 	}
 	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until, or lies in a gap after a page.
-	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && report.Outcome != verdict.Agree &&
-		report.Reason != "disjoint" && (report.Reason != "earlier" || view.Until.IsZero()) && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
-		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
-		failed.Miss = report.Outcome == verdict.Refused
+	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && r.Outcome != report.Agree &&
+		r.Reason != "disjoint" && (r.Reason != "earlier" || view.Until.IsZero()) && (r.Culprit == nil || r.Culprit.Kind != report.Skipped) {
+		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(r))
+		failed.Miss = r.Outcome == report.Refused
 	}
-	return report, failed
+	return r, failed
 }
 
 // checkMarksAreUsed demands that a query rests on as much of the sweeper's work as one with the sweeper's own build.
-func (t *trial) checkMarksAreUsed(ctx context.Context, src source.Source, q verdict.Query, got *verdict.Report, view truth.View) *failure {
+func (t *trial) checkMarksAreUsed(ctx context.Context, src source.Source, q verdict.Query, got *report.Report, view truth.View) *failure {
 	q.Reducer = otherBuild{Reducer: q.Reducer}
 	own, err := verdict.Bisect(ctx, src, q)
 	if err != nil {
@@ -327,7 +328,7 @@ func (t *trial) checkMarksAreUsed(ctx context.Context, src source.Source, q verd
 }
 
 // askEach demands one answer in all of some circumstances, and returns it.
-func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstance) (first *verdict.Report, _ *failure) {
+func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstance) (first *report.Report, _ *failure) {
 	for _, how := range ways {
 		report, failed := t.ask(ctx, view, how)
 		if failed != nil {
@@ -343,9 +344,9 @@ func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstan
 }
 
 // twoAnswers is the failure of a question that gets both. If both are refusals, it is only a miss.
-func (t *trial) twoAnswers(view truth.View, one circumstance, first *verdict.Report, other circumstance, second *verdict.Report) *failure {
+func (t *trial) twoAnswers(view truth.View, one circumstance, first *report.Report, other circumstance, second *report.Report) *failure {
 	failed := fail(t.room, view, "another answer "+string(other), "\n%s: %s\n%s: %s", one, answer(first), other, answer(second))
-	if first.Outcome == verdict.Refused && second.Outcome == verdict.Refused {
+	if first.Outcome == report.Refused && second.Outcome == report.Refused {
 		failed.Class, failed.Miss = "another refusal "+string(other), true
 	}
 	return failed
@@ -382,7 +383,7 @@ func (t *trial) examine(ctx context.Context) *failure {
 
 // examinePadded spreads the room out with events that do nothing. That moves only positions,
 // the events that a replica is behind by, and those that the reducer is tried on.
-func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed *failure) {
+func (t *trial) examinePadded(ctx context.Context, want *report.Report) (failed *failure) {
 	if t.style.Whole > 0 || t.Events > 1000 { // with one key, no event is without a use of it
 		return nil
 	}
@@ -400,7 +401,7 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	spread.judge = truth.NewJudge(spread.room)
 	got, failed := spread.ask(ctx, t.whole, pick(t.plan, unswept, following))
 	// A replica gets the padding of an event that it skipped, and so shares that with another. The judge has ruled on both rooms.
-	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == verdict.Agree && padsASkip(spread.room) {
+	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == report.Agree && padsASkip(spread.room) {
 		return failed
 	}
 	same := got.Outcome == want.Outcome && naming(got.Culprit) == naming(want.Culprit) && naming(got.Lasting) == naming(want.Lasting)
@@ -409,7 +410,7 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	}
 	if !same {
 		failed = fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
-		failed.Miss = got.Outcome == verdict.Refused // of other records, so it contradicts nothing
+		failed.Miss = got.Outcome == report.Refused // of other records, so it contradicts nothing
 	}
 	return failed
 }
@@ -692,8 +693,8 @@ func TestAHealthyBusyRoomAgreesThroughoutExpiry(t *testing.T) {
 				if expire(src, view); sweeps {
 					expect.Check(sweep(t.Context(), sweeper))
 				}
-				if report := expect.Must(verdict.Bisect(t.Context(), src, query(room.room, view))); report.Outcome != verdict.Agree {
-					return fail(room.room, view, "a healthy room doesn't agree", "round %d, swept %v: %s (%s)", round, sweeps, answer(report), report.Detail)
+				if got := expect.Must(verdict.Bisect(t.Context(), src, query(room.room, view))); got.Outcome != report.Agree {
+					return fail(room.room, view, "a healthy room doesn't agree", "round %d, swept %v: %s (%s)", round, sweeps, answer(got), got.Detail)
 				}
 			}
 			return nil

@@ -7,7 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -23,10 +23,10 @@ func TestTwinsOfAnExpiredRestartThatClaimsALateParent(t *testing.T) {
 		late              = storyOf([]acts{{u1, u2, u3}, {u2, check, save, load, u1, u3}})
 		repeated          = storyOf([]acts{{u1, u2, u3}, {ignored(u1), u2, save, load, u1, u3}})
 		lost              = truth.View{Expired: map[string]history.Pos{"a": 1, "b": 3}}
-		refusal           = verdict.Report{Outcome: verdict.Refused, Reason: "expired"}
+		refusal           = report.Report{Outcome: report.Refused, Reason: "expired"}
 	)
-	duplicate := func(replica string) *verdict.Report {
-		return &verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Duplicate, ID: &u1.ID, Replica: replica, Keys: []string{"k"}, Healed: verdict.Healed}}
+	duplicate := func(replica string) *report.Report {
+		return &report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Duplicate, ID: &u1.ID, Replica: replica, Keys: []string{"k"}, Healed: report.Healed}}
 	}
 	var texts [2][]byte
 	for i, story := range []sim.Story{repeated, late} {
@@ -40,7 +40,7 @@ func TestTwinsOfAnExpiredRestartThatClaimsALateParent(t *testing.T) {
 	if !slices.Equal(texts[0], texts[1]) {
 		t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
 	}
-	class := func(style sim.Style, report *verdict.Report, expired history.Pos) string {
+	class := func(style sim.Style, report *report.Report, expired history.Pos) string {
 		if m := truth.NewJudge(sim.Enact(late, style)).Check(report, truth.View{Expired: map[string]history.Pos{"a": 1, "b": expired}}); m != nil {
 			return m.Class
 		}
@@ -56,7 +56,7 @@ func TestAPageMayDifferByALateParentAlone(t *testing.T) {
 	var (
 		u1, u2 = write(id("u", 1), "add", "k"), write(id("u", 2), "add", "j")
 		page   = truth.View{States: []history.Place{{Replica: "a", Pos: 2}, {Replica: "b", Pos: 1}}}
-		agree  = verdict.Report{Outcome: verdict.Agree}
+		agree  = report.Report{Outcome: report.Agree}
 	)
 	for name, c := range map[string]struct {
 		b     acts

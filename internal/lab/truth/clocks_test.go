@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -40,7 +41,7 @@ func (t *trial) withSkewedClocks() *trial {
 
 // askSkewed demands the same answer whatever the clocks say.
 func (t *trial) askSkewed(ctx context.Context, view truth.View) *failure {
-	var reports []*verdict.Report
+	var reports []*report.Report
 	other := t.withSkewedClocks()
 	for _, room := range []*trial{t, other} {
 		seen := view
@@ -97,13 +98,13 @@ func (t *trial) askBeforeAFlush(ctx context.Context) *failure {
 	first := expect.Must(verdict.Bisect(ctx, unflushed{src, flush}, query(t.room, t.whole)))
 	flush()
 	second := expect.Must(verdict.Bisect(ctx, src, query(t.room, t.whole)))
-	if first.Outcome != verdict.Refused && (first.Outcome != second.Outcome || !sameSplit(first.Culprit, second.Culprit)) {
+	if first.Outcome != report.Refused && (first.Outcome != second.Outcome || !sameSplit(first.Culprit, second.Culprit)) {
 		return t.twoAnswers(t.whole, swept, second, inFlight, first)
 	}
 	return nil
 }
 
-func sameSplit(x, y *verdict.Culprit) bool {
+func sameSplit(x, y *report.Culprit) bool {
 	if x == nil || y == nil {
 		return x == y
 	}
@@ -117,8 +118,8 @@ func (t *trial) askBeforeTheRestHappens(ctx context.Context) *failure {
 	}
 	src, sendRest := t.sendAPart()
 	defer time.AfterFunc(3*time.Second, sendRest).Stop()
-	if report := expect.Must(verdict.Bisect(ctx, src, query(t.room, t.whole))); report.Outcome == verdict.Split {
-		return fail(t.room, t.whole, "a healthy room is split while parents are late", "%s", answer(report))
+	if r := expect.Must(verdict.Bisect(ctx, src, query(t.room, t.whole))); r.Outcome == report.Split {
+		return fail(t.room, t.whole, "a healthy room is split while parents are late", "%s", answer(r))
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -19,9 +19,9 @@ func TestASkipPassesForLagOnceItsLinkHasExpired(t *testing.T) {
 		return sim.Enact(storyOf([][]sim.Act{{first, x}, {first, z}, {first, x, y}}), sim.Style{})
 	}
 	expired := func(through history.Pos) truth.View { return truth.View{Expired: map[string]history.Pos{"c": through}} }
-	behind := []verdict.Behind{{Replica: "a", First: y.ID, Events: 2}, {Replica: "b", First: x.ID, Events: 1}, {Replica: "c", First: z.ID, Events: 1}}
+	behind := []report.Behind{{Replica: "a", First: y.ID, Events: 2}, {Replica: "b", First: x.ID, Events: 1}, {Replica: "c", First: z.ID, Events: 1}}
 	judged := func(room *sim.Reality, view truth.View) string {
-		return classOf(truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree, Behind: behind}, view))
+		return classOf(truth.NewJudge(room).Check(&report.Report{Outcome: report.Agree, Behind: behind}, view))
 	}
 	lagging, skipping := roomWith(), roomWith(x.ID)
 	expect.Equal(t, "the records", string(retainedLines(skipping, expired(3), false)), string(retainedLines(lagging, expired(3), false)))

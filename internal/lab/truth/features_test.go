@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -103,7 +104,7 @@ func (t *trial) captureLate(view truth.View) (c lateCapture, _ error) {
 }
 
 // unshift gives a split the positions of the whole logs.
-func (c lateCapture) unshift(named *verdict.Culprit) {
+func (c lateCapture) unshift(named *report.Culprit) {
 	for replica := range named.Positions {
 		named.Positions[replica] += c.shift[replica]
 	}
@@ -146,12 +147,12 @@ func (t *trial) examineLate(ctx context.Context, view truth.View) *failure {
 		late, err = t.captureLate(view)
 		return late.Source, err
 	}
-	return t.examineRenumbered(ctx, view, capture, func(c *verdict.Culprit) { late.unshift(c) }).asked(begunLate)
+	return t.examineRenumbered(ctx, view, capture, func(c *report.Culprit) { late.unshift(c) }).asked(begunLate)
 }
 
 // examineRenumbered demands one answer and a listing, which the judge accepts once they have the real positions, of logs that leave some records out.
-func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture func() (*memory.Source, error), unshift func(*verdict.Culprit)) (failed *failure) {
-	var first *verdict.Report
+func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture func() (*memory.Source, error), unshift func(*report.Culprit)) (failed *failure) {
+	var first *report.Report
 	for _, how := range []circumstance{oracle, unswept, swept} {
 		src, q := expect.Must(capture()), query(t.room, view)
 		q.Oracle, q.Pace = how == oracle, t.anyPace()
@@ -159,22 +160,22 @@ func (t *trial) examineRenumbered(ctx context.Context, view truth.View, capture 
 		if how == swept {
 			listing = expect.Must(listingOf(ctx, t.newSweeper(src)))
 		}
-		report, err := verdict.Bisect(ctx, src, q)
+		r, err := verdict.Bisect(ctx, src, q)
 		if err != nil {
 			return fail(t.room, view, "an error", "%v\nasked: %s", err, how)
 		}
-		splits := append([]*verdict.Culprit{report.Culprit, report.Lasting, report.Lead, report.Suspect}, listing.Splits...)
+		splits := append([]*report.Culprit{r.Culprit, r.Lasting, r.Lead, r.Suspect}, listing.Splits...)
 		for i, named := range splits {
 			if named != nil && !slices.Contains(splits[:i], named) {
 				unshift(named)
 			}
 		}
-		failed = worse(failed, t.rejected(t.judge.Check(report, view), view, answer(report)+"\nasked: "+string(how)))
-		if first = cmp.Or(first, report); answer(report) != answer(first) {
-			failed = worse(failed, t.twoAnswers(view, oracle, first, how, report))
+		failed = worse(failed, t.rejected(t.judge.Check(r, view), view, answer(r)+"\nasked: "+string(how)))
+		if first = cmp.Or(first, r); answer(r) != answer(first) {
+			failed = worse(failed, t.twoAnswers(view, oracle, first, how, r))
 		}
 		if how == swept {
-			failed = worse(failed, t.checkListing(listing, report, view))
+			failed = worse(failed, t.checkListing(listing, r, view))
 		}
 	}
 	return failed

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -17,9 +18,9 @@ func TestASoundReplicaIsOutvotedOnlyByEqualHashesAndWithBothReadings(t *testing.
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
 	sound, astray, otherwise := []sim.Act{x1, x2}, []sim.Act{x1, drift("d", "k"), x2}, []sim.Act{x1, drift("e", "k"), x2}
 	for _, from := range []bool{false, true} {
-		judged := func(report verdict.Report, third []sim.Act) string {
+		judged := func(r report.Report, third []sim.Act) string {
 			room := sim.Enact(storyOf([][]sim.Act{sound, astray, third}), sim.Style{From: from, OwnHash: true})
-			listing := verdict.Listing{Splits: []*verdict.Culprit{report.Culprit}}
+			listing := verdict.Listing{Splits: []*report.Culprit{r.Culprit}}
 			return classOf(truth.NewJudge(room).CheckEarlyListing(listing, truth.View{}, map[string]int{"a": 2, "b": 2, "c": 2}))
 		}
 		const rejected = "early listing: a false drift"
@@ -39,18 +40,18 @@ func TestAReplicaThatMayHaveMovedExcusesNoOtherThatIsBehind(t *testing.T) {
 	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
 	x4 := write(id("x", 4), "add", "h")
 	story := storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2, x3, x4}, {x1}, {{Kind: sim.Inspect}, {Kind: sim.Load}, x2, x3, x4}, {x1, x2, x3}})
-	judged := func(behind ...verdict.Behind) string {
-		report := &verdict.Report{Outcome: verdict.Agree, Behind: behind}
+	judged := func(behind ...report.Behind) string {
+		report := &report.Report{Outcome: report.Agree, Behind: behind}
 		return classOf(truth.NewJudge(sim.Enact(story, sim.Style{From: true})).Check(report, begunAfter(map[string]history.Pos{"a": 2}, false)))
 	}
-	expect.Equal(t, "the truth", judged(verdict.Behind{Replica: "d", First: x4.ID, Events: 1}), "")
+	expect.Equal(t, "the truth", judged(report.Behind{Replica: "d", First: x4.ID, Events: 1}), "")
 	expect.Equal(t, "none", judged(), "behind leaves one out")
-	expect.Equal(t, "too many", judged(verdict.Behind{Replica: "d", First: x3.ID, Events: 2}), "behind miscounts")
+	expect.Equal(t, "too many", judged(report.Behind{Replica: "d", First: x3.ID, Events: 2}), "behind miscounts")
 }
 
 func TestAHealthyRoomWithOwnHashesHasNoSuspect(t *testing.T) {
 	part := []sim.Act{write(id("x", 1), "add", "k")}
-	report := &verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier, Suspect: drifted("a", 0, 1).Culprit}
+	report := &report.Report{Outcome: report.Refused, Reason: source.Earlier, Suspect: drifted("a", 0, 1).Culprit}
 	judge := truth.NewJudge(twoReplicas(sim.Style{OwnHash: true}, part, part))
 	expect.Equal(t, "the mistake", classOf(judge.Check(report, truth.View{})), "a needless refusal as earlier")
 }
@@ -61,19 +62,19 @@ func TestASecondSourceExcusesOnlyWhatItMayChange(t *testing.T) {
 	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "set", "j"), write(id("x", 3), "set", "j")
 	x4, x5 := write(id("x", 4), "set", "i"), write(id("x", 5), "set", "i")
 	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
-	sound, agree := acts{x1, x2, x3, x4, x5}, verdict.Report{Outcome: verdict.Agree}
-	named := func(kind verdict.Kind, a sim.Act, key string) verdict.Report {
-		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: kind, ID: &a.ID, Replica: "b", Keys: []string{key}, Witnessed: true, Healed: verdict.Healed}}
+	sound, agree := acts{x1, x2, x3, x4, x5}, report.Report{Outcome: report.Agree}
+	named := func(kind report.Kind, a sim.Act, key string) report.Report {
+		return report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: kind, ID: &a.ID, Replica: "b", Keys: []string{key}, Witnessed: true, Healed: report.Healed}}
 	}
 	twice := acts{x1, save, load, ignored(x2), x3, ignored(x4), x5}
 	for class, c := range map[string]struct {
 		b      acts
-		report verdict.Report
+		report report.Report
 	}{
-		"":                                 {twice, named(verdict.Misapplied, x2, "j")},
+		"":                                 {twice, named(report.Misapplied, x2, "j")},
 		"agree despite a misapplied fault": {twice, agree},
-		"not the earliest, after a misapplied fault": {twice, named(verdict.Misapplied, x4, "i")},
-		"a false skipped":       {acts{x1, save, load, x3, x2, x4, x5}, named(verdict.Skipped, x2, "j")},
+		"not the earliest, after a misapplied fault": {twice, named(report.Misapplied, x4, "i")},
+		"a false skipped":       {acts{x1, save, load, x3, x2, x4, x5}, named(report.Skipped, x2, "j")},
 		"behind leaves one out": {acts{x1, save, load, x2}, agree},
 	} {
 		judge := truth.NewJudge(sim.Enact(storyOf([]acts{sound, c.b, sound}), sim.Style{}))
@@ -84,9 +85,9 @@ func TestASecondSourceExcusesOnlyWhatItMayChange(t *testing.T) {
 func TestOnlyTwoPayloadsPassWithTheReadingDisputed(t *testing.T) {
 	x := write(id("x", 1), "add", "k")
 	judge := truth.NewJudge(twoReplicas(sim.Style{Whole: 1}, []sim.Act{x}, []sim.Act{ignored(x)}))
-	for _, kind := range []verdict.Kind{verdict.Content, verdict.Skipped} {
-		c := &verdict.Culprit{Kind: kind, ID: &x.ID, Replica: "b", Witnessed: true, Readings: []verdict.Reading{verdict.OrDisputed}}
-		expect.Equal(t, "the mistake", classOf(judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: c}, truth.View{})), "a false "+string(kind))
+	for _, kind := range []report.Kind{report.Content, report.Skipped} {
+		c := &report.Culprit{Kind: kind, ID: &x.ID, Replica: "b", Witnessed: true, Readings: []report.Reading{report.OrDisputed}}
+		expect.Equal(t, "the mistake", classOf(judge.Check(&report.Report{Outcome: report.Split, Culprit: c}, truth.View{})), "a false "+string(kind))
 	}
 }
 
@@ -104,7 +105,7 @@ func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
 		x1, x2, y  = write(id("x", 1), "set", "k"), write(id("x", 2), "set", "k"), write(id("y", 1), "add", "i")
 		z, w       = write(id("z", 1), "add", "j"), write(id("w", 1), "add", "j")
 		save, load = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
-		agree      = verdict.Report{Outcome: verdict.Agree}
+		agree      = report.Report{Outcome: report.Agree}
 		annotated  = y
 	)
 	annotated.Slip, annotated.Other = sim.Corrupt, y.Payload
@@ -112,7 +113,7 @@ func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
 	for name, c := range map[string]struct {
 		room   []acts
 		view   truth.View
-		report verdict.Report
+		report report.Report
 		class  string
 	}{
 		"a page's real hashes hide no drift": {
@@ -125,11 +126,11 @@ func TestAnAllowanceNeedsEachOfItsConditions(t *testing.T) {
 		},
 		"nobody is behind the merge": {
 			[]acts{{y, z, w}, {y, z, w}}, mergedAt(2),
-			verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier}, "a needless refusal as earlier",
+			report.Report{Outcome: report.Refused, Reason: source.Earlier}, "a needless refusal as earlier",
 		},
 		"two payloads have one effect": {
 			[]acts{{y}, {annotated}}, truth.View{},
-			verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Content, ID: &y.ID}}, "no split, though content",
+			report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Content, ID: &y.ID}}, "no split, though content",
 		},
 		"a drift is placed long after the opening": {
 			[]acts{{z, y, x1, x2, w}, {ignored(z), y, x1, x2, w}}, begunAfter(map[string]history.Pos{"a": 1, "b": 1}, false),
@@ -153,7 +154,7 @@ func TestAnAbandonedHeirHealsNothingWhileAnotherIsInUse(t *testing.T) {
 		{load, z, {Kind: sim.Save, Snapshot: 1}},
 	})
 	judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Listed: true}))
-	report := drifted("b", 1, 2)
-	report.Culprit.Keys, report.Culprit.Witnessed, report.Culprit.Healed = []string{"k"}, true, verdict.Healed
-	expect.Equal(t, "the mistake", classOf(judge.Check(&report, truth.View{})), "healed, though never equal again")
+	r := drifted("b", 1, 2)
+	r.Culprit.Keys, r.Culprit.Witnessed, r.Culprit.Healed = []string{"k"}, true, report.Healed
+	expect.Equal(t, "the mistake", classOf(judge.Check(&r, truth.View{})), "healed, though never equal again")
 }

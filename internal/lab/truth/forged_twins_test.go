@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -18,7 +19,7 @@ func TestASourcesDriftConvictsNoLoader(t *testing.T) {
 	load := sim.Act{Kind: sim.Load}
 	giver := []sim.Act{write(id("x", 1), "add", "j"), {Kind: sim.Save}, drift("d", "k"), {Kind: sim.Save, Snapshot: 1}}
 	room := sim.Enact(storyOf([][]sim.Act{giver, {load}, {{Kind: sim.Load, Snapshot: 1}}, {load}}), sim.Style{From: true})
-	passes := func(report verdict.Report) bool {
+	passes := func(report report.Report) bool {
 		return isNotWrong(t, truth.NewJudge(room).Check(&report, truth.View{}))
 	}
 	expect.Equal(t, "its loader", passes(drifted("c", 0, 1)), false)
@@ -28,15 +29,15 @@ func TestASourcesDriftConvictsNoLoader(t *testing.T) {
 
 func TestAnEventIgnoredBeforeALogBeganIsASkipOnlyIfItSplits(t *testing.T) {
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "k")
-	passes := func(onA sim.Act, culprit verdict.Culprit) bool {
+	passes := func(onA sim.Act, culprit report.Culprit) bool {
 		room := sim.Enact(storyOf([][]sim.Act{{onA, x2}, {ignored(x1), x2}}), sim.Style{})
-		culprit.Kind, culprit.ID, culprit.Replica, culprit.Keys = verdict.Skipped, &x1.ID, "b", []string{"k"}
-		listing := verdict.Listing{Splits: []*verdict.Culprit{&culprit}}
+		culprit.Kind, culprit.ID, culprit.Replica, culprit.Keys = report.Skipped, &x1.ID, "b", []string{"k"}
+		listing := verdict.Listing{Splits: []*report.Culprit{&culprit}}
 		return isNotWrong(t, truth.NewJudge(room).CheckListing(listing, begunAfter(map[string]history.Pos{"b": 1}, true)))
 	}
-	expect.Equal(t, "the truth", passes(x1, verdict.Culprit{}), true)
-	expect.Equal(t, "as healed", passes(x1, verdict.Culprit{Healed: verdict.Healed}), false)
-	expect.Equal(t, "if both ignored it", passes(ignored(x1), verdict.Culprit{Healed: verdict.Healed}), false)
+	expect.Equal(t, "the truth", passes(x1, report.Culprit{}), true)
+	expect.Equal(t, "as healed", passes(x1, report.Culprit{Healed: report.Healed}), false)
+	expect.Equal(t, "if both ignored it", passes(ignored(x1), report.Culprit{Healed: report.Healed}), false)
 }
 
 func TestOwnHashesShowThatASecondDriftEndedADifference(t *testing.T) {
@@ -54,8 +55,8 @@ func TestASkipThatPassesForLagExcusesNoOtherDifference(t *testing.T) {
 	p, q := write(id("p", 1), "put", "h"), write(id("q", 1), "put", "h")
 	passes := func(a ...sim.Act) bool {
 		room := sim.Enact(storyOf([][]sim.Act{a, {x, z, p, q}, {x, y}}).Opened(nil), sim.Style{})
-		behind := verdict.Behind{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(0, room.Log("b")[1].Time)}
-		report := &verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{behind}}
+		behind := report.Behind{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(0, room.Log("b")[1].Time)}
+		report := &report.Report{Outcome: report.Agree, Behind: []report.Behind{behind}}
 		return isNotWrong(t, truth.NewJudge(room).Check(report, truth.View{Replicas: []string{"a", "b"}}))
 	}
 	expect.Equal(t, "the skip alone", passes(z, p, q), true)

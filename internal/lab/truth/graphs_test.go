@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -66,20 +67,20 @@ func TestDamageThatPassesBetweenKeys(t *testing.T) {
 		add, copied := tell(copyOp{To: "j", N: 1}), tell(copyOp{From: "j", To: "k"})
 		tell(copyOp{From: "zero", To: "j"})
 		tell(copyOp{To: "k", N: 1})
-		other, kind := slices.Clone(acts), verdict.Misapplied
+		other, kind := slices.Clone(acts), report.Misapplied
 		if seed%2 == 0 {
-			other[add], other[copied], kind = acts[copied], acts[add], verdict.Order
+			other[add], other[copied], kind = acts[copied], acts[add], report.Order
 		} else {
 			other[add].Slip, other[add].Other = sim.Mistaken, []byte(`{"n":2,"to":"j"}`)
 		}
 		room := &trial{plan: &plan{Rand: dice, style: sim.Style{Product: copier{}}}, story: sim.Story{{Replica: "a", Acts: acts}, {Replica: "b", Acts: other}}}
 		room.enact()
-		report, failed := room.askEach(t.Context(), truth.View{}, exhaustive, unswept, following)
+		r, failed := room.askEach(t.Context(), truth.View{}, exhaustive, unswept, following)
 		if failed != nil {
 			t.Fatalf("seed %d: %s", seed, failed.String())
 		}
-		if c := report.Culprit; c.Kind != kind || c.Healed != verdict.Unhealed {
-			t.Errorf("seed %d: %s, want a lasting %s", seed, answer(report), kind)
+		if c := r.Culprit; c.Kind != kind || c.Healed != report.Unhealed {
+			t.Errorf("seed %d: %s, want a lasting %s", seed, answer(r), kind)
 		}
 	}
 }
@@ -154,16 +155,16 @@ func TestRealCausalGraphs(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			tr, dice := readTrace(path), rand.New(rand.NewPCG(*firstFlag, 0))
-			for _, fault := range []verdict.Kind{"", verdict.Misapplied, verdict.Content, verdict.Duplicate, verdict.Skipped} {
+			for _, fault := range []report.Kind{"", report.Misapplied, report.Content, report.Duplicate, report.Skipped} {
 				acts, e := tr.acts(dice.IntN), 3*dice.IntN(len(tr.Txns)/4)
 				switch at := slices.IndexFunc(acts, func(a sim.Act) bool { return a.ID == tr.ids[e] }); fault {
-				case verdict.Misapplied:
+				case report.Misapplied:
 					acts[at].Slip, acts[at].Other = sim.Mistaken, tracePayload(e, 1)
-				case verdict.Content:
+				case report.Content:
 					acts[at].Payload = tracePayload(e, 1)
-				case verdict.Duplicate:
+				case report.Duplicate:
 					acts = slices.Insert(acts, at, acts[at])
-				case verdict.Skipped:
+				case report.Skipped:
 					acts = slices.Delete(acts, at, at+1)
 				default:
 				}
@@ -173,9 +174,9 @@ func TestRealCausalGraphs(t *testing.T) {
 					{Replica: "any order", Acts: acts},
 				}, sim.Style{})}
 				how := pick(room.plan, unswept, swept)
-				report := expect.Must(verdict.Bisect(t.Context(), expect.Must(room.capture(t.Context(), truth.View{}, how)), query(room.room, truth.View{})))
-				if c := report.Culprit; fault == "" && report.Outcome != verdict.Agree || fault != "" && (c == nil || c.Kind != fault || *c.ID != tr.ids[e] || c.Healed != verdict.Unhealed) {
-					t.Errorf("planted %q at %s, and got %s: %s", fault, tr.ids[e], how, answer(report))
+				r := expect.Must(verdict.Bisect(t.Context(), expect.Must(room.capture(t.Context(), truth.View{}, how)), query(room.room, truth.View{})))
+				if c := r.Culprit; fault == "" && r.Outcome != report.Agree || fault != "" && (c == nil || c.Kind != fault || *c.ID != tr.ids[e] || c.Healed != report.Unhealed) {
+					t.Errorf("planted %q at %s, and got %s: %s", fault, tr.ids[e], how, answer(r))
 				}
 			}
 		})

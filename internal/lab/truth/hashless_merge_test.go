@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -37,7 +37,7 @@ func TestAHashlessResyncHasTheRecordsOfAMergeThatEndsUnequal(t *testing.T) {
 	expect.Equal(t, "equal after the load", endsEqual(loaded), true)
 	expect.Equal(t, "equal after the merge", endsEqual(merged), false)
 
-	refused := &verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier}
+	refused := &report.Report{Outcome: report.Refused, Reason: source.Earlier}
 	if m := truth.NewJudge(loaded).Check(refused, truth.View{}); m != nil {
 		t.Errorf("the refusal is called %s", m.Class)
 	}

@@ -3,15 +3,15 @@ package truth
 import (
 	"slices"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 )
 
 // checkHealedWithHeirs is checkHealed. But a named replica's state lives on where it has moved,
 // so a split has healed only if it has both with the replicas that it moved to and without them.
-func (h *hearing) checkHealedWithHeirs(c *verdict.Culprit, s split) *Mistake {
+func (h *hearing) checkHealedWithHeirs(c *report.Culprit, s split) *Mistake {
 	wider := h.withHeirs()
 	m := h.checkHealed(c, s)
-	if wider == nil || (c.Healed == verdict.Healed) == (m != nil) {
+	if wider == nil || (c.Healed == report.Healed) == (m != nil) {
 		return m
 	}
 	return wider.checkHealed(c, s)

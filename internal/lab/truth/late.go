@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -15,7 +15,7 @@ import (
 // capture: its log passes for a late one, and holds none of the event's ancestors but as what may be a repeat.
 func (j *Judge) mayPrecede(f *fault) bool {
 	idle := func(e int) bool { return !f.lineage.held.has(e) || !f.lineage.record(e).Changed() }
-	return f.kind == verdict.Skipped && all(j.ancestors(f.event).list(), idle) && j.passesForLate(f.lineage)
+	return f.kind == report.Skipped && all(j.ancestors(f.event).list(), idle) && j.passesForLate(f.lineage)
 }
 
 // passesForLate reports whether a lineage follows an event that no log holds, which is an origin's first, or precedes a log's first.
@@ -90,7 +90,7 @@ func (j *Judge) onward(from history.Place, lacked history.ID) []*sim.Moment {
 func (h *hearing) noteLateParents(l *lineage) {
 	tip := history.Place{Replica: l.replica, Pos: l.tip().Record.Pos}
 	for _, f := range l.faults {
-		if f.kind != verdict.Skipped {
+		if f.kind != report.Skipped {
 			continue
 		}
 		id := h.events[f.event].id

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
@@ -38,7 +39,7 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 	if one, other := text(skips, 0, 0), text(healthy, 1, 2); !bytes.Equal(one, other) {
 		t.Fatalf("the records differ:\n%s\n%s", one, other)
 	}
-	agree := &verdict.Report{Outcome: verdict.Agree}
+	agree := &report.Report{Outcome: report.Agree}
 	if truth.NewJudge(sim.Enact(skips, sim.Style{})).Check(agree, truth.View{}) == nil {
 		t.Error("replicas that end unequal may agree")
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -101,7 +101,7 @@ const none = -1
 
 // fault is a planted fault, as one lineage's records show it. Only a skip or other content may have had no effect there, and so no keys.
 type fault struct {
-	kind    verdict.Kind
+	kind    report.Kind
 	lineage *lineage
 	step    int
 	event   int // none for a drift
@@ -144,9 +144,9 @@ func (j *Judge) newLineage(tip *sim.Moment) *lineage {
 		}
 		l.steps = append(l.steps, step{m, first})
 		if m.Fault == sim.Drift {
-			unshown = append(unshown, &fault{kind: verdict.Drift, lineage: l, event: none, keys: m.Wrong, planted: m})
+			unshown = append(unshown, &fault{kind: report.Drift, lineage: l, event: none, keys: m.Wrong, planted: m})
 		} else if m.Fault != "" {
-			l.faults = append(l.faults, &fault{kind: verdict.Kind(m.Fault), lineage: l, step: len(l.steps) - 1, event: e, keys: m.Wrong, planted: m, held: l.counted.clone()})
+			l.faults = append(l.faults, &fault{kind: report.Kind(m.Fault), lineage: l, step: len(l.steps) - 1, event: e, keys: m.Wrong, planted: m, held: l.counted.clone()})
 		}
 		if !isEvent(m) {
 			l.state.Write(m.Writes)
@@ -188,7 +188,7 @@ func (j *Judge) noteSkips(l *lineage, e int, descendant *sim.Moment) {
 	for _, e := range skipped {
 		l.at[e], l.steps = len(l.steps), append(l.steps, step{nil, e})
 		l.counted.add(e)
-		f := &fault{kind: verdict.Skipped, lineage: l, step: l.at[e], event: e, planted: descendant, held: l.counted.clone()}
+		f := &fault{kind: report.Skipped, lineage: l, step: l.at[e], event: e, planted: descendant, held: l.counted.clone()}
 		r := j.events[e].moments[0].Record
 		if f.keys = sim.Differences(l.state, sim.Effect(j.room.Product, r.ID, r.Payload, l.state), nil); len(f.keys) > 0 && j.room.Whole > 0 {
 			f.keys = []string{history.WholeKey}
@@ -214,7 +214,7 @@ func lastRecord(m *sim.Moment) *sim.Moment {
 
 // hashed reports whether a drift was first shown by a hash alone.
 func (f *fault) hashed() bool {
-	return f.kind == verdict.Drift && !isEvent(f.shown) && !f.shown.Record.Extra.Listed
+	return f.kind == report.Drift && !isEvent(f.shown) && !f.shown.Record.Extra.Listed
 }
 
 // masks reports whether a drift makes the hash at a step say nothing of another: no record gives the value that it left there.
@@ -264,7 +264,7 @@ func (l *lineage) record(e int) *history.Record {
 
 // has reports whether the lineage holds this very fault, though its own records may not show it.
 func (l *lineage) has(f *fault) bool {
-	if f.kind == verdict.Skipped {
+	if f.kind == report.Skipped {
 		return l.hasLike(f)
 	}
 	return l.passes(f.planted)

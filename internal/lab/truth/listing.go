@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -11,7 +12,7 @@ import (
 // CheckListing returns the first mistake in what a sweeper lists once it has read all of a view, or nil.
 // It demands no split: which of them the records decide is for the verdict to say.
 func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
-	h := j.hear(new(verdict.Report), view)
+	h := j.hear(new(report.Report), view)
 	if listing.WrongReducer {
 		h.report.Reason = "reducer"
 		if !h.mayRefuse() {
@@ -67,7 +68,7 @@ func (h *hearing) driftsSeen(l *lineage) map[string]bool {
 // CheckEarlyListing is CheckListing for logs that have sent only so many records. Each split is then a lead: real, as of some earlier end.
 func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[string]int) (m *Mistake) {
 	for _, c := range listing.Splits {
-		h := j.hear(&verdict.Report{Lead: c}, view)
+		h := j.hear(&report.Report{Lead: c}, view)
 		h.sent = sent
 		if listing.WrongReducer {
 			h.report.Reason = "reducer"
@@ -75,7 +76,7 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 		_, wrong := h.recognize(c)
 		m = worst(m, wrong)
 	}
-	if !j.hear(new(verdict.Report), view).flawless() {
+	if !j.hear(new(report.Report), view).flawless() {
 		return m.about("early listing")
 	}
 	holes := j.lackedParents(sent)
@@ -88,8 +89,8 @@ func (j *Judge) CheckEarlyListing(listing verdict.Listing, view View, sent map[s
 	return m.about("early listing")
 }
 
-func skipsOneOf(c *verdict.Culprit, events []history.ID) bool {
-	return c.Kind == verdict.Skipped && slices.Contains(events, *c.ID)
+func skipsOneOf(c *report.Culprit, events []history.ID) bool {
+	return c.Kind == report.Skipped && slices.Contains(events, *c.ID)
 }
 
 func (h *hearing) growing() bool { return h.sent != nil }
@@ -99,7 +100,7 @@ func isSent(m *sim.Moment, sent map[string]int) bool { return int(m.Record.Pos) 
 // loadedAnUnsentHole reports whether a replica's snapshot lacks an event, and its source has yet to
 // send that state. Those are the records of a snapshot whose source was never captured, and there the skip is the loader's.
 func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
-	if !h.growing() || f.kind != verdict.Skipped {
+	if !h.growing() || f.kind != report.Skipped {
 		return false
 	}
 	return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/truth"
@@ -47,15 +48,15 @@ func describeListing(listing verdict.Listing) string {
 }
 
 // checkListing puts a listing to the judge, and demands the verdict's culprit of it.
-func (t *trial) checkListing(listing verdict.Listing, report *verdict.Report, view truth.View) *failure {
+func (t *trial) checkListing(listing verdict.Listing, r *report.Report, view truth.View) *failure {
 	m := t.judge.CheckListing(listing, view)
-	isCulprit := func(c *verdict.Culprit) bool {
-		return fmt.Sprint(c.Kind, c.ID) == fmt.Sprint(report.Culprit.Kind, report.Culprit.ID)
+	isCulprit := func(c *report.Culprit) bool {
+		return fmt.Sprint(c.Kind, c.ID) == fmt.Sprint(r.Culprit.Kind, r.Culprit.ID)
 	}
-	if m == nil && report.Culprit != nil && !slices.ContainsFunc(listing.Splits, isCulprit) {
+	if m == nil && r.Culprit != nil && !slices.ContainsFunc(listing.Splits, isCulprit) {
 		m = &truth.Mistake{Class: "listing: it lacks the culprit", Miss: true}
 	}
-	return t.rejected(m, view, describeListing(listing)+"\nverdict: "+answer(report))
+	return t.rejected(m, view, describeListing(listing)+"\nverdict: "+answer(r))
 }
 
 // examineListings judges what a sweeper lists as the logs grow, and once they have closed.

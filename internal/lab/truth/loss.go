@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -132,7 +133,7 @@ func (h *hearing) twinIsLost(f *fault) bool {
 // carriers returns the restores that took a drift over before any record in view had shown it. With no
 // "from", a spoiled restore may itself be the copy of one that follows it at the same cut.
 func (h *hearing) carriers(f *fault) []*sim.Moment {
-	if f.kind != verdict.Drift {
+	if f.kind != report.Drift {
 		return nil
 	}
 	carriers, lost, sameCut := slices.Clone(f.carriers), h.lostDrift(f), isRestore(f.shown) && f.shown.Record.Extra.From.Pos == 0
@@ -160,7 +161,7 @@ func (h *hearing) uncaptured() *events {
 
 // beganApart reports whether a drift may be how a snapshot from before the capture shows what had gone wrong by then.
 // It names a replica only if that one's snapshot was wrong, or those of all the others were.
-func (h *hearing) beganApart(c *verdict.Culprit) bool {
+func (h *hearing) beganApart(c *report.Culprit) bool {
 	lost := h.uncaptured()
 	beganWrong := func(l *lineage) bool {
 		before := l.steps[:len(l.steps)-len(h.sinceCapture(l))]
@@ -183,7 +184,7 @@ func (h *hearing) beganApart(c *verdict.Culprit) bool {
 }
 
 // reachesAnOldSnapshot reports whether a drift goes back to a log's opening, or lies at a restore of a state that wasn't captured.
-func (h *hearing) reachesAnOldSnapshot(c *verdict.Culprit) bool {
+func (h *hearing) reachesAnOldSnapshot(c *report.Culprit) bool {
 	for replica, pos := range c.Positions {
 		if pos == 0 {
 			continue

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -22,7 +23,7 @@ func (h *hearing) merges(l *lineage) bool {
 
 // mergedApart reports whether a drift may be how a merge's restore shows an earlier difference. It names
 // the replica that merged only if something had gone wrong there, or on two others.
-func (h *hearing) mergedApart(c *verdict.Culprit) bool {
+func (h *hearing) mergedApart(c *report.Culprit) bool {
 	merge := h.Gaps[0]
 	restore := h.room.At(history.Place{Replica: merge.Replica, Pos: merge.To})
 	if !h.fitsDamage(c, h.cut(restore)) {
@@ -47,7 +48,7 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 			wrong[l.replica] = true
 		}
 	}
-	skipped := slices.ContainsFunc(h.faults(func(f *fault) bool { return f.kind == verdict.Skipped }), func(f *fault) bool {
+	skipped := slices.ContainsFunc(h.faults(func(f *fault) bool { return f.kind == report.Skipped }), func(f *fault) bool {
 		return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment == restore })
 	})
 	return c.Replica == merge.Replica && (skipped || len(wrong) >= 2)
@@ -55,7 +56,7 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 
 // showsAtACopyOf reports whether a drift shows where a replica loads the merged state over another at the same cut, with no "from".
 // It may as well have spoiled its own snapshot, and passed that on, so neither can be named.
-func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *verdict.Culprit) bool {
+func (h *hearing) showsAtACopyOf(merged *sim.Moment, c *report.Culprit) bool {
 	for replica, pos := range c.Positions {
 		if pos == 0 || c.Between == nil || pos != c.Between[1] {
 			continue

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -122,7 +122,7 @@ func (t *trial) examineMerge(ctx context.Context, m merge) *failure {
 	return t.examineRenumbered(ctx, view, func() (*memory.Source, error) { return t.captureMerged(m) }, m.renumber).asked(merging)
 }
 
-func (m merge) renumber(named *verdict.Culprit) {
+func (m merge) renumber(named *report.Culprit) {
 	for replica, pos := range named.Positions {
 		named.Positions[replica] = m.unshift(replica, pos)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -42,8 +42,8 @@ func TestAMergeThatEqualsAStateWithAHoleMayBeSuspectedOfIt(t *testing.T) {
 	expect.Equal(t, "the records", string(capturedLines(merged, mergedAt(2))), string(capturedLines(loaded, truth.View{})))
 
 	passes := func(room *sim.Reality, view truth.View, event sim.Act, replica string) bool {
-		suspect := &verdict.Culprit{Kind: verdict.Skipped, ID: &event.ID, Replica: replica}
-		return isNotWrong(t, truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Refused, Reason: source.Undecided, Suspect: suspect}, view))
+		suspect := &report.Culprit{Kind: report.Skipped, ID: &event.ID, Replica: replica}
+		return isNotWrong(t, truth.NewJudge(room).Check(&report.Report{Outcome: report.Refused, Reason: source.Undecided, Suspect: suspect}, view))
 	}
 	expect.Equal(t, "where b loaded it", passes(loaded, truth.View{}, x1, "b"), true)
 	expect.Equal(t, "where b merged it", passes(merged, mergedAt(2), x1, "b"), true)
@@ -67,14 +67,14 @@ func TestAnEventThatOnlyAnOpeningClaimsMayBeHeldByNobody(t *testing.T) {
 	copied, applied := enact(check, check, sim.Act{Kind: sim.Load}), enact(x1, x2, x3)
 	expect.Equal(t, "the records", string(capturedLines(applied, view)), string(capturedLines(copied, view)))
 
-	passes := func(room *sim.Reality, behind verdict.Behind) bool {
+	passes := func(room *sim.Reality, behind report.Behind) bool {
 		behind.Replica = "c"
-		return isNotWrong(t, truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{behind}}, view))
+		return isNotWrong(t, truth.NewJudge(room).Check(&report.Report{Outcome: report.Agree, Behind: []report.Behind{behind}}, view))
 	}
-	one := verdict.Behind{First: x3.ID, Events: 1}
+	one := report.Behind{First: x3.ID, Events: 1}
 	expect.Equal(t, "where b is a copy", passes(copied, one), true)
 	expect.Equal(t, "where b applied it", passes(applied, one), true)
-	expect.Equal(t, "too many", passes(applied, verdict.Behind{First: x2.ID, Events: 3}), false)
+	expect.Equal(t, "too many", passes(applied, report.Behind{First: x2.ID, Events: 3}), false)
 	view.Replicas = []string{"b", "c"}
 	expect.Equal(t, "if it left a mark on b", passes(enact(x1, write(id("x", 2), "set", "j"), x3), one), false)
 }

@@ -3,7 +3,7 @@ package truth
 import (
 	"slices"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -49,16 +49,16 @@ func (h *hearing) changedOnLoadAtAnotherCut(f *fault, other *lineage) bool {
 }
 
 // namesAnotherDrift reports whether a culprit also has the key of a second drift, which the same restore shows and which hasn't healed.
-func (h *hearing) namesAnotherDrift(c *verdict.Culprit, migration *fault) bool {
+func (h *hearing) namesAnotherDrift(c *report.Culprit, migration *fault) bool {
 	return slices.ContainsFunc(migration.lineage.faults, func(f *fault) bool {
-		another := f.kind == verdict.Drift && f.shown == migration.shown && !f.planted.Migrates
+		another := f.kind == report.Drift && f.shown == migration.shown && !f.planted.Migrates
 		return another && slices.Contains(c.Keys, f.keys[0]) && !h.healed(f)
 	})
 }
 
 // checkMigration rejects a report whose last word is a sound loader, though all that are in use have migrated.
-func (h *hearing) checkMigration(c *verdict.Culprit, s split) *Mistake {
-	if s.fault == nil || !s.fault.planted.Migrates || c.Healed != verdict.Unhealed || !h.seesAll() {
+func (h *hearing) checkMigration(c *report.Culprit, s split) *Mistake {
+	if s.fault == nil || !s.fault.planted.Migrates || c.Healed != report.Unhealed || !h.seesAll() {
 		return nil
 	}
 	if h.namesAnotherDrift(c, s.fault) {

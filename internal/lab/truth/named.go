@@ -7,14 +7,14 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
 // recognize returns the real splits that a culprit may stand for, or why there is none.
-func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
-	if c.Kind == verdict.Drift {
+func (h *hearing) recognize(c *report.Culprit) ([]split, *Mistake) {
+	if c.Kind == report.Drift {
 		return h.recognizeDrift(c)
 	}
 	e, known := h.number(c.ID)
@@ -27,27 +27,27 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if h.Until.Replica != "" && !h.cutAt(h.Until).has(e) {
 		return nil, mistake("a culprit past the range", "%s", c.ID)
 	}
-	if c.Kind == verdict.Order {
+	if c.Kind == report.Order {
 		return h.recognizeOrder(c, e)
 	}
 	faults := h.faults(func(f *fault) bool {
-		isItsOtherReading := f.kind == verdict.Misapplied && h.mayBeDisputed(c, e)
+		isItsOtherReading := f.kind == report.Misapplied && h.mayBeDisputed(c, e)
 		return f.event == e && (h.isKind(f, c.Kind) || isItsOtherReading) && (!f.comes || h.growing())
 	})
-	if h.Merged && c.Healed != verdict.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
+	if h.Merged && c.Healed != report.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}
-	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {
+	if len(faults) == 0 && c.Kind == report.Misapplied && h.divertedCascade(c, e) || c.Kind == report.Skipped && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
-	if len(faults) == 0 && c.Kind == verdict.Skipped {
+	if len(faults) == 0 && c.Kind == report.Skipped {
 		faults = h.faults(func(f *fault) bool { return f.event == e && h.ignoredBeforeItsLog(f) })
 	}
 	if len(faults) == 0 {
 		return nil, mistake("a false "+string(c.Kind), "%s had no such fault", c.ID)
 	}
-	switch sided := c.Kind != verdict.Disputed && c.Kind != verdict.Content; {
-	case c.Kind == verdict.Disputed && c.Replica != "":
+	switch sided := c.Kind != report.Disputed && c.Kind != report.Content; {
+	case c.Kind == report.Disputed && c.Replica != "":
 		return nil, mistake("malformed", "a disputed event has no replica")
 	case sided || c.Replica != "":
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool {
@@ -62,7 +62,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	}
 	var meant []split
 	for _, f := range faults {
-		exact := c.Kind == verdict.Misapplied || c.Kind == verdict.Duplicate
+		exact := c.Kind == report.Misapplied || c.Kind == report.Duplicate
 		if !exact || len(c.Keys) > 0 && all(c.Keys, func(key string) bool { return slices.Contains(f.keys, key) }) {
 			meant = append(meant, split{fault: f, past: h.ancestors(e)})
 		}
@@ -74,13 +74,13 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 }
 
 // mayBeDisputed reports whether a culprit is a whole state's event that really has two payloads, and it gives the other reading too.
-func (h *hearing) mayBeDisputed(c *verdict.Culprit, e int) bool {
+func (h *hearing) mayBeDisputed(c *report.Culprit, e int) bool {
 	records := h.events[e].moments
 	differs := func(m *sim.Moment) bool { return !bytes.Equal(m.Record.Payload, records[0].Record.Payload) }
-	return c.Kind == verdict.Content && h.room.Whole > 0 && slices.Contains(c.Readings, verdict.OrDisputed) && slices.ContainsFunc(records, differs)
+	return c.Kind == report.Content && h.room.Whole > 0 && slices.Contains(c.Readings, report.OrDisputed) && slices.ContainsFunc(records, differs)
 }
 
-func (h *hearing) checkPositions(c *verdict.Culprit, e int) *Mistake {
+func (h *hearing) checkPositions(c *report.Culprit, e int) *Mistake {
 	for replica, pos := range c.Positions {
 		if !slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == replica && m.Record.Pos == pos }) {
 			return mistake("a wrong position", "%s:%d is not %s", replica, pos, c.ID)
@@ -93,7 +93,7 @@ func (h *hearing) checkPositions(c *verdict.Culprit, e int) *Mistake {
 // then says that the snapshot had a descendant already, and the replica has applied descendants but not the event.
 func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 	steps := f.lineage.steps
-	return f.kind == verdict.Skipped && slices.ContainsFunc(steps[f.step:], func(s step) bool {
+	return f.kind == report.Skipped && slices.ContainsFunc(steps[f.step:], func(s step) bool {
 		return h.kept(s) && s.Replica == replica && s.event != none && h.ancestors(s.event).has(f.event) &&
 			slices.ContainsFunc(steps[:f.lineage.at[s.event]], func(lost step) bool {
 				return lost.Moment != nil && lost.Record != nil && !h.kept(lost) && (lost.Record.Pos > h.Expired[lost.Replica] || slices.Contains(steps[f.step:], lost))
@@ -103,7 +103,7 @@ func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 
 // cameLate reports whether a replica applied an event after a descendant, and a merge began before it came. Until then it was skipped.
 // The end of a range doesn't make it so, but may leave it a suspect.
-func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
+func (h *hearing) cameLate(c *report.Culprit, e int) bool {
 	unseen := h.growing() || c == h.report.Suspect && h.endsEarly()
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		return l.held.has(e) && (unseen || h.merges(l) && !h.kept(l.steps[l.at[e]])) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
@@ -120,7 +120,7 @@ func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 
 // ignoredBeforeItsLog reports whether a replica wrongly ignored an event before its log began with no restore. Those are the records of a skip.
 func (h *hearing) ignoredBeforeItsLog(f *fault) bool {
-	ignored := f.kind == verdict.Misapplied && !f.planted.Record.Changed()
+	ignored := f.kind == report.Misapplied && !f.planted.Record.Changed()
 	hasEffect := slices.ContainsFunc(h.events[f.event].moments, func(m *sim.Moment) bool { return m.Record.Changed() })
 	return h.Unplaced && ignored && hasEffect && !h.kept(step{f.planted, f.event})
 }
@@ -133,7 +133,7 @@ func (h *hearing) loadsUnsent(m *sim.Moment) bool {
 
 // divertedCascade reports whether a key drifted before an event that doesn't list it, and no record ever gives its value again.
 // Those are also the records of a cascade that stopped short.
-func (h *hearing) divertedCascade(c *verdict.Culprit, e int) bool {
+func (h *hearing) divertedCascade(c *report.Culprit, e int) bool {
 	return h.room.Product == sim.Board{} && slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		if !l.held.has(e) || l.steps[l.at[e]].Replica != c.Replica {
 			return false
@@ -170,9 +170,9 @@ func (h *hearing) faults(test func(*fault) bool) (found []*fault) {
 }
 
 // isKind reports whether a report may give a fault as one of a kind.
-func (h *hearing) isKind(f *fault, kind verdict.Kind) bool {
-	if f.kind != verdict.Misapplied || kind != verdict.Disputed {
-		return f.kind == kind && (kind != verdict.Misapplied || !h.room.TwoBuilds)
+func (h *hearing) isKind(f *fault, kind report.Kind) bool {
+	if f.kind != report.Misapplied || kind != report.Disputed {
+		return f.kind == kind && (kind != report.Misapplied || !h.room.TwoBuilds)
 	}
 	lacksState := h.room.Whole > 0 && !h.seesStart()
 	unlisted := !all(f.keys, func(key string) bool { return f.planted.Record.Change(key) != nil })
@@ -182,21 +182,21 @@ func (h *hearing) isKind(f *fault, kind verdict.Kind) bool {
 // divides reports whether a fault sets its lineage apart from another: that has no like fault, or they aren't wrong alike.
 func (h *hearing) divides(f *fault) bool {
 	return slices.ContainsFunc(h.compared, func(other *lineage) bool {
-		if other.find(f) != nil || f.kind == verdict.Skipped && other.hasLike(f) {
+		if other.find(f) != nil || f.kind == report.Skipped && other.hasLike(f) {
 			return false
 		}
 		p := h.pair(f.lineage, other)
 		s := p.of[f.event]
 		switch theirs := other.record(f.event); {
-		case f.kind == verdict.Skipped:
+		case f.kind == report.Skipped:
 			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
-		case f.kind == verdict.Content:
+		case f.kind == report.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
 		case !other.hasLike(f) || h.endsEarly(f.lineage, other) || h.Unplaced: // a bound may fall between like faults, and a log's first record of an event may be its repeat
 			return true
-		case f.kind == verdict.Drift && h.changedOnLoadAtAnotherCut(f, other):
+		case f.kind == report.Drift && h.changedOnLoadAtAnotherCut(f, other):
 			return true
-		case f.kind == verdict.Misapplied:
+		case f.kind == report.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
 				twin := theirs.Change(c.Key)
 				return twin != nil && bytes.Equal(c.Before, twin.Before) && !bytes.Equal(c.After, twin.After)
@@ -277,7 +277,7 @@ func (h *hearing) commute(x, y *history.Record) bool {
 	return true
 }
 
-func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) {
+func (h *hearing) recognizeOrder(c *report.Culprit, e int) ([]split, *Mistake) {
 	with, known := h.number(c.With)
 	if !known || c.Replica != "" {
 		return nil, mistake("malformed", "an order split has another event, and no replica")
@@ -330,7 +330,7 @@ func (h *hearing) mayMatchSooner(p *pair, x, y int) bool {
 	})
 }
 
-func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake) {
+func (h *hearing) recognizeDrift(c *report.Culprit) (meant []split, m *Mistake) {
 	if c.ID != nil {
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
@@ -340,7 +340,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
 		return []split{{}}, nil
 	}
-	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })
+	faults := h.faults(func(f *fault) bool { return f.kind == report.Drift })
 	const innocent = "an innocent replica for drift"
 	for _, sieve := range []struct {
 		class string
@@ -439,7 +439,7 @@ func loadsUnchecked(restore *sim.Moment) bool {
 
 // loadedTheHole reports whether a replica never applies an event that was only late on the one whose snapshot it loaded.
 func (h *hearing) loadedTheHole(f *fault, replica string) bool {
-	if f.kind != verdict.Skipped {
+	if f.kind != report.Skipped {
 		return false
 	}
 	comesAfter := func(at *sim.Moment) bool {
@@ -454,7 +454,7 @@ func (h *hearing) loadedTheHole(f *fault, replica string) bool {
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before a record whose own hash could show it.
 // On a replica that is named, it did so by the end of the place that is given.
-func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
+func (h *hearing) ownHashShowsDrift(c *report.Culprit) bool {
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		at := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
 		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool {
@@ -466,7 +466,7 @@ func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 // outvoted reports whether all the other replicas, at least two, have a drift that only own hashes show. With no
 // "from", nothing says that one had it from another, and the records are those of a room in which this one drifted.
 // The report must give both readings.
-func (h *hearing) outvoted(c *verdict.Culprit) bool {
+func (h *hearing) outvoted(c *report.Culprit) bool {
 	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == c.Replica || !l.mayBeInUse })
 	voices, untraced := map[string]bool{}, !h.room.From
 	for _, l := range others {
@@ -476,14 +476,14 @@ func (h *hearing) outvoted(c *verdict.Culprit) bool {
 	if len(voices) < 2 {
 		return false
 	}
-	if c.Replica != "" && (!slices.Contains(c.Readings, verdict.OrSharedFault) || !h.hashesAgreeAgainst(c, others)) {
+	if c.Replica != "" && (!slices.Contains(c.Readings, report.OrSharedFault) || !h.hashesAgreeAgainst(c, others)) {
 		return false
 	}
 	return all(others, h.driftedUnseenByItself) || untraced && all(others, func(l *lineage) bool { return l.hidesDrift })
 }
 
 // hashesAgreeAgainst reports whether the voters that have a record at the cut where a drift shows all give one other own hash there.
-func (h *hearing) hashesAgreeAgainst(c *verdict.Culprit, voters []*lineage) bool {
+func (h *hearing) hashesAgreeAgainst(c *report.Culprit, voters []*lineage) bool {
 	shown := h.room.At(history.Place{Replica: c.Replica, Pos: c.Between[1]})
 	var ballots [][]string
 	for _, l := range voters {

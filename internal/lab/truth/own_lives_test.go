@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -14,9 +15,9 @@ func TestAHoleBetweenTwoLivesOfOneReplicaHasOneAnswerAtEveryPace(t *testing.T) {
 	trial := newTrial(scenarioNamed("a_fault_among_lives"), 11000120).anyStyle()
 	expect.Equal(t, "enacted", trial.enact(), true)
 	src := expect.Must(trial.capture(t.Context(), trial.whole, unswept))
-	for want, bounds := range map[verdict.Outcome]struct{ since, until verdict.Bound }{
-		verdict.Agree: {until: verdict.Bound{Replica: "b", Pos: 30}},
-		verdict.Split: {since: verdict.Bound{Replica: "b", Pos: 31}},
+	for want, bounds := range map[report.Outcome]struct{ since, until verdict.Bound }{
+		report.Agree: {until: verdict.Bound{Replica: "b", Pos: 30}},
+		report.Split: {since: verdict.Bound{Replica: "b", Pos: 31}},
 	} {
 		view := trial.whole
 		view.Replicas, view.Since, view.Until = []string{"a", "b"}, bounds.since, bounds.until

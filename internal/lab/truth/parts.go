@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -52,14 +52,14 @@ func (h *hearing) checkAgainst(whole *Judge) *Mistake {
 	room := whole.hear(h.report, everyLog)
 	room.ofAPage, h.sources = h.whole != nil, whole
 	m := worst(h.checkForm(), room.checkLead(), room.checkSuspect())
-	if h.report.Outcome == verdict.Refused {
+	if h.report.Outcome == report.Refused {
 		return worst(m, h.checkRefusal())
 	}
 	sure := slices.DeleteFunc(h.visible(), func(s split) bool { return !h.showsWhateverTheSources(s.fault, whole) })
-	if h.report.Outcome == verdict.Agree && len(sure) > 0 {
+	if h.report.Outcome == report.Agree && len(sure) > 0 {
 		return mistake("agree despite "+sure[0].class(), "%s", h.describe(sure[0]))
 	}
-	for _, c := range []*verdict.Culprit{h.report.Culprit, h.report.Lasting} {
+	for _, c := range []*report.Culprit{h.report.Culprit, h.report.Lasting} {
 		if c == nil {
 			continue
 		}
@@ -67,7 +67,7 @@ func (h *hearing) checkAgainst(whole *Judge) *Mistake {
 		if c == h.report.Culprit && wrong == nil && !slices.ContainsFunc(meant, func(s split) bool { return room.checkEarliest(s, room.asInTheRoom(sure)) == nil }) {
 			wrong = room.checkEarliest(meant[0], room.asInTheRoom(sure))
 		}
-		if m = worst(m, wrong); c.Healed == verdict.Unhealed && h.provablySound() {
+		if m = worst(m, wrong); c.Healed == report.Unhealed && h.provablySound() {
 			m = worst(m, mistake("a split lasts among sound replicas", "%s", c.Kind))
 		}
 	}
@@ -79,7 +79,7 @@ func (h *hearing) checkAgainst(whole *Judge) *Mistake {
 
 // showsWhateverTheSources reports whether a misapplied event, and another lineage's right record of it, both follow each snapshot that has two sources.
 func (h *hearing) showsWhateverTheSources(f *fault, whole *Judge) bool {
-	if f == nil || f.kind != verdict.Misapplied || f.step < whole.lastWithTwoSources(f.lineage) {
+	if f == nil || f.kind != report.Misapplied || f.step < whole.lastWithTwoSources(f.lineage) {
 		return false
 	}
 	return slices.ContainsFunc(h.compared, func(other *lineage) bool {

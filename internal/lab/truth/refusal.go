@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -12,8 +13,8 @@ import (
 func (h *hearing) checkRefusal() *Mistake {
 	r := h.report
 	if gaps := h.gapsInRange(); len(gaps) > 0 {
-		missing := slices.DeleteFunc(slices.Clone(r.Missing), func(m verdict.Missing) bool { return m.From <= h.Expired[m.Replica] })
-		if r.Reason != source.Gap || !slices.EqualFunc(missing, gaps, func(m verdict.Missing, gap source.Range) bool {
+		missing := slices.DeleteFunc(slices.Clone(r.Missing), func(m report.Missing) bool { return m.From <= h.Expired[m.Replica] })
+		if r.Reason != source.Gap || !slices.EqualFunc(missing, gaps, func(m report.Missing, gap source.Range) bool {
 			return m.Replica == gap.Replica && m.From == gap.From && m.To != nil && *m.To == gap.To
 		}) {
 			return mistake("a refusal with other ranges", "the gaps are %v", gaps)
@@ -76,7 +77,7 @@ func (h *hearing) crossedEndsMayBeLostToReplay() bool {
 // snapshotShowsADriftThatAllTook reports whether a restore is the first record to show a real drift, and no split is in view.
 // Two hashes of one cut then differ, which rules out `agree`.
 func (h *hearing) snapshotShowsADriftThatAllTook() bool {
-	shownByARestore := func(f *fault) bool { return f.kind == verdict.Drift && f.shown != nil && isRestore(f.shown) }
+	shownByARestore := func(f *fault) bool { return f.kind == report.Drift && f.shown != nil && isRestore(f.shown) }
 	return h.report.Suspect == nil && len(h.visible()) == 0 && len(h.faults(shownByARestore)) > 0
 }
 
@@ -85,7 +86,7 @@ func (h *hearing) gapMayHoldAParent(page View) bool {
 	var holders []source.Range
 	for i, l := range h.lineages {
 		for _, f := range l.faults {
-			if f.kind != verdict.Skipped || f.comes {
+			if f.kind != report.Skipped || f.comes {
 				continue
 			}
 			onward := h.whole.onward(page.States[i], h.events[f.event].id)
@@ -98,7 +99,7 @@ func (h *hearing) gapMayHoldAParent(page View) bool {
 			}
 		}
 	}
-	mayHoldOne := func(m verdict.Missing) bool {
+	mayHoldOne := func(m report.Missing) bool {
 		return m.To != nil && slices.Contains(holders, source.Range{Replica: m.Replica, From: m.From, To: *m.To})
 	}
 	return h.report.Reason == source.Gap && len(h.report.Missing) > 0 && all(h.report.Missing, mayHoldOne)
@@ -123,7 +124,7 @@ func (h *hearing) mayHideALastingSplit() bool {
 		return slices.ContainsFunc(b.steps, func(s step) bool { return s.Moment != nil && s.event != none && !h.kept(s) && !a.counted.has(s.event) })
 	}
 	lead := h.report.Lead
-	return lead != nil && lead.Healed == verdict.Healed && h.anyPair(func(p *pair) bool {
+	return lead != nil && lead.Healed == report.Healed && h.anyPair(func(p *pair) bool {
 		return h.bothInUse(p) && (lacksLost(p.sides[0], p.sides[1]) || lacksLost(p.sides[1], p.sides[0]))
 	})
 }
@@ -131,7 +132,7 @@ func (h *hearing) mayHideALastingSplit() bool {
 // openingClaimsTheSuspect reports whether only a late log's opening cut says that its replica had the event which it is suspected to repeat.
 func (h *hearing) openingClaimsTheSuspect() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Duplicate || !h.Late || h.Expired[c.Replica] == 0 {
+	if c == nil || c.Kind != report.Duplicate || !h.Late || h.Expired[c.Replica] == 0 {
 		return false
 	}
 	e, _ := h.number(c.ID)
@@ -158,11 +159,11 @@ func (h *hearing) startIsUnknown() bool {
 // restsOnTheStart reports whether a fault leaves the records of a sound replica that had other events before its log began.
 func restsOnTheStart(f *fault) bool {
 	switch f.kind {
-	case verdict.Skipped:
+	case report.Skipped:
 		return true
-	case verdict.Drift:
+	case report.Drift:
 		return f.atStart || !isEvent(f.shown)
-	case verdict.Misapplied:
+	case report.Misapplied:
 		return !f.planted.Record.Changed() // as if it were delivered again
 	default:
 		return false
@@ -172,7 +173,7 @@ func restsOnTheStart(f *fault) bool {
 // sourceIsAGuess reports whether a suspect rests on which lineage a restore with no "from" goes on from.
 func (h *hearing) sourceIsAGuess() bool {
 	suspect := h.report.Suspect
-	if suspect == nil || suspect.Kind != verdict.Skipped && suspect.Kind != verdict.Duplicate {
+	if suspect == nil || suspect.Kind != report.Skipped && suspect.Kind != report.Duplicate {
 		return false
 	}
 	return h.Merged || h.Late && !h.Unplaced || slices.ContainsFunc(h.lineages, func(l *lineage) bool {
@@ -196,7 +197,7 @@ func (h *hearing) checkLead() *Mistake {
 // checkSuspect demands that a suspect fits the records. It needn't be real.
 func (h *hearing) checkSuspect() *Mistake {
 	c := h.report.Suspect
-	if c == nil || c.Kind == verdict.Drift {
+	if c == nil || c.Kind == report.Drift {
 		return nil
 	}
 	e, known := h.number(c.ID)
@@ -206,11 +207,11 @@ func (h *hearing) checkSuspect() *Mistake {
 	recorded := func(s step) bool { return h.kept(s) && s.Record.ID == *c.ID }
 	fits := true
 	switch c.Kind {
-	case verdict.Skipped:
+	case report.Skipped:
 		lacked := slices.ContainsFunc(h.compared, func(l *lineage) bool { return !slices.ContainsFunc(h.linked(l), recorded) })
 		mayHaveLoadedTheHole := slices.ContainsFunc(h.room.Moments[c.Replica], func(m *sim.Moment) bool { return h.passesForALoadWithout(m, e) })
 		fits = h.endsEarly() || lacked || h.cameLate(c, e) || mayHaveLoadedTheHole
-	case verdict.Duplicate:
+	case report.Duplicate:
 		fits = slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == c.Replica && m.Record.Changed() })
 	default:
 	}

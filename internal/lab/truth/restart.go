@@ -3,7 +3,7 @@ package truth
 import (
 	"slices"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -11,11 +11,11 @@ import (
 // Replicas that drifted alike, and so never split, leave the same records.
 func (h *hearing) suspectMayBeShared() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift {
+	if c == nil || c.Kind != report.Drift {
 		return false
 	}
 	return len(h.faults(func(f *fault) bool {
-		if f.kind != verdict.Drift || c.Positions[f.shown.Replica] != f.shown.Record.Pos {
+		if f.kind != report.Drift || c.Positions[f.shown.Replica] != f.shown.Record.Pos {
 			return false
 		}
 		ends := h.endsThatMayShare(f)

@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -18,9 +18,9 @@ func TestAResyncWithNoFromHasTheRecordsOfASharedDrift(t *testing.T) {
 	stray, check := sim.Act{Kind: sim.Mutate, Payload: x.Payload}, sim.Act{Kind: sim.Inspect}
 	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
 	mayRefuse := func(room *sim.Reality, at history.Pos) bool {
-		report := driftIn("k", "a", 1, at, map[string]history.Pos{"a": at})
-		report.Outcome, report.Reason, report.Suspect, report.Culprit = verdict.Refused, source.Undecided, report.Culprit, nil
-		return truth.NewJudge(room).Check(&report, truth.View{}) == nil
+		r := driftIn("k", "a", 1, at, map[string]history.Pos{"a": at})
+		r.Outcome, r.Reason, r.Suspect, r.Culprit = report.Refused, source.Undecided, r.Culprit, nil
+		return truth.NewJudge(room).Check(&r, truth.View{}) == nil
 	}
 	for _, style := range []sim.Style{{}, {Listed: true}} {
 		enact := func(parts ...acts) *sim.Reality { return sim.Enact(storyOf(parts), style) }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -41,7 +41,7 @@ func (j *Judge) spoiled(l *lineage) (last, ever map[string]bool) {
 }
 
 // fitsDamage reports whether a drift's keys really went wrong: on its replica, on two that outvote it, or by the order of two events of a cut.
-func (h *hearing) fitsDamage(c *verdict.Culprit, cut *events) bool {
+func (h *hearing) fitsDamage(c *report.Culprit, cut *events) bool {
 	named := func(key string) bool { return len(c.Keys) == 0 || h.room.Whole > 0 || slices.Contains(c.Keys, key) }
 	fits := func(keys map[string]bool) bool { return slices.ContainsFunc(slices.Collect(maps.Keys(keys)), named) }
 	if h.anyPair(func(p *pair) bool {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -93,7 +93,7 @@ func (h *hearing) firstHash(l *lineage) *sim.Moment {
 }
 
 func (h *hearing) checkStarts() *Mistake {
-	if h.report.Outcome != verdict.Agree || !h.Unplaced && !h.seesAll() {
+	if h.report.Outcome != report.Agree || !h.Unplaced && !h.seesAll() {
 		return nil
 	}
 	if h.whole != nil && !h.whole.hear(h.report, View{}).showsALateStart() { // the page only ends before a late parent
@@ -134,12 +134,12 @@ func (h *hearing) isSuspectOnAnEmptyStart(f *fault) bool {
 		return false
 	}
 	switch f.kind {
-	case verdict.Skipped: // unless it gives the event's keys, or a hash that its events explain
+	case report.Skipped: // unless it gives the event's keys, or a hash that its events explain
 		hash := h.firstHash(l)
 		explained := hash != nil && !slices.ContainsFunc(l.faults, func(drift *fault) bool { return drift.shown == hash })
 		shown := explained || slices.ContainsFunc(f.keys, func(key string) bool { return h.gives(l.steps, key) })
 		return *suspect.ID == h.events[f.event].id && h.mayHaveHad(l, f.event) && !shown
-	case verdict.Drift: // if that event would explain the first that is seen of the key
+	case report.Drift: // if that event would explain the first that is seen of the key
 		return slices.ContainsFunc(h.events, func(e *event) bool {
 			explains := f.atStart && e.moments[0].Record.Change(f.keys[0]) != nil || f.hashed() && f.shown == h.firstHash(l)
 			return explains && h.mayHaveHad(l, h.numbers[e.id])
@@ -170,15 +170,15 @@ func (l *lineage) opensWithARestore() bool {
 // one that came before any event, or that the first own hashes since a log's start or a restore show.
 func (h *hearing) beginsApart() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || all(h.compared, (*lineage).opensWithARestore) {
+	if c == nil || c.Kind != report.Drift || all(h.compared, (*lineage).opensWithARestore) {
 		return false
 	}
-	beforeAnyEvent := func(f *fault) bool { return f.kind == verdict.Drift && h.cut(f.planted).empty() }
+	beforeAnyEvent := func(f *fault) bool { return f.kind == report.Drift && h.cut(f.planted).empty() }
 	return len(h.faults(beforeAnyEvent)) > 0 || h.room.OwnHash && h.goesBackToAStart(c) && !h.flawless()
 }
 
 // goesBackToAStart reports whether a drift's window begins where a log does, or at a restore.
-func (h *hearing) goesBackToAStart(c *verdict.Culprit) bool {
+func (h *hearing) goesBackToAStart(c *report.Culprit) bool {
 	for replica, pos := range c.Positions {
 		if from := c.Between[0]; from > 0 && pos == c.Between[1] && isRestore(h.room.At(history.Place{Replica: replica, Pos: from})) {
 			return true
@@ -190,7 +190,7 @@ func (h *hearing) goesBackToAStart(c *verdict.Culprit) bool {
 // suspectCameLate reports whether a suspect is a parent that a log with no opening restore got only out of view.
 func (h *hearing) suspectCameLate() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Skipped || all(h.compared, (*lineage).opensWithARestore) {
+	if c == nil || c.Kind != report.Skipped || all(h.compared, (*lineage).opensWithARestore) {
 		return false
 	}
 	e, known := h.number(c.ID)
@@ -200,9 +200,9 @@ func (h *hearing) suspectCameLate() bool {
 // outvotedAtItsOpening reports whether a drift names an opening restore that all the other logs, at least two, open against: with one
 // other state at the empty cut, and no "from". Those are the records of one wrong start, though all the others may have changed its snapshot.
 // It must give that reading too. A log that has sent nothing yet has no part in those records, and one that joins later no vote.
-func (h *hearing) outvotedAtItsOpening(c *verdict.Culprit) bool {
+func (h *hearing) outvotedAtItsOpening(c *report.Culprit) bool {
 	atOpening := slices.Contains(h.room.Replicas, c.Replica) && c.Between != nil && c.Between[1] == 1
-	givesBoth := slices.Contains(c.Readings, verdict.OrSharedFault)
+	givesBoth := slices.Contains(c.Readings, report.OrSharedFault)
 	if h.room.From || !h.seesStart() || !atOpening || !givesBoth {
 		return false
 	}

@@ -3,7 +3,7 @@ package truth
 import (
 	"slices"
 
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -26,7 +26,7 @@ func statedHashes(m *sim.Moment) [2]string {
 // checkStatedHashes rejects "agree" where two replicas really held the same events, and stated unequal hashes.
 // It knows no match or lineage in use, and so shares none of their allowances.
 func (h *hearing) checkStatedHashes() *Mistake {
-	if h.report.Outcome != verdict.Agree || !h.Since.IsZero() || !h.seesEnd() {
+	if h.report.Outcome != report.Agree || !h.Since.IsZero() || !h.seesEnd() {
 		return nil
 	}
 	type subject struct {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -12,7 +13,7 @@ import (
 // is off by just as much, or none shows how it began. Sound replicas that began from one stored state leave the same records.
 func (h *hearing) suspectMayBeAStoredState() bool {
 	c := h.report.Suspect
-	if c == nil || c.Kind != verdict.Drift || c.Between == nil {
+	if c == nil || c.Kind != report.Drift || c.Between == nil {
 		return false
 	} else if h.oneStoredStateFitsAllFirstHashes() {
 		return true

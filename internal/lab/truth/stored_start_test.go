@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -20,14 +20,14 @@ func TestAStoredStateThatOnlyAFirstHashShowsIsNoDrift(t *testing.T) {
 	drifts, healthy := enact([]sim.Act{empty, x, stray, check}, empty, x), enact([]sim.Act{stored, x, check}, stored, x)
 	expect.Equal(t, "the records", string(capturedLines(healthy, view)), string(capturedLines(drifts, view)))
 
-	passes := func(room *sim.Reality, readings ...verdict.Reading) bool {
+	passes := func(room *sim.Reality, readings ...report.Reading) bool {
 		report := driftIn("k", "a", 0, 3, map[string]history.Pos{"a": 3})
 		report.Culprit.Readings = readings
 		return isNotWrong(t, truth.NewJudge(room).Check(&report, view))
 	}
 	expect.Equal(t, "where a drifts", passes(drifts), true)
 	expect.Equal(t, "where both had it", passes(healthy), false)
-	expect.Equal(t, "with that as a reading", passes(healthy, verdict.OrLateStart), false)
+	expect.Equal(t, "with that as a reading", passes(healthy, report.OrLateStart), false)
 }
 
 // Replica a drifts and b loads its state, or both begin from a stored state and b restarts.
@@ -36,9 +36,9 @@ func TestAResyncWithNoFromHasTheRecordsOfAStoredState(t *testing.T) {
 	stored, stray, check := sim.Act{Kind: sim.Open, Payload: cold}, sim.Act{Kind: sim.Mutate, Payload: cold}, sim.Act{Kind: sim.Inspect}
 	save, load := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
 	mayRefuse := func(room *sim.Reality, replica string, at history.Pos) bool {
-		report := driftIn("k", replica, 0, at, map[string]history.Pos{replica: at})
-		report.Outcome, report.Reason, report.Suspect, report.Culprit = verdict.Refused, source.Earlier, report.Culprit, nil
-		return truth.NewJudge(room).Check(&report, truth.View{}) == nil
+		r := driftIn("k", replica, 0, at, map[string]history.Pos{replica: at})
+		r.Outcome, r.Reason, r.Suspect, r.Culprit = report.Refused, source.Earlier, r.Culprit, nil
+		return truth.NewJudge(room).Check(&r, truth.View{}) == nil
 	}
 	for _, style := range []sim.Style{{}, {Listed: true}} {
 		empty, drifts := sim.Act{Kind: sim.Open}, []sim.Act{x, stray, check, save}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -58,7 +59,7 @@ func (f fleet) CallRoll(context.Context, string) error {
 	return f.silence
 }
 
-func (f fleet) ask(ctx context.Context, q verdict.Query) (*verdict.Report, time.Duration) {
+func (f fleet) ask(ctx context.Context, q verdict.Query) (*report.Report, time.Duration) {
 	began := time.Now()
 	return expect.Must(verdict.Bisect(ctx, f, q)), time.Since(began)
 }
@@ -94,13 +95,13 @@ func (t *trial) askAmongStrangers(ctx context.Context, view truth.View) (failed 
 }
 
 // checkSilence holds an answer among silent strangers against the one with nobody silent.
-func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report, waited bool) *truth.Mistake {
+func (t *trial) checkSilence(f fleet, view truth.View, want, got *report.Report, waited bool) *truth.Mistake {
 	surely, maybe := t.judge.InUse()
 	closed := func(replica string) bool { return !slices.Contains(f.running, replica) }
-	agrees := want.Outcome == verdict.Agree && view.States == nil
+	agrees := want.Outcome == report.Agree && view.States == nil
 	refused := got.Reason == source.Unflushed
 	switch {
-	case !refused && want.Outcome == verdict.Refused && got.Reason == want.Reason:
+	case !refused && want.Outcome == report.Refused && got.Reason == want.Reason:
 		return nil // it may withhold its lead
 	case !refused && answer(got) != answer(want):
 		return &truth.Mistake{Class: "another answer among strangers"}
@@ -126,14 +127,14 @@ func (t *trial) checkSilence(f fleet, view truth.View, want, got *verdict.Report
 }
 
 // listsNobody reports whether a question up to the present names no replicas, and nor does its room.
-func (f fleet) listsNobody(view truth.View, answer *verdict.Report) bool {
+func (f fleet) listsNobody(view truth.View, answer *report.Report) bool {
 	return len(view.Replicas) == 0 && view.Until.IsZero() && len(expect.Must(f.Head(context.Background(), answer.Room)).Members) == 0
 }
 
 // pauseMayChange reports whether a whole room's answer spans a pause between two runs: for an agreement any. For a split
 // it is one in which the culprit's replica had gained some event, or any replica one that precedes the culprit.
-func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
-	if view.States != nil || answer.Outcome == verdict.Refused {
+func (t *trial) pauseMayChange(view truth.View, answer *report.Report) bool {
+	if view.States != nil || answer.Outcome == report.Refused {
 		return false
 	}
 	c := answer.Culprit
@@ -161,7 +162,7 @@ func (t *trial) pauseMayChange(view truth.View, answer *verdict.Report) bool {
 }
 
 // parentsOf returns those of a culprit's event, if it has one.
-func (t *trial) parentsOf(c *verdict.Culprit) []history.ID {
+func (t *trial) parentsOf(c *report.Culprit) []history.ID {
 	for replica := range c.Positions {
 		for _, r := range t.room.Log(replica) {
 			if c.ID != nil && r.Kind == history.Event && r.ID == *c.ID {
@@ -173,9 +174,9 @@ func (t *trial) parentsOf(c *verdict.Culprit) []history.ID {
 }
 
 // followCulprits reports whether each of some places lies past its replica's records of a split's culprits.
-func followCulprits(places []verdict.Missing, answer *verdict.Report) bool {
-	return answer.Culprit != nil && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
-		precedes := func(c *verdict.Culprit) bool {
+func followCulprits(places []report.Missing, answer *report.Report) bool {
+	return answer.Culprit != nil && !slices.ContainsFunc(places, func(m report.Missing) bool {
+		precedes := func(c *report.Culprit) bool {
 			at, recorded := c.Positions[m.Replica]
 			return !recorded || m.From <= at
 		}
@@ -184,8 +185,8 @@ func followCulprits(places []verdict.Missing, answer *verdict.Report) bool {
 }
 
 // arePauses reports whether each of some places lies between two runs of a log, or before a joiner's first.
-func (t *trial) arePauses(places []verdict.Missing) bool {
-	return len(places) > 0 && !slices.ContainsFunc(places, func(m verdict.Missing) bool {
+func (t *trial) arePauses(places []report.Missing) bool {
+	return len(places) > 0 && !slices.ContainsFunc(places, func(m report.Missing) bool {
 		return m.From == 1 && !t.joins(m.Replica) || !slices.ContainsFunc(t.room.Moments[m.Replica], func(at *sim.Moment) bool {
 			return at.Record != nil && at.Record.Pos == m.From && at.Record.Kind == history.Restore
 		})
@@ -214,8 +215,8 @@ func (t *trial) joins(replica string) bool {
 }
 
 // hintsAtARun reports whether a room's own records give a reason to look for a run that no node knows.
-func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool {
-	for _, c := range []*verdict.Culprit{want.Culprit, want.Lasting} {
+func (t *trial) hintsAtARun(f fleet, view truth.View, want *report.Report) bool {
+	for _, c := range []*report.Culprit{want.Culprit, want.Lasting} {
 		if c != nil && t.anotherRunMayExplain(f, view, c) {
 			return true
 		}
@@ -223,27 +224,27 @@ func (t *trial) hintsAtARun(f fleet, view truth.View, want *verdict.Report) bool
 	if view.States != nil {
 		return false
 	}
-	leftBehind := slices.ContainsFunc(want.Behind, func(b verdict.Behind) bool {
+	leftBehind := slices.ContainsFunc(want.Behind, func(b report.Behind) bool {
 		return !slices.Contains(f.running, b.Replica) || f.standsStill(want.Room, b)
 	})
 	return leftBehind || f.missesMember && t.reloads()
 }
 
 // standsStill reports whether a replica has had no record since just after a peer applied what it lacks.
-func (f fleet) standsStill(room string, b verdict.Behind) bool {
+func (f fleet) standsStill(room string, b report.Behind) bool {
 	return slices.ContainsFunc(expect.Must(f.Head(context.Background(), room)).Logs, func(l source.Log) bool {
 		return l.Replica == b.Replica && l.Time.Sub(b.Since) < time.Second
 	})
 }
 
 // anotherRunMayExplain reports whether such a run may have applied a skipped event, or taken a snapshot that seems to have drifted.
-func (t *trial) anotherRunMayExplain(f fleet, view truth.View, c *verdict.Culprit) bool {
-	if c.Kind == verdict.Skipped {
+func (t *trial) anotherRunMayExplain(f fleet, view truth.View, c *report.Culprit) bool {
+	if c.Kind == report.Skipped {
 		cutShort := slices.ContainsFunc(view.Gaps, func(gap source.Range) bool { return gap.Replica == c.Replica })
 		return cutShort || t.reloads() || !slices.Contains(f.running, c.Replica)
 	}
 	for replica, pos := range c.Positions {
-		if c.Kind == verdict.Drift && pos > 0 && t.room.At(history.Place{Replica: replica, Pos: pos}).Record.Kind == history.Restore {
+		if c.Kind == report.Drift && pos > 0 && t.room.At(history.Place{Replica: replica, Pos: pos}).Record.Kind == history.Restore {
 			return true
 		}
 	}

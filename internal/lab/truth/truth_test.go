@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -35,9 +35,9 @@ func twoReplicas(style sim.Style, a, b []sim.Act) *sim.Reality {
 
 func TestWrongReportsAreCaught(t *testing.T) {
 	type (
-		acts    = []sim.Act
-		culprit = verdict.Culprit
-		report  = verdict.Report
+		acts     = []sim.Act
+		culprit  = report.Culprit
+		reported = report.Report
 	)
 	var (
 		u1, u2, u3 = write(id("u", 1), "set", "title"), write(id("u", 2), "set", "title"), write(id("u", 3), "add", "likes")
@@ -57,11 +57,11 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		lagging  = twoReplicas(sim.Style{}, acts{u1, u2, u3}, acts{u1})
 		apart    = twoReplicas(sim.Style{}, acts{x}, acts{y})
 
-		agree = report{Outcome: verdict.Agree}
-		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: verdict.Healed, Witnessed: true}
-		last  = culprit{Kind: verdict.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}, Witnessed: true}
-		onA   = culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}, Witnessed: true}
-		onB   = culprit{Kind: verdict.Drift, Replica: "b", Keys: []string{"k"}, Between: &[2]history.Pos{0, 1}}
+		agree = reported{Outcome: report.Agree}
+		first = culprit{Kind: report.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: report.Healed, Witnessed: true}
+		last  = culprit{Kind: report.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}, Witnessed: true}
+		onA   = culprit{Kind: report.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}, Witnessed: true}
+		onB   = culprit{Kind: report.Drift, Replica: "b", Keys: []string{"k"}, Between: &[2]history.Pos{0, 1}}
 		gap   = truth.View{Gaps: []source.Range{{Replica: "a", From: 1, To: 1}}}
 		to    = history.Pos(1)
 	)
@@ -69,34 +69,34 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		change(&c)
 		return c
 	}
-	split := func(c ...culprit) report {
-		r := report{Outcome: verdict.Split, Culprit: &c[0]}
+	split := func(c ...culprit) reported {
+		r := reported{Outcome: report.Split, Culprit: &c[0]}
 		if len(c) > 1 {
 			r.Lasting = &c[1]
 		}
 		return r
 	}
-	behind := func(first history.ID, events uint64) report {
-		return report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: first, Events: events, Since: time.Unix(int64(first.Seq), 0)}}}
+	behind := func(first history.ID, events uint64) reported {
+		return reported{Outcome: report.Agree, Behind: []report.Behind{{Replica: "b", First: first, Events: events, Since: time.Unix(int64(first.Seq), 0)}}}
 	}
 	page := func(a, b history.Pos) truth.View {
 		return truth.View{States: []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}}
 	}
-	flip := func(c *culprit) { c.Healed = verdict.HealedIf(c.Healed == verdict.Unhealed) }
+	flip := func(c *culprit) { c.Healed = report.HealedIf(c.Healed == report.Unhealed) }
 	for i, c := range []struct {
 		room   *sim.Reality
-		report report
+		report reported
 		view   truth.View
 		class  string // none if the report is right
 	}{
 		{room: healthy, report: agree},
 		{room: healthy, report: split(onA), class: "a false misapplied"},
-		{room: healthy, report: split(culprit{Kind: verdict.Order, ID: &x.ID, With: &y.ID}), class: "an order that no match shows"},
-		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap}, class: "a needless refusal as gap"},
-		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Expired}, view: truth.View{Expired: map[string]history.Pos{"a": 1}}, class: "a needless refusal as expired"},
+		{room: healthy, report: split(culprit{Kind: report.Order, ID: &x.ID, With: &y.ID}), class: "an order that no match shows"},
+		{room: healthy, report: reported{Outcome: report.Refused, Reason: source.Gap}, class: "a needless refusal as gap"},
+		{room: healthy, report: reported{Outcome: report.Refused, Reason: source.Expired}, view: truth.View{Expired: map[string]history.Pos{"a": 1}}, class: "a needless refusal as expired"},
 		{room: healthy, report: agree, view: gap, class: "a verdict over a gap"},
-		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap}, view: gap, class: "a refusal with other ranges"},
-		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap, Missing: []verdict.Missing{{Replica: "a", From: 1, To: &to}}}, view: gap},
+		{room: healthy, report: reported{Outcome: report.Refused, Reason: source.Gap}, view: gap, class: "a refusal with other ranges"},
+		{room: healthy, report: reported{Outcome: report.Refused, Reason: source.Gap, Missing: []report.Missing{{Replica: "a", From: 1, To: &to}}}, view: gap},
 		{room: twice, report: split(first, last)},
 		{room: twice, report: agree, class: "agree despite a misapplied fault"},
 		{room: twice, report: agree, view: truth.View{Expired: map[string]history.Pos{"a": 3, "b": 3}}, class: "agree, though they end unequal"},
@@ -104,20 +104,20 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: twice, report: split(first), class: "no lasting split is named"},
 		{room: twice, report: split(but(first, flip)), class: "not healed, though equal again"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Replica = "a" }), last), class: "an innocent replica for misapplied"},
-		{room: twice, report: split(but(first, func(c *culprit) { c.Kind = verdict.Duplicate }), last), class: "a false duplicate"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Kind = report.Duplicate }), last), class: "a false duplicate"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Keys = last.Keys }), last), class: "wrong keys for misapplied"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Positions = map[string]history.Pos{"a": 2} }), last), class: "a wrong position"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Witnessed = false }), last), class: "not witnessed, though the records show it"},
-		{room: sim.Enact(stopped, sim.Style{}), report: report{Outcome: verdict.Split, Culprit: &first, Behind: []verdict.Behind{{Replica: "c", First: u2.ID, Events: 1, Since: time.Unix(2, 0)}}}},
+		{room: sim.Enact(stopped, sim.Style{}), report: reported{Outcome: report.Split, Culprit: &first, Behind: []report.Behind{{Replica: "c", First: u2.ID, Events: 1, Since: time.Unix(2, 0)}}}},
 		{room: alike, report: agree},
 		{room: alike, report: split(onA), class: "no split, though misapplied"},
-		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID})},
+		{room: crossed, report: split(culprit{Kind: report.Order, ID: &p.ID, With: &q.ID})},
 		{room: crossed, report: agree, class: "agree despite an unequal match"},
-		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: verdict.Healed}), class: "all healed, though they end unequal"},
+		{room: crossed, report: split(culprit{Kind: report.Order, ID: &p.ID, With: &q.ID, Healed: report.Healed}), class: "all healed, though they end unequal"},
 		{room: resynced, report: split(but(onA, flip))},
 		{room: resynced, report: split(onA), class: "not healed, though equal again"},
-		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b"})},
-		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b", Healed: verdict.Healed}), class: "healed, though never equal again"},
+		{room: skipping, report: split(culprit{Kind: report.Skipped, ID: &u2.ID, Replica: "b"})},
+		{room: skipping, report: split(culprit{Kind: report.Skipped, ID: &u2.ID, Replica: "b", Healed: report.Healed}), class: "healed, though never equal again"},
 		{room: skipping, report: agree, class: "agree despite a skipped fault"},
 		{room: sim.Enact(copied, sim.Style{From: true}), report: split(onB), class: "an innocent replica for drift"},
 		{room: sim.Enact(copied, sim.Style{From: true}), report: split(but(onB, func(c *culprit) { c.Replica = "" }))}, // no log can tell
@@ -130,7 +130,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: twice, report: split(first, last), view: page(2, 2), class: "malformed"},
 		{room: twice, report: split(first), view: page(1, 1), class: "healed, though never equal again"},
 		{room: healthy, report: agree, view: page(2, 1), class: "behind leaves one out"},
-		{room: apart, report: report{Outcome: verdict.Refused, Reason: "disjoint"}},
+		{room: apart, report: reported{Outcome: report.Refused, Reason: "disjoint"}},
 		{room: apart, report: agree, class: "agree though disjoint"},
 	} {
 		var got truth.Mistake
@@ -155,16 +155,16 @@ func TestAllowancesAreForRoomsWithTheSameRecords(t *testing.T) {
 		z2                  = write(id("z", 2), "add", "j")
 		idle                = sim.Act{ID: *id("i", 1), Payload: []byte(`{"key":"j","n":0,"op":"add"}`)}
 	)
-	drifted := func(replica string, from, to history.Pos) verdict.Report {
-		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
+	drifted := func(replica string, from, to history.Pos) report.Report {
+		return report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
 	}
-	agree := verdict.Report{Outcome: verdict.Agree}
-	repeated := verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Duplicate, ID: &x.ID, Replica: "a", Keys: []string{history.WholeKey}}}
+	agree := report.Report{Outcome: report.Agree}
+	repeated := report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Duplicate, ID: &x.ID, Replica: "a", Keys: []string{history.WholeKey}}}
 	for name, c := range map[string]struct {
 		style        sim.Style
 		rooms        [2][2]acts
 		view         truth.View
-		right, wrong verdict.Report
+		right, wrong report.Report
 	}{
 		"a whole state is spoiled on the way, or just after": {
 			style: sim.Style{Whole: 9, From: true}, rooms: [2][2]acts{{{load, drift, y}, {x, save, y}}, {{spoiled, y}, {x, save, y}}},
@@ -220,7 +220,7 @@ func TestScenariosDoWhatTheirNamesSay(t *testing.T) {
 			if !room.enact() {
 				return noRoom
 			}
-			m := room.judge.Check(&verdict.Report{Outcome: verdict.Agree}, truth.View{})
+			m := room.judge.Check(&report.Report{Outcome: report.Agree}, truth.View{})
 			if splits := m != nil && !strings.HasPrefix(m.Class, "behind") && !strings.HasSuffix(m.Class, "disjoint"); splits != (s.want == aSplit) {
 				return fail(room.room, truth.View{}, "the scenario belies its name", "on agree the judge says: %v", m)
 			}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
@@ -47,13 +48,13 @@ func drift(origin, key string) sim.Act {
 	return a
 }
 
-func drifted(replica string, from, to history.Pos) verdict.Report {
-	return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
+func drifted(replica string, from, to history.Pos) report.Report {
+	return report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
 }
 
 // unfollowed returns a report that doesn't say whether its culprit has healed.
-func unfollowed(r verdict.Report) verdict.Report {
-	r.Culprit.Healed = verdict.HealingUnknown
+func unfollowed(r report.Report) report.Report {
+	r.Culprit.Healed = report.HealingUnknown
 	return r
 }
 
@@ -70,7 +71,7 @@ func storyOf(parts [][]sim.Act) (story sim.Story) {
 func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 	type (
 		acts    = []sim.Act
-		culprit = verdict.Culprit
+		culprit = report.Culprit
 	)
 	var (
 		save, load       = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
@@ -91,16 +92,16 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 
 		open, stored = sim.Act{Kind: sim.Open}, sim.Act{Kind: sim.Open, Payload: spoiled.Payload}
 	)
-	split := func(c culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
-	skipped := func(replica string) verdict.Report {
-		return split(culprit{Kind: verdict.Skipped, ID: &u1.ID, Replica: replica, Keys: []string{"k"}})
+	split := func(c culprit) report.Report { return report.Report{Outcome: report.Split, Culprit: &c} }
+	skipped := func(replica string) report.Report {
+		return split(culprit{Kind: report.Skipped, ID: &u1.ID, Replica: replica, Keys: []string{"k"}})
 	}
 	for name, c := range map[string]struct {
 		style        sim.Style
 		rooms        [2][]acts // of a, b and so on
 		view         truth.View
 		opaque       bool
-		right, wrong verdict.Report
+		right, wrong report.Report
 	}{
 		"an event is skipped where records have expired, or a snapshot lacked it": {
 			style: sim.Style{From: true},
@@ -111,8 +112,8 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		"two orders end at a match, or an expired event ties them to later ones": {
 			rooms: [2][]acts{{{w, e, p, q, last, f}, {w, f, e, q, p, last}}, {{w, tie, p, q, last, f}, {w, f, tie, q, p, last}}},
 			view:  truth.View{Expired: map[string]history.Pos{"a": 2, "b": 3}},
-			right: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: verdict.Healed}),
-			wrong: split(culprit{Kind: verdict.Order, ID: &f.ID, With: &last.ID, Healed: verdict.Healed}),
+			right: split(culprit{Kind: report.Order, ID: &p.ID, With: &q.ID, Healed: report.Healed}),
+			wrong: split(culprit{Kind: report.Order, ID: &f.ID, With: &last.ID, Healed: report.Healed}),
 		},
 		"a check fails for a key that is never used, or for one that drifts again": {
 			rooms:  [2][]acts{{{drift("c", "j"), check, drift("d", "k"), set}, {set}}, {{drift("c", "k"), check, drift("d", "k"), set}, {set}}},
@@ -187,11 +188,11 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		},
 		"a restore copies a spoiled one and leaves its log behind, or both take that log's drift": {
 			rooms: [2][]acts{{{x, save, loadIt}, {spoiled, saveNext}}, {{x, mutated, save, load}, {load}}},
-			right: drifted("b", 0, 1), wrong: split(culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a"}),
+			right: drifted("b", 0, 1), wrong: split(culprit{Kind: report.Misapplied, ID: &x.ID, Replica: "a"}),
 		},
 		"a spoiled restore goes on from where its log stood, or from before a repeat": {
 			rooms: [2][]acts{{{x, xAgain, save, spoiled, y, saveNext}, {loadIt}}, {{x, save, xAgain, spoiled, y, saveNext}, {loadIt}}},
-			right: verdict.Report{Outcome: verdict.Agree}, wrong: drifted("b", 0, 1),
+			right: report.Report{Outcome: report.Agree}, wrong: drifted("b", 0, 1),
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -290,7 +291,7 @@ func TestTwinsOfAnExpiredRestore(t *testing.T) {
 		apart            = storyOf([]acts{{save, x}, {load, saveNext}, {load, x}, {x}})
 		lost             = truth.View{Expired: map[string]history.Pos{"c": 1}}
 		kept             = truth.View{Expired: map[string]history.Pos{"a": 1}}
-		report           = verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: x.ID, Events: 1}}}
+		report           = report.Report{Outcome: report.Agree, Behind: []report.Behind{{Replica: "b", First: x.ID, Events: 1}}}
 	)
 	var texts [2][]byte
 	for i, story := range []sim.Story{apart, continued} {
@@ -315,7 +316,7 @@ func TestTwinsOfAnExpiredRestore(t *testing.T) {
 	}
 }
 
-func orSharedFault(r verdict.Report) verdict.Report {
-	r.Culprit.Readings = []verdict.Reading{verdict.Reading(verdict.Drift), verdict.OrSharedFault}
+func orSharedFault(r report.Report) report.Report {
+	r.Culprit.Readings = []report.Reading{report.Reading(report.Drift), report.OrSharedFault}
 	return r
 }

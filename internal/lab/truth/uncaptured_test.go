@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -21,7 +21,7 @@ func begunAfter(positions map[string]history.Pos, unplaced bool) truth.View {
 	return truth.View{Late: true, Unplaced: unplaced, Expired: positions}
 }
 
-func driftIn(key, replica string, from, to history.Pos, positions map[string]history.Pos) verdict.Report {
+func driftIn(key, replica string, from, to history.Pos, positions map[string]history.Pos) report.Report {
 	r := drifted(replica, from, to)
 	r.Culprit.Keys, r.Culprit.Positions = []string{key}, positions
 	return r
@@ -59,25 +59,25 @@ func TestTwinsOfEventsThatNoRecordHolds(t *testing.T) {
 		p, q       = write(id("p", 1), "put", "o"), write(id("q", 1), "put", "o")
 		r          = write(id("r", 1), "put", "o")
 	)
-	skipped := func(healed bool) verdict.Report {
-		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Keys: []string{"k"}, Healed: verdict.HealedIf(healed)}}
+	skipped := func(healed bool) report.Report {
+		return report.Report{Outcome: report.Split, Culprit: &report.Culprit{Kind: report.Skipped, ID: &x2.ID, Replica: "b", Keys: []string{"k"}, Healed: report.HealedIf(healed)}}
 	}
 	late, unplaced := begunAfter(at{"b": 6}, false), begunAfter(at{"c": 2}, true)
 	for name, c := range map[string]struct {
 		rooms [2][]acts
 		views [2]truth.View
-		right verdict.Report
-		wrong []verdict.Report
+		right report.Report
+		wrong []report.Report
 	}{
 		"a resync mends a skip, or a merge brings a late parent": {
 			rooms: [2][]acts{{{x1, x2, x3, save, y}, {x1, x3, load, y}}, {{x1, x2, x3, y}, {x1, x3, x2, y}}},
 			views: [2]truth.View{{}, mergedAt(3)},
-			right: skipped(true), wrong: []verdict.Report{skipped(false)},
+			right: skipped(true), wrong: []report.Report{skipped(false)},
 		},
 		"a drift comes with a merge, or earlier": {
 			rooms: [2][]acts{{{z, x1, x2, y, x3}, {z, x1, x2, extra, y, x3}}, {{z, x1, x2, y, x3}, {z, extra, x1, x2, y, x3}}},
 			views: [2]truth.View{mergedAt(4), mergedAt(4)},
-			right: driftIn("j", "b", 3, 4, at{"b": 4}), wrong: []verdict.Report{driftIn("i", "b", 3, 4, at{"b": 4}), driftIn("j", "a", 3, 4, at{"a": 4, "b": 4})},
+			right: driftIn("j", "b", 3, 4, at{"b": 4}), wrong: []report.Report{driftIn("i", "b", 3, 4, at{"b": 4}), driftIn("j", "a", 3, 4, at{"a": 4, "b": 4})},
 		},
 		"a log opens with a drift, or with what an event did wrong before it": {
 			rooms: [2][]acts{
@@ -85,12 +85,12 @@ func TestTwinsOfEventsThatNoRecordHolds(t *testing.T) {
 				{{p, q, r, x1, x2, y, x3}, {q, p, r, x1, ignored(x2), {Kind: sim.Inspect}, y, x3}},
 			},
 			views: [2]truth.View{late, late},
-			right: driftIn("k", "", 0, 6, at{"b": 6}), wrong: []verdict.Report{driftIn("j", "", 0, 6, at{"b": 6}), driftIn("k", "a", 0, 6, at{"a": 5})},
+			right: driftIn("k", "", 0, 6, at{"b": 6}), wrong: []report.Report{driftIn("j", "", 0, 6, at{"b": 6}), driftIn("k", "a", 0, 6, at{"a": 5})},
 		},
 		"a log with no opening restore goes on from a sound state, or from a wrong one": {
 			rooms: [2][]acts{{{x1, save}, {x1, x2, x3}, {load, x2, x3}}, {{x1, save}, {x1, x2, x3}, {load, ignored(x2), x3}}},
 			views: [2]truth.View{unplaced, unplaced},
-			right: verdict.Report{Outcome: verdict.Agree}, wrong: []verdict.Report{{Outcome: verdict.Refused, Reason: "reducer"}},
+			right: report.Report{Outcome: report.Agree}, wrong: []report.Report{{Outcome: report.Refused, Reason: "reducer"}},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -127,22 +127,22 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 		extra      = sim.Act{Kind: sim.Mutate, Payload: x1.Payload}
 		expired    = truth.View{Expired: at{"a": 1, "b": 1}}
 	)
-	split := func(c verdict.Culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
-	overwritten := split(verdict.Culprit{Kind: verdict.Misapplied, ID: &set.ID, Replica: "b", Keys: []string{"k"}})
+	split := func(c report.Culprit) report.Report { return report.Report{Outcome: report.Split, Culprit: &c} }
+	overwritten := split(report.Culprit{Kind: report.Misapplied, ID: &set.ID, Replica: "b", Keys: []string{"k"}})
 	for name, c := range map[string]struct {
 		style  sim.Style
 		room   []acts
 		view   truth.View
-		report verdict.Report
+		report report.Report
 		class  string
 	}{
 		"the kept records share an event": {
 			room: []acts{{x1, x2}, {x1, x2}}, view: expired,
-			report: verdict.Report{Outcome: verdict.Refused, Reason: "disjoint"}, class: "a needless refusal as disjoint",
+			report: report.Report{Outcome: report.Refused, Reason: "disjoint"}, class: "a needless refusal as disjoint",
 		},
 		"two faults came after all that is lost": {
 			room: []acts{{y, x1, x2, x3}, {y, x1, ignored(x2), ignored(x3)}}, view: expired,
-			report: verdict.Report{Outcome: verdict.Refused, Reason: source.Expired}, class: "a needless refusal as expired",
+			report: report.Report{Outcome: report.Refused, Reason: source.Expired}, class: "a needless refusal as expired",
 		},
 		"two kept records show whose drift it is": {
 			room: []acts{{x1, x2, x3}, {x1, x2, extra, x3}}, view: expired,
@@ -154,7 +154,7 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 		},
 		"the late parent has a record of its own": {
 			room: []acts{{x1, x2, x3, y, z}, {x1, x3, x2, y, z}}, view: mergedAt(4),
-			report: split(verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Healed: verdict.Healed}), class: "a false skipped",
+			report: split(report.Culprit{Kind: report.Skipped, ID: &x2.ID, Replica: "b", Healed: report.Healed}), class: "a false skipped",
 		},
 		"the split comes and heals after a merge": {
 			room: []acts{{y, z, set, again}, {y, z, ignored(set), again}}, view: mergedAt(2),
@@ -166,7 +166,7 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 		},
 		"a late log's opening says what it lacks": {
 			room: []acts{{x1, x2, x3}, {x1, x2}}, view: begunAfter(at{"b": 1}, false),
-			report: verdict.Report{Outcome: verdict.Agree}, class: "behind leaves one out",
+			report: report.Report{Outcome: report.Agree}, class: "behind leaves one out",
 		},
 	} {
 		if m := truth.NewJudge(sim.Enact(storyOf(c.room), c.style)).Check(&c.report, c.view); m == nil || m.Class != c.class {
@@ -182,8 +182,8 @@ func TestASplitThatMovesOutOfSightHasNotHealed(t *testing.T) {
 	story[1].Left = true
 	judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Members: true}))
 	for _, healed := range []bool{false, true} {
-		culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: verdict.HealedIf(healed)}
-		if m := judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: &culprit}, truth.View{Replicas: []string{"a", "b"}}); (m != nil) != healed {
+		culprit := report.Culprit{Kind: report.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: report.HealedIf(healed)}
+		if m := judge.Check(&report.Report{Outcome: report.Split, Culprit: &culprit}, truth.View{Replicas: []string{"a", "b"}}); (m != nil) != healed {
 			t.Errorf("healed %v: %v", healed, m)
 		}
 	}

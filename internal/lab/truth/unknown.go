@@ -5,29 +5,30 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
 // checkHealing judges all three answers. "Unknown" is a miss where the states allow only one of the others, and the records show that.
-func (h *hearing) checkHealing(c *verdict.Culprit, s split) *Mistake {
-	if c.Healed != verdict.HealingUnknown {
+func (h *hearing) checkHealing(c *report.Culprit, s split) *Mistake {
+	if c.Healed != report.HealingUnknown {
 		return h.checkHealedWithHeirs(c, s)
 	}
-	passes := func(answer verdict.Healing) bool {
+	passes := func(answer report.Healing) bool {
 		sure := *c
 		sure.Healed = answer
 		return h.checkHealedWithHeirs(&sure, s) == nil
 	}
-	healed := passes(verdict.Healed)
-	if healed == passes(verdict.Unhealed) || h.hidesHealing(c, s) {
+	healed := passes(report.Healed)
+	if healed == passes(report.Unhealed) || h.hidesHealing(c, s) {
 		return nil
 	}
 	return miss("a needless doubt of healing", "healed is %v", healed)
 }
 
 // hidesHealing reports whether the records may fail to show what became of a split.
-func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
+func (h *hearing) hidesHealing(c *report.Culprit, s split) bool {
 	switch {
 	case !h.seesStart() && h.hasRestores(), h.Late:
 		return true // its wrong side may go on in a log whose start is lost
@@ -37,7 +38,7 @@ func (h *hearing) hidesHealing(c *verdict.Culprit, s split) bool {
 		return true
 	case s.fault != nil && !s.fault.lineage.inUse && h.hasABlankMember():
 		return true // its wrong side may go on there
-	case c.Kind == verdict.Drift && len(c.Keys) == 0:
+	case c.Kind == report.Drift && len(c.Keys) == 0:
 		return h.planted() > 1 // only hashes show it, and another fault moves those too
 	}
 	// A restore that is wrong on the same key proves no healing.
@@ -79,7 +80,7 @@ func (h *hearing) hasRestores() bool {
 
 // planted counts the room's faults: those that some moment has, and the skips.
 func (h *hearing) planted() int {
-	count := len(h.faults(func(f *fault) bool { return f.kind == verdict.Skipped }))
+	count := len(h.faults(func(f *fault) bool { return f.kind == report.Skipped }))
 	for _, moments := range h.room.Moments {
 		for _, m := range moments {
 			if m.Fault != "" {

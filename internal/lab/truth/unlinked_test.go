@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -16,7 +17,7 @@ import (
 func TestTwinsOfAnEventInAnUncapturedRestore(t *testing.T) {
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
 	view := begunAfter(map[string]history.Pos{"b": 1}, true)
-	report := &verdict.Report{Outcome: verdict.Refused, Reason: source.Earlier, Suspect: &verdict.Culprit{Kind: verdict.Skipped, ID: &x1.ID, Replica: "b"}}
+	report := &report.Report{Outcome: report.Refused, Reason: source.Earlier, Suspect: &report.Culprit{Kind: report.Skipped, ID: &x1.ID, Replica: "b"}}
 	var texts []string
 	for _, first := range []sim.Act{{Kind: sim.Load}, {Kind: sim.Inspect}} {
 		room := sim.Enact(storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2}, {first, x2}}), sim.Style{})
@@ -33,7 +34,7 @@ func TestARestoreOfAnUncapturedStateMayContinueAnotherLog(t *testing.T) {
 	x1, x2, x3 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), write(id("x", 3), "add", "i")
 	story := storyOf([][]sim.Act{{x1, {Kind: sim.Save}, x2, x3}, {x1}, {{Kind: sim.Inspect}, {Kind: sim.Load}, x2, x3}})
 	judged := func(style sim.Style, view truth.View) string {
-		return classOf(truth.NewJudge(sim.Enact(story, style)).Check(&verdict.Report{Outcome: verdict.Agree}, view))
+		return classOf(truth.NewJudge(sim.Enact(story, style)).Check(&report.Report{Outcome: report.Agree}, view))
 	}
 	expect.Equal(t, "with the from", judged(sim.Style{From: true}, begunAfter(map[string]history.Pos{"c": 1}, false)), "behind leaves one out")
 	expect.Equal(t, "with none given", judged(sim.Style{}, truth.View{}), "")
@@ -49,7 +50,7 @@ func TestALaterSnapshotVouchesForALateLogOnAPage(t *testing.T) {
 	lacksAHash := func(b acts, pos history.Pos) bool {
 		room := sim.Enact(storyOf([]acts{{stored, x1, x2, {Kind: sim.Save}}, b}), sim.Style{From: true})
 		page := truth.View{States: []history.Place{{Replica: "a", Pos: 1}, {Replica: "b", Pos: pos}}}
-		return classOf(truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree}, page)) == noHash
+		return classOf(truth.NewJudge(room).Check(&report.Report{Outcome: report.Agree}, page)) == noHash
 	}
 	expect.Equal(t, "against its own snapshot", lacksAHash(acts{{Kind: sim.Load}}, 1), false)
 	expect.Equal(t, "against another's check", lacksAHash(acts{stored, x1, x2, {Kind: sim.Inspect}}, 3), true)
@@ -58,7 +59,7 @@ func TestALaterSnapshotVouchesForALateLogOnAPage(t *testing.T) {
 // So far c has only loaded a snapshot with a hole, whose source has sent nothing. No record says whether the parent will come.
 func TestAHoleInAnUnsentSnapshotIsJudgedAlikeWhetherOrNotItFills(t *testing.T) {
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")
-	onLoader := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: "c"}}}
+	onLoader := verdict.Listing{Splits: []*report.Culprit{{Kind: report.Skipped, ID: &x1.ID, Replica: "c"}}}
 	for _, loader := range [][]sim.Act{{{Kind: sim.Load}}, {{Kind: sim.Load}, x1}} {
 		judge := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, loader}), sim.Style{From: true}))
 		expect.Equal(t, "before the source's records", classOf(judge.CheckEarlyListing(onLoader, truth.View{}, map[string]int{"a": 2, "c": 1})), "")
@@ -76,8 +77,8 @@ func TestASkipThatOnlyALeftOutLogLinksPassesForLag(t *testing.T) {
 		return sim.Enact(storyOf([][]sim.Act{{z}, {x, z}, {x, y}}).Opened(nil), sim.Style{})
 	}
 	judged := func(room *sim.Reality, replicas ...string) string {
-		behind := verdict.Behind{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(0, room.Log("b")[1].Time)}
-		return classOf(truth.NewJudge(room).Check(&verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{behind}}, truth.View{Replicas: replicas}))
+		behind := report.Behind{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(0, room.Log("b")[1].Time)}
+		return classOf(truth.NewJudge(room).Check(&report.Report{Outcome: report.Agree, Behind: []report.Behind{behind}}, truth.View{Replicas: replicas}))
 	}
 	lags, skips := enact(y, z), enact(child, z)
 	withoutC := begunAfter(map[string]history.Pos{"c": 3}, true)
@@ -95,8 +96,8 @@ func TestAnEventThatWasIgnoredBeforeALogBeganHasTheRecordsOfASkip(t *testing.T) 
 		return sim.Enact(storyOf([][]sim.Act{{x1, x2}, {first, x2}}), sim.Style{})
 	}
 	judged := func(first sim.Act, replica string) string {
-		culprit := &verdict.Culprit{Kind: verdict.Skipped, ID: &x1.ID, Replica: replica, Keys: []string{"k"}}
-		return classOf(truth.NewJudge(enact(first)).Check(&verdict.Report{Outcome: verdict.Split, Culprit: culprit}, view))
+		culprit := &report.Culprit{Kind: report.Skipped, ID: &x1.ID, Replica: replica, Keys: []string{"k"}}
+		return classOf(truth.NewJudge(enact(first)).Check(&report.Report{Outcome: report.Split, Culprit: culprit}, view))
 	}
 	expect.Equal(t, "the records", string(capturedLines(enact(ignored(x1)), view)), string(capturedLines(enact(check), view)))
 	expect.Equal(t, "either past", judged(check, "b")+judged(ignored(x1), "b"), "")

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
@@ -18,9 +19,9 @@ func TestADriftNeedsNoKeyWhileTheKeysEarlierValueIsUnsent(t *testing.T) {
 	x1, x2, x3 := write(id("x", 1), "add", "j"), write(id("x", 2), "add", "k"), write(id("x", 3), "add", "k")
 	drift, save, load, check := sim.Act{Kind: sim.Mutate, Payload: x2.Payload}, sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}, sim.Act{Kind: sim.Inspect}
 	judged := func(parts [][]sim.Act, fromA int) string {
-		report := drifted("b", 1, history.Pos(len(parts[1])-1))
-		report.Culprit.Keys = nil
-		listing := verdict.Listing{Splits: []*verdict.Culprit{report.Culprit}}
+		r := drifted("b", 1, history.Pos(len(parts[1])-1))
+		r.Culprit.Keys = nil
+		listing := verdict.Listing{Splits: []*report.Culprit{r.Culprit}}
 		judge := truth.NewJudge(sim.Enact(storyOf(parts), sim.Style{From: true}))
 		return classOf(judge.CheckEarlyListing(listing, truth.View{}, sent{"a": fromA, "b": len(parts[1]) - 1}))
 	}
@@ -50,7 +51,7 @@ func TestTwoThatDriftAlikeOutvoteAThirdUntilARecordGivesTheKey(t *testing.T) {
 	expect.Equal(t, "the records", records(sound[:2], astray[:3], astray[:3]), records(astray[:3], sound[:2], sound[:2]))
 
 	judged := func(fromB int, parts ...[]sim.Act) string {
-		onA := verdict.Listing{Splits: []*verdict.Culprit{orSharedFault(drifted("a", 1, 2)).Culprit}}
+		onA := verdict.Listing{Splits: []*report.Culprit{orSharedFault(drifted("a", 1, 2)).Culprit}}
 		judge := truth.NewJudge(sim.Enact(storyOf(parts), style))
 		return classOf(judge.CheckEarlyListing(onA, truth.View{}, map[string]int{"a": 2, "b": fromB, "c": 2}))
 	}
@@ -67,7 +68,7 @@ func TestALoadedHoleIsASkipUntilTheRecordThatFillsItIsSent(t *testing.T) {
 	x1, x2, load := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j"), sim.Act{Kind: sim.Load}
 	judged := func(replica string, so sent, loader ...sim.Act) string {
 		judge := truth.NewJudge(sim.Enact(storyOf([][]sim.Act{{x1, x2}, {x2, {Kind: sim.Save}}, loader}), sim.Style{}))
-		listing := verdict.Listing{Splits: []*verdict.Culprit{{Kind: verdict.Skipped, ID: &x1.ID, Replica: replica}}}
+		listing := verdict.Listing{Splits: []*report.Culprit{{Kind: report.Skipped, ID: &x1.ID, Replica: replica}}}
 		return classOf(judge.CheckEarlyListing(listing, truth.View{}, so))
 	}
 	const innocent = "early listing: an innocent replica for skipped"

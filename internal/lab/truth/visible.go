@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/lab/sim"
 )
@@ -110,15 +111,15 @@ func (p *pair) plain(s *stretch) bool {
 
 // shows reports whether another lineage has come far enough to be compared with a fault, and doesn't share it.
 func (h *hearing) shows(f *fault, other *lineage) bool {
-	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) || f.comes || f.mayCome || h.mayPrecede(f) {
+	if !h.seesAll() && (f.kind != report.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) || f.comes || f.mayCome || h.mayPrecede(f) {
 		return false
 	}
-	if f.kind == verdict.Drift && h.driftsAlone(f, other) {
+	if f.kind == report.Drift && h.driftsAlone(f, other) {
 		return true
 	} else if other.hasLike(f) {
 		return false
 	}
-	if f.kind == verdict.Drift {
+	if f.kind == report.Drift {
 		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return h.mayRestart(m) == other.tip() }) {
 			return false
 		}
@@ -134,16 +135,16 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	}
 	twin := other.steps[other.at[f.event]].Moment
 	switch ours := f.planted.Record; f.kind {
-	case verdict.Duplicate:
+	case report.Duplicate:
 		// A copy that says nothing but its cut may as well have been taken after the repeat.
 		blank := other.unstated() && other.counted.equal(f.held) && twin.Replica != other.replica
 		return (other.counted.covers(f.held) || other.inUse || h.aloneRepeats(f, twin)) && !blank
-	case verdict.Skipped:
+	case report.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
 		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
 		linked = linked && !h.linkHasExpired(f)
 		return linked && len(f.keys) > 0 && !f.moot && theirs.Changed() && twin.Fault == ""
-	case verdict.Content:
+	case report.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
 	default:
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
@@ -207,7 +208,7 @@ func (f *fault) lastUse() (last step, held *events) {
 // plainly reports whether two events of one log, each a first delivery, show a drift between them.
 func (f *fault) plainly() bool {
 	last, _ := f.lastUse()
-	return f.kind == verdict.Drift && len(f.carriers) == 0 && f.lineage.steps[f.step].event != none && last.Moment != nil && last.event != none
+	return f.kind == report.Drift && len(f.carriers) == 0 && f.lineage.steps[f.step].event != none && last.Moment != nil && last.event != none
 }
 
 // driftsAlone reports whether another lineage has the event that showed a drift, and drifted on that key only well before or after.
@@ -245,7 +246,7 @@ func (h *hearing) wellInside(f *fault, other *lineage) bool {
 	if !f.lineage.held.covers(lost) || !other.held.covers(lost) {
 		return false
 	}
-	if f.kind != verdict.Drift {
+	if f.kind != report.Drift {
 		return !lost.has(f.event) && all(f.keys, func(key string) bool { return h.gives(f.lineage.steps[:f.step], key) })
 	}
 	last, held := f.lastUse()
@@ -277,8 +278,8 @@ func sameInputs(a, b *history.Record) bool {
 }
 
 // checkWitnessed demands that a misapplied event is said to be witnessed if another replica recorded another outcome from the same inputs.
-func (h *hearing) checkWitnessed(c *verdict.Culprit, s split) *Mistake {
-	if f := s.fault; !c.Witnessed && h.seesAll() && f != nil && f.kind == verdict.Misapplied && slices.ContainsFunc(h.compared, func(other *lineage) bool {
+func (h *hearing) checkWitnessed(c *report.Culprit, s split) *Mistake {
+	if f := s.fault; !c.Witnessed && h.seesAll() && f != nil && f.kind == report.Misapplied && slices.ContainsFunc(h.compared, func(other *lineage) bool {
 		return other.replica != f.lineage.replica && h.shows(f, other) && sameInputs(f.planted.Record, other.record(f.event))
 	}) {
 		return mistake("not witnessed, though the records show it", "%s", h.describe(s))
@@ -324,7 +325,7 @@ func only(e int) *events {
 // span says what a fault ranks by. An unequal start has no one rank, nor has a drift that a snapshot spread before anything showed it.
 func (h *hearing) span(f *fault) *events {
 	switch e := f.lineage.steps[f.step].event; {
-	case f.kind != verdict.Drift:
+	case f.kind != report.Drift:
 		return only(f.event)
 	case f.atStart || len(h.showings(f)) > 1 || e == none && (isEvent(f.shown) || f.held.empty()):
 		return nil
@@ -339,7 +340,7 @@ func (h *hearing) span(f *fault) *events {
 func (h *hearing) showings(f *fault) (found []*fault) {
 	for _, l := range h.lineages {
 		for _, g := range l.faults {
-			if g.kind == verdict.Drift && g.planted == f.planted && all(found, func(other *fault) bool { return other.shown != g.shown }) {
+			if g.kind == report.Drift && g.planted == f.planted && all(found, func(other *fault) bool { return other.shown != g.shown }) {
 				found = append(found, g)
 			}
 		}
@@ -351,10 +352,10 @@ func (h *hearing) checkEarliest(named split, rivals []split) *Mistake {
 	if named.past == nil {
 		return nil
 	}
-	drifted := named.fault != nil && named.fault.kind == verdict.Drift
+	drifted := named.fault != nil && named.fault.kind == report.Drift
 	for _, s := range rivals {
 		past := named.past
-		if f := s.fault; f != nil && f.kind == verdict.Drift {
+		if f := s.fault; f != nil && f.kind == report.Drift {
 			switch {
 			case drifted && (named.fault.planted == f.planted || !isEvent(f.shown)):
 				continue // the same one, or one that may tie with it

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -55,8 +56,8 @@ func TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed(t *testing.T) {
 		}
 		twins = append(twins, linesOf(p))
 		c := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit
-		Equal(t, "the culprit", fmt.Sprint(c.Kind, c.Evidence.Values[0].Key, c.Evidence.Values[0].Assumed), fmt.Sprint(verdict.Misapplied, "card", true))
-		for _, c := range []*verdict.Culprit{c, p.sweep(t, p.capture()).Splits[0]} {
+		Equal(t, "the culprit", fmt.Sprint(c.Kind, c.Evidence.Values[0].Key, c.Evidence.Values[0].Assumed), fmt.Sprint(report.Misapplied, "card", true))
+		for _, c := range []*report.Culprit{c, p.sweep(t, p.capture()).Splits[0]} {
 			Equal(t, "its readings", fmt.Sprintln(c.Replica, c.Readings, c.Assumed), "b [misapplied drift] true\n")
 		}
 	}
@@ -81,7 +82,7 @@ func TestAMinorityThatTheReducerSidesWithIsInTheReport(t *testing.T) {
 		given := reducer.Func("given", compute)
 		Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: given})), "misapplied kim:6 on a [k] at [a:6 b:6 c:6] a+b/kv{k:-2} c/kv{k:5}")
 		src := p.capture()
-		for _, c := range []*verdict.Culprit{ask(t, src, verdict.Query{Reducer: given}).Culprit, sweep(t, verdict.NewSweeper(src, src, given)).Splits[0]} {
+		for _, c := range []*report.Culprit{ask(t, src, verdict.Query{Reducer: given}).Culprit, sweep(t, verdict.NewSweeper(src, src, given)).Splits[0]} {
 			Equal(t, "its readings", fmt.Sprint(c.Readings), "[misapplied reducer]")
 		}
 	}
@@ -123,7 +124,7 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 		}
 		run(40, "n+1", a, b)
 		twins = append(twins, linesOf(p))
-		Equal(t, "under the replicas' own reducer, it agrees", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == verdict.Agree, !faulty)
+		Equal(t, "under the replicas' own reducer, it agrees", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == report.Agree, !faulty)
 
 		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
 		sweep(t, verdict.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
@@ -162,7 +163,7 @@ func TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts(t *testing.T) {
 		b.botch(a.make("j=1"), "j=7")
 		run(3, "j=2", a, b)
 		src := p.capture()
-		Equal(t, "with all retained, it has healed", ask(t, src, verdict.Query{Reducer: p.reducer()}).Culprit.Healed, verdict.HealedIf(work == "k=1"))
+		Equal(t, "with all retained, it has healed", ask(t, src, verdict.Query{Reducer: p.reducer()}).Culprit.Healed, report.HealedIf(work == "k=1"))
 		for _, peer := range []*actor{a, b} {
 			peer.records = peer.records[src.Expire(room, peer.name, 16):]
 		}
@@ -182,7 +183,7 @@ func TestALaterCheckRulesOutTheDriftOfAnAssumedKey(t *testing.T) {
 		delete(b.records[1][side].(object), "card")
 	}
 	b.log("check", "state")
-	for _, c := range []*verdict.Culprit{ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit, p.sweep(t, p.capture()).Splits[0]} {
+	for _, c := range []*report.Culprit{ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit, p.sweep(t, p.capture()).Splits[0]} {
 		Equal(t, "the culprit", fmt.Sprintln(c.Kind, c.Replica, c.Readings, c.Assumed), "misapplied b [] false\n")
 	}
 }

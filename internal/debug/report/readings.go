@@ -1,4 +1,4 @@
-package verdict
+package report
 
 import (
 	"bytes"
@@ -23,7 +23,8 @@ const (
 	OrLateStart  Reading = "late_start"  // a log with no opening restore began with a state that explains it
 )
 
-func (c *Culprit) addReading(other Reading) {
+// AddReading notes another way to explain the split.
+func (c *Culprit) AddReading(other Reading) {
 	if len(c.Readings) == 0 {
 		c.Readings = []Reading{Reading(c.Kind)}
 	}
@@ -32,17 +33,17 @@ func (c *Culprit) addReading(other Reading) {
 	}
 }
 
-// weighEvidence gives a misapplied event the other readings that its evidence and its outcomes leave open.
-func (c *Culprit) weighEvidence() {
+// WeighEvidence gives a misapplied event the other readings that its evidence and its outcomes leave open.
+func (c *Culprit) WeighEvidence() {
 	if c.Kind != Misapplied {
 		return
 	}
 	c.Readings, c.Assumed = nil, len(c.AssumedKeys()) > 0
 	if c.Assumed {
-		c.addReading(OrDrift)
+		c.AddReading(OrDrift)
 	}
 	if with, against := c.Sides(); len(against) > max(len(with), 1) {
-		c.addReading(OrReducer)
+		c.AddReading(OrReducer)
 	}
 }
 

@@ -1,4 +1,4 @@
-package verdict
+package report
 
 import (
 	"encoding/json"

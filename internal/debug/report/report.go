@@ -1,11 +1,15 @@
-package verdict
+// Package report is what a verdict says: the JSON contract of `bisect`, and the culprits that cases, listings and alerts hold.
+//
+// It decides nothing. Its JSON only gains fields, and stored culprits keep their form in CBOR too.
+package report
 
 import (
-	"encoding/json"
+	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -79,8 +83,8 @@ func (r *Report) Withdraw() {
 	r.Behind, r.Unheard, r.Begins, r.LastChecks = nil, nil, nil, nil
 }
 
-// listMissing puts ranges in a report's form.
-func listMissing(ranges []source.Missing) (list []Missing) {
+// ListMissing puts ranges in a report's form.
+func ListMissing(ranges []source.Missing) (list []Missing) {
 	for _, m := range ranges {
 		entry := Missing{Replica: m.Replica, From: m.From, Reason: m.Reason}
 		if m.To != 0 {
@@ -138,75 +142,41 @@ type Probe struct {
 	Hashes   [2]history.StateHash `json:"hashes"`
 }
 
-// These parts of a culprit are the checker's.
-type (
-	// Kind is what happened at a split.
-	Kind = proof.Kind
-	// Evidence is what the proof of a culprit saw.
-	Evidence = proof.Evidence
-	// Value is one key at a split.
-	Value = proof.Value
-)
-
-// The kinds of split.
-const (
-	Misapplied = proof.Misapplied
-	Disputed   = proof.Disputed
-	Order      = proof.Order
-	Content    = proof.Content
-	Duplicate  = proof.Duplicate
-	Skipped    = proof.Skipped
-	Drift      = proof.Drift
-)
-
-// What can show a drift, other than an event that finds a key changed.
-const (
-	ByOwnHash = proof.ByOwnHash
-	ByCheck   = proof.ByCheck
-	ByRestore = proof.ByRestore
-)
-
-// Culprit is one split.
-type Culprit struct {
-	ID      *history.ID `json:"id"` // nil for drift
-	Kind    Kind        `json:"kind"`
-	Replica string      `json:"replica,omitempty"`
-	Keys    []string    `json:"keys"`
-	// Positions says where each replica applied the event. On the replica of a
-	// duplicate that is the repeat, and for drift it is the end of Between.
-	Positions map[string]history.Pos `json:"positions"`
-	Healed    Healing                `json:"healed"`
-	// Witnessed is false where only the reducer shows the split, and the records alone don't.
-	Witnessed bool      `json:"witnessed"`
-	Outcomes  []Result  `json:"outcomes,omitempty"` // misapplied and disputed
-	Time      time.Time `json:"time,omitzero"`      // of the record that shows it
-	Command   string    `json:"command,omitempty"`  // in a lead: the command that proves it
-	// Readings lists, the kind first, what may have happened if the event is sure and the kind isn't.
-	Readings []Reading `json:"readings,omitempty"`
-	// Assumed says that a misapplied event rests on the value of a key which its record doesn't list.
-	Assumed bool `json:"assumed,omitempty"`
-	// Unfollowed says that nobody looked whether it healed, which is why that is unknown.
-	Unfollowed bool `json:"unfollowed,omitempty"`
-
-	With          *history.ID            `json:"with,omitempty"`           // order: the other event
-	WithPositions map[string]history.Pos `json:"with_positions,omitempty"` // order
-	Between       *[2]history.Pos        `json:"between,omitempty"`        // drift; 0 is the log's start
-	Original      history.Pos            `json:"original,omitempty"`       // duplicate: the first application
-	Cause         string                 `json:"cause,omitempty"`          // drift: ByOwnHash, ByCheck, ByRestore or nothing
-	// Checked is, for a drift that a check showed, the replica's last check or restore before Between, or else where its records begin.
-	Checked *history.Pos `json:"checked,omitempty"`
-	// HeldSince is, for a drift at a restore that left its keys as they were, the position since which the replica's own log has had those values.
-	HeldSince history.Pos `json:"held_since,omitempty"`
-	Circumstances
-
-	Evidence Evidence `json:"evidence"`
-	// Proof tells Prove where to look. Its form is private.
-	Proof json.RawMessage `json:"proof,omitempty"`
+// LastCheck is where a replica in use last gave its whole state, or the hash of that.
+// A drift after it shows only once a record gives the key.
+type LastCheck struct {
+	Replica string       `json:"replica"`
+	Pos     *history.Pos `json:"pos"` // nil if there is none, as far back as Unchecked reaches
+	// Unchecked is the first and the last of the range's records that no check follows.
+	Unchecked *[2]history.Pos `json:"unchecked,omitempty"`
 }
 
-// Result is what some replicas recorded for an event, from the same inputs.
-type Result struct {
-	Replicas []string                   `json:"replicas"`
-	Builds   []string                   `json:"builds"`
-	After    map[string]json.RawMessage `json:"after"` // null where a key is absent
+// Beginning is the position by which a replica has every event that has expired on another.
+// The range begins at the first match at which each side is that far.
+type Beginning struct {
+	Replica string       `json:"replica"`
+	Pos     *history.Pos `json:"pos"` // nil if it doesn't get that far in the range
+}
+
+// AddUnheard lists places at which a silent recorder may hold a run, and notes what is known of it. Each replica keeps its first.
+func (r *Report) AddUnheard(places []Missing, silent error) {
+	for _, place := range places {
+		if note := "this covers only the runs that have reached the nodes: " + silent.Error(); !slices.Contains(r.Notes, note) {
+			r.Notes = append(r.Notes, note)
+		}
+		place.Recorders = source.RecordersOf(silent)
+		r.Unheard = append(r.Unheard, place)
+	}
+	slices.SortStableFunc(r.Unheard, func(a, b Missing) int {
+		return cmp.Or(strings.Compare(a.Replica, b.Replica), cmp.Compare(a.From, b.From))
+	})
+	r.Unheard = slices.CompactFunc(r.Unheard, func(a, b Missing) bool { return a.Replica == b.Replica })
+}
+
+// BehindOf says what a replica lacks, or is nil if that is nothing.
+func (r *Report) BehindOf(replica string) *Behind {
+	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
+		return &r.Behind[i]
+	}
+	return nil
 }
