@@ -16,4 +16,4 @@ package cluster
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.
-const TopLevel Level = 2
+const TopLevel Level = 3

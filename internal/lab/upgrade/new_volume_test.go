@@ -38,7 +38,7 @@ func TestNewVolumesRefillFromTheFirstNodeFilesUnderALaterMap(t *testing.T) {
 	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
 	f.awaitSaving()
 
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 	loseVolumes("a1", "a2")
 	f.admin(f.now, 0, "", "drain", "c2")
 	f.admin(f.now, 0, "", "remove", "c2")

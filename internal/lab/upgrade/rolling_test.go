@@ -36,8 +36,8 @@ func TestRollingUpgrade(t *testing.T) {
 		f.awaitListed(r, closedRoom)
 	}
 	f.awaitStatus("level 0, and every node is ready")
-	f.admin(f.now, 0, "at level 2", "upgrade")
-	f.awaitStatus("the cluster is at level 2\nrecorders of an older release: 2\n")
+	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.awaitStatus("the cluster is at level 3\nrecorders of an older release: 2\n")
 	f.askBoth()
 	f.admin(f.old, 2, "older than the cluster", "set", "--retention", "10d")
 	f.tryToGoBack("n3")
@@ -56,7 +56,7 @@ func TestRollingUpgrade(t *testing.T) {
 		Equal(t, room, f.verdict(f.now, room), plantedVerdict)
 		Equal(t, room+", by two hashes", f.verdict(f.now, room, "--hash", "a="+hash("a"), "--hash", "b="+hash("b")), plantedVerdict)
 	}
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 
 	Check(stranger.cmd.Process.Signal(syscall.SIGCONT))
 	stranger.do("count elsewhere a 6 10", "stop 120")
@@ -91,7 +91,7 @@ func (f *fleet) rollNodes() {
 func (f *fleet) tryToGoBack(name string) {
 	f.nodes[name].stop(syscall.SIGKILL)
 	Check(shell(f.dir, `rm c/$1/vote.json`, name))
-	f.spawnNode(f.old, name).awaitExit(2, "its index has version [5]")
+	f.spawnNode(f.old, name).awaitExit(2, "its index has version [6]")
 	f.startNodes(f.now, name)
 	f.awaitWhole()
 
@@ -205,7 +205,7 @@ func TestMostNodesThatGoBackBeforeTheVoteStopTheUpgrade(t *testing.T) {
 	f.awaitWhole()
 	f.restart("n1", syscall.SIGTERM, f.now)
 	f.restart("n2", syscall.SIGTERM, f.now)
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 	f.awaitSaving()
 	f.readBack()
 }
@@ -219,9 +219,9 @@ func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 	Equal(t, "the upgrade", err, killed)
 	f.awaitStatus("the cluster is at level 0")
 
-	f.admin(f.old, 2, "format 3", "set", "--retention", "9d")
+	f.admin(f.old, 2, "format 4", "set", "--retention", "9d")
 	f.awaitSaving()
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 	f.restart("n1", syscall.SIGKILL, f.now)
 	f.readBack()
 }

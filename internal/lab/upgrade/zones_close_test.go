@@ -30,7 +30,7 @@ func roomOn(m *cluster.Map, one, other string) string {
 
 func TestAnOldRecorderClosesNoLogInOneZoneAlone(t *testing.T) {
 	f, nodes := startZones(t)
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 	zone, others := nodes[:2], nodes[2:]
 	room := roomOn(f.connectAdmin().Map(), zone[0], zone[1])
 	cmd := f.command(f.old, "splitpoint", "record", "--spool", "a")

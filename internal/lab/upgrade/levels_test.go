@@ -5,10 +5,14 @@ import (
 	"testing"
 )
 
-const levelOne = "eaa506e6"
+const levelOne, levelTwo = "eaa506e6", "98968dba"
 
-func TestRollingUpgradeFromLevelOne(t *testing.T) {
-	f := startFleetOf(t, levelOne, nil)
+func TestRollingUpgradeFromLevelOne(t *testing.T) { rollFrom(t, levelOne) }
+
+func TestRollingUpgradeFromLevelTwo(t *testing.T) { rollFrom(t, levelTwo) }
+
+func rollFrom(t *testing.T, commit string) {
+	f := startFleetOf(t, commit, nil)
 	f.restart("n1", syscall.SIGTERM, f.now)
 	f.askBoth()
 	f.admin(f.now, 0, "192h", "set", "--retention", "8d")
@@ -18,7 +22,7 @@ func TestRollingUpgradeFromLevelOne(t *testing.T) {
 		f.restart(name, syscall.SIGTERM, f.now)
 	}
 	f.admin(f.old, 0, "216h", "set", "--retention", "9d")
-	f.admin(f.now, 0, "at level 2", "upgrade")
+	f.admin(f.now, 0, "at level 3", "upgrade")
 	f.admin(f.old, 2, "older than the cluster", "set", "--retention", "10d")
 	f.nodes["n2"].stop(syscall.SIGKILL)
 	f.awaitSaving()
