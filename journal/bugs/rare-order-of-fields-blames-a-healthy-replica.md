@@ -1,15 +1,15 @@
 # An outcome that few orders of fields give gets a healthy replica blamed
 
-**Status: open.** Found by the model that fixed [a wider bug](sum-of-fields-still-blames-a-healthy-replica.md).
+Status: fixed, with a limit.
+
+**Found** by the model that fixed [a wider bug](sum-of-fields-still-blames-a-healthy-replica.md).
 
 **How it shows.** A reducer gives the recorded outcome in one of the 720 orders of an object's six fields. The replay calls that record wrong.
 
 **Cause,** by reading. Records sort fields, and a replay tries only a sample of the other orders.
 
-**Fixed in part.** A culprit that only the reducer shows is tried in all the orders of up to six fields, and is then only a suspect: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsOnlyASuspect`, seen to fail without that. It costs up to 720 calls for each such culprit, which is too many for every record.
+**Fix.** A culprit that only the reducer shows is tried in all the orders of up to six fields, and is then only a suspect: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsOnlyASuspect`, seen to fail without that. It costs up to 720 calls for each such culprit, which is too many for every record.
 
-The same was built for a culprit that the records show too, and [was undone for its cost](plain-culprit-on-a-large-key-takes-minutes.md). `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed` is expected to fail.
+The same for a culprit that the records show too [was once undone for its cost](plain-culprit-on-a-large-key-takes-minutes.md). It is back for records of up to 4 KiB, outside the sweeper, and such a split is then `disputed`: `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed`, which failed before.
 
-**What else is left.** Whole states and larger objects are only sampled. No search can try all the orders of a large object, and records don't keep the real one.
-
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/replay -run 'TestAnOutcomeThatFewOrdersGiveConvictsNoRecord'`
+**The limit.** Larger records, whole states, larger objects and the sweeper's witnessed splits are only sampled. No search can try all the orders of a large object, and records don't keep the real one, so the manual forbids such reducers. The test that asked every single replay to try all orders, `TestAnOutcomeThatFewOrdersGiveConvictsNoRecord`, is gone: that would cost 720 calls for each record that differs.

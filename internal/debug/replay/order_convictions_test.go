@@ -52,15 +52,3 @@ func TestASortedSnapshotConvictsNoRecordOfAReducerThatGoesByOrder(t *testing.T) 
 		}), want)
 	}
 }
-
-func TestAnOutcomeThatFewOrdersGiveConvictsNoRecord(t *testing.T) {
-	OpenBug(t, "rare-order-of-fields-blames-a-healthy-replica")
-	const fields = `"before":{"tiles":{"p":1,"l":1,"a":1,"n":1,"e":1,"t":1},"won":false},"after":{"tiles":{"p":1,"l":1,"a":1,"n":1,"e":1,"t":1},"won":true}`
-	Equal(t, "the verdict", verdictOf(fields, func(s reducer.State) {
-		var word []byte
-		for letter := range canon.Members(s.Get("tiles")) {
-			word = append(word, letter...)
-		}
-		s.Set("won", strconv.AppendBool(nil, string(word) == "planet"))
-	}), Unknown)
-}

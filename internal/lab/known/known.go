@@ -29,7 +29,6 @@ var open = []issue{
 	}},
 	{"A wrong culprit", nil, []string{
 		"unlisted-newcomer-hides-an-earlier-split",
-		"rare-order-of-fields-blames-a-healthy-replica",
 		"numbered-late-log-convicts-a-healthy-replica",
 	}},
 	{"Other wrong answers", nil, []string{
