@@ -39,8 +39,9 @@ type Options struct {
 	SweeperArgs []string // further arguments of `splitpoint sweeper`
 
 	Program []string // the splitpoint program, after any wrapper; by default this one
-	// NodeCores pins the first nodes, each to a list of cores as taskset takes it.
-	NodeCores []string
+	// NodeCores pins the first nodes, each to a list of cores as taskset takes it, and SweeperCores all the sweepers.
+	NodeCores    []string
+	SweeperCores string
 	// Webhook is where the sweepers post splits. They never inherit one, or a benchmark's planted faults would page someone.
 	Webhook string
 	Outlive bool // the processes keep running if this one is killed
@@ -102,7 +103,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	for i := range options.Sweepers {
 		sweeper := c.process(fmt.Sprint("sweeper-", i+1), "sweeper", "--cluster", filepath.Join(options.Dir, clusterdir.SweeperFile))
-		sweeper.args = append(sweeper.args, options.SweeperArgs...)
+		sweeper.args, sweeper.Cores = append(sweeper.args, options.SweeperArgs...), options.SweeperCores
 		c.Sweepers = append(c.Sweepers, sweeper)
 	}
 	failures := c.startAll(ctx, c.Nodes)

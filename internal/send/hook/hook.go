@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	open  = slot.Open.(func(pump.Input, string, uplink.Destination, recorder.Options) (*recorder.Recorder, error))
-	inner = slot.Inner.(func(*recorder.Recorder) *pump.Recorder)
+	open     = slot.Open.(func(pump.Input, string, uplink.Destination, recorder.Options) (*recorder.Recorder, error))
+	inner    = slot.Inner.(func(*recorder.Recorder) *pump.Recorder)
+	innerLog = slot.InnerLog.(func(*recorder.Log) *pump.Log)
 )
 
 // Open is recorder.Open with a destination, which the recorder closes. Nil stands for Options.Cluster.
@@ -52,3 +53,6 @@ func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }
 
 // LimitEndedRuns is pump.Recorder's.
 func LimitEndedRuns(r *recorder.Recorder, most int) { inner(r).LimitEndedRuns(most) }
+
+// SavedNumber is pump.Log's.
+func SavedNumber(l *recorder.Log) uint64 { return innerLog(l).SavedNumber() }

@@ -46,12 +46,13 @@ type Log struct {
 	prior          uint64        // the tag of the run before it, until that has finished
 	offset         uint64        // what Offset returns
 
-	id       protocol.LogID
-	link     link
-	saved    atomic.Uint64
-	savedTag atomic.Uint64
-	doubted  atomic.Bool // see Doubt
-	writer   writer      // the pump's
+	id          protocol.LogID
+	link        link
+	saved       atomic.Uint64
+	savedTag    atomic.Uint64
+	savedNumber atomic.Uint64
+	doubted     atomic.Bool // see Doubt
+	writer      writer      // the pump's
 
 	// Outer is the recorder.Log that holds this one. A dead recorder's log has none.
 	Outer any
@@ -105,6 +106,9 @@ func (l *Log) Saved() history.Pos { return history.Pos(l.saved.Load()) }
 
 // SavedTag returns that record's tag, if its position is automatic.
 func (l *Log) SavedTag() uint64 { return l.savedTag.Load() }
+
+// SavedNumber returns that record's number in its run. Unlike an automatic position, it never moves.
+func (l *Log) SavedNumber() uint64 { return l.savedNumber.Load() }
 
 // LastCounted names the last record that the host gave, by its run and its number.
 func (l *Log) LastCounted() history.Counted {

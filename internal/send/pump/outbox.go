@@ -155,6 +155,7 @@ func (w *writer) acknowledge(r receipt) {
 	}
 	l.saved.Store(uint64(r.pos))
 	l.savedTag.Store(r.lastTag)
+	l.savedNumber.Store(uint64(r.pos) - w.offset())
 	if notify := p.recorder.options.OnSaved; notify != nil && !w.recovered {
 		notify(l, r.pos)
 	}
