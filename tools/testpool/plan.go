@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// within returns the needed tests, and as many of the others as fit a budget, the cheapest first.
+func within(budget time.Duration, cores int, tests []*test, needed *regexp.Regexp) (chosen []*test) {
+	left := budget.Seconds() * float64(cores)
+	var others []*test
+	for _, t := range tests {
+		if needed.MatchString(t.name) {
+			chosen, left = append(chosen, t), left-t.cost.load()
+		} else {
+			others = append(others, t)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b *test) int { return cmp.Compare(a.cost.load(), b.cost.load()) })
+	for _, t := range others {
+		if t.cost.load() <= left && t.cost.wall <= budget.Seconds() {
+			chosen, left = append(chosen, t), left-t.cost.load()
+		}
+	}
+	return chosen
+}
+
+// A job is tests of one package that share a process.
+type job []*test
+
+// cheapPerJob is how many cheap tests share a process.
+const cheapPerJob = 10
+
+// plan returns the jobs, the longest first.
+func plan(tests []*test, eachAlone bool) (jobs []job) {
+	cheap := map[string]job{}
+	for _, t := range tests {
+		if t.cost.isCheap() && !eachAlone {
+			cheap[t.folder] = append(cheap[t.folder], t)
+		} else {
+			jobs = append(jobs, job{t})
+		}
+	}
+	for _, all := range cheap {
+		jobs = slices.AppendSeq(jobs, slices.Chunk(all, cheapPerJob))
+	}
+	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(b[0].cost.load(), a[0].cost.load()) })
+	return jobs
+}
