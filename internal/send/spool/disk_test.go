@@ -20,11 +20,13 @@ type faultyFile struct {
 	storage
 	beforeWrite func() error
 	beforeRead  func(from, to int64) error
-	beforeSync  func()
+	beforeSync  func() error
 }
 
 func (f *faultyFile) Sync() error {
-	f.beforeSync()
+	if err := f.beforeSync(); err != nil {
+		return err
+	}
 	return f.storage.Sync()
 }
 
@@ -266,7 +268,7 @@ func TestASpoolTakesEntriesBeforeItsDiskAnswers(t *testing.T) {
 func TestASlowSyncHoldsNothingUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		syncs := make(chan struct{})
-		s, q := onFaultyFile(t, &faultyFile{beforeSync: func() { syncs <- struct{}{} }})
+		s, q := onFaultyFile(t, &faultyFile{beforeSync: func() error { syncs <- struct{}{}; return nil }})
 		for range 5 {
 			s.Sync()
 			synctest.Wait()

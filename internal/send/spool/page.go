@@ -19,6 +19,9 @@ const (
 	twinHeader page = chunkPages
 )
 
+// movedChunk returns the first page of one of the chunks that hold what was moved.
+func movedChunk(i int) page { return onDisk | page(2*i+1)*chunkPages }
+
 func (p page) fileOffset() int64 {
 	if p&onDisk != 0 {
 		return int64(p&^onDisk) * pageBytes

@@ -1,11 +1,8 @@
 package spool
 
 import (
-	"errors"
 	"fmt"
 	"math/bits"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 )
@@ -28,7 +25,8 @@ type spiller struct {
 	dirty    []atomic.Uint64 // a bit for each block of memory that the file lacks
 	asleep   atomic.Bool
 	wakeups  chan struct{}
-	syncs    chan struct{} // has a value while a Sync has yet to begin
+	syncs    chan struct{}     // has a value while a Sync has yet to begin
+	rewrites chan chan<- error // each asks for a rewrite, and takes its result
 	stopping chan struct{}
 	stopped  chan struct{}
 
@@ -40,7 +38,8 @@ type spiller struct {
 func newSpiller(s *Spool) *spiller {
 	return &spiller{
 		Spool: s, dirty: make([]atomic.Uint64, memoryPages/blockPages/64),
-		wakeups: make(chan struct{}, 1), syncs: make(chan struct{}, 1), stopping: make(chan struct{}), stopped: make(chan struct{}),
+		wakeups: make(chan struct{}, 1), syncs: make(chan struct{}, 1), rewrites: make(chan chan<- error),
+		stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 }
 
@@ -68,6 +67,8 @@ func (sp *spiller) run() {
 		select {
 		case <-timer.C:
 		case <-sp.wakeups:
+		case rewritten := <-sp.rewrites:
+			rewritten <- sp.rewrite()
 		case <-sp.stopping:
 			return
 		}
@@ -85,40 +86,9 @@ func (sp *spiller) run() {
 	}
 }
 
-// Sync has what the file holds by now outlast a power cut. It doesn't wait for that.
-func (s *Spool) Sync() {
-	select {
-	case s.spiller.syncs <- struct{}{}:
-	default:
-	}
-}
+func diskFailure(err error) error { return fmt.Errorf("the spool's disk fails: %w", err) }
 
-// keepSynced is apart from run, which a slow fsync must not hold up.
-func (sp *spiller) keepSynced() {
-	for {
-		select {
-		case <-sp.syncs:
-		case <-sp.stopping:
-			return
-		}
-		if err := errors.Join(sp.file.Sync(), sp.syncFolder()); err != nil && !errors.Is(err, os.ErrClosed) {
-			sp.note(err)
-		}
-	}
-}
-
-func (s *Spool) syncFolder() error {
-	folder, err := os.Open(filepath.Dir(s.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
-
-func (s *Spool) note(err error) {
-	err = fmt.Errorf("the spool's disk fails: %w", err)
-	s.trouble.Store(&err)
-}
+func (s *Spool) note(err error) { s.trouble.Store(new(diskFailure(err))) }
 
 // stop ends the goroutine, and brings the file up to date.
 func (sp *spiller) stop() error {

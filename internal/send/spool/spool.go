@@ -50,6 +50,7 @@
 package spool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -116,10 +117,11 @@ type Spool struct {
 	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
 	limit, usual, most int
 	// damaged says that an orphan has entries that no Leftover shows.
-	damaged bool
-	partial atomic.Bool // see MarkPartial
-	trouble atomic.Pointer[error]
-	folder  atomic.Uint64 // as in Place
+	damaged  bool
+	partial  atomic.Bool // see MarkPartial
+	trouble  atomic.Pointer[error]
+	unsynced atomic.Pointer[error] // see keepSynced
+	folder   atomic.Uint64         // as in Place
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
 	free       [2][]page  // stacks, so that the same few pages are used again; the second is for twins
@@ -329,9 +331,9 @@ func (s *Spool) Bytes() int64 {
 }
 
 // Trouble says why entries are less safe than they should be, if they are: the
-// disk's last failure, unless a write has succeeded since, or the lack of shared memory.
+// disk's last failure, unless what failed has been written since, or the lack of shared memory.
 func (s *Spool) Trouble() error {
-	if err := s.trouble.Load(); err != nil {
+	if err := cmp.Or(s.trouble.Load(), s.unsynced.Load()); err != nil {
 		return *err
 	}
 	return s.segment.unshared
@@ -366,7 +368,7 @@ func (s *Spool) allotOnDisk(pages []page, n int) []page {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; len(s.freeOnDisk) < n; s.diskChunks++ {
-		s.freeOnDisk = pushChunk(s.freeOnDisk, onDisk|page(2*s.diskChunks+1)*chunkPages)
+		s.freeOnDisk = pushChunk(s.freeOnDisk, movedChunk(s.diskChunks))
 	}
 	pages, s.freeOnDisk = take(pages, s.freeOnDisk, n)
 	return pages
