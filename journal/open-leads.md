@@ -79,7 +79,7 @@ None of these was traced.
 
 - With a reducer that holds states, a split room of 106,000 records a log took 85 s, and the sweeper hadn't listed its second split.
 - Under faults two suggested queries were refused, and once an export, apparently during a move. `unheard` often names position 1 and hides the real place.
-- After a restore of all nodes, `verify ROOM` exits 0 where `bisect` says `gap`, and a few rooms were `disjoint`.
+- After a restore of all nodes, a few rooms were `disjoint`.
 - With a revoked credential, `splits` blamed an unreachable node. `replicas` and `dump` write no access line.
 - In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.

@@ -8,4 +8,6 @@
 
 **Fix.** It and `replicas` list those that follow a log's start. Whether one before the start counts takes the records, which they don't read.
 
+`verify ROOM` exited 0 there too, and now lists the same places: `TestARunThatARestoreOfAllNodesMayHaveLostIsMissing`, seen to fail first.
+
 **Test.** `TestARoomWhoseRunARestoreOfAllNodesMayHaveLostIsNotWhole`, seen to fail without the fix.

@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -54,7 +55,7 @@ func Room(ctx context.Context, src source.Source, room string) (records uint64, 
 		} else if rearranged {
 			return Room(ctx, src, room)
 		}
-		flaws = append(append(flaws, log.Missing...), found...)
+		flaws = slices.Concat(flaws, log.Missing, scope.UndoneRuns(log), found)
 	}
 	return records, flaws, nil
 }

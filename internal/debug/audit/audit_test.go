@@ -30,6 +30,28 @@ func (t tampered) Read(ctx context.Context, room string, ranges []source.Range) 
 	return spans, err
 }
 
+// restored says that a restore of all nodes may have lost a run after each log's end.
+type restored struct{ source.Source }
+
+func (r restored) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := r.Source.Head(ctx, room)
+	for i, log := range head.Logs {
+		head.Logs[i].WrittenOff = []source.WriteOff{{Pos: log.End + 1, Restored: true}}
+	}
+	return head, err
+}
+
+func TestARunThatARestoreOfAllNodesMayHaveLostIsMissing(t *testing.T) {
+	var src memory.Source
+	if err := src.Append("r", "a", history.Record{Pos: 1, ID: history.ID{Origin: "a", Seq: 1}, Payload: []byte("1")}); err != nil {
+		t.Fatal(err)
+	}
+	want := []source.Missing{{Range: source.Range{Replica: "a", From: 2}, Reason: source.Gap}}
+	if sound, flaws, err := Room(t.Context(), restored{&src}, "r"); sound != 1 || !slices.Equal(flaws, want) || err != nil {
+		t.Fatalf("%d records, %v, %v", sound, flaws, err)
+	}
+}
+
 func TestAChangedRecordIsFound(t *testing.T) {
 	const end = pageSize + 100
 	var src memory.Source
