@@ -10,4 +10,4 @@
 
 **Test.** `TestARepeatWaitsOutEachSpellOfReadErrors`, seen to fail without the fix.
 
-**Cost.** None. One recorder that repeats a log in two such spells within five minutes still waits out only the first.
+**Again, under one recorder.** Its connection's first wait was remembered for five minutes too. A spell now ends when the recorder hasn't met the damage for 30 s, since one that waits asks again within seconds. `TestOneRecorderWaitsOutEachSpellOfReadErrors` failed before that.

@@ -19,22 +19,29 @@ type repeater struct {
 	log  protocol.LogID
 }
 
-// damageWaits has when a comparison first met such records.
+// damageWaits has the spells in which comparisons have met such records.
 type damageWaits struct {
-	mu    sync.Mutex
-	since map[repeater]time.Time
+	mu     sync.Mutex
+	spells map[repeater]damageSpell
 }
+
+type damageSpell struct{ first, last time.Time }
+
+// isOver holds once the repeater has got past the damage, or given up: one that waits asks again within seconds.
+func (s damageSpell) isOver() bool { return time.Since(s.last) > damagePatience }
 
 func (d *damageWaits) mayPass(r repeater) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	isOver := func(_ repeater, since time.Time) bool { return time.Since(since) > 10*damagePatience }
-	if d.since == nil {
-		d.since = map[repeater]time.Time{}
+	if d.spells == nil {
+		d.spells = map[repeater]damageSpell{}
 	}
-	if isOver(r, d.since[r]) {
-		maps.DeleteFunc(d.since, isOver)
-		d.since[r] = time.Now()
+	spell := d.spells[r]
+	if spell.isOver() {
+		maps.DeleteFunc(d.spells, func(_ repeater, s damageSpell) bool { return s.isOver() })
+		spell.first = time.Now()
 	}
-	return time.Since(d.since[r]) < damagePatience
+	spell.last = time.Now()
+	d.spells[r] = spell
+	return time.Since(spell.first) < damagePatience
 }
