@@ -1,6 +1,6 @@
 # First folders begin a second cluster within a day of `init`
 
-**Status: open.** Found by the model that fixed [a wider bug](first-folder-answers-and-acknowledges-alone.md).
+**Status: a limit.** Found by the model that fixed [a wider bug](first-folder-answers-and-acknowledges-alone.md).
 
 **How it shows.** On the first day, the first nodes come back from their first folders on restarted machines. They say that a saved room doesn't exist.
 
@@ -8,4 +8,4 @@
 
 **No fix** keeps the released steps for a new cluster: [the two starts read the same bytes](../proving-a-disk.md#what-no-program-can-tell).
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestFirstFoldersBeginNoSecondClusterOnTheFirstDay'`
+**What is said.** "No such room was found" is true in both pasts: `TestFirstFoldersOnTheFirstDaySayOnlyThatNoRoomWasFound`.

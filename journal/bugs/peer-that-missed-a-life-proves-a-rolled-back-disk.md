@@ -1,6 +1,6 @@
 # A peer that missed a life proves a rolled-back disk
 
-**Status: open.** Found by the model that fixed [a wider bug](rolled-back-volume-hides-a-saved-split.md).
+**Status: a limit.** Found by the model that fixed [a wider bug](rolled-back-volume-hides-a-saved-split.md).
 
 **How it shows.** Node c hears a stop, and is cut off. In its next life a saves records with b. Then b dies, a reboots on its volume from before that life, and c's link returns. The log reads as closed without those records.
 
@@ -8,4 +8,4 @@
 
 **Tried.** [One witness at a time](../proving-a-disk.md) ended it, and was undone: it stopped the cluster after ordinary restarts beside a dead node, which are this past's twins.
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/capture/node -run 'TestAPeerThatMissedALifeProvesNoDisk'`
+**What is said.** A node tells each reader which peers it hasn't heard since it started. If one of those gives no answer either, the report's first lines name both nodes, and say that a rollback would hide records. `TestAnAnswerSaysThatItTakesARestartOnTrust` demands the same words after the rollback and after its ordinary twin, and the split once the absent node is back.

@@ -22,6 +22,7 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	if isOfOneRoom { // first, so that the holding has all that those vouches cover
 		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
 		reply.WriteOffs, reply.Arrivals = n.writeOffs(), n.arrivals(request.Rooms[0])
+		reply.Unmet = n.standing.unmet(n.view.Map())
 	}
 	defer n.screening.Enter(len(request.Replicas))()
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))

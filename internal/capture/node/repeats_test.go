@@ -64,23 +64,25 @@ func TestARepeatIsAcknowledgedOnlyOnceTwoNodesHoldIt(t *testing.T) {
 	})
 }
 
-func TestARecordThatTwoRunsGiveKeepsItsStamp(t *testing.T) {
-	OpenBug(t, "resent-record-changes-its-captured-time")
+// The second recorder can't know of the first one's stamp, and either copy may arrive first.
+func TestARecordThatTwoRunsGiveHasTheStampOfTheEarliestThatHasArrived(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		stamp := func() int64 {
+		var given time.Time
+		stamp := func() time.Duration {
 			Must(r.reader.Head(r.soon(), "r"))
 			span := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 2, To: 2}}))[0]
-			return span.Records[2-span.First()].Time
+			return time.Unix(0, span.Records[2-span.First()].Time).Sub(given).Round(time.Second)
 		}
 		first := r.recorder("first")
 		r.save(first, "r", 1, 1, "x")
 		r.cut("first", "*")
+		given = time.Now()
 		give(first, "r", 2, 2, "x")
 		time.Sleep(time.Minute)
 		r.record("r", 2, 2, "x")
-		acknowledged := stamp()
+		Equal(t, "its stamp while the first run is cut off", stamp(), time.Minute)
 		r.heal()
 		Check(first.Close(r.soon()))
-		Equal(t, "its stamp once the first run has arrived", stamp(), acknowledged)
+		Equal(t, "its stamp once the first run has arrived", stamp(), time.Duration(0))
 	})
 }

@@ -38,6 +38,8 @@ type Report struct {
 	Behind []Behind `json:"behind,omitempty"`
 	// Unheard lists where a recorder that doesn't answer may have a run which the verdict doesn't cover.
 	Unheard []Missing `json:"unheard,omitempty"`
+	// Unconfirmed is a node's restart that the report takes on trust.
+	Unconfirmed source.Restart `json:"unconfirmed_restart,omitzero"`
 	// Begins says where the range begins, if retention bounds it.
 	Begins []Beginning `json:"begins,omitempty"`
 	// LastChecks says, for an agreement, where each replica in use last checked its state.
