@@ -10,4 +10,4 @@
 
 **Test.** `TestNoRoomIsHandedOffWhileItsOnlyCopiesMeetReadErrors`, which failed without the fix.
 
-**Cost.** Such a drain takes a minute longer. Records of which no copy can be read for that long are [still given up](long-read-errors-in-a-drain-lose-records.md), or the drain would never end.
+**Cost.** Such a drain takes a minute longer. Records of which no copy could be read for that long were still given up, until [a later fix](long-read-errors-in-a-drain-lose-records.md).

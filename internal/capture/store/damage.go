@@ -79,8 +79,8 @@ func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 	s.feed.note(r)
 	defer s.log.noteBypass()
 	changes := []func(index.Batch){remove}
-	// Its bytes may be readable again some day, so an erasure must know that they are another room's.
-	if length, _ := s.shelf.length(e.at.file); !lapsed && length > e.at.offset {
+	// Its bytes may be readable again some day, so a hand-off must try them, and an erasure must know that they are another room's.
+	if !lapsed && s.shelf.mayHold(e.at) {
 		changes = append(changes, func(batch index.Batch) {
 			batch.Set(e.at.append(appendPos(runPrefix(index.LostKeys, id), e.To)), field.Uints(nil, uint64(e.From)))
 		})

@@ -223,7 +223,13 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 	err := s.list(index.Range{Prefix: []byte{index.RoomKeys}}, func(name, _ []byte) bool {
 		runs, err := loadRuns(s.index, string(name))
 		waits = err != nil || slices.ContainsFunc(runs, func(r run) bool {
-			return len(r.held.Damaged) > 0 && (patient || !s.placeDamage(RunID{string(name), r.replica, r.epoch}, &r.held, spare))
+			if len(r.held.Damaged) == 0 {
+				return false
+			} else if patient {
+				return true
+			}
+			all, err := s.placeDamage(RunID{string(name), r.replica, r.epoch}, &r.held, spare)
+			return !all || err != nil
 		})
 		return !waits
 	})
@@ -243,7 +249,7 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 }
 
 // placeDamage visits the blocks in which a run's damaged ranges lay, and reports whether it knows of them all.
-func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool {
+func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) (all bool, _ error) {
 	unplaced := held.Damaged.Without(history.Between(1, held.Lapsed))
 	err := s.index.Walk(index.Range{Prefix: runPrefix(index.LostKeys, id)}, func(key, value []byte) bool {
 		at, first := field.NewReader(key[8:]), field.NewReader(value)
@@ -254,7 +260,7 @@ func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool 
 		}
 		return true
 	})
-	return err == nil && len(unplaced) == 0
+	return len(unplaced) == 0, err
 }
 
 // compactIndex returns once no table holds a value that has been deleted, and all deletions of files are durable.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
@@ -153,5 +155,48 @@ func TestACrowdedDiskReclaimsSmallSharesToo(t *testing.T) {
 		Must(m.Drop("a", false, func(Room) bool { return true }))
 		time.Sleep(2 * expireEvery)
 		Equal(t, "space was freed", m.Stats().BlockBytes < before, true)
+	})
+}
+
+func TestOnlyBytesThatWereReadProveALoss(t *testing.T) {
+	for _, failing := range [][]errorfs.OpKind{{errorfs.OpFileReadAt}, {errorfs.OpOpen}, {errorfs.OpOpen, errorfs.OpStat}} {
+		bubble(t, func(t *testing.T) {
+			fs, l := newTripwire(), packtest.NewLog("r", "a", 1, 10)
+			s := openOn(t, fs)
+			put(t, s, l.Run(1, 1, 10))
+			Check(s.Flush(t.Context()))
+			fs.set(func(op errorfs.Op) error {
+				if slices.Contains(failing, op.Kind) && strings.HasSuffix(op.Path, ".blocks") {
+					return syscall.EIO
+				}
+				return nil
+			})
+			everything(s, l, 1)
+			for range triesPerReread + 1 {
+				Check(s.Reread(t.Context()))
+			}
+			Equal(t, "damage", holdingOf(s, l, 1).Damaged, history.Between(1, 10))
+			Equal(t, "it may be regained", s.MayRegain("r"), true)
+			fs.clear()
+			s.MayRegain("r")
+			wantWhole(t, s, l, 1)
+		})
+	}
+}
+
+func TestAFileThatIsGoneIsNotWaitedFor(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := newTripwire(), packtest.NewLog("r", "a", 1, 10)
+		s := openOn(t, fs)
+		put(t, s, l.Run(1, 1, 10))
+		Check(s.Flush(t.Context()))
+		fs.fail(t, errorfs.OpOpen, 1<<20)
+		everything(s, l, 1)
+		fs.clear()
+		Check(fs.Remove(s.shelf.path(s.shelf.list()[0].id)))
+		for range triesPerReread + 1 {
+			Check(s.Reread(t.Context()))
+		}
+		Equal(t, "it may be regained", s.MayRegain("r"), false)
 	})
 }

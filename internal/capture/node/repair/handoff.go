@@ -202,7 +202,7 @@ func (s *survey) addAnswer(m *cluster.Map, room string, r *receipt, home success
 	lacks := lacking(room, home.Holding, mine)
 	r.homes = append(r.homes, home.Node)
 	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, s.name))
-	if s.store.MayRegain(room) && lacksDamaged(home.Holding, mine) {
+	if lacksDamaged(home.Holding, mine) && s.store.MayRegain(room) {
 		r.all = false
 	}
 	for id, set := range r.shared {
