@@ -29,16 +29,20 @@ func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
 	return b, err
 }
 
-// fetchAndLocate also returns where the block lies by now.
-func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, location, error) {
+// fetchAndLocate also returns the entry that points at the block by now. That lacks only positions which have expired.
+func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, entry, error) {
 	b, err := s.shelf.get(h, e.at)
 	if !errors.Is(err, frame.ErrDamaged) {
-		return b, e.at, err
+		return b, e, err
 	}
-	if now, _ := s.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
+	retained := e
+	if held, err := s.logOf(id.Room, id.Replica, id.Epoch); err == nil {
+		retained.From = min(max(e.From, held.run(id).Expired+1), e.To)
+	}
+	if now, _ := s.current(id, retained); now != e && now.To > 0 { // its file was rewritten meanwhile
 		return s.fetchAndLocate(h, id, now)
 	}
-	return Block{}, e.at, s.lose(id, e)
+	return Block{}, e, s.lose(id, e)
 }
 
 // Read returns blocks, each once, that hold whatever is soundly held of the
@@ -117,15 +121,15 @@ func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []v
 			s.shelf.announce(&h.hand, h.entries)
 			for n, e := range h.entries {
 				s.shelf.readAhead(&h.hand, h.entries[n:])
-				b, at, err := s.fetchAndLocate(&h.hand, w.run(room), e)
-				if b.Data != nil && !seen[at] {
-					blocks, seen[at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
+				b, now, err := s.fetchAndLocate(&h.hand, w.run(room), e)
+				if b.Data != nil && !seen[now.at] {
+					blocks, seen[now.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
 					err = h.passOver(left[i+1:], b.Data)
 				}
 				if err != nil {
 					return nil, 0, err
 				}
-				if at != e.at { // the next ones have moved too, perhaps into this very block
+				if now.at != e.at { // the next ones have moved too, perhaps into this very block
 					h.entries = h.entries[:n+1]
 					break
 				}

@@ -91,16 +91,18 @@ func (s *Store) filedCheckpoint(id RunID, after, pos history.Pos) (history.Check
 }
 
 func (s *Store) checkpointIn(h *hand, id RunID, e entry, pos history.Pos) (history.Checkpoint, error) {
-	b, err := s.fetch(h, id, e)
+	b, now, err := s.fetchAndLocate(h, id, e)
 	if b.Data == nil {
 		return history.Checkpoint{}, err
 	}
+	wasCut := now.From > e.From // by expiry, which may have taken the checkpoint
+	e.From = max(e.From, now.From)
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
 	c, err := opened.Checkpoint(pos, func(span *block.Extent) bool { return holdsEntry(span, id, e) })
-	if c.Pos == 0 {
+	if c.Pos == 0 && !wasCut {
 		err = cmp.Or(err, ErrIndex)
 	}
 	return c, err
