@@ -45,7 +45,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 
 ## Incidents and privacy
 
-- A sweeper discards a room's marks if it needs an event that expired while it waited for a match. [A lasting difference may then leave the list](privacy.md#what-redaction-changes).
 - A room whose logs closed while split, and then wholly expired, is still refused as `expired` after each replica has restored one state and logged a check. The refusal says that checks would settle it.
 
 ## Checkers that excuse too much

@@ -30,7 +30,11 @@ func decode(stored []byte, into any) error {
 	if len(stored) == 0 || stored[0]&^source.Lasting != formatVersion {
 		return errors.New("missing, or in another format")
 	}
-	plain, err := squeeze.Expand(nil, stored[1:], maxBytes)
+	return expand(stored[1:], into)
+}
+
+func expand(squeezed []byte, into any) error {
+	plain, err := squeeze.Expand(nil, squeezed, maxBytes)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
@@ -86,6 +87,14 @@ func readListed(stored []byte) (l listed) {
 	return l
 }
 
+// lastListed is what a sweeper goes on from. Of a book that is being made anew it takes only what was reported, to follow that up.
+func lastListed(book *marks.Book) listed {
+	if book.Listing == nil {
+		return listed{Listing: readListed(book.FormerListing).Listing}
+	}
+	return readListed(book.Listing)
+}
+
 // list ends a copy of the pass, if that may show something new. It reports whether it did.
 func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	l := &r.listed
@@ -140,6 +149,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	endsBacklog := l.partial && !behind
 	l.partial = behind
 	was := readListed(before)
+	r.book.FormerListing = nil
 	r.book.Listing, err = json.Marshal(l)
 	now := readListed(r.book.Listing)
 	return endsBacklog || !reflect.DeepEqual(was.Listing, now.Listing) || !reflect.DeepEqual(was.Holes, now.Holes), err

@@ -16,6 +16,7 @@ import (
 
 // Only a proof ends a split that was listed and hadn't healed: the replicas are seen equal, it has expired and a side has
 // left, or whole records no longer hold it. One that merely can't be named any more, as after a gap, stays in the listing as unsettled.
+// So does one that has expired, while the running hashes differ from before retention. They may do so in replicas that are equal.
 
 // mostCrowded bounds the splits that a listing follows though it has no place for them. Those that have healed go first.
 const mostCrowded = 4 * ListedSplits
@@ -32,7 +33,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
-		case was.Healed == report.Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was):
+		case was.Healed == report.Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was, behind):
 			l.Unsettled = append(l.Unsettled, unsettledOf(was))
 		case was.Healed == report.Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(f.all, concerning(was)) && f.hasArrived(was):
@@ -115,16 +116,21 @@ func (a *analysis) stillSuspects(was *report.Culprit) bool {
 }
 
 // outlastsItsRecords reports whether nothing shows an expired split to have healed, and each of its sides is still in use.
-func (a *analysis) outlastsItsRecords(was *report.Culprit) bool {
+func (a *analysis) outlastsItsRecords(was *report.Culprit, behind bool) bool {
 	isBetweenUsers := func(s sighting) bool {
 		x, y := a.heirInUse(s.incident, 0), a.heirInUse(s.incident, 1)
 		return !s.incident.Healed() && x != nil && y != nil && x != y
 	}
 	lasts := func(found *finding) bool {
-		mayBeIt := concerning(was)(found) || was.Kind == report.Skipped && found.Kind == judge.Earlier // which is all that a new pass sees of it
+		mayBeIt := concerning(was)(found) || found.Kind == judge.Earlier // which is all that a new pass, or one past a load, sees of it
 		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
 	}
-	return !a.extent.isDeserted() && slices.ContainsFunc(a.all, lasts) && !a.checkedEqualAfter(was)
+	if a.extent.isDeserted() {
+		return false
+	}
+	// That a pass finds no difference says nothing until it has brought the lineages in use to a match.
+	mayDiffer := behind || slices.ContainsFunc(a.all, lasts) || a.requireMatches() != nil
+	return mayDiffer && !a.checkedEqualAfter(was)
 }
 
 // heirInUse is holderInUse, or else that side's replica: neither a gap nor a load from nowhere shows that it has left.

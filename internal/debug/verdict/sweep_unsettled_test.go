@@ -3,14 +3,17 @@ package verdict_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
 
@@ -174,7 +177,6 @@ func TestAnExpiredSplitStaysListedThroughWhatProvesNothing(t *testing.T) {
 }
 
 func TestAnExpiredSplitStaysListedOnceALaterLoadHasExpired(t *testing.T) {
-	OpenBug(t, "reload-takes-an-expired-drift-off-every-list")
 	checkAnExpiredSplitStaysListed(t, 64)
 }
 
@@ -206,5 +208,53 @@ func checkAnExpiredSplitStaysListed(t *testing.T, expiredInTheEnd history.Pos) {
 				Equal(t, "after a resync", w.listedAfter(t, "q:3 z+1", fmt.Sprintf("from a:%d, q:3 z+1", w.now["a"].pos)).Unexplained, "")
 			})
 		})
+	}
+}
+
+func TestAnExpiredSplitStaysListedThoughItsMarksAreMadeAnew(t *testing.T) {
+	upgrade := func(t *testing.T, w *world) {
+		book := Must(w.Mark(t.Context(), room, "head", 0))
+		book.Version, book.Value = book.Version+1, append([]byte{marks.Version - 1}, book.Value[1:]...)
+		Check(w.PutMarks(t.Context(), room, []source.Mark{book}))
+	}
+	const waits = "an event expires while it waits for a match"
+	for name, spoil := range map[string]func(*testing.T, *world){
+		waits:        func(_ *testing.T, w *world) { w.play("b", "s:1 y+1") },
+		"an upgrade": upgrade,
+		"an upgrade, with a restart amid the backlog": func(t *testing.T, w *world) {
+			upgrade(t, w)
+			for n := 1; n <= 40; n++ {
+				w.play("a", fmt.Sprintf("t:%d y+1", n))
+				w.play("b", fmt.Sprintf("t:%d y+1", n))
+			}
+			slow := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+			slow.Pace = 2
+			Equal(t, "a backlog is left", Must(slow.Sweep(t.Context(), room)).Behind, true)
+		},
+	} {
+		for _, listedAsExpired := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", listedAsExpired), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld("")
+					Equal(t, "splits at first", len(w.listedAfter(t, "p:1 x=1, check, q:1 x+1, s:1 y+1", "p:1 x=1, check, secretly x=7, q:1 x+1").Splits), 1)
+					for n := 2; n <= 40; n++ {
+						if n == 10 && name != waits {
+							w.play("b", "s:1 y+1")
+						}
+						w.listedAfter(t, fmt.Sprintf("p:%d y+1", n), fmt.Sprintf("p:%d y+1", n))
+					}
+					w.Expire(room, "a", 32)
+					w.Expire(room, "b", 32)
+					if listedAsExpired {
+						w.listedAfter(t, "", "")
+					}
+					spoil(t, w)
+					for _, next := range []string{"p:41 y+1", "p:42 y+1"} {
+						Equal(t, "it is listed", w.listedAfter(t, next, next).Unexplained != "", true)
+					}
+					Equal(t, "after a resync", w.listedAfter(t, "q:3 z+1", fmt.Sprintf("from a:%d, q:3 z+1", w.now["a"].pos)).Unexplained, "")
+				})
+			})
+		}
 	}
 }

@@ -121,6 +121,22 @@ func TestWrongListingsAreCaught(t *testing.T) {
 	expect.Equal(t, "a false healing", classOf(split.CheckListing(named, all)), "listing: healed, though never equal again")
 }
 
+func TestOnlyARealSplitMayBeListedAsNotKnownToHaveHealed(t *testing.T) {
+	x, mend := write(id("x", 1), "set", "k"), write(id("x", 2), "set", "k")
+	healthy := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x, mend}, []sim.Act{x, mend}))
+	healed := truth.NewJudge(twoReplicas(sim.Style{}, []sim.Act{x, mend}, []sim.Act{ignored(x), mend}))
+	unknown := verdict.Listing{Unexplained: "nothing shows that it has healed", Unsettled: []*report.Culprit{{Kind: report.Misapplied, ID: &x.ID}}}
+	view := truth.View{Expired: map[string]history.Pos{"a": 1, "b": 1}}
+	const wrong = "listing: equal replicas are said to differ"
+
+	expect.Equal(t, "beside a refusal as expired", classOf(healed.CheckExpiredListing(unknown, view)), "")
+	expect.Equal(t, "beside any other answer", classOf(healed.CheckListing(unknown, view)), wrong)
+	expect.Equal(t, "in a room that never split", classOf(healthy.CheckExpiredListing(unknown, view)), wrong)
+	expect.Equal(t, "with no split to follow", classOf(healed.CheckExpiredListing(verdict.Listing{Unexplained: unknown.Unexplained}, view)), wrong)
+	unknown.Unexplained = "they differ"
+	expect.Equal(t, "as a difference", classOf(healed.CheckExpiredListing(unknown, view)), wrong)
+}
+
 func TestAnEarlyListingIsJudgedByWhatHasBeenSent(t *testing.T) {
 	type sent = map[string]int
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "j")

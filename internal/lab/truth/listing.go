@@ -2,6 +2,7 @@ package truth
 
 import (
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -26,6 +27,16 @@ func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
 		m = worst(m, mistake("equal replicas are said to differ", "%s", listing.Unexplained))
 	}
 	return m.about("listing")
+}
+
+// CheckExpiredListing is CheckListing for a view whose verdict is refused as expired. No record that is left may show
+// a healing there, so a split that was listed may stay as not known to have healed. It may not be said to last.
+func (j *Judge) CheckExpiredListing(listing verdict.Listing, view View) *Mistake {
+	claimsNoDifference := strings.Contains(listing.Unexplained, "nothing shows that it has healed")
+	if claimsNoDifference && len(listing.Unsettled) > 0 && !j.hear(new(report.Report), View{}).flawless() {
+		listing.Unexplained = ""
+	}
+	return j.CheckListing(listing, view)
 }
 
 // equalOnlyByAnUnseenDrift reports whether an opening or a merge shows one side's drift, and no record shows the other's on that key.

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -49,7 +50,11 @@ func describeListing(listing verdict.Listing) string {
 
 // checkListing puts a listing to the judge, and demands the verdict's culprit of it.
 func (t *trial) checkListing(listing verdict.Listing, r *report.Report, view truth.View) *failure {
-	m := t.judge.CheckListing(listing, view)
+	check := t.judge.CheckListing
+	if r.Reason == source.Expired {
+		check = t.judge.CheckExpiredListing
+	}
+	m := check(listing, view)
 	isCulprit := func(c *report.Culprit) bool {
 		return fmt.Sprint(c.Kind, c.ID) == fmt.Sprint(r.Culprit.Kind, r.Culprit.ID)
 	}
