@@ -85,27 +85,38 @@ func (l *ledger) fireAlert(e *entry, listed Finding) {
 // repeat keeps one receiver told of the alerts in our share, until ctx ends. It needs no other receiver.
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 	var owed []*file
+	var sent []Finding // in this round
 	watch, allSent := vigil{inStep: time.Now(), resolved: map[string]bool{}}, true
 	if hooks := s.options.Delivery.hooks; hooks != nil {
 		watch.hook = hooks[receiver]
 	}
+	lacks := shortfall{hook: watch.hook, prefix: string(s.options.Prefix)}
 	for round := time.Now(); wait.For(ctx, checkInEvery) == nil; {
 		if time.Since(round) >= repeatEvery {
 			if round = time.Now(); !allSent && watch.hook != nil {
 				s.noteFailure(ctx, receiver, watch.sustain(ctx, s.doubtOver(owed)))
 			}
+			if lacks.hook != nil {
+				s.noteFailure(ctx, receiver, lacks.noteBlindness(ctx, s.cannotReadLedgers()))
+			}
 			s.mu.Lock()
-			owed, allSent = slices.Collect(maps.Values(s.files)), false
+			owed, sent, allSent = slices.Collect(maps.Values(s.files)), nil, false
 			s.mu.Unlock()
 		}
 		due, held, isAssured := s.alertsToRepeat(owed)
 		err := inParts(due, func(part []Finding) error { return s.postTo(ctx, receiver, part) })
+		if err == nil {
+			sent = append(sent, due...)
+		}
 		if owed = held; allSent || !isAssured || len(held) > 0 {
 			continue
 		}
 		if allSent = true; err == nil {
 			watch.inStep = round
 			clear(watch.resolved)
+		}
+		if err == nil && lacks.hook != nil {
+			s.noteFailure(ctx, receiver, lacks.checkTaken(ctx, sent))
 		}
 	}
 }

@@ -17,7 +17,9 @@ import (
 // alertmanager keeps alerts by their labels, and only in memory, as the real one does.
 type alertmanager struct {
 	mu      sync.Mutex
-	endsAt  map[string]time.Time
+	endsAt  map[string]time.Time // of the splits' alerts
+	missing map[string]time.Time // the same of those that stand in for them, by reason
+	limit   int                  // of the splits' alerts that fire, unless it is zero
 	started time.Time
 	fault   Receiver // what it does first
 }
@@ -53,7 +55,7 @@ func (a *alertmanager) receive(ctx context.Context, post []Finding) error {
 func (a *alertmanager) restart(fault Receiver) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.endsAt, a.fault, a.started = map[string]time.Time{}, fault, time.Now()
+	a.endsAt, a.missing, a.fault, a.started = map[string]time.Time{}, map[string]time.Time{}, fault, time.Now()
 }
 
 func (a *alertmanager) want(t *testing.T, when string, firing, resolved int) {

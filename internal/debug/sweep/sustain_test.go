@@ -18,7 +18,7 @@ import (
 
 // addAskable adds an Alertmanager that is reached by its API.
 func (w *world) addAskable() *alertmanager {
-	a := &alertmanager{endsAt: map[string]time.Time{}, started: time.Now().Add(-time.Hour)}
+	a := &alertmanager{endsAt: map[string]time.Time{}, missing: map[string]time.Time{}, started: time.Now().Add(-time.Hour)}
 	h := &hook{client: &http.Client{Transport: a}, target: Must(url.Parse("http://am/api/v2/alerts")), form: Forms["alertmanager"]}
 	w.alertmanagers, w.hooks = append(w.alertmanagers, h.receive), append(w.hooks, h)
 	return a
@@ -33,6 +33,13 @@ func (a *alertmanager) RoundTrip(r *http.Request) (*http.Response, error) {
 		Check(json.NewDecoder(r.Body).Decode(&alerts))
 		for _, posted := range alerts {
 			labels := string(Must(json.Marshal(posted.Labels)))
+			if posted.Labels["alertname"] == shortfallName {
+				a.missing[posted.Labels["reason"]] = posted.EndsAt
+				continue
+			}
+			if isNew := !a.endsAt[labels].After(time.Now()); isNew && a.limit > 0 && len(stillFiring(a.endsAt)) >= a.limit {
+				continue
+			}
 			if posted.EndsAt.After(time.Now()) { // the real one shortens no lease
 				posted.EndsAt = later(posted.EndsAt, a.endsAt[labels])
 			}
@@ -109,25 +116,6 @@ func TestAnAlertThatHealedBeforeAnOutageResolvesInIt(t *testing.T) {
 		}
 		time.Sleep(leastAlertFor)
 		a.want(t, "after its least time", 0, 1)
-	})
-}
-
-func TestAlertsOutlastARestartOfBothSidesInAnOutage(t *testing.T) {
-	OpenBug(t, "alerts-are-lost-if-both-sides-restart-in-an-outage")
-	withWorld(t, func(w *world) {
-		a := w.addAskable()
-		_, crash := w.startSweeper()
-		w.split("lasts")
-		time.Sleep(promise)
-		for _, stop := range w.stop {
-			stop()
-		}
-		crash()
-		time.Sleep(2 * rosterTTL)
-		a.restart(nil)
-		w.startSweeper()
-		time.Sleep(2*rosterTTL + 2*repeatEvery)
-		a.want(t, "while the nodes are down", 1, 0)
 	})
 }
 

@@ -47,9 +47,10 @@ type world struct {
 	hook        func([]Finding) error // what it does first
 	groups      bool                  // it takes groups
 	down        bool                  // visits fail
-	delay       time.Duration         // that a visit waits for nodes
-	answerAfter time.Duration         // the webhook has taken a post
-	cores       chan struct{}         // if set, a visit takes one for its time
+	ledgersDown bool
+	delay       time.Duration // that a visit waits for nodes
+	answerAfter time.Duration // the webhook has taken a post
+	cores       chan struct{} // if set, a visit takes one for its time
 }
 
 type counters struct {
@@ -175,6 +176,9 @@ type fakeMarks struct {
 func (f fakeMarks) Mark(_ context.Context, room, key string, _ uint64) (source.Mark, error) {
 	f.w.mu.Lock()
 	defer f.w.mu.Unlock()
+	if f.w.ledgersDown {
+		return source.Mark{}, source.ErrUnavailable
+	}
 	return f.w.marks[room+"/"+key], nil
 }
 
