@@ -1,4 +1,5 @@
 # Example Prometheus rules. They assume jobs named splitpoint-node and splitpoint-sweeper.
+# Where one Prometheus scrapes several clusters, each one's targets need their own `namespace` label.
 groups:
   - name: splitpoint-rooms
     rules:
@@ -6,18 +7,19 @@ groups:
         # It goes by when a split was found, so no failed scrape or restart makes an old one look new.
         # Keep it if the sweepers post to Alertmanager too: it pages when their posts don't arrive.
         # docs/alerts.md has an inhibit rule that keeps it quiet while they do.
-        expr: time() - max(max_over_time(splitpoint_sweeper_newest_split_timestamp_seconds[10m])) < 600
+        expr: time() - max by (namespace) (max_over_time(splitpoint_sweeper_newest_split_timestamp_seconds[10m])) < 600
         labels: {severity: page}
         annotations:
           summary: Replicas have split. Run `splitpoint splits`, then `splitpoint bisect ROOM`.
       - alert: SplitpointNoSweeper
-        expr: max(splitpoint_node_sweepers) == 0
+        expr: max by (namespace) (splitpoint_node_sweepers) == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: No sweeper is at work, so splits go unnoticed and verdicts get slower.
       - alert: SplitpointSweeperDown
-        expr: up == 0 and on (job, instance) last_over_time(splitpoint_sweeper_stalled[7d])
+        # A pod that is never scheduled is no target. Beside another sweeper, only Kubernetes' own metrics show that.
+        expr: up{job="splitpoint-sweeper"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -51,7 +53,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The replicas of some rooms differ, and no split can be named. See `splitpoint splits`."
+          summary: "The replicas of some rooms differ, or aren't known to have healed, and no split can be named. See `splitpoint splits`."
       - alert: SplitpointUnwatchedReplica
         expr: splitpoint_sweeper_unwatched_rooms > 0
         for: 5m
@@ -72,7 +74,7 @@ groups:
         annotations:
           summary: "A webhook URL of the sweeper {{ $labels.instance }} keeps failing. Its log says which."
       - alert: SplitpointReplicaBehind
-        expr: sum(splitpoint_sweeper_behind_rooms) > 0
+        expr: sum by (namespace) (splitpoint_sweeper_behind_rooms) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -81,13 +83,13 @@ groups:
   - name: splitpoint-capture
     rules:
       - alert: SplitpointCaptureLag
-        expr: max(splitpoint_node_capture_lag_seconds) > 10
+        expr: max by (namespace) (splitpoint_node_capture_lag_seconds) > 10
         for: 1m
         labels: {severity: page}
         annotations:
           summary: A recorder is more than 10 seconds behind, so queries about its rooms are refused.
       - alert: SplitpointSilentRecorder
-        expr: max(splitpoint_node_silent_logs) > 0
+        expr: max by (namespace) (splitpoint_node_silent_logs) > 0
         for: 2m
         labels: {severity: ticket}
         annotations:

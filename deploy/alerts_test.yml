@@ -17,14 +17,53 @@ tests:
   - name: one tenant's sweeper dies beside another's
     interval: 1m
     input_series:
-      - {series: 'splitpoint_node_sweepers{job="s",instance="node"}', values: 2x5 1x25}
-      - {series: 'splitpoint_sweeper_stalled{job="s",instance="acme"}', values: 0x5 stale}
-      - {series: 'up{job="s",instance="acme"}', values: 1x5 0x25}
-      - {series: 'up{job="s",instance="no sweeper"}', values: 0x30}
+      - {series: 'splitpoint_node_sweepers{job="splitpoint-node",instance="node"}', values: 2x5 1x25}
+      - {series: 'splitpoint_sweeper_stalled{job="splitpoint-sweeper",instance="acme"}', values: 0x5 stale}
+      - {series: 'up{job="splitpoint-sweeper",instance="acme"}', values: 1x5 0x25}
+      - {series: 'up{job="other",instance="no sweeper"}', values: 0x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="SplitpointSweeperDown", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{instance="acme"}', value: 1}]
+
+  - name: a replacement at a new address never starts, beside a sweeper that works
+    interval: 1m
+    input_series:
+      - {series: 'splitpoint_node_sweepers{job="splitpoint-node",instance="node"}', values: 2x5 1x25}
+      - {series: 'splitpoint_sweeper_stalled{job="splitpoint-sweeper",instance="old"}', values: 0x5 stale}
+      - {series: 'up{job="splitpoint-sweeper",instance="old"}', values: 1x5 stale}
+      - {series: 'up{job="splitpoint-sweeper",instance="new"}', values: _x6 0x24}
+      - {series: 'up{job="splitpoint-sweeper",instance="other"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="SplitpointSweeperDown", instance="new"}', value: 1}]
+
+  - name: one cluster hides nothing of another
+    interval: 1m
+    input_series:
+      - {series: 'splitpoint_node_sweepers{namespace="staging"}', values: 1x30}
+      - {series: 'splitpoint_node_sweepers{namespace="production"}', values: 0x30}
+      - {series: 'splitpoint_node_capture_lag_seconds{namespace="staging"}', values: 20x30}
+      - {series: 'splitpoint_node_capture_lag_seconds{namespace="production"}', values: 20x30}
+      - {series: 'splitpoint_node_silent_logs{namespace="staging"}', values: 1x30}
+      - {series: 'splitpoint_node_silent_logs{namespace="production"}', values: 1x30}
+      - {series: 'splitpoint_sweeper_behind_rooms{namespace="staging"}', values: 1x30}
+      - {series: 'splitpoint_sweeper_behind_rooms{namespace="production"}', values: 1x30}
+      - {series: 'splitpoint_sweeper_newest_split_timestamp_seconds{namespace="staging"}', values: 0x19 1200x10}
+      - {series: 'splitpoint_sweeper_newest_split_timestamp_seconds{namespace="production"}', values: 0x19 1200x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", namespace="production"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="SplitpointNoSweeper"}', value: 1}
+          - {labels: '{alertname="SplitpointCaptureLag"}', value: 1}
+          - {labels: '{alertname="SplitpointSilentRecorder"}', value: 1}
+          - {labels: '{alertname="SplitpointReplicaBehind"}', value: 1}
+          - {labels: '{alertname="SplitpointNewSplit"}', value: 1}
+      - expr: ALERTS{alertname="SplitpointNoSweeper", namespace="staging"}
+        eval_time: 25m
+        exp_samples: []
 
   - name: a split pages for ten minutes, and not again after a failed scrape or a restart
     interval: 1m
