@@ -49,7 +49,7 @@ func (s *shipper) Pack(runs []bench.PackedRun) (bench.Shipment, error) {
 	}
 	b.compressed = s.peer.encoder.EncodeAll(b.plain, b.compressed[:0])
 	message := slices.Clone(b.compressed)
-	return func(ctx context.Context) (bool, error) {
+	return bench.SendFunc(func(ctx context.Context) (bool, error) {
 		s.mu.Lock()
 		s.stamps[serial] = time.Now().UnixMilli()
 		for _, l := range logs {
@@ -57,7 +57,7 @@ func (s *shipper) Pack(runs []bench.PackedRun) (bench.Shipment, error) {
 		}
 		s.mu.Unlock()
 		return s.publish(ctx, message, serial), ctx.Err()
-	}, nil
+	}), nil
 }
 
 func (s *shipper) Close(_ context.Context, ends []history.Pos) error {

@@ -48,7 +48,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
 		})
 	}
-	cmd.AddCommand(newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
+	cmd.AddCommand(newBenchDay(app), newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
 		newBenchAged(app), newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
 		newBenchProgram(app, bench.Documents, "big room"), newBenchProgram(app, typing.Reducer, "typed load"))
 	return cmd
@@ -135,7 +135,7 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 	}
 	defer running.Stop()
 	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error {
-		cluster.Nodes = running.Nodes
+		cluster.Nodes, cluster.Sweepers = running.Nodes, running.Sweepers
 		return run(cluster)
 	})
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -19,10 +20,16 @@ const (
 	patience  = 2 * time.Minute  // for one acknowledgement
 )
 
+// Saver tells how far a log is saved, or Excused. Any goroutine may ask.
+type Saver interface{ Saved() history.Pos }
+
+// Excused takes a record out of the figures, since its sender has been made to fail.
+const Excused = history.Pos(math.MaxUint64)
+
 // sample is a record whose acknowledgement is timed. It stands for those sent
 // since the sample before it. Its times count from the start of the load.
 type sample struct {
-	log     interface{ Saved() history.Pos }
+	log     Saver
 	pos     history.Pos
 	records int64
 	// A wait runs from due, when the schedule wanted the record sent, so that
@@ -106,11 +113,14 @@ func (t *ackTimer) poll() time.Duration {
 	t.pending, t.added = append(t.pending, t.added...), t.added[:0]
 	t.adding.Unlock()
 	t.pending = slices.DeleteFunc(t.pending, func(s sample) bool {
-		if s.log.Saved() < s.pos {
+		saved := s.log.Saved()
+		if saved < s.pos {
 			return false
 		}
-		s.saved, s.log = now, nil
-		t.saved = append(t.saved, s)
+		if saved != Excused {
+			s.saved, s.log = now, nil
+			t.saved = append(t.saved, s)
+		}
 		t.unsaved.Add(-s.records)
 		return true
 	})
@@ -143,4 +153,56 @@ func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture
 	}
 	c.Waits, c.Delays = SpreadOf(waits), SpreadOf(delays)
 	return c, nil
+}
+
+// Acks times the acknowledgements of a sample of records. Unlike a trial's figures, its own don't wait for those that are late.
+type Acks struct{ timer *ackTimer }
+
+// WatchAcks times records until the context ends. Its moments count from start.
+func WatchAcks(ctx context.Context, start time.Time) *Acks {
+	timer := &ackTimer{start: start, patience: math.MaxInt64}
+	go timer.watch(ctx) //nolint:errcheck // only the context ends it
+	return &Acks{timer}
+}
+
+// Add times a record that was just appended, and stands for so many.
+func (a *Acks) Add(log Saver, pos history.Pos, records int64) {
+	a.timer.add(sample{log: log, pos: pos, records: records, due: a.timer.now()})
+}
+
+// Stretch is how capture did between two moments.
+type Stretch struct {
+	Saved int64 // records
+	// Waits are those of the records that were due. One that is still unsaved counts with its wait so far.
+	Waits Spread[time.Duration]
+	// Behind is the age of the oldest unsaved record at the end.
+	Behind time.Duration
+}
+
+// Between sums up what is known so far.
+func (a *Acks) Between(from, to time.Duration) (sum Stretch) {
+	t := a.timer
+	t.mu.Lock()
+	saved, pending, now := t.saved, slices.Clone(t.pending), t.now()
+	t.mu.Unlock()
+	var waits []time.Duration
+	note := func(s *sample, waitedUntil time.Duration) {
+		if s.due >= from && s.due < to {
+			waits = append(waits, waitedUntil-s.due)
+		}
+		if waitedUntil >= to {
+			sum.Behind = max(sum.Behind, to-s.due)
+		}
+	}
+	for i := sort.Search(len(saved), func(i int) bool { return saved[i].saved >= from }); i < len(saved); i++ {
+		if saved[i].saved < to {
+			sum.Saved += saved[i].records
+		}
+		note(&saved[i], saved[i].saved)
+	}
+	for i := range pending {
+		note(&pending[i], now)
+	}
+	sum.Waits = SpreadOf(waits)
+	return sum
 }

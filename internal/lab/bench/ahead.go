@@ -16,7 +16,7 @@ import (
 )
 
 // With --ahead there are no recorders. Logs are opened and traffic is packed before the start, in about 220
-// MB of memory for each second of the peak. A sender has one shipment under way, and never joins two.
+// MB of memory for each second of the peak. A sender has one shipment under way, and only a Backdrop's joins two.
 
 // leastStock is how little of the traffic may be left, by the rooms' clock, before more is packed.
 const leastStock = 10 * time.Second
@@ -26,7 +26,8 @@ type packedDriver struct {
 	load   *load
 	packer packer
 	window int
-	stock  chan *packedStretch
+	stock  chan *packedStretch // is closed once the traffic's end is packed
+	packed bool
 }
 
 func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.Writer) error {
@@ -75,12 +76,16 @@ func (d *packedDriver) eachSender(do func(*packingSender) error) error {
 }
 
 func (d *packedDriver) restock(ctx context.Context, stretches int) error {
-	for len(d.stock) < stretches && ctx.Err() == nil {
+	for len(d.stock) < stretches && !d.packed && ctx.Err() == nil {
 		s, err := d.packer.next()
 		if err != nil {
 			return err
 		}
 		d.stock <- s
+		if ends := d.load.ends; ends > 0 && d.packer.made >= ends {
+			d.packed = true
+			close(d.stock)
+		}
 	}
 	return nil
 }
@@ -103,6 +108,8 @@ func (d *packedDriver) play(generating context.Context) error {
 	lead := 4
 	if d.load.Rate == 0 {
 		lead = 1
+	} else if d.load.joins {
+		lead = 1 + int(longestJoin/d.packer.length())
 	}
 	lanes := make([]chan []round, len(d.packer.senders))
 	for i := range lanes {
@@ -110,6 +117,7 @@ func (d *packedDriver) play(generating context.Context) error {
 		group.Go(func() error { return d.send(sending, lanes[i]) })
 	}
 	d.deal(generating, sending, lanes)
+	halt()
 	for _, lane := range lanes {
 		close(lane)
 	}
@@ -120,13 +128,16 @@ func (d *packedDriver) play(generating context.Context) error {
 func (d *packedDriver) deal(generating, sending context.Context, lanes []chan []round) {
 	for generating.Err() == nil {
 		var s *packedStretch
-		if len(d.stock) == 0 {
-			d.load.counts.stockouts.Add(1)
-		}
+		ranOut := len(d.stock) == 0
 		select {
 		case s = <-d.stock:
 		case <-generating.Done():
+		}
+		if s == nil {
 			return
+		}
+		if ranOut {
+			d.load.counts.stockouts.Add(1)
 		}
 		for i, lane := range lanes {
 			select {
@@ -156,33 +167,37 @@ func (d *packedDriver) send(ctx context.Context, lane <-chan []round) error {
 	saved, count := new(savedRounds), history.Pos(0)
 	latest := make(chan struct{}) // is closed once the last shipment and all before it are saved
 	close(latest)
-	for rounds := range lane {
-		for _, r := range rounds {
-			if err := wait.For(ctx, l.timer.due(r.due)-l.timer.now()); err != nil {
-				return errors.Join(flights.Wait(), err)
-			}
-			count++
-			for _, s := range r.samples {
-				s.log, s.pos, s.due = saved, count, l.timer.due(s.due)
-				l.timer.add(s)
-			}
-			earlier, landed := latest, make(chan struct{})
-			latest = landed
-			flights.Go(func() error {
-				defer close(landed)
-				toAll, err := r.send(ctx)
-				if err != nil {
-					return err
-				}
-				l.counts.shipments.Add(1)
-				if !toAll {
-					l.counts.short.Add(1)
-				}
-				<-earlier
-				saved.Add(1)
-				return nil
-			})
+	queue := roundQueue{lane: lane}
+	for r, ok := queue.next(); ok; r, ok = queue.next() {
+		err := wait.For(ctx, l.timer.due(r.due)-l.timer.now())
+		if err == nil && l.joins {
+			<-latest
+			r, err = join(r, queue.overdue(func(r *round) bool { return l.timer.due(r.due) <= l.timer.now() }))
 		}
+		if err != nil {
+			return errors.Join(flights.Wait(), err)
+		}
+		count++
+		for _, s := range r.samples {
+			s.log, s.pos, s.due = saved, count, l.timer.due(s.due)
+			l.timer.add(s)
+		}
+		earlier, landed := latest, make(chan struct{})
+		latest = landed
+		flights.Go(func() error {
+			defer close(landed)
+			toAll, err := r.shipment.Send(ctx)
+			if err != nil {
+				return err
+			}
+			l.counts.shipments.Add(1)
+			if !toAll {
+				l.counts.short.Add(1)
+			}
+			<-earlier
+			saved.Add(1)
+			return nil
+		})
 	}
 	return flights.Wait()
 }

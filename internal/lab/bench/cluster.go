@@ -26,6 +26,7 @@ type Cluster struct {
 	Recorders recorder.Options
 	Source    source.Source
 	Nodes     []*launch.Process // if the benchmark started them
+	Sweepers  []*launch.Process
 	// AsProduct gives events to Log.Append, after which the recorder has to make their JSON canonical.
 	AsProduct bool
 	// ExpectsFault says that the last node will be killed or paused.

@@ -116,6 +116,9 @@ func pidsIn(folders []string) []int {
 	return pids
 }
 
+// UsageIn returns what the process that runs in a folder has used since it started, or zero if none does.
+func UsageIn(folder string) Usage { return usageOf(pidsIn([]string{folder})) }
+
 func usageOf(pids []int) Usage {
 	var usage Usage
 	for _, pid := range pids {

@@ -1,7 +1,10 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -92,14 +95,36 @@ func (m Meter) sweepers(ctx context.Context) (state sweeperState, err error) {
 }
 
 // Scrape returns the gauges and counters of the process that runs in a folder, summed over their labels.
+// Under a name such as `splitpoint_node_calls_total{open}` it also has the sum for each label's value.
 func Scrape(ctx context.Context, folder string) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	text, err := AskMonitor(ctx, folder, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	values := map[string]float64{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			value := metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+			values[name] += value
+			for _, label := range metric.GetLabel() {
+				values[name+"{"+label.GetValue()+"}"] += value
+			}
+		}
+	}
+	return values, err
+}
+
+// AskMonitor gets a page from the metrics' port of the process that runs in a folder.
+func AskMonitor(ctx context.Context, folder, path string) ([]byte, error) {
 	addr, err := os.ReadFile(filepath.Join(folder, clusterdir.MetricsFile))
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+strings.TrimSpace(string(addr))+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+strings.TrimSpace(string(addr))+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -108,13 +133,8 @@ func Scrape(ctx context.Context, folder string) (map[string]float64, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	values := map[string]float64{}
-	for name, family := range families {
-		for _, metric := range family.GetMetric() {
-			values[name] += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
-		}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", request.URL, response.Status)
 	}
-	return values, err
+	return io.ReadAll(response.Body)
 }

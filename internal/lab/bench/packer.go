@@ -24,9 +24,9 @@ type packedStretch struct {
 
 // round is a shipment with its schedule, by the rooms' clock.
 type round struct {
-	send    Shipment
-	due     time.Duration
-	samples []sample
+	shipment Shipment
+	due      time.Duration
+	samples  []sample
 }
 
 // packer turns the rooms' records into shipments.
@@ -140,7 +140,7 @@ func (s *packingSender) pack(from, interval time.Duration) (rounds []round, err 
 		}
 		// As from a recorder. In the order of their names they would compress better.
 		slices.SortFunc(runs, func(a, b PackedRun) int { return cmp.Compare(firstCame[a.Log], firstCame[b.Log]) })
-		r.send, err = s.Pack(runs)
+		r.shipment, err = s.Pack(runs)
 		if err != nil {
 			return nil, err
 		}

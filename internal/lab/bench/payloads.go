@@ -20,6 +20,7 @@ import (
 // The payloads besides the generator's own. Traces are in the format of github.com/josephg/editing-traces.
 //
 //   - `--payloads json`: the fleet's values and edits, 12 keys to a room.
+//   - `--payloads small-json`: the same edits, of 32 values of about 55 bytes.
 //   - `--payloads keystrokes --trace FILE`: a gzipped concurrent trace from editing-traces, with a paragraph
 //     to a key. Each replica types it from another place, with letters swapped.
 
@@ -27,11 +28,29 @@ import (
 const (
 	generatorPayloads = "generator"
 	jsonPayloads      = "json"
+	smallJSONPayloads = "small-json"
 	keystrokePayloads = "keystrokes"
 )
 
-// objectKeys is how many values a room of JSON has, as in the fleet.
-const objectKeys = 12
+// Values says how large a room's JSON objects are, and how many it has.
+type Values struct {
+	Small bool
+	Keys  int
+}
+
+// The values of `--payloads json`, as in the fleet, and of `--payloads small-json`.
+var (
+	LargeValues = Values{Keys: 12}
+	SmallValues = Values{Small: true, Keys: 32}
+)
+
+// NewGenerator makes one room's.
+func (v Values) NewGenerator(random *rand.Rand) *objects.Generator {
+	if v.Small {
+		return objects.NewSmallGenerator(random, v.Keys)
+	}
+	return objects.NewGenerator(random, v.Keys)
+}
 
 // loadRoom is a healthy room that never ends, as sim.Lean is.
 type loadRoom interface {
@@ -44,7 +63,13 @@ type roomMaker func(sim.Config) (loadRoom, error)
 
 // Reducer names the one that replays the traffic, unless that is the program's own.
 func (t *Traffic) Reducer() string {
-	return map[string]string{jsonPayloads: objects.Reducer.Name(), keystrokePayloads: typing.Reducer.Name()}[t.Payloads]
+	switch t.Payloads {
+	case jsonPayloads, smallJSONPayloads:
+		return objects.Reducer.Name()
+	case keystrokePayloads:
+		return typing.Reducer.Name()
+	}
+	return ""
 }
 
 func (t *Traffic) roomMaker() (roomMaker, error) {
@@ -55,7 +80,9 @@ func (t *Traffic) roomMaker() (roomMaker, error) {
 	case generatorPayloads:
 		return func(c sim.Config) (loadRoom, error) { return sim.NewLean(c) }, nil
 	case jsonPayloads:
-		return func(c sim.Config) (loadRoom, error) { return newProductRoom(c, newObjectProduct(c)) }, nil
+		return func(c sim.Config) (loadRoom, error) { return newProductRoom(c, newObjectProduct(c, LargeValues)) }, nil
+	case smallJSONPayloads:
+		return func(c sim.Config) (loadRoom, error) { return newProductRoom(c, newObjectProduct(c, SmallValues)) }, nil
 	case keystrokePayloads:
 		trace, err := readTrace(t.Trace)
 		if err != nil {
@@ -63,7 +90,7 @@ func (t *Traffic) roomMaker() (roomMaker, error) {
 		}
 		return func(c sim.Config) (loadRoom, error) { return newProductRoom(c, newTypingProduct(c, trace)) }, nil
 	}
-	return nil, fmt.Errorf("there are no payloads %q: want %s, %s or %s", t.Payloads, generatorPayloads, jsonPayloads, keystrokePayloads)
+	return nil, fmt.Errorf("there are no payloads %q: want %s, %s, %s or %s", t.Payloads, generatorPayloads, jsonPayloads, smallJSONPayloads, keystrokePayloads)
 }
 
 func readTrace(path string) (typing.Trace, error) {
@@ -141,12 +168,12 @@ type objectProduct struct {
 	states    []reducer.Map // of each replica
 }
 
-func newObjectProduct(config sim.Config) *objectProduct {
-	p := &objectProduct{generator: objects.NewGenerator(rand.New(rand.NewPCG(config.Seed, 0)), objectKeys)}
+func newObjectProduct(config sim.Config, values Values) *objectProduct {
+	p := &objectProduct{generator: values.NewGenerator(rand.New(rand.NewPCG(config.Seed, 0)))}
 	for range config.Replicas {
 		p.states = append(p.states, reducer.Map{})
 	}
-	for i := range objectKeys {
+	for i := range values.Keys {
 		key, value := objects.Key(i), p.generator.Value(i)
 		p.hash = p.hash.Add(history.KeyHash(key, value))
 		for _, state := range p.states {

@@ -80,15 +80,23 @@ func (s *clusterShipper) Pack(next []PackedRun) (Shipment, error) {
 	}
 	if s.m.SendsBundles() {
 		sections := s.packSections(next, runs)
-		return func(ctx context.Context) (bool, error) { return s.sendSections(ctx, sections) }, nil
+		return SendFunc(func(ctx context.Context) (bool, error) { return s.sendSections(ctx, sections) }), nil
 	}
-	bodies := appendBodies(byNode)
-	return func(ctx context.Context) (bool, error) { return s.send(ctx, bodies) }, nil
+	return &packedShipment{s, appendBodies(byNode)}, nil
 }
+
+// packedShipment has the body of each node's Append.
+type packedShipment struct {
+	from   *clusterShipper
+	bodies [][]byte
+}
+
+func (p *packedShipment) Send(ctx context.Context) (bool, error) { return p.from.send(ctx, p.bodies) }
 
 type packScratch struct {
 	pack.Builder
-	body []byte
+	body     []byte
+	decoders []*pack.Decoder // one for each pack that is joined, since its runs alias it
 }
 
 var packScratches = sync.Pool{New: func() any { return new(packScratch) }}

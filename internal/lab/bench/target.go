@@ -84,8 +84,17 @@ type Shipper interface {
 	Close(ctx context.Context, ends []history.Pos) error
 }
 
-// Shipment sends some runs, and returns once they are saved. It reports whether no node was passed over.
-type Shipment func(context.Context) (toAll bool, err error)
+// Shipment is some runs, ready to be sent.
+type Shipment interface {
+	// Send returns once they are saved. It reports whether no node was passed over.
+	Send(context.Context) (toAll bool, err error)
+}
+
+// SendFunc is a function as a Shipment.
+type SendFunc func(context.Context) (toAll bool, err error)
+
+// Send implements Shipment.
+func (f SendFunc) Send(ctx context.Context) (bool, error) { return f(ctx) }
 
 // PackedLog is one of a Shipper's logs.
 type PackedLog struct {

@@ -40,6 +40,11 @@ type Traffic struct {
 	WarmUp, Duration time.Duration
 
 	flatOutRate float64 // takes the place of peakRate in a load that is scaled
+
+	// These are for a Backdrop.
+	roomRates []float64     // records a second, in place of the Zipf law's
+	ends      time.Duration // by the rooms' clock; zero is never
+	joins     bool          // a sender that is late sends all its overdue shipments as one
 }
 
 // peakRate is today's peak, in records a second.
@@ -107,6 +112,9 @@ func (t *Traffic) rooms(start time.Time) []sim.Config {
 	}
 	for i := range mine {
 		mine[i].Rate *= t.simulatedRate() / records
+	}
+	for i, rate := range t.roomRates {
+		mine[i].Rate = rate / float64(mine[i].Replicas)
 	}
 	return mine
 }

@@ -42,7 +42,7 @@ type Trial struct {
 // AddFlags sets the defaults, and lets flags change them.
 func (t *Trial) AddFlags(flags *pflag.FlagSet) {
 	t.Traffic.AddFlags(flags)
-	flags.StringVar(&t.Payloads, "payloads", generatorPayloads, "what events hold: generator, json (the fleet's 12 values of 0.2 to 5 KB) or keystrokes")
+	flags.StringVar(&t.Payloads, "payloads", generatorPayloads, "what events hold: generator, json (the fleet's 12 values of 0.2 to 5 KB), small-json or keystrokes")
 	flags.StringVar(&t.Trace, "trace", "", "take the keystrokes from `FILE`, a gzipped concurrent editing trace")
 	flags.DurationVar(&t.Ahead, "ahead", 0, "use no recorders, but pack so much of the traffic before the start, and more once 10s are left")
 	flags.Float64Var(&t.Surge, "surge", 0, "records a second to offer during --duration; then time the recovery at --rate")

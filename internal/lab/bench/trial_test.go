@@ -49,12 +49,12 @@ func (s *slowShipper) Pack(runs []PackedRun) (Shipment, error) {
 			contents[s.logs[run.Log]] = append(contents[s.logs[run.Log]], slices.Clone(content))
 		}
 	}
-	return func(ctx context.Context) (bool, error) {
+	return SendFunc(func(ctx context.Context) (bool, error) {
 		for log, next := range contents {
 			log.contents = append(log.contents, next...)
 		}
 		return true, wait.For(ctx, s.delay)
-	}, nil
+	}), nil
 }
 
 func runTrial(t *testing.T, traffic Traffic, target *slowTarget) (result *Result, err error) {

@@ -22,9 +22,27 @@ type planting struct {
 	key          int
 }
 
-// plant makes one replica differ from the others, if the room can take a fault now.
-// When it returns, the records that show the fault have been given to the recorders.
+// plant is damage that on-call will be paged for.
 func (r *room) plant(kind report.Kind) bool {
+	planted := r.damage(kind)
+	if planted {
+		r.beginIncident()
+	}
+	return planted
+}
+
+// runBadBuild is damage that only the sweepers will tell of.
+func (r *room) runBadBuild() bool {
+	planted := r.damage(report.Disputed)
+	if planted {
+		r.Fault.InStorm, r.incident.stage = true, over
+	}
+	return planted
+}
+
+// damage makes one replica differ from the others, if the room can take a fault now.
+// When it returns, the records that show the fault have been given to the recorders.
+func (r *room) damage(kind report.Kind) bool {
 	running := r.running()
 	if r.Fault != nil || r.questions > 0 || len(running) < 2 {
 		return false
@@ -47,7 +65,6 @@ func (r *room) plant(kind report.Kind) bool {
 		r.Fault.witnesses = append(r.Fault.witnesses, c.run)
 	}
 	r.deliver()
-	r.beginIncident()
 	return true
 }
 

@@ -42,8 +42,8 @@ type Figures struct {
 	Slowest []Slow   `json:"slowest"`
 	Leads   int      `json:"leads"` // that were checked
 
-	ReadBack ReadBack `json:"read_back,omitzero"`
-	Answers  answers  `json:"answers,omitempty"` // of a shard, for [Merge]
+	ReadBack bench.ReadBack `json:"read_back,omitzero"`
+	Answers  answers        `json:"answers,omitempty"` // of a shard, for [Merge]
 }
 
 // Load is what the fleet did during the day, and what that cost.
@@ -119,12 +119,12 @@ func (l *Load) countServers(started []*server) {
 func (f *Figures) Err() error {
 	var wrong, failed int
 	for _, row := range f.Rows {
-		wrong, failed = wrong+row.Grades[Wrong], failed+row.Grades[Failed]
+		wrong, failed = wrong+row.Grades[Wrong], failed+row.Grades[Failed]+row.Grades[Unanswered]
 	}
 	if wrong+failed > 0 {
 		return fmt.Errorf("%d answers or posts were wrong, and %d questions got an error", wrong, failed)
 	}
-	return f.ReadBack.err()
+	return f.ReadBack.Err()
 }
 
 // answers is a selection of them.
@@ -225,11 +225,11 @@ func (f *Figures) addTargets(all answers) {
 	}
 	findings := all.on(posted, listed)
 	asked := all.where(func(a *answer) bool { return a.Args != nil })
-	pages, healthy := all.on(pageWithHashes, pageWithout).in(guideRooms, otherRooms), all.on(healthyLive, healthyClosed)
+	pages, healthy := all.on(pageWithHashes, pageLive, pageWithout).in(guideRooms, otherRooms), all.on(healthyLive, healthyClosed)
 	live, refusals := all.on(healthyLive).in(guideRooms, otherRooms).graded(Right), asked.graded(Refused)
 
 	atMost("wrong answers and leads", asked, float64(len(asked.graded(Wrong))), 0, "")
-	atMost("errors", asked, float64(len(asked.graded(Failed))), 0, "")
+	atMost("errors", asked, float64(len(asked.graded(Failed))+len(asked.graded(Unanswered))), 0, "")
 	atMost("false posts and listed splits", findings, float64(len(findings.graded(Wrong))), 0, "")
 	shareRight("pages right, guide", pages.in(guideRooms), 99.5)
 	shareRight("pages right, other", pages.in(otherRooms), 95)

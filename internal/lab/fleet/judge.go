@@ -15,14 +15,15 @@ import (
 // Grade is how good an answer or a post is.
 type Grade string
 
-// The grades. All but the first are misses, and the last two fail the run.
+// The grades. All but the first are misses, and the last three fail the run.
 const (
-	Right   Grade = "right"
-	Refused Grade = "refused"
-	Vague   Grade = "vague"   // it is true, but leaves out a replica or a key that the records show
-	Unheard Grade = "unheard" // it agrees over a fault in a run that no node knows, and says that there may be such a run
-	Failed  Grade = "failed"  // an error, and no report
-	Wrong   Grade = "wrong"
+	Right      Grade = "right"
+	Refused    Grade = "refused"
+	Vague      Grade = "vague"      // it is true, but leaves out a replica or a key that the records show
+	Unheard    Grade = "unheard"    // it agrees over a fault in a run that no node knows, and says that there may be such a run
+	Unanswered Grade = "unanswered" // the command was ended, as it took too long
+	Failed     Grade = "failed"     // an error, and no report
+	Wrong      Grade = "wrong"
 )
 
 // judge holds what was said during a period to the truth of a room.

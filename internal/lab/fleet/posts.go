@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ const (
 	absent      = "absent"  // the reason given for a fault that no sweeper has told of
 
 	sweepersFindWithin = 30 * time.Second // as docs/alerts.md promises
+	listEvery          = 2 * time.Second
 	largestPost        = 1 << 20
 )
 
@@ -105,6 +107,20 @@ func (l *listing) whyAbsent(t *truth) error {
 	return fmt.Errorf("no sweeper has told of a fault of the kind %s", t.Fault.Kind)
 }
 
+// list runs `splits`, and notes the rooms that it has for the first time.
+func (d *day) list() (*listing, error) {
+	stdout, _, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
+	l, now := new(listing), time.Now()
+	var rooms struct{ Splits []struct{ Room string } }
+	if err := cmp.Or(json.Unmarshal(stdout, l), json.Unmarshal(stdout, &rooms)); err != nil {
+		return nil, errors.Join(failure, err)
+	}
+	for _, split := range rooms.Splits {
+		d.firstListed.LoadOrStore(split.Room, now)
+	}
+	return l, nil
+}
+
 // awaitSweepers returns their listing once they have had their time for the last fault. Those that
 // lag get longer, or a false post that they are yet to make would go unseen.
 func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
@@ -114,15 +130,15 @@ func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 			last = t.Fault.Planted
 		}
 	})
-	due, givenUp := last.Add(sweepersFindWithin), time.Now().Add(patience)
-	for next := due; ; next = time.Now().Add(2 * time.Second) {
+	due, givenUp := last.Add(sweepersFindWithin), time.Now().Add(d.Patience)
+	for next := due; ; next = time.Now().Add(listEvery) {
 		if err := wait.For(ctx, time.Until(next)); err != nil {
 			return nil, err
 		}
-		l, asked := new(listing), time.Now()
-		stdout, _, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
-		if err := json.Unmarshal(stdout, l); err != nil {
-			return nil, errors.Join(failure, err)
+		asked := time.Now()
+		l, err := d.list()
+		if err != nil {
+			return nil, err
 		}
 		if l.caughtUp(asked.Sub(due)) {
 			return l, nil

@@ -33,12 +33,17 @@ func (f *Figures) Print(out io.Writer) error {
 	if o.ReadBack {
 		fmt.Fprintf(w, "  read back\t%d records, %d faults\n", f.ReadBack.Records, f.ReadBack.Faults)
 	}
+	f.PrintAnswers(w)
+	f.PrintTargets(w)
+	return w.Flush()
+}
+
+// PrintAnswers writes each topic's grades and times, the causes of the misses, and the slowest answers.
+func (f *Figures) PrintAnswers(w *tabwriter.Writer) {
 	for _, rooms := range allRooms {
 		f.printRooms(w, rooms)
 	}
 	f.printSlowest(w)
-	f.PrintTargets(w)
-	return w.Flush()
 }
 
 func (f *Figures) printSlowest(w io.Writer) {

@@ -1,73 +1,67 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/bench"
 )
 
-// ReadBack is what came of reading every log after the day. A read checks the hash chain, and this counts the records.
-type ReadBack struct {
-	Records uint64 `json:"records"`
-	Faults  int    `json:"faults"` // logs of the wrong length, and reads that failed
-	Example string `json:"example,omitempty"`
-}
-
-func (r *ReadBack) add(other ReadBack) {
-	r.Records += other.Records
-	r.Faults += other.Faults
-	r.Example = cmp.Or(r.Example, other.Example)
-}
-
-func (r *ReadBack) err() error {
-	if r.Faults == 0 {
-		return nil
-	}
-	return fmt.Errorf("reading back found %d faults, such as: %s", r.Faults, r.Example)
-}
-
-// readBack reads all the rooms. The servers must have stopped.
-func (d *day) readBack(ctx context.Context) (all ReadBack) {
-	const readers = 32
-	fmt.Fprintln(d.narration, "reading back")
-	var mu sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(readers)
+// readBack reads all the rooms, which checks their hash chains, and holds each log's length and
+// contents to what it was given. No room may take a step, and the servers must have saved all.
+func (d *day) readBack(ctx context.Context) bench.ReadBack {
+	var truths []*truth
 	for _, known := range d.truths.Range {
-		group.Go(func() error {
-			t := known.(sharedTruth)
-			counts, err := countRecords(ctx, d.cluster.Source, t.Room)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				all.add(ReadBack{Faults: 1, Example: fmt.Sprintf("room %s: %v", t.Room, err)})
-			} else {
-				all.add(t.compare(counts))
-			}
-			return nil
-		})
+		truths = append(truths, known.(sharedTruth).truth)
 	}
-	_ = group.Wait() // none fails
-	return all
+	return bench.ReadRooms(ctx, len(truths), func(i int) (bench.ReadBack, error) {
+		t := truths[i]
+		counts, digests, err := readRoom(ctx, d.cluster.Source, t.Room)
+		if err != nil {
+			return bench.ReadBack{}, fmt.Errorf("room %s: %w", t.Room, err)
+		}
+		result := t.compare(counts)
+		result.Add(t.compareContents(counts, digests))
+		return result, nil
+	})
 }
 
-// countRecords reads each of a room's logs but for its gaps, one of which follows each run whose spool was lost.
-func countRecords(ctx context.Context, src source.Source, room string) (map[string]uint64, error) {
+// eventDigest is the same for an event as it is given and as it is read, whatever the order of its changes.
+func eventDigest(id history.ID, payload []byte, changes []history.Change) uint64 {
+	seed := xxh3.HashSeed(payload, xxh3.HashStringSeed(id.Origin, id.Seq))
+	sum := seed
+	for _, c := range changes {
+		sum += xxh3.HashSeed(c.After, xxh3.HashSeed(c.Before, xxh3.HashStringSeed(c.Key, seed)))
+	}
+	return sum
+}
+
+func stateDigest(kind history.Kind, state history.StateHash) uint64 {
+	return state.Hi ^ state.Lo + uint64(kind)
+}
+
+func recordDigest(r *history.Record) uint64 {
+	if r.Kind == history.Event {
+		return eventDigest(r.ID, r.Payload, r.Changes)
+	}
+	return stateDigest(r.Kind, r.Extra.State)
+}
+
+// readRoom reads each of a room's logs but for its gaps, one of which follows each run whose spool was lost.
+func readRoom(ctx context.Context, src source.Source, room string) (counts, digests map[string]uint64, _ error) {
 	head, err := src.Head(ctx, room)
 	if errors.Is(err, source.ErrNoRoom) {
-		return nil, nil // right for a room that was never loaded
+		return nil, nil, nil // right for a room that was never loaded
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	unread, counts := map[string]history.Positions{}, map[string]uint64{}
+	unread, counts, digests := map[string]history.Positions{}, map[string]uint64{}, map[string]uint64{}
 	for _, log := range head.Logs {
 		held := history.Between(1, log.End)
 		for _, m := range log.Missing {
@@ -77,11 +71,11 @@ func countRecords(ctx context.Context, src source.Source, room string) (map[stri
 		}
 		unread[log.Replica], counts[log.Replica] = held, held.Size()
 	}
-	return counts, readAll(ctx, src, room, unread)
+	return counts, digests, readAll(ctx, src, room, unread, digests)
 }
 
 // readAll asks for the replicas together, since they share blocks.
-func readAll(ctx context.Context, src source.Source, room string, unread map[string]history.Positions) error {
+func readAll(ctx context.Context, src source.Source, room string, unread map[string]history.Positions, digests map[string]uint64) error {
 	const page = 16 << 10
 	for {
 		var ranges []source.Range
@@ -98,6 +92,11 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 			return err
 		}
 		for _, span := range spans {
+			for i := range span.Records {
+				if r := &span.Records[i]; unread[span.Replica].Has(r.Pos) {
+					digests[span.Replica] += recordDigest(r)
+				}
+			}
 			unread[span.Replica] = unread[span.Replica].Without(history.Between(span.First(), span.Last()))
 		}
 		if first := ranges[0]; unread[first.Replica].Has(first.From) {
@@ -108,7 +107,7 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 
 // compare holds each log to the records that its runs were given. A server
 // whose spool is lost may have taken along those that weren't acknowledged.
-func (t *truth) compare(counts map[string]uint64) (result ReadBack) {
+func (t *truth) compare(counts map[string]uint64) (result bench.ReadBack) {
 	now := time.Now()
 	given, owed, gaps := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	for _, r := range t.Runs {
@@ -129,6 +128,21 @@ func (t *truth) compare(counts map[string]uint64) (result ReadBack) {
 		if got < owed[replica] || got > given[replica] {
 			result.Faults++
 			result.Example = fmt.Sprintf("replica %s of room %s was given %d records and must have %d, but has %d", replica, t.Room, given[replica], owed[replica], got)
+		}
+	}
+	return result
+}
+
+// compareContents holds each log that has as many records as it was given to their digests.
+func (t *truth) compareContents(counts, digests map[string]uint64) (result bench.ReadBack) {
+	given, want := map[string]uint64{}, map[string]uint64{}
+	for _, r := range t.Runs {
+		given[r.Replica] += r.records
+		want[r.Replica] += r.digest
+	}
+	for replica := range given {
+		if counts[replica] == given[replica] && digests[replica] != want[replica] {
+			result.Add(bench.ReadBack{Faults: 1, Example: fmt.Sprintf("replica %s of room %s has other records than it was given", replica, t.Room)})
 		}
 	}
 	return result

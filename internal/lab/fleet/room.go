@@ -2,23 +2,26 @@ package fleet
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/objects"
 )
+
+// LoadedShare is how much of its time a room is loaded.
+const LoadedShare = 0.8
 
 const (
 	fewestReplicas, mostReplicas = 3, 5
 
-	loadedShare    = 0.8                    // of a room's time
 	deliveryTime   = 25 * time.Millisecond  // from an event's own replica to the others
 	longestSleep   = 500 * time.Millisecond // so a room sees this soon what has become of its servers
 	longestBacklog = time.Second            // older events are never made, so a machine that is too small shows in the rate
-	storeEvery     = 20 * time.Second       // on average, one replica stores a snapshot and another logs a check
 )
 
 // slot is a rank in the Zipf law. It runs one room at a time, and a new one when that is retired.
@@ -41,7 +44,7 @@ func startSlot(d *day, rank int, rate float64) *slot {
 	// The day finds each room at some point of its round of sessions.
 	r, now := s.room, time.Now()
 	r.loadAt = now.Add(between(r.random, 0, d.WarmUp/2))
-	if r.random.Float64() > loadedShare {
+	if r.random.Float64() > LoadedShare {
 		r.loadAt = r.loadAt.Add(between(r.random, 0, r.idleTime()))
 	} else {
 		r.stay = between(r.random, 0, r.stay)
@@ -61,12 +64,17 @@ func (s *slot) visit(do func(*room)) {
 	}
 	s.room.now = time.Now()
 	do(s.room)
-	s.day.records.Add(s.room.uncounted)
-	s.room.uncounted = 0
+	s.count()
 	if s.room.retired {
 		s.room = s.newRoom()
 	}
 	s.timer.Reset(s.room.sleep())
+}
+
+// count adds the records of the room's last step to the day's.
+func (s *slot) count() {
+	s.day.records.Add(s.room.uncounted)
+	s.room.uncounted = 0
 }
 
 // room is a room of the product. Its slot's lock guards it.
@@ -106,7 +114,7 @@ func (s *slot) newRoom() *room {
 	}
 	d.truths.Store(t.Room, sharedTruth{t, &s.mu})
 	r := &room{
-		truth: t, day: d, slot: s, random: random, generator: objects.NewGenerator(random, d.Keys),
+		truth: t, day: d, slot: s, random: random, generator: bench.Values{Small: d.Small, Keys: d.Keys}.NewGenerator(random),
 		size: fewestReplicas + random.IntN(mostReplicas-fewestReplicas+1), ends: map[string]history.Pos{}, atCut: map[string]history.Pos{},
 	}
 	r.stay = r.sessionTime()
@@ -126,7 +134,7 @@ func (r *room) sessionTime() time.Duration {
 }
 
 func (r *room) idleTime() time.Duration {
-	return time.Duration(float64(r.sessionTime()) * (1 - loadedShare) / loadedShare)
+	return time.Duration(float64(r.sessionTime()) * (1 - LoadedShare) / LoadedShare)
 }
 
 func (r *room) loaded() bool { return len(r.replicas) > 0 }
@@ -134,12 +142,17 @@ func (r *room) loaded() bool { return len(r.replicas) > 0 }
 // sleep returns how long the room has nothing to do.
 func (r *room) sleep() time.Duration {
 	switch {
+	case !r.loaded() && r.day.quiet:
+		return time.Hour
 	case !r.loaded():
 		return time.Until(r.loadAt)
 	case r.bus.delivered < r.bus.end():
 		return deliveryTime
 	}
-	sleep := min(longestSleep, time.Until(r.eventAt))
+	sleep := longestSleep
+	if !r.day.quiet {
+		sleep = min(sleep, time.Until(r.eventAt))
+	}
 	for _, c := range r.replicas {
 		if c.Loaded.IsZero() {
 			sleep = min(sleep, time.Until(c.readyAt))
@@ -157,6 +170,9 @@ func (r *room) step() {
 	r.followServers()
 	r.deliver()
 	r.followIncident()
+	if r.day.quiet {
+		return
+	}
 	running := r.running()
 	if r.mayUnload(running) {
 		r.unload()
@@ -166,10 +182,11 @@ func (r *room) step() {
 		r.store(pick(r.random, running))
 		pick(r.random, running).check()
 	}
-	if r.now.Sub(r.eventAt) > longestBacklog {
+	if dropped := r.now.Sub(r.eventAt) - longestBacklog; dropped > 0 {
+		r.day.unmade.Add(int64(math.Ceil(dropped.Seconds() * r.slot.rate / LoadedShare)))
 		r.eventAt = r.now.Add(-longestBacklog)
 	}
-	for ; !r.eventAt.After(r.now); r.eventAt = r.eventAt.Add(r.eventGap()) {
+	for ; !r.eventAt.After(r.now); r.eventAt = r.day.after(r.eventAt, r.eventGap()) {
 		if len(running) > 0 {
 			pick(r.random, running).act(r.generator.Edits()...)
 		}
@@ -182,7 +199,7 @@ func (r *room) eventGap() time.Duration {
 	if r.random.Float64() < together {
 		return 0
 	}
-	events := r.slot.rate / float64(r.size) / loadedShare
+	events := r.slot.rate / float64(r.size) / LoadedShare
 	seconds := r.random.ExpFloat64() / events / (1 - together)
 	return time.Duration(min(seconds, 1e6) * float64(time.Second))
 }
@@ -190,7 +207,7 @@ func (r *room) eventGap() time.Duration {
 // wake loads the room if that is due. Half of those that a sick server holds
 // make way for new ones, or in the end every room would have lost a log.
 func (r *room) wake() {
-	if r.now.Before(r.loadAt) {
+	if r.day.quiet || r.now.Before(r.loadAt) {
 		return
 	}
 	if r.touched(period{r.now, r.now}) && r.random.IntN(2) == 0 {
@@ -200,17 +217,25 @@ func (r *room) wake() {
 	for seat := range r.size {
 		r.replicas = append(r.replicas, r.place(seat, r.stored))
 	}
-	r.unloadAt, r.stay = r.now.Add(r.stay), r.sessionTime()
-	r.eventAt, r.storeAt = r.now.Add(r.eventGap()), r.now.Add(between(r.random, 0, 2*storeEvery))
+	r.day.roomLoads.Add(1)
+	r.beginSession(between(r.random, 0, 2*r.day.StoreEvery))
 	r.followServers()
 }
+
+// beginSession plans the first event and snapshot of a room that has just been placed, and its unloading.
+func (r *room) beginSession(firstStore time.Duration) {
+	r.unloadAt, r.stay = r.after(r.stay), r.sessionTime()
+	r.eventAt, r.storeAt = r.after(r.eventGap()), r.after(firstStore)
+}
+
+func (r *room) after(span time.Duration) time.Time { return r.day.after(r.now, span) }
 
 // mayUnload reports whether the session is over. A room with an incident stays until on-call is done with it.
 func (r *room) mayUnload(running []*replica) bool {
 	switch {
 	case len(running) < r.size:
 		return false
-	case r.Fault != nil:
+	case r.Fault != nil && !r.Fault.InStorm:
 		return r.incident.stage == over && r.questions == 0
 	default:
 		return r.now.After(r.unloadAt)
@@ -223,7 +248,7 @@ func (r *room) unload() {
 		r.stored = r.replicas[seat].unload()
 	}
 	r.bus.forget(r.stored.next)
-	r.replicas, r.loadAt = nil, r.now.Add(r.idleTime())
+	r.replicas, r.loadAt = nil, r.after(r.idleTime())
 	r.retired = r.Fault != nil
 }
 
@@ -296,7 +321,7 @@ func (r *room) deliver() {
 
 // store saves a replica's snapshot in the product's database.
 func (r *room) store(from *replica) {
-	r.stored, r.storeAt = from.snapshot(), r.now.Add(between(r.random, storeEvery/2, storeEvery*3/2))
+	r.stored, r.storeAt = from.snapshot(), r.after(between(r.random, r.day.StoreEvery/2, r.day.StoreEvery*3/2))
 	needed := r.stored.next
 	for _, c := range r.replicas {
 		needed = min(needed, c.next)

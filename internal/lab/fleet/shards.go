@@ -24,7 +24,7 @@ func Merge(shards []*Figures) *Figures {
 	whole.addAnswers(all)
 	for _, shard := range shards {
 		whole.Leads += shard.Leads
-		whole.ReadBack.add(shard.ReadBack)
+		whole.ReadBack.Add(shard.ReadBack)
 	}
 	return whole
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -40,6 +41,7 @@ type run struct {
 	Chart   *chart    `json:"server"`
 
 	records      uint64      // that its log was given
+	digest       uint64      // the sum of theirs
 	savedAtDeath history.Pos // how far its log was acknowledged when it Died
 }
 
@@ -57,6 +59,8 @@ type fault struct {
 	AtLoad       bool        `json:"at_load,omitempty"`
 	// CameLate is when Replica applied the event that it had skipped, after loading an older snapshot.
 	CameLate time.Time `json:"came_late,omitzero"`
+	// InStorm says that it is one of a bad build's many, for which nobody is paged.
+	InStorm bool `json:"in_storm,omitempty"`
 	// Heirs are the replicas that have loaded a snapshot with the damage.
 	Heirs []string `json:"heirs,omitempty"`
 	// FirstAlike is when all the room's replicas first had the damage, or none did. AlikeSince is zero while they differ.
@@ -91,18 +95,21 @@ type sickness struct {
 type chart struct {
 	mu         sync.Mutex
 	sicknesses []sickness
+	changes    atomic.Int64 // of its health, so odd while it is sick
 }
 
 func (c *chart) begin(s sickness) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sicknesses = append(c.sicknesses, s)
+	c.changes.Add(1)
 }
 
 func (c *chart) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sicknesses[len(c.sicknesses)-1].Ended = time.Now()
+	c.changes.Add(1)
 }
 
 func (c *chart) all() []sickness {

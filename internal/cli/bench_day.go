@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/lab/bench"
+	"example.com/splitpoint/internal/lab/day"
+	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/internal/lab/objects"
+)
+
+// benchDayCall is one run of bench day.
+type benchDayCall struct {
+	app     *App
+	day     day.Options
+	setup   *benchSetup
+	program string
+	json    bool
+}
+
+func newBenchDay(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "day",
+		Short: "Carry a whole fleet's day at its peak, through a storm of splits and the loss of a node",
+		Long: `400 servers write 1.25 million records a second in 60,000 rooms, which load,
+unload and move, while on-call is paged. That takes 32 cores and 64 GB, so give a
+--scale on less. Every answer is graded, and every record is read back. A wrong
+answer, a lost record or a crash fails the run. A cluster that falls behind doesn't.`,
+		Example: `  splitpoint bench day
+  splitpoint bench day --scale 0.03 --duration 40s --profiles ./profiles
+  splitpoint bench day --scale 0.1 --payloads json --program ./splitpoint-old --json
+  splitpoint bench day --scale 0.5 --surge 2 --duration 2m --storm 0 --node-down=false`,
+		Args: cobra.NoArgs,
+	}
+	b, flags := &benchDayCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
+	b.day.AddFlags(flags)
+	flags.Lookup("spool-bytes").Usage = "the limit of each recorder's spool; at the limit the day ends"
+	flags.StringVar(&b.program, "program", "", "run the nodes, sweepers and queries from the splitpoint at `PATH`")
+	flags.BoolVar(&b.json, "json", false, "print the figures as one line of JSON, and their text to standard error")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return b.run(cmd.Context()) }
+	return cmd
+}
+
+func (b *benchDayCall) run(ctx context.Context) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	b.day.Program = []string{cmp.Or(b.program, self), "bench", objects.Reducer.Name()}
+	b.setup.Program = b.day.Program
+	if b.program != "" {
+		b.setup.create = initWithProgram
+	}
+	if b.setup.Nodes < 3 || b.setup.Sweepers < 1 || b.setup.Retention != 0 {
+		return usagef("a day needs three nodes or more, a sweeper, and the usual retention")
+	}
+	layout, err := b.day.Layout(b.setup.Nodes)
+	if err := cmp.Or(b.day.Validate(), err); err != nil {
+		return usageError{err}
+	}
+	for _, cores := range layout.Nodes {
+		b.setup.NodeCores = append(b.setup.NodeCores, cores.String())
+	}
+	b.setup.SweeperCores = layout.Sweeper.String()
+	posts, err := fleet.ListenForPosts("127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer posts.Close()
+	b.setup.Webhook = posts.URL
+	return b.setup.withNewCluster(ctx, func(cluster *bench.Cluster) error {
+		figures, err := day.Run(ctx, b.day, layout, cluster, posts, b.app.Stderr)
+		if err != nil {
+			return err
+		}
+		if b.json {
+			return errors.Join(figures.Print(b.app.Stderr), render.JSON(b.app.Stdout, figures), figures.Err())
+		}
+		return errors.Join(figures.Print(b.app.Stdout), figures.Err())
+	})
+}

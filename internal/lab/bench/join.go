@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// A recorder whose acknowledgements are late sends more in its next pack, and so catches up. A sender of packs
+// that are made ahead does the same by joining them. Otherwise it could never outrun a wait above its interval.
+
+// longestJoin bounds the traffic in one shipment, as a recorder's next batch follows by then.
+const longestJoin = 4 * time.Second
+
+// roundQueue hands a sender its rounds one at a time.
+type roundQueue struct {
+	lane   <-chan []round
+	rounds []round
+}
+
+// next waits for a round, and reports false once there is no other.
+func (q *roundQueue) next() (r round, ok bool) {
+	for len(q.rounds) == 0 {
+		if q.rounds, ok = <-q.lane; !ok {
+			return r, false
+		}
+	}
+	r, q.rounds = q.rounds[0], q.rounds[1:]
+	return r, true
+}
+
+// overdue takes the next rounds that are due, without waiting for any.
+func (q *roundQueue) overdue(isDue func(*round) bool) (taken []round) {
+	for {
+		for len(q.rounds) == 0 && len(q.lane) > 0 {
+			q.rounds = <-q.lane
+		}
+		if len(q.rounds) == 0 || !isDue(&q.rounds[0]) {
+			return taken
+		}
+		if len(taken) > 0 && q.rounds[0].due-taken[0].due > longestJoin {
+			return taken
+		}
+		taken, q.rounds = append(taken, q.rounds[0]), q.rounds[1:]
+	}
+}
+
+// join makes one round of a sender's consecutive ones.
+func join(first round, later []round) (round, error) {
+	if len(later) == 0 {
+		return first, nil
+	}
+	joined, whole := round{due: first.due}, new(packedShipment)
+	var byNode [][][]byte
+	for _, r := range slices.Concat([]round{first}, later) {
+		part, ok := r.shipment.(*packedShipment)
+		if !ok {
+			return round{}, errors.New("this target's shipments can't be joined")
+		}
+		if byNode == nil {
+			byNode, whole.from = make([][][]byte, len(part.bodies)), part.from
+		}
+		for node, body := range part.bodies {
+			byNode[node] = append(byNode[node], body)
+		}
+		joined.samples = append(joined.samples, r.samples...)
+	}
+	for node, packs := range byNode {
+		if node > 0 && slices.EqualFunc(packs, byNode[node-1], bytes.Equal) {
+			whole.bodies = append(whole.bodies, whole.bodies[node-1])
+			continue
+		}
+		body, err := joinPacks(packs)
+		if err != nil {
+			return round{}, err
+		}
+		whole.bodies = append(whole.bodies, body)
+	}
+	joined.shipment = whole
+	return joined, nil
+}
+
+// joinPacks makes one pack of several, with one run for each log.
+func joinPacks(packs [][]byte) ([]byte, error) {
+	scratch := packScratches.Get().(*packScratch)
+	defer packScratches.Put(scratch)
+	var runs []*pack.Run
+	byLog := map[LogName]*pack.Run{}
+	for i, packed := range packs {
+		if i == len(scratch.decoders) {
+			scratch.decoders = append(scratch.decoders, new(pack.Decoder))
+		}
+		decoded, err := scratch.decoders[i].Decode(packed)
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range decoded {
+			name := LogName{next.Room, next.Replica}
+			run := byLog[name]
+			if run == nil {
+				run = &pack.Run{Room: next.Room, Replica: next.Replica, Epoch: next.Epoch, First: next.First, Prev: next.Prev}
+				byLog[name], runs = run, append(runs, run)
+			}
+			run.Contents, run.Checkpoints, run.Chain = append(run.Contents, next.Contents...), append(run.Checkpoints, next.Checkpoints...), next.Chain
+		}
+	}
+	return scratch.pack(runs), nil
+}

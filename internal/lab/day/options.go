@@ -1,0 +1,100 @@
+package day
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"example.com/splitpoint/internal/lab/fleet"
+)
+
+// The kinds of payload.
+const (
+	smallPayloads = "small"
+	jsonPayloads  = "json"
+)
+
+// Options describe a day. Scale multiplies the fields from Rate to Storm.
+type Options struct {
+	Seed     uint64  `json:"seed"`
+	Scale    float64 `json:"scale"`
+	Payloads string  `json:"payloads"`
+	Packed   float64 `json:"packed"` // the share of the records
+
+	Rate    float64 `json:"rate"`   // records a second
+	Loads   float64 `json:"loads"`  // rooms a second
+	Checks  float64 `json:"checks"` // a second
+	Rooms   int     `json:"rooms"`
+	Servers int     `json:"servers"`
+	Storm   int     `json:"storm"` // rooms
+
+	Sick     float64       `json:"sick"`  // the share of the servers
+	Pages    float64       `json:"pages"` // a second, and as many questions about healthy rooms
+	Forms    []string      `json:"forms"`
+	Deploy   time.Duration `json:"deploy_ns"`
+	NodeDown bool          `json:"node_down"`
+	Surge    float64       `json:"surge"`
+
+	WarmUp    time.Duration `json:"warm_up_ns"`
+	Duration  time.Duration `json:"duration_ns"`
+	Patience  time.Duration `json:"patience_ns"`
+	NodeCores int           `json:"-"`
+
+	// Program is the splitpoint that is asked.
+	Program        []string `json:"program"`
+	ProfilesTo     string   `json:"-"`
+	ExportMissedTo string   `json:"-"`
+}
+
+// AddFlags sets the defaults, which are the whole day, and lets flags change them.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of all that is generated")
+	flags.Float64Var(&o.Scale, "scale", 1, "multiply --rate, --loads, --checks, --rooms, --servers and --storm by this")
+	flags.StringVar(&o.Payloads, "payloads", smallPayloads, "what rooms hold: small (32 values of 55 bytes) or json (12 of 0.2 to 5 KB)")
+	flags.Float64Var(&o.Packed, "packed", 0.9, "the share of the records that is packed beforehand; 0 sends all through real recorders")
+	flags.Float64Var(&o.Rate, "rate", 1_250_000, "records a second")
+	flags.Float64Var(&o.Loads, "loads", 100, "rooms that load each second, while as many unload")
+	flags.Float64Var(&o.Checks, "checks", 1000, "checks and snapshots a second, besides those of closes")
+	flags.IntVar(&o.Rooms, "rooms", 60_000, "rooms that are loaded at any time")
+	flags.IntVar(&o.Servers, "servers", 400, "servers of the product")
+	flags.IntVar(&o.Storm, "storm", 2000, "rooms that a bad build splits, in the day's second quarter")
+	flags.Float64Var(&o.Sick, "sick", 0.01, "the share of the servers that is sick; unless it is 0, one always is")
+	flags.Float64Var(&o.Pages, "pages", 1, "pages a second, and as many questions about healthy rooms")
+	fleet.AddFormsFlag(flags, &o.Forms)
+	flags.DurationVar(&o.Deploy, "deploy", 10*time.Minute, "how long it takes to deploy all servers; 0 for never")
+	flags.BoolVar(&o.NodeDown, "node-down", true, "kill a node half way, and start it again after a quarter of the day")
+	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")
+	flags.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "how long the rooms run before the day begins")
+	flags.DurationVar(&o.Duration, "duration", 80*time.Second, "how long the day lasts")
+	flags.DurationVar(&o.Patience, "patience", 30*time.Second, "how long a question may take, and each wait after the day; reading back gets four times that")
+	flags.IntVar(&o.NodeCores, "node-cores", -1, "pin each node to so many cores; 0 pins nothing, and -1 takes an eighth of the cores, up to 4")
+	flags.StringVar(&o.ProfilesTo, "profiles", "", "keep each quarter's CPU profiles of the nodes, the sweeper and the senders in `DIR`")
+	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`")
+}
+
+// Validate says why there can be no such day.
+func (o *Options) Validate() error {
+	switch {
+	case !(o.Scale > 0 && o.Scale <= 10):
+		return errors.New("--scale must be above 0, and 10 at most")
+	case o.Payloads != smallPayloads && o.Payloads != jsonPayloads:
+		return fmt.Errorf("there are no payloads %q: want %s or %s", o.Payloads, smallPayloads, jsonPayloads)
+	case !(o.Packed >= 0 && o.Packed <= 0.9):
+		return errors.New("--packed is from 0 to 0.9")
+	case !(o.Sick >= 0 && o.Sick <= 0.05):
+		return errors.New("--sick is from 0 to 0.05")
+	case !(o.Surge >= 1 && o.Surge <= 10):
+		return errors.New("--surge is from 1 to 10")
+	case !(min(o.Loads, o.Checks, o.Pages) >= 0) || o.Storm < 0 || min(o.Deploy, o.WarmUp) < 0:
+		return errors.New("--loads, --checks, --pages, --storm, --deploy and --warm-up can't be negative")
+	case !(o.Rate > 0) || o.Servers < 1 || o.Patience <= 0:
+		return errors.New("--rate, --servers and --patience must be positive")
+	case o.Duration < 4*time.Second || o.Duration > time.Hour:
+		return errors.New("--duration is from 4s to 1h")
+	case o.scaled(o.Rooms) < fewestRooms:
+		return fmt.Errorf("a day needs %d rooms, after --scale", fewestRooms)
+	}
+	return o.plan().fleet.Validate()
+}
