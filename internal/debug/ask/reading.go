@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/tap"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -51,6 +52,7 @@ func ReadAt[T any](ctx context.Context, a *Asker, cut Cut, read func([]*inspect.
 		}
 		return err
 	})
+	tap.Note("reading", found, err)
 	return found, points, err
 }
 

@@ -1,4 +1,4 @@
-package main
+package testpool
 
 import (
 	"fmt"
@@ -28,22 +28,22 @@ func output(dir, program string, args ...string) ([]string, error) {
 }
 
 // findTests builds the packages' tests into a folder, and lists them.
-func findTests(patterns []string, binaries string, known costs) ([]*test, error) {
-	folders, err := findFolders(patterns)
+func (p Pool) findTests(binaries string, known costs) ([]*test, error) {
+	folders, err := p.findFolders()
 	if err != nil || len(folders) == 0 {
 		return nil, err
 	}
-	build := []string{"test", "-c", "-vet=off", fmt.Sprint("-race=", *race), "-o", binaries}
+	build := []string{"test", "-c", "-vet=off", fmt.Sprint("-race=", p.Race), "-tags", p.Tags, "-o", binaries}
 	for _, folder := range folders {
 		build = append(build, "./"+folder)
 	}
-	if _, err := output("", "go", build...); err != nil {
+	if _, err := output(p.Checkout, "go", build...); err != nil {
 		return nil, err
 	}
 	var tests []*test
 	for _, folder := range folders {
 		binary := filepath.Join(binaries, path.Base(folder)+".test")
-		names, err := output(folder, binary, "-test.list", "^(Test|Example|Fuzz)")
+		names, err := output(filepath.Join(p.Checkout, folder), binary, "-test.list", "^(Test|Example|Fuzz)")
 		if err != nil {
 			return nil, err
 		}
@@ -55,25 +55,25 @@ func findTests(patterns []string, binaries string, known costs) ([]*test, error)
 }
 
 // findFolders lists the packages that have tests. It leaves out the root, whose binary would share its name with the command's.
-func findFolders(patterns []string) (folders []string, err error) {
-	module, err := output("", "go", "list", "-m")
+func (p Pool) findFolders() (folders []string, err error) {
+	module, err := output(p.Checkout, "go", "list", "-m")
 	if err != nil {
 		return nil, err
 	}
 	var changed []string
-	if *since != "" {
-		if changed, err = output("", "git", "diff", "--name-only", "--merge-base", *since); err != nil {
+	if p.Since != "" {
+		if changed, err = output(p.Checkout, "git", "diff", "--name-only", "--merge-base", p.Since); err != nil {
 			return nil, err
 		}
 	}
-	mains, err := output("", "go", append([]string{"list", "-test", "-f", `{{if eq .Name "main"}}{{.ImportPath}} {{join .Deps " "}}{{end}}`}, patterns...)...)
+	mains, err := output(p.Checkout, "go", append([]string{"list", "-test", "-f", `{{if eq .Name "main"}}{{.ImportPath}} {{join .Deps " "}}{{end}}`}, p.Packages...)...)
 	for _, line := range mains {
 		imported := strings.Fields(strings.ReplaceAll(line, module[0]+"/", ""))
 		folder, isTest := strings.CutSuffix(imported[0], ".test")
 		affects := func(file string) bool {
 			return strings.HasPrefix(file, folder+"/") || !strings.HasSuffix(file, "_test.go") && slices.Contains(imported, path.Dir(file))
 		}
-		if isTest && folder != module[0] && (*since == "" || slices.ContainsFunc(changed, affects)) {
+		if isTest && folder != module[0] && (p.Since == "" || slices.ContainsFunc(changed, affects)) {
 			folders = append(folders, folder)
 		}
 	}

@@ -1,0 +1,96 @@
+// Sameanswers shows whether a change to the debugger changes any answer.
+//
+// It runs the tests of the packages that ask questions, in the working tree and in a commit, with package tap on.
+// So it compares the reports, pages, listings and readers' results of generated rooms, pinned rooms, hand-made
+// cases and clusters with silent recorders, whatever each test asserts. Costs and clock times are left out.
+//
+//	go run ./internal/lab/sameanswers main        # exits 1 if an answer differs
+//	go run ./internal/lab/sameanswers -premises   # exits 1 if a premise of the gate changes no answer
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+)
+
+var (
+	premisesFlag = flag.Bool("premises", false, "switch off each premise of the gate in turn, and demand a difference")
+	secondsFlag  = flag.Float64("seconds", 5, "leave out tests that take longer, but for the pinned rooms")
+	shownFlag    = flag.Int("show", 10, "how many of the tests that differ to print")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	var err error
+	switch {
+	case *premisesFlag && flag.NArg() == 0:
+		err = tryPremises()
+	case !*premisesFlag && flag.NArg() == 1:
+		err = compareWith(flag.Arg(0))
+	default:
+		err = errors.New("give a commit, or -premises")
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func compareWith(commit string) error {
+	checkout, err := os.MkdirTemp("", "sameanswers-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(checkout)
+	unpack := exec.Command("bash", "-o", "pipefail", "-c", `git archive "$1" | tar -x -C "$2"`, "bash", commit, checkout)
+	if out, err := unpack.CombinedOutput(); err != nil {
+		return fmt.Errorf("unpacking %s: %w\n%s", commit, err, out)
+	}
+	old := subject{checkout: checkout}
+	before, err := old.ask(nil)
+	if err != nil {
+		return err
+	}
+	changes, err := findChanges(old, before.answers, subject{})
+	if err != nil {
+		return err
+	}
+	for _, test := range slices.Sorted(maps.Keys(changes))[:min(len(changes), *shownFlag)] {
+		fmt.Printf("%s:\n%s\n", test, changes[test])
+	}
+	fmt.Printf("%d answers of %d tests were compared\n", before.answers.count(), len(before.answers))
+	if len(changes) > 0 {
+		return fmt.Errorf("the answers of %d tests differ", len(changes))
+	}
+	return nil
+}
+
+func tryPremises() error {
+	const mostTests = 40 // for each premise
+	whole, err := subject{}.ask(nil)
+	if err != nil {
+		return err
+	}
+	var idle []string
+	for _, premise := range slices.Sorted(maps.Keys(whole.refusals)) {
+		refusing := whole.refusals[premise]
+		changes, err := findChanges(subject{}, whole.answers.of(refusing[:min(len(refusing), mostTests)]), subject{without: premise})
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s refuses in %d tests, and without it %d differ\n", premise, len(refusing), len(changes))
+		if len(changes) == 0 {
+			idle = append(idle, premise)
+		}
+	}
+	if len(idle) > 0 {
+		return fmt.Errorf("no answer shows the loss of these premises: %v", idle)
+	}
+	return nil
+}
