@@ -10,4 +10,4 @@ Status: fixed
 
 **Rejected.** A rule on `alertmanager_alerts_limited_total`: it needs Alertmanager to be scraped, and by default has no label for the alert's name. A name for each cause: it would break every route.
 
-**Test.** `TestAlertsThatAlertmanagerDropsPastItsLimitPage`.
+**Test.** `TestAlertsThatAlertmanagerDropsPastItsLimitPage`. Version 0.35.0 itself was tried once, with a limit of 2: two splits fired nothing else in 100 s, and 75 s after a third the new alert stood in for it.

@@ -86,6 +86,7 @@ func (l *ledger) fireAlert(e *entry, listed Finding) {
 func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 	var owed []*file
 	var sent []Finding // in this round
+	var owned *share   // at its start
 	watch, allSent := vigil{inStep: time.Now(), resolved: map[string]bool{}}, true
 	if hooks := s.options.Delivery.hooks; hooks != nil {
 		watch.hook = hooks[receiver]
@@ -96,8 +97,8 @@ func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 			if round = time.Now(); !allSent && watch.hook != nil {
 				s.noteFailure(ctx, receiver, watch.sustain(ctx, s.doubtOver(owed)))
 			}
-			if lacks.hook != nil {
-				s.noteFailure(ctx, receiver, lacks.noteBlindness(ctx, s.cannotReadLedgers()))
+			if owned = s.currentShare(); lacks.hook != nil {
+				s.noteFailure(ctx, receiver, lacks.noteBlindness(ctx, s.cannotReadLedgers(), owned))
 			}
 			s.mu.Lock()
 			owed, sent, allSent = slices.Collect(maps.Values(s.files)), nil, false
@@ -116,7 +117,7 @@ func (s *Sweeper) repeat(ctx context.Context, receiver int) {
 			clear(watch.resolved)
 		}
 		if err == nil && lacks.hook != nil {
-			s.noteFailure(ctx, receiver, lacks.checkTaken(ctx, sent))
+			s.noteFailure(ctx, receiver, lacks.checkTaken(ctx, sent, owned))
 		}
 	}
 }

@@ -23,6 +23,7 @@ type shortfall struct {
 	*hook
 	prefix   string
 	complete time.Time       // when it last got all the alerts that the ledgers hold; zero if never
+	known    share           // the partitions that the sweeper had then, whose alerts it can bring back
 	wasBlind bool            // in the last round
 	dropped  map[string]bool // the same, by identity
 }
@@ -44,10 +45,10 @@ func (s *Sweeper) cannotReadLedgers() bool {
 	return false
 }
 
-// noteBlindness fires if the ledgers can't be read, unless Alertmanager has been up since it last had all that they hold.
-func (w *shortfall) noteBlindness(ctx context.Context, blind bool) error {
+// noteBlindness fires if the ledgers can't be read, unless the sweeper or Alertmanager still has what they hold of its share.
+func (w *shortfall) noteBlindness(ctx context.Context, blind bool, owned *share) error {
 	lasts := blind && w.wasBlind
-	if w.wasBlind = blind; !lasts {
+	if w.wasBlind = blind; !lasts || w.knowsAllOf(owned) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -58,10 +59,25 @@ func (w *shortfall) noteBlindness(ctx context.Context, blind bool) error {
 	return w.fire(ctx, "outage", "Splits may last with no alert: the sweepers can't read which ones do, since too few capture nodes answer.", "splitpoint status")
 }
 
+func (w *shortfall) knowsAllOf(owned *share) bool {
+	for p, isOurs := range owned {
+		if isOurs && !w.known[p] {
+			return false
+		}
+	}
+	return !w.complete.IsZero()
+}
+
+func (s *Sweeper) currentShare() *share {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return new(s.owned)
+}
+
 // checkTaken follows a whole round of repeats. Past its --alerts.per-alertname-limit, Alertmanager drops new alerts and still answers 200.
-func (w *shortfall) checkTaken(ctx context.Context, sent []Finding) error {
+func (w *shortfall) checkTaken(ctx context.Context, sent []Finding, owned *share) error {
 	if !w.wasBlind {
-		w.complete = time.Now()
+		w.complete, w.known = time.Now(), *owned
 	}
 	before := w.dropped
 	if w.dropped = nil; len(sent) == 0 {

@@ -68,22 +68,42 @@ func (w *world) setDown(down bool) {
 	w.down, w.ledgersDown = down, down
 }
 
-func TestAnOutagePagesForMissingAlertsOnlyOnceAlertmanagerHasRestarted(t *testing.T) {
+func TestAnOutagePagesForMissingAlertsOnlyOnceNobodyHasThem(t *testing.T) {
 	withWorld(t, func(w *world) {
 		t, a := w.t, w.addAskable()
 		w.startSweeper()
-		w.split("lasts")
+		_, crash := w.startSweeper()
+		for _, room := range roomNames(8) {
+			w.split(room)
+		}
 		time.Sleep(promise + repeatEvery)
 		w.stop[0]()
+		w.stop[1]()
+		w.setDown(true)
+		time.Sleep(2 * rosterTTL)
 		a.restart(nil)
 		time.Sleep(shortfallLease / 2)
-		a.wantMissing(t, "with one node down", "")
-		w.stop[1]()
-		time.Sleep(shortfallLease)
-		a.wantMissing(t, "while it has all that it had before the outage", "")
+		a.want(t, "while each sweeper brings back its own", 8, 0)
+		a.wantMissing(t, "while each sweeper brings back its own", "")
+		crash()
+		time.Sleep(2 * rosterTTL)
 		a.restart(nil)
-		time.Sleep(2 * repeatEvery)
-		a.wantMissing(t, "once it may lack those of a sweeper that has died", "outage")
+		time.Sleep(3 * repeatEvery)
+		a.wantMissing(t, "once one has died", "outage")
+	})
+}
+
+func TestASweeperThatTakesOverInAnOutageTrustsAnAlertmanagerThatHasStayedUp(t *testing.T) {
+	withWorld(t, func(w *world) {
+		t, a := w.t, w.addAskable()
+		w.startSweeper()
+		_, crash := w.startSweeper()
+		time.Sleep(promise + repeatEvery)
+		w.stop[0]()
+		w.stop[1]()
+		crash()
+		time.Sleep(shortfallLease)
+		a.wantMissing(t, "with no restart", "")
 	})
 }
 
