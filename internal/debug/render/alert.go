@@ -44,15 +44,30 @@ func lacksEvents(b report.Behind) string {
 	return text
 }
 
-func behind(all []report.Behind) (lines []string) {
+// tellBehind sets the replicas that have failed an event apart from those that may only be late.
+func tellBehind(s *story, all []report.Behind) {
+	var failed, late []string
 	for _, b := range all {
 		line := Capital(lacksEvents(b)) + "."
+		if b.Failed != nil {
+			failed = append(failed, line+" "+failedAttempts(b.Failed))
+			continue
+		}
 		if !b.Since.IsZero() {
 			line += fmt.Sprintf(" Another applied %s at %s.", eventName(&b.First), moment(b.Since))
 		}
-		lines = append(lines, line)
+		late = append(late, line)
 	}
-	return fold(lines, "more replica")
+	s.add("Behind: failed an event, and has not got past it", fold(failed, "more replica")...)
+	s.add("Behind: late, not logged yet, or a message was lost", fold(late, "more replica")...)
+}
+
+func failedAttempts(f *report.Failure) string {
+	first, last := f.Positions[0], f.Positions[len(f.Positions)-1]
+	if first == last {
+		return fmt.Sprintf("It misapplied %s at position %d, and rolled back.", eventName(&f.ID), first)
+	}
+	return fmt.Sprintf("It misapplied %s in %d attempts, from position %d to %d, and rolled each back.", eventName(&f.ID), len(f.Positions), first, last)
 }
 
 func moment(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.999Z") }

@@ -109,6 +109,14 @@ type Behind struct {
 	First   history.ID `json:"first"` // ranks as culprits do
 	Events  uint64     `json:"events"`
 	Since   time.Time  `json:"since"` // when another replica first applied First
+	// Failed is set if it isn't merely late: it has applied one of those events wrongly, and rolled that back.
+	Failed *Failure `json:"failed,omitempty"`
+}
+
+// Failure is an event that a replica has misapplied, with the position of each attempt.
+type Failure struct {
+	ID        history.ID    `json:"id"`
+	Positions []history.Pos `json:"positions"`
 }
 
 // Background is the sweeper's earlier work that the verdict rests on.

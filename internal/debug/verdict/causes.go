@@ -8,7 +8,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
-// causes finds the splits that only echo a drift, which is then named in their place.
+// causes finds the splits that only echo a drift or a skip, which is then named in their place.
 type causes struct {
 	*findings
 	damage *damage
@@ -90,6 +90,8 @@ func assumesOtherwise(s *judge.Split, key string, last lineage.Value) bool {
 func (c *causes) trace(found *finding) *finding {
 	if found.Kind == judge.OwnDrift {
 		return c.recordedDrift(found)
+	} else if found.Kind == judge.Skip {
+		return c.skipBeforeTheMerge(found)
 	}
 	life := c.extent.At(found.blamed)
 	if found.Kind != judge.Drift || life == nil || life.Source == nil {
@@ -138,4 +140,22 @@ func (found *finding) causesItself() bool {
 		cause = cause.cause
 	}
 	return cause == found
+}
+
+// skipBeforeTheMerge returns the skip that a log's state already had, if only a restore that may be a merge shows it again. Otherwise it returns nil.
+// A merge keeps the holes that the snapshot doesn't fill, so its replica has skipped nothing by that.
+func (c *causes) skipBeforeTheMerge(skip *finding) *finding {
+	shown := skip.Shown()
+	life := c.extent.At(shown)
+	if life == nil || life.Begins != shown || life.Source != nil || !c.mayBeAMerge(life) {
+		return nil
+	}
+	before := life.Place(shown.Pos - 1)
+	i := slices.IndexFunc(c.all, func(earlier *finding) bool {
+		return earlier.Kind == judge.Skip && earlier.ID == skip.ID && c.extent.At(before).Through(before.Pos, earlier.Shown())
+	})
+	if i < 0 {
+		return nil
+	}
+	return cmp.Or(c.skipBeforeTheMerge(c.all[i]), c.all[i])
 }

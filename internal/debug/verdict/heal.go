@@ -37,6 +37,8 @@ import (
 // gives, if replay can't say which fault a key's difference came from, or if only hashes show the split and
 // another drift or repeat has moved them.
 //
+// It is also `null` while a replica that has failed the event more than once has yet to get past it: see heal_stuck.go.
+//
 // Replicas aren't wrong alike while a running one has yet to apply the culprit. A cluster's sweeper says that
 // a side has gone out of use only once every member has a record, and their recorders have vouched.
 
@@ -47,6 +49,10 @@ type healer struct {
 	damage *damage
 	gate   *gate
 
+	// endsUnjudged says that the pass dropped what waited for a match, as a listing amid a backlog does.
+	// That the judge saw no difference between two lineages then proves nothing.
+	endsUnjudged bool
+
 	edges     map[[2]*lineage.Life][]*timeline.Entry // the answers of tiesAtTheEdge
 	equalEnds map[[2]*end]bool                       // of endEqual
 	movers    map[*end]bool                          // of mayHaveMoved
@@ -55,6 +61,7 @@ type healer struct {
 
 	drifts    map[history.Place][]*finding // by the record that they blame
 	keyDrifts map[string][]history.Place   // by key, the drifts that are no split against a lineage which has them too
+	failures  map[attempt]*failures        // see failuresOf
 
 	hasAFirstValue func() bool // some log with no opening restore has such a drift
 }
@@ -67,7 +74,7 @@ func (h *healer) healing(found *finding) report.Healing {
 		return report.HealingUnknown
 	case found.onHeirs != nil && *found.onHeirs != report.Healed:
 		return *found.onHeirs
-	case h.damage.seemsHealed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found):
+	case h.damage.seemsHealed(found) && !h.mayLiveOn(found) && !h.awaitsAReplica(found) && !h.leavesOneStuck(found):
 		return report.Healed
 	case h.seenToLast(found):
 		return report.Unhealed

@@ -15,7 +15,7 @@ import (
 //
 //   - By descent. It is placed, and either never had the damage, or was rid of it at a true match on all the split's keys.
 //   - By its state. Wherever it came from, it ends equal to all the others in use, as far as this split goes.
-//   - By a peer. It isn't placed, but its whole state ends equal to that of one which has a proof.
+//   - By a peer. It isn't placed, but its whole state ends equal to that of one which has a proof, and not the same fault from elsewhere.
 
 // mayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
 func (h *healer) mayLiveOn(found *finding) bool {
@@ -43,8 +43,22 @@ func (h *healer) mayLiveOn(found *finding) bool {
 		if source := h.standsFor(e); source != nil && h.isClear(source, found) {
 			return false
 		}
-		return !slices.ContainsFunc(cleared, func(other *end) bool { return h.endEqual(e, other) })
+		return !slices.ContainsFunc(cleared, func(peer *end) bool { return h.endEqual(e, peer) && !h.hasItsLike(peer, found) })
 	})
+}
+
+// hasItsLike reports whether a lineage ends damaged by the same fault as a split's, made elsewhere.
+// A state that equals it may have that damage from either.
+func (h *healer) hasItsLike(e *end, found *finding) bool {
+	return slices.ContainsFunc(h.all, func(other *finding) bool {
+		return h.lastsAlike(other, found) && slices.ContainsFunc(other.sightings, func(s sighting) bool { return h.endsDamaged(e, other, s) })
+	})
+}
+
+// lastsAlike reports whether another split is the same fault at the same event, and is still seen.
+func (h *healer) lastsAlike(other, found *finding) bool {
+	sameFault := other != found && other.Kind == found.Kind && other.ID == found.ID && found.ID.Seq != 0
+	return sameFault && !h.damage.seemsHealed(other)
 }
 
 // causeMayLast reports whether earliestSure has parted own hashes from their likely cause, and that isn't proved to have healed.
@@ -83,10 +97,7 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 
 // mayLiveOnInItsLike reports whether a snapshot with no `from` fits a lineage that has left, while the same fault lasts on another.
 func (h *healer) mayLiveOnInItsLike(e *end, found *finding) bool {
-	lastsAlike := func(other *finding) bool {
-		return other != found && other.Kind == found.Kind && other.ID == found.ID && !h.damage.seemsHealed(other)
-	}
-	if found.ID.Seq == 0 || !slices.ContainsFunc(h.all, lastsAlike) {
+	if !slices.ContainsFunc(h.all, func(other *finding) bool { return h.lastsAlike(other, found) }) {
 		return false
 	}
 	heirs, err := e.life.MayHaveLoaded()
@@ -283,6 +294,9 @@ func (h *healer) mayHaveBegunWithAValue(root *lineage.Life) bool {
 }
 
 func (h *healer) clearByState(e *end, found *finding) bool {
+	if h.endsUnjudged {
+		return false
+	}
 	var keys []string
 	for _, s := range found.sightings {
 		keys = slices.Concat(keys, s.Keys, s.incident.Damage, h.unlistedKeys(s))
@@ -338,7 +352,7 @@ func (h *healer) seenEqualOn(keys []string, x, y *end) bool {
 func (h *healer) endEqual(x, y *end) bool {
 	pair := [2]*end{x, y}
 	return remembered(&h.equalEnds, pair, func() bool {
-		return !h.parted(x, y) && h.hashesCompared(x, y) && h.hashesEndEqual(pair) && h.lastWordsAgree(x, y)
+		return !h.endsUnjudged && !h.parted(x, y) && h.hashesCompared(x, y) && h.hashesEndEqual(pair) && h.lastWordsAgree(x, y)
 	})
 }
 

@@ -23,7 +23,8 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *report.Culprit, allAreHeard func() bool) report.Healing {
 	healing := f.healer.healing(found)
-	if healing == report.HealingUnknown && r.wasListedAsHealed(c) { // only new damage undoes a proof
+	newDamage := f.healer.leavesOneStuck(cmp.Or(found.cause, found))
+	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
 		return report.Healed
 	}
 	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != report.Healed {
@@ -37,8 +38,13 @@ func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *report.Culprit
 }
 
 func (r *sweptRoom) wasListedAsHealed(c *report.Culprit) bool {
-	return slices.ContainsFunc(readListed(r.book.Listing).Splits, func(was *report.Culprit) bool {
-		return was.Healed == report.Healed && was.Kind == c.Kind && was.Replica == c.Replica && sameEventOrPlace(was, c)
+	return listsAs(readListed(r.book.Listing).Splits, c, report.Healed)
+}
+
+// listsAs reports whether some splits have a culprit's, with a given healing.
+func listsAs(splits []*report.Culprit, c *report.Culprit, healing report.Healing) bool {
+	return slices.ContainsFunc(splits, func(was *report.Culprit) bool {
+		return was.Healed == healing && was.Kind == c.Kind && was.Replica == c.Replica && sameEventOrPlace(was, c)
 	})
 }
 

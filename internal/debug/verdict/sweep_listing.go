@@ -207,6 +207,7 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 	if err != nil {
 		return err
 	}
+	f.healer.endsUnjudged = behind
 	if changed, err := f.doubtLinks(); changed || err != nil {
 		return cmp.Or(err, pass.ErrWrongGuess)
 	}
@@ -309,6 +310,9 @@ func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stran
 		} else {
 			unnamed = append(unnamed, found)
 		}
+	}
+	if err := r.holdListingToLastRecords(f.facts); err != nil {
+		return err
 	}
 	if stranger || r.extent.isDeserted() || slices.ContainsFunc(l.Splits, func(c *report.Culprit) bool { return c.Healed == report.Unhealed }) {
 		return nil

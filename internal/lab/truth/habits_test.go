@@ -138,3 +138,8 @@ func TestOpenBugAClocksStepRefusesNoLateParent(t *testing.T) {
 	expect.OpenBug(t, "clock-step-refuses-a-parent-that-follows-a-rollback")
 	examinePinned(t, pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014})
 }
+
+// Only the backstop keeps the sweeper from saying here that a drift lasts.
+func TestAListingIsHeldToTheLastRecords(t *testing.T) {
+	examinePinned(t, pinnedRoom{"listed", "each_migrates_in_its_own_time", 68100006})
+}

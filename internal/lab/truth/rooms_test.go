@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -147,12 +146,12 @@ func TestAPinnedRoomThatIsStillMissedGetsNoWrongAnswer(t *testing.T) {
 	}
 }
 
-func TestOpenRoomWithAMerge(t *testing.T) {
-	expect.OpenBug(t, "rare-wrong-answers-in-small-rooms")
+// The sweeper first lists this room amid its backlog. Its healing is unknown where it might be false, which is a miss.
+func TestALargeRoomWithAMergeIsNotListedAsHealed(t *testing.T) {
 	failed := onAFakeClock(t, func(ctx context.Context) *failure {
 		return aspects["merged"](newRoom(scenarioNamed("thousands_of_origins"), 67100001), ctx)
 	})
-	if failed != nil {
+	if failed != nil && !failed.Miss {
 		t.Error(failed.String())
 	}
 }

@@ -51,6 +51,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		alike    = twoReplicas(sim.Style{}, acts{ignored(x), y}, acts{ignored(x), y})
 		crossed  = twoReplicas(sim.Style{}, acts{p, q}, acts{q, p})
 		resynced = twoReplicas(sim.Style{From: true}, acts{ignored(x), load, y}, acts{x, save, y})
+		stuck    = twoReplicas(sim.Style{From: true}, acts{y, save, ignored(x), load, ignored(x), load}, acts{y, x})
 		skipping = twoReplicas(sim.Style{}, acts{u1, u2, save, load, u3}, acts{u1, u3})
 		copied   = sim.Story{{Replica: "a", Acts: acts{x, drift, save, y}}, {Replica: "b", Acts: acts{load, y}}, {Replica: "c", Acts: acts{x, y}}}
 		stopped  = sim.Story{{Replica: "a", Acts: acts{u1, u2}}, {Replica: "b", Acts: acts{ignored(u1), u2}}, {Replica: "c", Acts: acts{u1}}}
@@ -83,6 +84,12 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		return truth.View{States: []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}}
 	}
 	flip := func(c *culprit) { c.Healed = report.HealedIf(c.Healed == report.Unhealed) }
+	doubt := func(c *culprit) { c.Healed = report.HealingUnknown }
+	behindAfter := func(c culprit, failed *report.Failure) reported {
+		r := split(c)
+		r.Behind = []report.Behind{{Replica: "a", First: x.ID, Events: 1, Since: time.Unix(1, 0), Failed: failed}}
+		return r
+	}
 	for i, c := range []struct {
 		room   *sim.Reality
 		report reported
@@ -116,6 +123,9 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: crossed, report: split(culprit{Kind: report.Order, ID: &p.ID, With: &q.ID, Healed: report.Healed}), class: "all healed, though they end unequal"},
 		{room: resynced, report: split(but(onA, flip))},
 		{room: resynced, report: split(onA), class: "not healed, though equal again"},
+		{room: stuck, report: behindAfter(but(onA, flip), nil), class: "healed, though failed again"},
+		{room: stuck, report: behindAfter(but(onA, doubt), &report.Failure{ID: x.ID, Positions: []history.Pos{2, 4}})},
+		{room: stuck, report: behindAfter(but(onA, doubt), &report.Failure{ID: y.ID, Positions: []history.Pos{1}}), class: "behind tells of a false failure"},
 		{room: skipping, report: split(culprit{Kind: report.Skipped, ID: &u2.ID, Replica: "b"})},
 		{room: skipping, report: split(culprit{Kind: report.Skipped, ID: &u2.ID, Replica: "b", Healed: report.Healed}), class: "healed, though never equal again"},
 		{room: skipping, report: agree, class: "agree despite a skipped fault"},

@@ -38,6 +38,8 @@ func (h *hearing) hidesHealing(c *report.Culprit, s split) bool {
 		return true
 	case s.fault != nil && !s.fault.lineage.inUse && h.hasABlankMember():
 		return true // its wrong side may go on there
+	case s.fault != nil && h.stuck(s.fault):
+		return true // this attempt's damage is gone, and its fault isn't
 	case c.Kind == report.Drift && len(c.Keys) == 0:
 		return h.planted() > 1 // only hashes show it, and another fault moves those too
 	}
