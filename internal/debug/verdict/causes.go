@@ -90,7 +90,8 @@ func assumesOtherwise(s *judge.Split, key string, last lineage.Value) bool {
 func (c *causes) trace(found *finding) *finding {
 	if found.Kind == judge.OwnDrift {
 		return c.recordedDrift(found)
-	} else if found.Kind == judge.Skip {
+	}
+	if found.Kind == judge.Skip {
 		return c.skipBeforeTheMerge(found)
 	}
 	life := c.extent.At(found.blamed)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 )
 
 // This file has the gate's premises about a split that shows at a restore, and may belong to the snapshot's source.
@@ -59,21 +60,34 @@ func (g *gate) noLateLogGaveTheHole(found *finding) (*refusal, error) {
 	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() {
 		return nil, nil
 	}
-	i := slices.IndexFunc(g.all, func(other *finding) bool {
-		if other.Kind != judge.Skip || other.ID != found.ID || other.Shown().Replica == life.Begins.Replica {
-			return false
-		}
-		root := g.unstarted(other.Shown())
-		return root != nil && root.Attached
-	})
-	if i < 0 {
-		return nil, nil
-	}
 	if unnamed, err := life.SourceUnnamed(); !unnamed || err != nil {
 		return nil, err
 	}
-	return earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: `from` on that restore settles it",
-		life.Base, life.Begins.Replica, g.all[i].Shown().Replica, found.ID), nil
+	for _, late := range g.extent.Lives {
+		if !late.Attached || late.Log == life.Log {
+			continue
+		}
+		if lacks, err := g.seemsToSkip(late, found.ID); err != nil {
+			return nil, err
+		} else if lacks {
+			return earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: `from` on that restore settles it",
+				life.Base, life.Begins.Replica, late.Begins.Replica, found.ID), nil
+		}
+	}
+	return nil, nil
+}
+
+// seemsToSkip reports whether a late log's lineage has gone past an event, and no record or cut says that it had it.
+func (g *gate) seemsToSkip(late *lineage.Life, id history.ID) (bool, error) {
+	isItsSkip := func(found *finding) bool {
+		return found.Kind == judge.Skip && found.ID == id && g.unstarted(found.Shown()) == late
+	}
+	if slices.ContainsFunc(g.all, isItsSkip) {
+		return true, nil
+	}
+	last, err := late.Last()
+	dot := g.origins.Dot(id)
+	return err == nil && last.Cut.Reaches(dot) && !last.Cut.Has(dot), err
 }
 
 // noLateLogCopiedIt is the premise of a drift with no key: some other replica is without it.

@@ -88,7 +88,9 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 				if next.From != e.life.Place(e.life.Log.End) {
 					return false
 				}
-				return next.Guessed || next.Inferred && !h.mayShareOwnHash(next.From, next.Begins)
+				// An heir whose own hashes differ from those of its supposed source may be another replica altogether.
+				showsOwnDrift := s.Kind == judge.OwnDrift && slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.extent.At(at) == next })
+				return next.Guessed || next.Inferred && (showsOwnDrift || !h.mayShareOwnHash(next.From, next.Begins))
 			}
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || h.badlyReplaced(e.life, s.incident)
 		})

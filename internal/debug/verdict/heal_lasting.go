@@ -99,18 +99,21 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 	return slices.ContainsFunc(s.incident.Damage, func(key string) bool { return slices.ContainsFunc(h.damagers(key), hasAnother) })
 }
 
-// pageMayBypass reports whether a page's wrong state has gone further than the other, and may have been loaded from a lineage without the fault.
+// pageMayBypass reports whether a page's state that may be wrong has gone further than the other, and may have been loaded from a lineage without the fault.
 // The two then differ only on fewer events, by records that may not have led to it.
 func (h *healer) pageMayBypass(s sighting) bool {
-	if len(h.States) == 0 || s.side == judge.Neither {
-		return false
-	}
-	wrong, other := h.holderInUse(s.incident, s.side), h.holderInUse(s.incident, 1-s.side)
-	if wrong == nil || other == nil || h.learnCuts([]*end{wrong, other}) != nil || other.cut.Filled().Contains(wrong.cut) {
-		return false
-	}
-	bypasses, err := wrong.life.MayBypass(s.Shown())
-	return bypasses || err != nil // nothing unread is a witness
+	return len(h.States) > 0 && slices.ContainsFunc(s.unhealedSides(), func(side int) bool {
+		wrong, other := h.holderInUse(s.incident, side), h.holderInUse(s.incident, 1-side)
+		if wrong == nil || other == nil || h.learnCuts([]*end{wrong, other}) != nil || other.cut.Filled().Contains(wrong.cut) {
+			return false
+		}
+		shown := s.Shown()
+		if s.side == judge.Neither {
+			shown = s.At[side]
+		}
+		bypasses, err := wrong.life.MayBypass(shown)
+		return bypasses || err != nil // nothing unread is a witness
+	})
 }
 
 // allMadeItsChange reports whether every lineage in use has made a load's very change. Their last match may only lie before one of those loads.
