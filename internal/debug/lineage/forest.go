@@ -14,6 +14,7 @@ package lineage
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -319,4 +320,27 @@ func (life *Life) Heir() *Life {
 		}
 	}
 	return nil
+}
+
+// Records yields some of each life's.
+func (f *Forest) Records(part func(*Life) (from, to history.Pos)) iter.Seq2[*timeline.Entry, error] {
+	return func(yield func(*timeline.Entry, error) bool) {
+		for _, life := range f.Lives {
+			from, to := part(life)
+			for e, err := range life.Log.Scan(max(from, life.FirstRecord()), to) {
+				if !yield(e, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasExpired reports whether a record has, or its whole log is gone. The zero place has not.
+func (f *Forest) HasExpired(at history.Place) bool {
+	if at.Replica == "" {
+		return false
+	}
+	l, err := f.Log(at.Replica)
+	return err != nil || l.Expired > 0 && at.Pos <= l.Expired
 }

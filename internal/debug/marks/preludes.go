@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -46,6 +47,22 @@ func (b *Book) Prelude(ctx context.Context, replica string) *timeline.Prelude {
 		p.Unheard = func(keys []uint64) ([]uint64, error) { return b.unlisted(ctx, stored.Keys, keys) }
 	}
 	return p
+}
+
+// PreludeOf returns a log's prelude as far as it has been read: at first, the stored one.
+func (b *Book) PreludeOf(ctx context.Context, l *timeline.Log) *timeline.Prelude {
+	if l.Prelude == nil {
+		l.Prelude = b.Prelude(ctx, l.Replica)
+	}
+	return l.Prelude
+}
+
+// PreludesBulk returns what some roots' preludes would read on all cores, through a position of each log.
+func (b *Book) PreludesBulk(ctx context.Context, roots []*lineage.Life, through func(*timeline.Log) history.Pos) (bulk []timeline.Skimmed) {
+	for _, root := range roots {
+		bulk = append(bulk, b.PreludeOf(ctx, root.Log).Bulk(root.Log, min(root.End, through(root.Log)))...)
+	}
+	return bulk
 }
 
 // PreludeDue returns the position from which a log's prelude should be stored again, or zero for never.

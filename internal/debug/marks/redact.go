@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
 )
 
@@ -238,6 +239,23 @@ func (b *Book) Learn(record *history.Record) {
 			b.Veiled[veil] = strings.Clone(c.Key)
 		}
 	}
+}
+
+// LearnNames is Learn for the records that the book has yet to read, through a position of each life.
+func (b *Book) LearnNames(forest *lineage.Forest, through func(*lineage.Life) history.Pos) error {
+	if len(b.Veiled) == 0 {
+		return nil
+	}
+	unread := func(life *lineage.Life) (from, to history.Pos) {
+		return b.Anchors[life.Log.Replica].Pos + 1, through(life)
+	}
+	for e, err := range forest.Records(unread) {
+		if err != nil {
+			return err
+		}
+		b.Learn(e.Record)
+	}
+	return nil
 }
 
 // Unveil gives a state the names that have been learned, in place.

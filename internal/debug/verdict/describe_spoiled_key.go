@@ -11,7 +11,7 @@ import (
 // nameSpoiledKey gives its key to the drift of a restore by hash. A state's hash is the sum of its keys'. So if what
 // the loader first finds in a key differs from a value on another lineage by just what the snapshot's hash does, the load changed that key alone.
 func (d *describer) nameSpoiledKey(found *finding, c *report.Culprit) error {
-	if d.sweeps || len(c.Keys) > 0 || found.load == nil { // a sweeper would read the room again for each listing
+	if d.thrifty || len(c.Keys) > 0 || found.load == nil { // the search reads the whole room
 		return nil
 	}
 	life := found.load.life

@@ -140,10 +140,4 @@ func (f *facts) unhashed(e *end) bool {
 // unwritten reports whether a lineage ends before its log's first record. It has then stated nothing, not even that it is empty.
 func unwritten(end history.Place) bool { return end.Replica != "" && end.Pos == 0 }
 
-func (x *extent) expired(at history.Place) bool {
-	if at.Replica == "" {
-		return false
-	}
-	l, err := x.Log(at.Replica)
-	return err != nil || l.Expired > 0 && at.Pos <= l.Expired
-}
+func (x *extent) expired(at history.Place) bool { return x.HasExpired(at) }

@@ -50,7 +50,7 @@ func (f *facts) mend(life *lineage.Life) (map[string]*mending, error) {
 			sound = history.Place{Replica: e.Log.Replica, Pos: e.Pos}
 		}
 	}
-	if f.sweeps && sound != life.Sound {
+	if f.ownsBook && sound != life.Sound {
 		life.Sound = sound
 		f.book.Links = f.extent.Links()
 	}

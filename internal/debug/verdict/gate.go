@@ -126,7 +126,7 @@ func (g *gate) reducerAccepts(found *finding) (*refusal, error) {
 // witnessIsPlaced is the premise of a repeat or a drift that the other side doesn't share it.
 // One that has gone on past a gap may, since no record there can be matched.
 func (g *gate) witnessIsPlaced(found *finding) (*refusal, error) {
-	if g.sweeps || found.Kind != judge.Duplicate && found.Kind != judge.Drift { // a listing holds as of the gap
+	if g.asRead || found.Kind != judge.Duplicate && found.Kind != judge.Drift { // such an answer holds as of the gap
 		return nil, nil
 	}
 	var unplaced *end

@@ -44,7 +44,7 @@ func (x *lateParents) arrivedFor(e *end) (*history.Cut, error) {
 // awaitParents gives the young holes of live logs the rest of their grace. The range stays as it is, since a busy room always has a new one.
 func (x *lateParents) awaitParents(incidents []*judge.Incident) error {
 	logs := x.extent.Room.Logs
-	if x.sweeps || !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Tail == source.Live }) {
+	if x.asRead || !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Tail == source.Live }) {
 		return nil
 	}
 	type doubt struct {

@@ -16,7 +16,7 @@ const resendGrace = 20 * time.Second
 // head returns one that has all that the book rests on, if the recorders keep up.
 func (r *sweptRoom) head() (source.Head, error) {
 	head, err := r.src.Head(r.ctx, r.Room)
-	if ahead := r.inquiry.sweptPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
+	if ahead := r.book.ReadPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
 		return r.src.FreshHead(r.ctx, r.Room, ahead)
 	}
 	return head, err
@@ -28,8 +28,7 @@ func (r *sweptRoom) awaitSweptRecords(head source.Head) error {
 		return nil
 	}
 	for _, l := range head.Logs {
-		anchor, open := r.book.Anchors[l.Replica], l.Tail != source.Closed && l.Tail != source.Sealed
-		if open && anchor.Epoch == l.Epoch && anchor.Pos > l.End {
+		if anchor := r.book.Anchors[l.Replica]; !l.Ended() && anchor.Epoch == l.Epoch && anchor.Pos > l.End {
 			lacked := source.Range{Replica: l.Replica, From: l.End + 1, To: anchor.Pos}
 			return &source.MissingError{Missing: []source.Missing{{Range: lacked, Reason: source.Unavailable}}}
 		}

@@ -70,7 +70,7 @@ func (r *sweptRoom) extendIndexes(behind bool, deadline time.Time) error {
 			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book.IndexShelf(r.ctx, l.Replica)})
 		}
 	}
-	switch err := lookup.Extend(due, deadline, r.preludesBulk(r.duePreludes(), through)); {
+	switch err := lookup.Extend(due, deadline, r.book.PreludesBulk(r.ctx, r.duePreludes(), through)); {
 	case errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach): // they are made again, and the pass's work stays
 		for _, growth := range due {
 			r.book.DropIndex(growth.Log.Replica)

@@ -31,7 +31,7 @@ func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
 // extendPreludes reads those that are due, as far as the pass has.
 func (r *sweptRoom) extendPreludes(behind bool) error {
 	roots, through := r.duePreludes(), r.passed(behind)
-	if err := timeline.SkimPreludes(r.preludesBulk(roots, through)); err != nil {
+	if err := timeline.SkimPreludes(r.book.PreludesBulk(r.ctx, roots, through)); err != nil {
 		return err
 	}
 	for _, root := range roots {

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"iter"
 	"maps"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/replay"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // redact takes the content of expired records out of the room's marks, if retention has moved since it last did.
@@ -80,7 +78,8 @@ func (r *sweptRoom) redactExam() error {
 
 // unveil gives the pass the names that the room's new records reveal.
 func (r *sweptRoom) unveil() error {
-	if err := r.learnNames(); err != nil || len(r.book.Veiled) == 0 || r.State == nil {
+	toItsEnd := func(life *lineage.Life) history.Pos { return life.End }
+	if err := r.book.LearnNames(r.extent.Forest, toItsEnd); err != nil || len(r.book.Veiled) == 0 || r.State == nil {
 		return err
 	}
 	state := r.Store()
@@ -90,7 +89,7 @@ func (r *sweptRoom) unveil() error {
 
 // strikeNamed is marks.Retention.StrikeNamed.
 func (x *extent) strikeNamed(keys map[string]bool) error {
-	for e, err := range x.records(func(life *lineage.Life) (from, to history.Pos) { return 0, life.End }) {
+	for e, err := range x.Records(func(life *lineage.Life) (from, to history.Pos) { return 0, life.End }) {
 		if err != nil || len(keys) == 0 {
 			return err
 		}
@@ -99,39 +98,4 @@ func (x *extent) strikeNamed(keys map[string]bool) error {
 		}
 	}
 	return nil
-}
-
-// learnNames looks for the book's veiled keys in the records that it has yet to read.
-func (in *input) learnNames() error {
-	if len(in.book.Veiled) == 0 {
-		return nil
-	}
-	unread := func(life *lineage.Life) (from, to history.Pos) {
-		from = in.book.Anchors[life.Log.Replica].Pos + 1
-		if in.sweeps {
-			return from, life.End
-		}
-		return from, life.Stop
-	}
-	for e, err := range in.extent.records(unread) {
-		if err != nil {
-			return err
-		}
-		in.book.Learn(e.Record)
-	}
-	return nil
-}
-
-// records yields some of each life's.
-func (x *extent) records(part func(*lineage.Life) (from, to history.Pos)) iter.Seq2[*timeline.Entry, error] {
-	return func(yield func(*timeline.Entry, error) bool) {
-		for _, life := range x.Lives {
-			from, to := part(life)
-			for e, err := range life.Log.Scan(max(from, life.FirstRecord()), to) {
-				if !yield(e, err) {
-					return
-				}
-			}
-		}
-	}
 }
