@@ -10,6 +10,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -60,7 +61,7 @@ func TestEachListedSplitIsFoundByItsName(t *testing.T) {
 			for _, c := range []string{"x1-6 " + strings.ReplaceAll(second, "K", "y"), strings.ReplaceAll(second, "K", "x") + " y1-6"} {
 				script := fmt.Sprintf("a: check x1-6 y1-6 \n b: check %s y1-6 \n c: check %s \n d: check x1-6 y1-6", strings.ReplaceAll(first, "K", "x"), c)
 				room := newCounters(script)
-				sweeper := verdict.NewSweeper(room, nil, kv.Reducer{})
+				sweeper := visit.NewSweeper(room, nil, kv.Reducer{})
 				Must(sweeper.Sweep(t.Context(), "r")) // a check that waits for its match is listed once the room stands still
 				listed := Must(sweeper.Sweep(t.Context(), "r")).Splits
 				if len(listed) < 2 {

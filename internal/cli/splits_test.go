@@ -10,7 +10,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -52,8 +52,8 @@ func TestARefusedRoomIsListedIfItsReplicasDiffer(t *testing.T) {
 		}
 		var listed bool
 		synctest.Test(t, func(t *testing.T) {
-			sweeper := verdict.NewSweeper(room, room, kv.Reducer{})
-			var swept verdict.Swept
+			sweeper := visit.NewSweeper(room, room, kv.Reducer{})
+			var swept visit.Swept
 			for range 3 { // a hole is judged once it has had its grace
 				swept = Must(sweeper.Sweep(t.Context(), "r"))
 				time.Sleep(15 * time.Second)

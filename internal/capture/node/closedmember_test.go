@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -24,7 +25,7 @@ func TestAMemberThatClosedInAYoungHoleIsBlamedOnlyOnceNoRunningPeerListsIt(t *te
 		addFirstOf(home, "a", "child", parent)
 		addFirstOf(home, "b", "child", parent)
 		Check(b.Close())
-		sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+		sweeper := visit.NewSweeper(r.reader, nil, kv.Reducer{})
 		listed := func() (most int) {
 			for range 3 {
 				time.Sleep(11 * time.Second)

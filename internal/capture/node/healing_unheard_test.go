@@ -7,6 +7,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -43,7 +44,7 @@ func TestASplitIsNotListedAsHealedWhileAMemberIsOutOfSight(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withCluster(t, 3, func(r *rig) {
-				far, sweeper := r.recorder("far"), verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+				far, sweeper := r.recorder("far"), visit.NewSweeper(r.reader, nil, kv.Reducer{})
 				listed := func() report.Healing {
 					Must(sweeper.Sweep(r.soon(), "r")) // a first visit waits for a replica that is behind
 					return Must(sweeper.Sweep(r.soon(), "r")).Splits[0].Healed

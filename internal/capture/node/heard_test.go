@@ -21,6 +21,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
@@ -79,7 +80,7 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 
 // watch returns a function that sweeps the room for a while, and then gives its verdict, and the kind of split that was listed or is a lead.
 func (r *rig) watch() func() string {
-	sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+	sweeper := visit.NewSweeper(r.reader, nil, kv.Reducer{})
 	return func() string {
 		var named []report.Kind
 		for range 4 {
@@ -402,7 +403,7 @@ func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 			r.flush(home)
 		}
 		reopen()
-		sweeper, listed := verdict.NewSweeper(reopening{r.reader, reopen}, nil, kv.Reducer{}), 0
+		sweeper, listed := visit.NewSweeper(reopening{r.reader, reopen}, nil, kv.Reducer{}), 0
 		for range 4 {
 			time.Sleep(6 * time.Second)
 			listed = len(Must(sweeper.Sweep(r.soon(), "r")).Splits)
@@ -505,7 +506,7 @@ func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {
 		}
 		r.flush(home)
 		src := stalled{r.reader, new(atomic.Int64)}
-		sweeper := verdict.NewSweeper(src, nil, kv.Reducer{})
+		sweeper := visit.NewSweeper(src, nil, kv.Reducer{})
 		Must(sweeper.Sweep(r.soon(), "r0"))
 		var visits sync.WaitGroup
 		for i := 1; i < rooms; i++ {

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -84,7 +85,7 @@ func TestAParentThatComesJustAfterAMoveIsNotListedAsSkipped(t *testing.T) {
 			addFirstOf(next, "a", "child", parent)
 			addFirstOf(first, "b", "child", parent)
 			Check(first.Close(r.soon()))
-			sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+			sweeper := visit.NewSweeper(r.reader, nil, kv.Reducer{})
 			for range 3 {
 				Equal(r.T, "listed during the move", len(Must(sweeper.Sweep(r.soon(), "r")).Splits), 0)
 				time.Sleep(time.Second)

@@ -6,7 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -29,7 +29,7 @@ func TestASilentLogsHoleIsASuspectOnlyIfItsRecordsShowItToLast(t *testing.T) {
 			r.cut("away", "*")
 			time.Sleep(15 * time.Second)
 
-			sweeper, suspected := verdict.NewSweeper(r.reader, nil, kv.Reducer{}), false
+			sweeper, suspected := visit.NewSweeper(r.reader, nil, kv.Reducer{}), false
 			for range 6 {
 				listing := Must(sweeper.Sweep(r.soon(), "r")).Listing
 				Equal(r.T, "the splits that are listed", len(listing.Splits), 0)

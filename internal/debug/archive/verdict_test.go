@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
@@ -25,8 +26,8 @@ func TestFileCarriesTheSweepersWork(t *testing.T) {
 	for i, log := range logs {
 		check(src.Append("r", truth.Replicas[i], log...))
 	}
-	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
-	for swept := (verdict.Swept{Behind: true}); swept.Behind; check(err) {
+	sweeper := visit.NewSweeper(src, src, kv.Reducer{})
+	for swept := (visit.Swept{Behind: true}); swept.Behind; check(err) {
 		swept, err = sweeper.Sweep(t.Context(), "r")
 	}
 	plan, path := archive.Plan{Room: "r"}, filepath.Join(t.TempDir(), "r")

@@ -16,7 +16,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/script"
@@ -101,7 +101,7 @@ type indexedRoom struct {
 	t       *testing.T
 	src     *memory.Source
 	both    [2]*counters
-	sweeper *verdict.Sweeper
+	sweeper *visit.Sweeper
 }
 
 func newIndexedRoom(t *testing.T, pace uint64) *indexedRoom {
@@ -109,7 +109,7 @@ func newIndexedRoom(t *testing.T, pace uint64) *indexedRoom {
 	for i, name := range []string{"a", "b"} {
 		r.both[i] = &counters{name: name, state: map[string]int{}, cut: history.NewCut(new(history.Origins))}
 	}
-	r.sweeper = verdict.NewSweeper(r.src, r.src, script.Calculator)
+	r.sweeper = visit.NewSweeper(r.src, r.src, script.Calculator)
 	r.sweeper.Pace = pace
 	return r
 }

@@ -8,7 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/script"
 )
@@ -36,7 +36,7 @@ func TestASweeperKeepsItsWorkWhenAHeadLags(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newIndexedRoom(t, 16)
 			src := &laggingHeads{Source: r.src}
-			r.sweeper = verdict.NewSweeper(src, r.src, script.Calculator)
+			r.sweeper = visit.NewSweeper(src, r.src, script.Calculator)
 			r.fill(1000)
 			r.sweep()
 			stale := Must(r.src.Head(t.Context(), "room"))

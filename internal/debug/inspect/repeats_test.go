@@ -6,7 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -30,7 +30,7 @@ func TestAnEventIsShownWithItsRepeats(t *testing.T) {
 			return got
 		}
 		Equal(t, name, shown(), want)
-		for sweeper, more := verdict.NewSweeper(f.src, f.src, kv.Reducer{}), true; more; {
+		for sweeper, more := visit.NewSweeper(f.src, f.src, kv.Reducer{}), true; more; {
 			swept := Must(sweeper.Sweep(t.Context(), "room"))
 			more = swept.Behind || swept.Again
 		}

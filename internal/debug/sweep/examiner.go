@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -20,18 +21,18 @@ import (
 type Examiner struct {
 	Name string // of its reducers
 
-	unaided  *verdict.Sweeper // has no reducer and stores nothing, which leaves its work to be done again with the reducer
-	prefixes []string         // sorted, so of those that match a room the longest is the last
-	sweepers map[string]*verdict.Sweeper
+	unaided  *visit.Sweeper // has no reducer and stores nothing, which leaves its work to be done again with the reducer
+	prefixes []string       // sorted, so of those that match a room the longest is the last
+	sweepers map[string]*visit.Sweeper
 }
 
 // NewExaminer takes reducers by a prefix of rooms' names. There must be one for "".
-// They share memoryBytes, as in verdict.Sweeper.
+// They share memoryBytes, as in visit.Sweeper.
 func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[string]reducer.Reducer, memoryBytes uint64) *Examiner {
-	e := &Examiner{Name: reducers[""].Name(), unaided: verdict.NewSweeper(src, nil, noReducer{}), prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*verdict.Sweeper{}}
+	e := &Examiner{Name: reducers[""].Name(), unaided: visit.NewSweeper(src, nil, noReducer{}), prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*visit.Sweeper{}}
 	e.unaided.MemoryBytes = memoryBytes / uint64(len(reducers))
 	for _, prefix := range e.prefixes {
-		e.sweepers[prefix] = verdict.NewSweeper(src, writer, reducers[prefix])
+		e.sweepers[prefix] = visit.NewSweeper(src, writer, reducers[prefix])
 		e.sweepers[prefix].MemoryBytes = memoryBytes / uint64(len(reducers))
 		if prefix != "" {
 			e.Name += fmt.Sprintf(", %q for rooms %q", reducers[prefix].Name(), prefix)
@@ -43,7 +44,7 @@ func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[strin
 // Visit is for Options.Visit. Where the reducer fails, it returns the splits
 // that the records alone show with the error, since the event that breaks a
 // reducer is often the one that split the room.
-func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error) {
+func (e *Examiner) Visit(ctx context.Context, room string) (visit.Swept, error) {
 	swept, err := e.sweeperOf(room).Sweep(ctx, room)
 	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
 		found, failure := e.unaided.Sweep(ctx, room) // the room is failing already
@@ -69,7 +70,7 @@ func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error
 // Release is for Options.Release.
 func (e *Examiner) Release(room string) { e.sweeperOf(room).Release(room) }
 
-func (e *Examiner) sweeperOf(room string) (sweeper *verdict.Sweeper) {
+func (e *Examiner) sweeperOf(room string) (sweeper *visit.Sweeper) {
 	for _, prefix := range e.prefixes {
 		if strings.HasPrefix(room, prefix) {
 			sweeper = e.sweepers[prefix]

@@ -10,7 +10,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -65,7 +65,7 @@ func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
 		}
 		src.SetTail("r", "b", source.Live)
 		examiner := NewExaminer(&src, &src, map[string]reducer.Reducer{"": wrongReducer(func([]history.Change) error { return errors.New("no") })}, 0)
-		var swept verdict.Swept
+		var swept visit.Swept
 		for range 4 {
 			swept, err = examiner.Visit(t.Context(), "r")
 			time.Sleep(10 * time.Second)

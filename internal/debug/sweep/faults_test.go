@@ -15,7 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -176,7 +176,7 @@ func TestRoomsWithNoVerdictAreListedButSpoilNoHealth(t *testing.T) {
 			t.Errorf("it lists %+v, and its health is %v", failing, s.Healthy())
 		}
 		for _, name := range []string{"cut off", "differs", "gap"} {
-			w.change(name, func(r *counters) { r.failure, r.found = nil, verdict.Swept{} })
+			w.change(name, func(r *counters) { r.failure, r.found = nil, visit.Swept{} })
 		}
 		time.Sleep(promise)
 		Equal(t, "still listed", len(w.survey().Failing), 0)

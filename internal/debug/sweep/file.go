@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 )
 
 const (
@@ -86,7 +87,7 @@ const (
 )
 
 // fileSplits takes in the splits that a visit found. Those listed so far that it can't have seen stay as they are.
-func (s *Sweeper) fileSplits(ctx context.Context, room string, swept verdict.Swept, reach coverage) error {
+func (s *Sweeper) fileSplits(ctx context.Context, room string, swept visit.Swept, reach coverage) error {
 	listing := swept.Listing
 	culprits, complete := listing.Splits, reach == wholly
 	s.mu.Lock()
@@ -195,7 +196,7 @@ func followRecords(listed []Finding, room string, listing verdict.Listing) (left
 
 // fileCondition takes in the rest of what a good visit found. It returns when
 // the room needs another even if nothing changes, or zero. It needs s.mu.
-func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
+func (s *Sweeper) fileCondition(r *room, swept visit.Swept, now time.Time) (revisit time.Duration) {
 	var lagging []lag
 	var listed []Laggard
 	revisit = min(refreshEvery, s.shareOfRetention()) // a finding's keys must go with its records, also if a feed misses that

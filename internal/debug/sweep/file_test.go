@@ -15,6 +15,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -299,7 +300,7 @@ func TestTroubleIsListedUntilASweeperMendsIt(t *testing.T) {
 
 		crash()
 		for _, name := range []string{"wrong", "panics"} {
-			w.change(name, func(r *counters) { r.found, r.trouble, r.splitsAt = verdict.Swept{}, nil, nil })
+			w.change(name, func(r *counters) { r.found, r.trouble, r.splitsAt = visit.Swept{}, nil, nil })
 		}
 		s, _ = w.startSweeper()
 		time.Sleep(promise)

@@ -22,7 +22,7 @@ type Report struct {
 	Failure      string // why it can't be swept
 	Outage       bool   // that is the nodes' failure, and not the room's or its reducer's
 	Unexplained  string // as in verdict.Listing
-	Unwatched    string // as in verdict.Swept
+	Unwatched    string // as in visit.Swept
 }
 
 func (r Report) empty() bool {

@@ -8,7 +8,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -61,9 +61,9 @@ func (l *Local) report(ctx context.Context, room string) Report {
 }
 
 // examine visits a room until it has read all of it, and then once more: what waits for a match is judged only when nothing new has come.
-func (l *Local) examine(ctx context.Context, room string) (verdict.Swept, error) {
+func (l *Local) examine(ctx context.Context, room string) (visit.Swept, error) {
 	if c, err := casefile.From(l.src); err != nil {
-		return verdict.Swept{}, err
+		return visit.Swept{}, err
 	} else if c != nil {
 		return listCase(ctx, c)
 	}
@@ -77,7 +77,7 @@ func (l *Local) examine(ctx context.Context, room string) (verdict.Swept, error)
 	}
 }
 
-func listCase(ctx context.Context, c *casefile.Case) (swept verdict.Swept, _ error) {
+func listCase(ctx context.Context, c *casefile.Case) (swept visit.Swept, _ error) {
 	r, _, err := c.Recall(ctx, noReducer{})
 	if err != nil {
 		return swept, err

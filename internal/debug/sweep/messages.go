@@ -135,7 +135,7 @@ type Status struct {
 	Waiting      int `json:"waiting"`       // with a change that it has not swept
 	Failing      int `json:"failing"`       // whose last visit failed or hangs
 	Broken       int `json:"broken"`        // of those, the ones that no outage of nodes explains
-	WrongReducer int `json:"wrong_reducer"` // as in verdict.Swept
+	WrongReducer int `json:"wrong_reducer"` // as in visit.Swept
 	Unexplained  int `json:"unexplained"`   // likewise
 	Unwatched    int `json:"unwatched"`     // likewise
 	Splits       int `json:"splits"`

@@ -12,7 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -68,7 +68,7 @@ func TestSweepersOfOverlappingPrefixesEachListAndPost(t *testing.T) {
 		w.startSweeper()
 		time.Sleep(promise)
 		w.wantSplits("a/1")
-		Check(tenants.fileSplits(t.Context(), "a/1", verdict.Swept{}, wholly))
+		Check(tenants.fileSplits(t.Context(), "a/1", visit.Swept{}, wholly))
 		time.Sleep(time.Second)
 		Equal(t, "splits once the tenant's sweeper sees none", len(w.survey().Splits), 1)
 		w.wantPosted("a/1 a:1", "a/1 a:1")

@@ -12,6 +12,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 )
 
 // alertmanager keeps alerts by their labels, and only in memory, as the real one does.
@@ -335,9 +336,9 @@ func TestASplitThatLeavesTheListUnpostedIsPostedUnlessWithdrawn(t *testing.T) {
 
 // That is what a sweeper finds which has to make a room's marks anew.
 func TestAnAlertOutlastsAListingThatIsPutOff(t *testing.T) {
-	for _, putOff := range []func(*verdict.Swept){
-		func(s *verdict.Swept) { s.Due = time.Now().Add(time.Hour) },
-		func(s *verdict.Swept) { s.Overdue = time.Now() },
+	for _, putOff := range []func(*visit.Swept){
+		func(s *visit.Swept) { s.Due = time.Now().Add(time.Hour) },
+		func(s *visit.Swept) { s.Overdue = time.Now() },
 	} {
 		withWorld(t, func(w *world) {
 			a := w.addAlertmanager()
@@ -350,7 +351,7 @@ func TestAnAlertOutlastsAListingThatIsPutOff(t *testing.T) {
 			})
 			time.Sleep(promise + repeatEvery)
 			a.want(t, "while the split may yet be listed", 1, 0)
-			w.change("r", func(r *counters) { r.found = verdict.Swept{} })
+			w.change("r", func(r *counters) { r.found = visit.Swept{} })
 			time.Sleep(promise + repeatEvery)
 			a.want(t, "once it isn't", 0, 1)
 		})
@@ -379,7 +380,7 @@ func TestLaterHolesKeepNoEndedAlertFiring(t *testing.T) {
 		a := w.addAlertmanager()
 		w.startSweeper()
 		w.list(report.Unhealed)
-		for _, next := range []verdict.Swept{{Listing: verdict.Listing{Unexplained: "it has expired"}}, {Due: time.Now().Add(2 * time.Hour)}} {
+		for _, next := range []visit.Swept{{Listing: verdict.Listing{Unexplained: "it has expired"}}, {Due: time.Now().Add(2 * time.Hour)}} {
 			time.Sleep(leastAlertFor)
 			w.change("r", func(r *counters) { r.found = next })
 		}

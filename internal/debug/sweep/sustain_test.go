@@ -12,7 +12,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -146,7 +146,7 @@ func TestAlertsAreRepeatedWhileTheirRoomIsSweptAgain(t *testing.T) {
 		w.list(report.Unhealed)
 		time.Sleep(promise)
 		crash()
-		w.change("r", func(r *counters) { r.found, r.events = verdict.Swept{}, 10_000*slice })
+		w.change("r", func(r *counters) { r.found, r.events = visit.Swept{}, 10_000*slice })
 		w.startSweeper()
 		a.wantRepeated(t, promise, "meanwhile", 1, 0)
 	})
@@ -166,7 +166,7 @@ func TestANewSweeperKeepsUpTheAlertsOfRoomsThatItCannotRead(t *testing.T) {
 				down++
 			}
 		}
-		w.change("r", func(r *counters) { r.found, r.failure = verdict.Swept{}, source.ErrUnavailable })
+		w.change("r", func(r *counters) { r.found, r.failure = visit.Swept{}, source.ErrUnavailable })
 		leases := func(to time.Duration) (were time.Duration) {
 			a.mu.Lock()
 			defer a.mu.Unlock()

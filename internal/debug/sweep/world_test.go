@@ -19,7 +19,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/cluster/wire/wiretest"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -57,7 +57,7 @@ type counters struct {
 	serial        uint64
 	events, swept uint64 // three to an event, as with three replicas
 	splitsAt      []uint64
-	found         verdict.Swept // the rest of what a visit finds
+	found         visit.Swept // the rest of what a visit finds
 	failure       error
 	milestone     time.Time
 	visits        map[*Sweeper]int
@@ -212,12 +212,12 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
 		Prefix:  connection.View().Config().Prefix,
-		Visit: func(_ context.Context, name string) (verdict.Swept, error) {
+		Visit: func(_ context.Context, name string) (visit.Swept, error) {
 			w.mu.Lock()
 			down := w.down
 			w.mu.Unlock()
 			if down {
-				return verdict.Swept{}, source.ErrUnavailable
+				return visit.Swept{}, source.ErrUnavailable
 			}
 			return w.visit(s, name)
 		},
@@ -260,7 +260,7 @@ func (w *world) receive(ctx context.Context, post []Finding) error {
 	return nil
 }
 
-func (w *world) visit(by *Sweeper, name string) (verdict.Swept, error) {
+func (w *world) visit(by *Sweeper, name string) (visit.Swept, error) {
 	if trouble := w.room(name).trouble; trouble != nil {
 		trouble()
 	}

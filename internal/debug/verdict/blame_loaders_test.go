@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -53,7 +54,7 @@ func splitsIn(r *report.Report) []*report.Culprit {
 }
 
 // askEveryWay returns the room's answer, which the sweeper's marks, the oracle and an export must give too, and the sweeper's listing.
-func (p *play) askEveryWay(t *testing.T, src *memory.Source) (*report.Report, verdict.Swept) {
+func (p *play) askEveryWay(t *testing.T, src *memory.Source) (*report.Report, visit.Swept) {
 	t.Helper()
 	q := verdict.Query{Reducer: p.reducer()}
 	report := ask(t, src, q)
@@ -153,7 +154,7 @@ func TestAListedLoaderLosesItsNameOnceARivalLoads(t *testing.T) {
 	z := p.actors[2]
 	p.actors = p.actors[:2]
 	src := p.capture()
-	s := verdict.NewSweeper(src, src, p.reducer())
+	s := visit.NewSweeper(src, src, p.reducer())
 	synctest.Test(t, func(t *testing.T) {
 		Equal(t, "alone", sweep(t, s).Splits[0].Replica, "p")
 		p.actors = []*actor{z}

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 )
 
 // No constant decides an answer, and no ordinary fault takes time by its square.
@@ -25,7 +26,7 @@ func TestASweeperKeepsItsFirstSkipsHoweverManyFollow(t *testing.T) {
 		}
 	}
 	src := p.capture()
-	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	sweep(t, visit.NewSweeper(src, src, p.reducer()))
 	Equal(t, "the culprit", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()})).Culprit.ID.String(), "a:2")
 }
 
@@ -172,7 +173,7 @@ func TestASweptRoomIsNotReadAgainForASkippedFirstEvent(t *testing.T) {
 	run(20_000, "n+1", a, b)
 	src := p.capture()
 	unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
-	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	sweep(t, visit.NewSweeper(src, src, p.reducer()))
 	swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
 	if Equal(t, "the answer", gist(swept), "skipped a:1 on b [cold]"); swept.BytesRead > unswept.BytesRead/2 {
 		t.Errorf("it read %d bytes, and %d unswept", swept.BytesRead, unswept.BytesRead)

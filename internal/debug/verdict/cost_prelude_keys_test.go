@@ -10,6 +10,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -42,7 +43,7 @@ func TestUnsweptRecordsCostTheSameHoweverManyKeysTheRoomHas(t *testing.T) {
 		}
 		run(2100, "n+1", a, b)
 		src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
-		sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+		sweep(t, visit.NewSweeper(src, src, p.reducer()))
 		grow := func(payload string) {
 			past := len(a.records)
 			run(1, payload, a, b)

@@ -12,6 +12,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
@@ -82,7 +83,7 @@ func TestAMinorityThatTheReducerSidesWithIsInTheReport(t *testing.T) {
 		given := reducer.Func("given", compute)
 		Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: given})), "misapplied kim:6 on a [k] at [a:6 b:6 c:6] a+b/kv{k:-2} c/kv{k:5}")
 		src := p.capture()
-		for _, c := range []*report.Culprit{ask(t, src, verdict.Query{Reducer: given}).Culprit, sweep(t, verdict.NewSweeper(src, src, given)).Splits[0]} {
+		for _, c := range []*report.Culprit{ask(t, src, verdict.Query{Reducer: given}).Culprit, sweep(t, visit.NewSweeper(src, src, given)).Splits[0]} {
 			Equal(t, "its readings", fmt.Sprint(c.Readings), "[misapplied reducer]")
 		}
 	}
@@ -127,7 +128,7 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 		Equal(t, "under the replicas' own reducer, it agrees", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == report.Agree, !faulty)
 
 		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
-		sweep(t, verdict.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
+		sweep(t, visit.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
 		Equal(t, "swept", gist(ask(t, src, q)), "agree")
 		notes := strings.Join(ask(t, src, q).Notes, " ")
 		Equal(t, "it says what it assumes", strings.Contains(notes, "assumed to hold no split under this one: --exhaustive"), true)

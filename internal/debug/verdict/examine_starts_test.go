@@ -8,6 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
 )
@@ -83,7 +84,7 @@ func TestADriftLongBeforeALateLogIsNoAgreement(t *testing.T) {
 	src := p.capture()
 	q := verdict.Query{Room: room, Reducer: p.reducer()}
 	unswept := Must(verdict.Bisect(t.Context(), src, q))
-	sweep(t, verdict.NewSweeper(src, src, q.Reducer))
+	sweep(t, visit.NewSweeper(src, src, q.Reducer))
 	swept := Must(verdict.Bisect(t.Context(), src, q))
 	Equal(t, "the answers", gist(unswept)+" "+gist(swept), "earlier earlier")
 	if swept.BytesRead > unswept.BytesRead/4 {

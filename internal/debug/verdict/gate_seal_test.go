@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -44,7 +45,7 @@ func holeBeforeASeal(lasted time.Duration) (p *play, a, b *actor) {
 
 func failOver(a, b *actor) { b.loads(*a, len(a.records)) }
 
-func listsTheHole(swept verdict.Swept) bool {
+func listsTheHole(swept visit.Swept) bool {
 	return slices.ContainsFunc(swept.Splits, func(c *report.Culprit) bool { return c.ID != nil && c.ID.String() == "a:1" })
 }
 
@@ -92,7 +93,7 @@ func TestAYoungHoleAtASealIsUndecidedAfterAFailover(t *testing.T) {
 			}
 			r := ask(t, src, c.query)
 			Equal(t, "unswept", doubts(r), c.want)
-			Equal(t, "it is listed", listsTheHole(sweep(t, verdict.NewSweeper(src, src, p.reducer()))), r.Outcome == report.Split)
+			Equal(t, "it is listed", listsTheHole(sweep(t, visit.NewSweeper(src, src, p.reducer()))), r.Outcome == report.Split)
 			Equal(t, "swept", doubts(ask(t, src, c.query)), c.want)
 			c.query.Exhaustive = true
 			Equal(t, "exhaustive", doubts(ask(t, src, c.query)), c.want)
@@ -109,8 +110,8 @@ func TestASweepersWordOnAHoleCountsOnlyIfItWasGivenBeforeTheSeal(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			p, a, b := holeBeforeASeal(0)
 			src := &sealedAfter{Source: p.capture()}
-			sweeper := verdict.NewSweeper(src, src, p.reducer())
-			watch := func(tail source.Tail, rest time.Duration) (swept verdict.Swept) {
+			sweeper := visit.NewSweeper(src, src, p.reducer())
+			watch := func(tail source.Tail, rest time.Duration) (swept visit.Swept) {
 				src.SetTail(room, "b", tail)
 				for range 3 {
 					swept = Must(sweeper.Sweep(t.Context(), room))

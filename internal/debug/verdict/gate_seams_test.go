@@ -15,6 +15,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -125,7 +126,7 @@ func playSeams(t *testing.T, mishap string, told bool) (tally seamTally) {
 				case r.Outcome == report.Agree:
 					tally.agreed++
 				}
-				sweeper := verdict.NewSweeper(src, src, p.reducer())
+				sweeper := visit.NewSweeper(src, src, p.reducer())
 				for range 3 {
 					if len(Must(sweeper.Sweep(t.Context(), room)).Splits) > 0 {
 						tally.listed++
@@ -179,7 +180,7 @@ func TestALostRunIsNoSkipThoughTheNextRecordIsTheLast(t *testing.T) {
 			src := seamed{p.capture(), []history.Pos{2}}
 			report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
 			Equal(t, "the reason", report.Reason, source.Gap)
-			sweeper := verdict.NewSweeper(src, src, p.reducer())
+			sweeper := visit.NewSweeper(src, src, p.reducer())
 			for range 3 {
 				Equal(t, "listed", len(Must(sweeper.Sweep(t.Context(), room)).Splits), 0)
 				time.Sleep(11 * time.Second)

@@ -8,6 +8,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -67,7 +68,7 @@ func TestTheSweeperSparesAQueryTheSearchForAnUnwrittenValue(t *testing.T) {
 	b.secretly("stored+1")
 	run(1, "written+1", a, b)
 	src, q := p.capture(), verdict.Query{Reducer: p.reducer()}
-	sweeper := verdict.NewSweeper(src, src, p.reducer())
+	sweeper := visit.NewSweeper(src, src, p.reducer())
 	grow := func(events int, payload string) {
 		past := len(a.records)
 		run(events, payload, a, b)
@@ -86,7 +87,7 @@ func TestTheSweeperSparesAQueryTheSearchForAnUnwrittenValue(t *testing.T) {
 	grow(1, "stored+1")
 	Equal(t, "one that they didn't", doubts(ask(t, src, q)), "earlier")
 	grow(3000, "n+1")
-	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	sweep(t, visit.NewSweeper(src, src, p.reducer()))
 	Equal(t, "once another sweeper has stored that", doubts(ask(t, src, q)), "earlier")
 	src.DropMarks(room, func(m source.Mark) bool { return strings.HasPrefix(m.Key, "k/") })
 	unaided := ask(t, src, q)

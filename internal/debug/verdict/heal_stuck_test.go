@@ -8,6 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 )
 
 // failAndRollBack has a replica get an event wrong, and then load its own snapshot from before that.
@@ -24,7 +25,7 @@ func TestAReplicaThatFailsAnEventAgainHasNotHealed(t *testing.T) {
 	run(1, "k+1", a, b)
 	hard := a.make("k+1")
 	src := p.capture()
-	sweeper := verdict.NewSweeper(src, src, p.reducer())
+	sweeper := visit.NewSweeper(src, src, p.reducer())
 	for _, step := range []struct {
 		name   string
 		do     func()

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -287,8 +288,8 @@ func TestASealKeepsASkipThatTheSweeperSawLast(t *testing.T) {
 			b.apply(child)
 			c.apply(parent, child)
 			src := p.capture()
-			sweeper := verdict.NewSweeper(src, src, p.reducer())
-			var swept verdict.Swept
+			sweeper := visit.NewSweeper(src, src, p.reducer())
+			var swept visit.Swept
 			for _, tail := range []source.Tail{source.Live, source.Live, source.Silent, source.Sealed, source.Sealed, source.Sealed} {
 				src.SetTail(room, "b", tail)
 				swept = Must(sweeper.Sweep(t.Context(), room))

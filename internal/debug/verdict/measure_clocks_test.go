@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -50,7 +51,7 @@ func TestUntilFindsABrieflySlowClockWithoutReadingASweptRoom(t *testing.T) {
 					}
 				}
 			}
-			sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+			sweeper := visit.NewSweeper(src, src, kv.Reducer{})
 			for _, last := range sweptTo {
 				appendThrough(last)
 				sweep(t, sweeper)

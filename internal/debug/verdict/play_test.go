@@ -14,6 +14,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/memory"
@@ -254,8 +255,8 @@ func (p *play) want(t *testing.T, want string, queries ...verdict.Query) {
 	Equal(t, "by the oracle", gist(ask(t, src, q)), want)
 }
 
-func (p *play) sweep(t *testing.T, src *memory.Source) verdict.Swept {
-	s := verdict.NewSweeper(src, src, p.reducer())
+func (p *play) sweep(t *testing.T, src *memory.Source) visit.Swept {
+	s := visit.NewSweeper(src, src, p.reducer())
 	s.Pace = pace
 	return sweep(t, s)
 }

@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/reducer"
 )
@@ -58,7 +59,7 @@ func TestALoaderIsNotBlamedForWhatItsSourceMisapplied(t *testing.T) {
 		if c.third {
 			w.addOnes("c", 99)
 		}
-		s := verdict.NewSweeper(w, w, adder)
+		s := visit.NewSweeper(w, w, adder)
 		for _, culprit := range append([]*report.Culprit{ask(t, w, verdict.Query{Reducer: adder}).Culprit}, sweep(t, s).Splits...) {
 			Equal(t, fmt.Sprintf("the culprit in %+v", c), fmt.Sprintf("%s %v on %s", culprit.Kind, culprit.ID, culprit.Replica), c.want)
 		}

@@ -15,6 +15,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -166,14 +167,14 @@ func at(place string) verdict.Bound {
 // pace is small, so that small rooms have many rounds and snapshots.
 const pace = 8
 
-func (w *world) sweeper(src source.Source) *verdict.Sweeper {
-	s := verdict.NewSweeper(src, w, calculator)
+func (w *world) sweeper(src source.Source) *visit.Sweeper {
+	s := visit.NewSweeper(src, w, calculator)
 	s.Pace = pace
 	return s
 }
 
 // sweep visits the room until there is no more to do, and returns the last listing with all the work.
-func sweep(t *testing.T, s *verdict.Sweeper) (swept verdict.Swept) {
+func sweep(t *testing.T, s *visit.Sweeper) (swept visit.Swept) {
 	for more, examined := true, int64(0); more; more = swept.Behind || swept.Again {
 		swept = Must(s.Sweep(t.Context(), room))
 		examined += swept.Examined

@@ -8,6 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 )
 
 // What has expired neither convicts a replica nor counts twice.
@@ -30,7 +31,7 @@ func TestALoaderIsNotBlamedOnceItsSourcesFaultHasExpired(t *testing.T) {
 				w.addOnes("c", 99)
 			}
 			if swept {
-				sweep(t, verdict.NewSweeper(w, w, adder))
+				sweep(t, visit.NewSweeper(w, w, adder))
 			}
 			Equal(t, "what has expired", int(w.Expire(room, "a", 12)), 12)
 			if c.third {
@@ -106,7 +107,7 @@ func TestASweepThatExpiryOvertakesKeepsItsMarks(t *testing.T) {
 		run(1, "n+1", a, b)
 		p.captureMore(src.Source, sent)
 		src.readsLeft.Store(read)
-		sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+		sweep(t, visit.NewSweeper(src, src, p.reducer()))
 		reached = src.readsLeft.Load() <= 0
 		Equal(t, fmt.Sprint("the answer with expiry at read ", read), gist(ask(t, src.Source, verdict.Query{Reducer: p.reducer()})), "agree")
 	}

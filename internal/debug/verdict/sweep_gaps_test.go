@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -34,8 +34,8 @@ func TestARoomsStateStaysSmallAfterAGap(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld("")
-			s := verdict.NewSweeper(w, w, calculator) // at the usual pace
-			s.MemoryBytes = 2 << 20                   // which fails a room once 2,048 of its records wait
+			s := visit.NewSweeper(w, w, calculator) // at the usual pace
+			s.MemoryBytes = 2 << 20                 // which fails a room once 2,048 of its records wait
 			for n := 0; n < 2000; n += 50 {
 				w.exchange(n+1, n+50, lost)
 				if _, err := s.Sweep(t.Context(), room); err != nil {

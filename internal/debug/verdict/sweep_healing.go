@@ -3,7 +3,6 @@ package verdict
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -21,7 +20,7 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 
 // listedHealing is healer.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
-func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *report.Culprit, allAreHeard func() bool) report.Healing {
+func (r *lister) listedHealing(f *analysis, found *finding, c *report.Culprit, allAreHeard func() bool) report.Healing {
 	healing := f.healer.healing(found)
 	newDamage := f.healer.leavesOneStuck(cmp.Or(found.cause, found))
 	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
@@ -33,11 +32,11 @@ func (r *sweptRoom) listedHealing(f *analysis, found *finding, c *report.Culprit
 	if !f.healsByDeparture(cmp.Or(found.cause, found)) || r.wasListedAsHealed(c) || allAreHeard() {
 		return report.Healed
 	}
-	r.listed.holeDue = cmp.Or(r.listed.holeDue, time.Now().Add(holeGrace)) // a vouch brings no visit
+	r.listed.HoleDue = cmp.Or(r.listed.HoleDue, r.Now().Add(holeGrace)) // a vouch brings no visit
 	return report.HealingUnknown
 }
 
-func (r *sweptRoom) wasListedAsHealed(c *report.Culprit) bool {
+func (r *lister) wasListedAsHealed(c *report.Culprit) bool {
 	return listsAs(readListed(r.book.Listing).Splits, c, report.Healed)
 }
 
@@ -56,7 +55,7 @@ func sameEventOrPlace(x, y *report.Culprit) bool {
 }
 
 // allAreHeard reports whether each replica in use is still in the lineage in which the pass has left it, by its recorder's word.
-func (r *sweptRoom) allAreHeard(f *analysis) bool {
+func (r *lister) allAreHeard(f *analysis) bool {
 	if !f.seesAllIn(r.extent.Room.Head()) { // no recorder is worth a wait
 		return false
 	}
@@ -64,7 +63,7 @@ func (r *sweptRoom) allAreHeard(f *analysis) bool {
 	for _, e := range f.inUse {
 		inUse = append(inUse, e.life.Log.Replica)
 	}
-	fresh, err := r.freshHead(inUse)
+	fresh, err := r.FreshHead(inUse)
 	return err == nil && !scope.HasNewRun(r.extent.Room, fresh) && f.seesAllIn(fresh)
 }
 

@@ -22,11 +22,11 @@ type hole struct {
 
 // sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
 // It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
-func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard []*finding, err error) {
-	l, now := &r.listed, time.Now()
+func (r *lister) sortOutHoles(f *analysis, current []*finding) (kept, unheard []*finding, err error) {
+	l, now := r.listed, r.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
-	l.holeDue, l.vouchDue = time.Time{}, time.Time{}
+	l.HoleDue, l.VouchDue = time.Time{}, time.Time{}
 	for _, found := range current {
 		if seam, err := f.gate.seamUnder(cmp.Or(found.cause, found)); err != nil {
 			return nil, nil, err
@@ -47,11 +47,11 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 			kept = append(kept, found)
 			continue
 		}
-		h := l.holeAt(shown, now)
+		h := r.holeAt(shown, now)
 		old := now.Sub(h.Since) >= holeGrace
 		if old && h.Through.Pos == 0 && log.Tail == source.Live {
 			if _, asked := fresh[log.Replica]; !asked {
-				head, err := r.freshHead([]string{log.Replica})
+				head, err := r.FreshHead([]string{log.Replica})
 				if err != nil {
 					return nil, nil, err
 				}
@@ -70,9 +70,9 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 		case h.Lasted:
 			kept = append(kept, found)
 		case old && log.Tail != source.Live && !ended(log):
-			unheard, l.vouchDue = append(unheard, found), now.Add(holeGrace)
-		case l.holeDue.IsZero() || h.Since.Add(holeGrace).Before(l.holeDue):
-			l.holeDue = h.Since.Add(holeGrace)
+			unheard, l.VouchDue = append(unheard, found), now.Add(holeGrace)
+		case l.HoleDue.IsZero() || h.Since.Add(holeGrace).Before(l.HoleDue):
+			l.HoleDue = h.Since.Add(holeGrace)
 		}
 		holes = append(holes, h)
 	}
@@ -90,7 +90,7 @@ func (r *sweptRoom) sortOutHoles(f *analysis, current []*finding) (kept, unheard
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.
 // One that has only just closed, or did so with a check, may be about to go on at another server.
-func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
+func (r *lister) openLogOf(f *analysis, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
 		if err != nil {
@@ -107,7 +107,7 @@ func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, sho
 			} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
 				last, err := log.At(at.Pos)
 				_, isLive := r.src.(source.Follower) // no recorder's clock can say how long ago it closed
-				if err != nil || isLive || last.Kind == history.Check || time.Since(timeOf(last)).Abs() < holeGrace {
+				if err != nil || isLive || last.Kind == history.Check || r.Now().Sub(timeOf(last)).Abs() < holeGrace {
 					return log, shown, err
 				}
 			}
@@ -117,18 +117,18 @@ func (r *sweptRoom) openLogOf(f *analysis, found *finding) (_ *timeline.Log, sho
 }
 
 // readToItsEnd reports whether a log has ended, and the pass has had all of it. The head may be the newer of the two.
-func (r *sweptRoom) readToItsEnd(log *timeline.Log) bool {
+func (r *lister) readToItsEnd(log *timeline.Log) bool {
 	return ended(log) && r.book.Anchors[log.Replica].Pos >= log.End
 }
 
 // holeAt returns what is known of a hole that shows at some place.
-func (l *listed) holeAt(at history.Place, now time.Time) hole {
+func (r *lister) holeAt(at history.Place, now time.Time) hole {
 	covers := func(p history.Place) bool { return p.Replica == at.Replica && p.Pos >= at.Pos }
 	h := hole{Since: now}
-	if i := slices.IndexFunc(l.Holes, func(h hole) bool { return covers(h.At) && !h.Since.After(now) }); i >= 0 {
-		h = l.Holes[i]
-	} else if slices.ContainsFunc(l.lanes, covers) {
-		h.Since = l.visited
+	if i := slices.IndexFunc(r.listed.Holes, func(h hole) bool { return covers(h.At) && !h.Since.After(now) }); i >= 0 {
+		h = r.listed.Holes[i]
+	} else if slices.ContainsFunc(r.LastLanes, covers) {
+		h.Since = r.LastVisit
 	}
 	h.At = at
 	return h

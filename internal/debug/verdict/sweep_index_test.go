@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/marks"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer/kv"
@@ -18,7 +18,7 @@ func TestALongRoomIsListedInFullOnlyOnceItsIndexIsStored(t *testing.T) {
 	for i, records := range logs {
 		expect.Check(src.Append(room, truth.Replicas[i], records...))
 	}
-	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	sweeper := visit.NewSweeper(src, src, kv.Reducer{})
 	sweeper.Pace = pace
 	indexes := 0
 	for expect.Must(sweeper.Sweep(t.Context(), room)).Behind {
@@ -32,7 +32,7 @@ func TestAJumpInPositionsIsOneStep(t *testing.T) {
 	w.now["b"].pos += 1 << 40
 	w.play("b", "from a:200")
 	sweeper := w.count(201, 400, only(300)).sweeper(w)
-	var swept verdict.Swept
+	var swept visit.Swept
 	for range 4 {
 		swept = expect.Must(sweeper.Sweep(t.Context(), room))
 	}

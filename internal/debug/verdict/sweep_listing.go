@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +15,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
@@ -24,10 +22,6 @@ import (
 )
 
 const (
-	// relistAfter is how stale the listing of a live room may get.
-	relistAfter = 10 * time.Second
-	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
-	quickListing = time.Second
 	// ListedSplits is the most that are listed of one room: its earliest, its newest, and others that last.
 	ListedSplits = 64
 	// Every query reads the book, so a listed split has only so many keys, and names of so many bytes.
@@ -51,139 +45,41 @@ type Listing struct {
 	Lacked map[string]uint64 `json:"-"`
 }
 
-func (l Listing) empty() bool {
-	return len(l.Splits)+len(l.Lagging) == 0 && !l.WrongReducer && l.Unexplained == ""
-}
-
-// listed is a listing, and what it was made from.
-type listed struct {
+// Listed is a room's last listing, and what the next one goes on from. Its JSON form is in the room's book, which queries read too.
+type Listed struct {
 	Listing
-	Stir  uint64 // as pass.State.Stir gave it
 	Holes []hole `json:",omitempty"`
-	// Gauges counts the first checks of logs that began late. Only a listing compares their hashes, so a new one is news.
-	Gauges int `json:",omitempty"`
+	// HoleDue is from when another listing may have an event that now is only missing, or zero.
+	HoleDue time.Time `json:"-"`
+	// VouchDue is when to see whether a silent recorder is back, which no feed tells.
+	VouchDue time.Time `json:"-"`
 
-	at, visited    time.Time
-	took, waited   time.Duration // the second for recorders, which is no work
-	tookBefore     time.Duration
-	oldest         []history.Place // the steps that had waited longest at the last visit
-	lanes          []history.Place // where the pass stood then
-	owed           bool
-	reducerDoubted bool      // the reducer had failed on most records, so it was tried
-	holeDue        time.Time // as Swept.Due
-	vouchDue       time.Time // when to see whether a silent recorder is back, which no feed tells
-	overdue        time.Time // as Swept.Overdue
-	savedPending   int
-	named          map[identity]*report.Culprit
-	called         map[identity]bool // the findings for which the roll has been called
-	// partial says that the last listing was made amid a backlog.
-	partial bool
+	named  map[identity]*report.Culprit
+	called map[identity]bool // the findings for which the roll has been called
 }
 
-func readListed(stored []byte) (l listed) {
+// IsBlank reports whether there is nothing to show, and no hole to wait for.
+func (l *Listed) IsBlank() bool {
+	return len(l.Splits)+len(l.Lagging)+len(l.Holes) == 0 && !l.WrongReducer && l.Unexplained == ""
+}
+
+func readListed(stored []byte) (l Listed) {
 	if json.Unmarshal(stored, &l) != nil {
-		return listed{}
+		return Listed{}
 	}
 	return l
 }
 
-// lastListed is what a sweeper goes on from. Of a book that is being made anew it takes only what was reported, to follow that up.
-func lastListed(book *marks.Book) listed {
-	if book.Listing == nil {
-		return listed{Listing: readListed(book.FormerListing).Listing}
-	}
-	return readListed(book.Listing)
+// lister makes one listing of a room, in place of its last.
+type lister struct {
+	*input  // the inquiry's
+	inquiry *inquiry
+	Occasion
+	listed *Listed
 }
 
-// list ends a copy of the pass, if that may show something new. It reports whether it did.
-func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
-	l := &r.listed
-	stir, suspense := r.Stir()
-	if r.book.Head != nil {
-		stir += uint64(len(r.book.Head.Pages)) << 48
-	}
-	oldest := r.Oldest()
-	stuck := !grew || r.AwaitsParents() || slices.ContainsFunc(oldest, func(at history.Place) bool { return slices.Contains(l.oldest, at) })
-	reducerDoubted := r.Failed >= trialFailures && 2*r.Failed > r.Tried
-	defer func() { l.lanes, l.visited = r.Lanes(), time.Now() }()
-	// More than records decides a listing: a close, a list of members, expiry and the reducer do too. So only a room with nothing to show is spared.
-	newlySuspected := reducerDoubted && !l.WrongReducer && !l.reducerDoubted
-	news := stir != l.Stir || len(r.Gauges) != l.Gauges || newlySuspected
-	showsSomething := stir != 0 || !l.empty() || len(l.Holes) > 0
-	onlyAnEndWouldTell := suspense && stuck
-	due := news || showsSomething || onlyAnEndWouldTell
-	l.oldest, l.owed = oldest, due || suspense && grew
-	l.overdue = time.Time{}
-	switch since := time.Since(l.at); {
-	case !due:
-		return false, nil
-	case behind && (stir == l.Stir || len(l.Splits) > 0):
-		return false, nil
-	case since < r.restAfterListing(grew, news):
-		if since > relistAfter {
-			l.overdue = l.at.Add(relistAfter)
-		}
-		return false, nil
-	case grew && since < relistAfter && stir == l.Stir && !l.holeIsDue():
-		return false, nil
-	}
-	if err := r.work.addKeys(r.ctx, r.Weight()); err != nil { // a listing copies the pass, and analyzes all that it has found
-		return false, err
-	}
-	began, before := time.Now(), r.book.Listing
-	l.waited = 0
-	if err := r.listAgain(reducerDoubted, behind); errors.Is(err, pass.ErrWrongGuess) {
-		r.logs, r.dirty, r.misguessed, l.owed = nil, true, true, true
-		return false, nil // the next visit's pass goes back, with the hint
-	} else if err != nil {
-		return false, err
-	}
-	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
-	l.owed, l.reducerDoubted = !l.holeDue.IsZero(), reducerDoubted
-	if behind {
-		l.Stir++ // so that it is listed again
-	} else {
-		l.Gauges = len(r.Gauges)
-	}
-	// The first full listing is worth saving even if it shows nothing new: what it has recalled spares each query a search of the backlog.
-	endsBacklog := l.partial && !behind
-	l.partial = behind
-	was := readListed(before)
-	r.book.FormerListing = nil
-	r.book.Listing, err = json.Marshal(l)
-	now := readListed(r.book.Listing)
-	return endsBacklog || !reflect.DeepEqual(was.Listing, now.Listing) || !reflect.DeepEqual(was.Holes, now.Holes), err
-}
-
-// restAfterListing holds a room's listings to a tenth of the time. But on an overloaded
-// machine all are slow, so that must not put off by minutes one that may show a new split.
-func (r *sweptRoom) restAfterListing(grew, news bool) time.Duration {
-	l := &r.listed
-	if !grew && (news || l.took <= quickListing) {
-		return 0
-	}
-	rest := 10 * l.took
-	if news { // one slow listing may be a stall
-		rest = min(rest, 10*l.tookBefore)
-	}
-	if l.holeIsDue() { // a skip is never news, since time and not a record proves it
-		return min(rest, relistAfter)
-	}
-	return rest
-}
-
-func (l *listed) holeIsDue() bool { return !l.holeDue.IsZero() && !time.Now().Before(l.holeDue) }
-
-// copyOfPass returns one that may be ended, while the room's own goes on.
-func (r *sweptRoom) copyOfPass() *pass.Pass {
-	return pass.New(r.Clone(), r.passOptions(r.Hints(), r.forest))
-}
-
-func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
-	if _, err := r.forest(); err != nil {
-		return err
-	}
-	ending := r.copyOfPass()
+func (r *lister) listAgain(reducerDoubted, behind bool) error {
+	ending := r.Pass()
 	// The logs may have grown since, and the lineages end where the lanes do.
 	for _, at := range ending.Lanes() {
 		for _, e := range r.extent.ends {
@@ -240,8 +136,8 @@ func (r *sweptRoom) listAgain(reducerDoubted, behind bool) error {
 }
 
 // listSplits leaves out what only a wrong reducer shows before it chooses, since that would crowd out the real splits.
-func (r *sweptRoom) listSplits(f listingGate, current, unnamed []*finding, stranger bool) error {
-	l, firsts := &r.listed, map[*finding]bool{}
+func (r *lister) listSplits(f listingGate, current, unnamed []*finding, stranger bool) error {
+	l, firsts := r.listed, map[*finding]bool{}
 	current = slices.DeleteFunc(current, func(found *finding) bool {
 		if found.Kind == judge.Unexplained {
 			unnamed = append(unnamed, found)

@@ -7,10 +7,11 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
-func listedGists(swept verdict.Swept) string {
+func listedGists(swept visit.Swept) string {
 	var gists []string
 	for _, c := range swept.Splits {
 		gists = append(gists, gist(&report.Report{Culprit: c}))

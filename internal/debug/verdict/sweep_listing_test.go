@@ -13,6 +13,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -27,7 +28,7 @@ func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
 			w := newWorld("a: p:1 x+1, p:2 y+1\nb: check, p:2 y+1")
 			w.SetTail(room, "b", source.Live)
 			s := w.sweeper(w)
-			visit := func() verdict.Swept {
+			visit := func() visit.Swept {
 				if time.Sleep(time.Second); c.restarts {
 					s = w.sweeper(w)
 					Must(s.Sweep(t.Context(), room))
@@ -119,7 +120,7 @@ func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {
 		b.apply(a.make("y+1"))
 		b.log("check", "state")
 		src := p.capture()
-		s := verdict.NewSweeper(src, src, p.reducer())
+		s := visit.NewSweeper(src, src, p.reducer())
 		for second := range 14 {
 			swept := Must(s.Sweep(t.Context(), room))
 			if second < 10 && (len(swept.Splits) > 0 || !swept.Again) || second == 13 && (len(swept.Splits) != 1 || swept.Again) {
@@ -132,7 +133,7 @@ func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {
 
 func TestTheRightReducerListsWhatAWrongOneSwept(t *testing.T) {
 	w := newWorld("a: p:1 x=1, q:1 x=2\nb: q:1 x=2, p:1 x=1")
-	wrong := verdict.NewSweeper(w, w, reducer.Func("wrong", func(reducer.Event, reducer.State) error { return reducer.ErrRejected }))
+	wrong := visit.NewSweeper(w, w, reducer.Func("wrong", func(reducer.Event, reducer.State) error { return reducer.ErrRejected }))
 	wrong.Pace = pace
 	Equal(t, "listed under the wrong reducer", len(sweep(t, wrong).Splits), 0)
 	if swept := sweep(t, w.sweeper(w)); swept.WrongReducer || len(swept.Splits) != 1 || swept.Splits[0].Kind != report.Order {

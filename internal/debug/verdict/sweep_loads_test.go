@@ -7,6 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -47,7 +48,7 @@ func TestASweeperThatKeepsUpEndsTheLanesOfReplicasThatHaveLeft(t *testing.T) {
 	p, a, b := newPlay()
 	run(1, "n+1", a, b)
 	src := p.capture()
-	sweeper, examined := verdict.NewSweeper(src, src, p.reducer()), int64(0)
+	sweeper, examined := visit.NewSweeper(src, src, p.reducer()), int64(0)
 	for range loads {
 		captureNews(p, src, func() { loadAndUnload(p, a) })
 		src.SetTail(room, "a", source.Live)
@@ -75,7 +76,7 @@ func sweptPastAHealedDrift(t *testing.T) (*play, *actor, *actor, *memory.Source,
 	run(1, "k=2", a, b)
 	run(40, "n+1", a, b)
 	src := p.capture()
-	sweeper := verdict.NewSweeper(src, src, p.reducer())
+	sweeper := visit.NewSweeper(src, src, p.reducer())
 	step := func(steps func()) {
 		captureNews(p, src, steps)
 		src.SetTail(room, "a", source.Live)

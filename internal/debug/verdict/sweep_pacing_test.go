@@ -9,7 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -34,7 +34,7 @@ func TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit(t *testing.T) {
 			w := newWorld("a: p:1 x+1, p:2 x+1 as x+7\nb: p:1 x+1, p:2 x+1")
 			left := new(atomic.Int64)
 			left.Store(call)
-			s := verdict.NewSweeper(w, w, stalling{calculator, left, false})
+			s := visit.NewSweeper(w, w, stalling{calculator, left, false})
 			Equal(t, "splits at first", len(sweep(t, s).Splits), 1)
 			stalled = left.Swap(0) <= 0
 			w.play("a", "p:3 y+1")
@@ -55,7 +55,7 @@ func TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit(t *testing.T) {
 func TestARoomWhoseListingsAreAllSlowRestsBetweenThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:2 x+1")
-		s := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+		s := visit.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
 		slow := 0
 		for seq := 3; seq < 200; seq++ {
 			for _, replica := range []string{"a", "b"} {
@@ -84,7 +84,7 @@ func TestSlowListingsDoNotPutOffASkipByMinutes(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w, want := newWorld(c.first), 1
 			w.SetTail(room, "b", c.tail)
-			s := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+			s := visit.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
 			Must(s.Sweep(t.Context(), room))
 			if c.then != "" {
 				w.play("b", c.then)

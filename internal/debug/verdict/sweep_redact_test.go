@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/format/squeeze"
 	"example.com/splitpoint/internal/lab/memory"
@@ -20,7 +21,7 @@ type ageing struct {
 	p       *play
 	a, b    *actor
 	src     *memory.Source
-	sweeper *verdict.Sweeper
+	sweeper *visit.Sweeper
 }
 
 func newAgeing(t *testing.T, begin func(a, b *actor)) *ageing {
@@ -34,7 +35,7 @@ func newAgeing(t *testing.T, begin func(a, b *actor)) *ageing {
 }
 
 func (r *ageing) restartSweeper() {
-	r.sweeper = verdict.NewSweeper(r.src, r.src, r.p.reducer())
+	r.sweeper = visit.NewSweeper(r.src, r.src, r.p.reducer())
 	r.sweeper.Pace = 8
 }
 

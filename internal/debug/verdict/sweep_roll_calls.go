@@ -2,11 +2,7 @@ package verdict
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
@@ -14,35 +10,9 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-const (
-	// For slowRollsFor after a roll call has taken over slowRoll, only mostSlowRolls visits wait for one at a time.
-	slowRoll, slowRollsFor = 3 * time.Second, 2 * holeGrace
-	mostSlowRolls          = 8
-)
-
-// rollThrottle keeps the rooms that wait for a stalled recorder from taking up all of a sweeper's workers.
-type rollThrottle struct {
-	underWay atomic.Int64
-	lastSlow atomic.Pointer[time.Time]
-}
-
-// call fails as if a recorder were cut off where it may not wait.
-func (g *rollThrottle) call(ctx context.Context, caller source.RollCaller, room string) error {
-	defer g.underWay.Add(-1)
-	if calls, slow := g.underWay.Add(1), g.lastSlow.Load(); calls > mostSlowRolls && slow != nil && time.Since(*slow) < slowRollsFor {
-		return source.ErrUnheard
-	}
-	began := time.Now()
-	err := caller.CallRoll(ctx, room)
-	if errors.Is(err, source.ErrUnheard) && time.Since(began) > slowRoll {
-		g.lastSlow.Store(new(time.Now()))
-	}
-	return err
-}
-
 // holdUnproved returns apart the findings that a run which no node knows may explain, while a
 // recorder is silent. If such a run may just have come, they are left to the next visit.
-func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []*finding, _ error) {
+func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*finding, _ error) {
 	caller, can := r.src.(source.RollCaller)
 	if !can {
 		return current, nil, nil
@@ -76,7 +46,7 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 	if len(holding) == 0 {
 		return current, nil, nil
 	}
-	silent := r.callRoll(caller, reach, least)
+	silent := r.CallRoll(caller, reach, least)
 	silence := source.SilenceOf(silent)
 	if silence == source.Unknown {
 		return nil, nil, silent
@@ -89,9 +59,9 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 	for _, found := range current {
 		switch enough, inDoubt := holding[found]; {
 		case inDoubt && silence >= enough:
-			held, r.listed.holeDue = append(held, found), cmp.Or(r.listed.holeDue, time.Now().Add(holeGrace))
+			held, r.listed.HoleDue = append(held, found), cmp.Or(r.listed.HoleDue, r.Now().Add(holeGrace))
 		case inDoubt && changed:
-			r.listed.called[found.listedAs()], r.listed.holeDue = true, time.Now()
+			r.listed.called[found.listedAs()], r.listed.HoleDue = true, r.Now()
 		default:
 			kept = append(kept, found)
 		}
@@ -99,19 +69,8 @@ func (r *sweptRoom) holdUnproved(f *analysis, current []*finding) (kept, held []
 	return kept, held, nil
 }
 
-// callRoll is source.CallRoll, through the sweeper's throttle.
-func (r *sweptRoom) callRoll(caller source.RollCaller, reach source.Reach, refusing source.Silence) error {
-	began := time.Now()
-	silent := source.Muster(r.ctx, caller, r.Room, reach)
-	if source.SilenceOf(silent) >= refusing {
-		silent = r.roll.call(r.ctx, caller, r.Room)
-	}
-	r.listed.waited += time.Since(began)
-	return silent
-}
-
 // skipInDoubt reports whether such a run may have applied a finding's skipped event, and how much silence then holds it back.
-func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding source.Silence, _ error) {
+func (r *lister) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding source.Silence, _ error) {
 	holding = r.extent.Room.RefusingUntraced()
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
@@ -137,7 +96,7 @@ func (r *sweptRoom) skipInDoubt(f *analysis, found *finding) (inDoubt bool, hold
 }
 
 // mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
-func (r *sweptRoom) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
+func (r *lister) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
 	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}

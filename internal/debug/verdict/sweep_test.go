@@ -12,6 +12,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/format/squeeze"
 	"example.com/splitpoint/reducer"
@@ -93,7 +94,7 @@ func TestMarksServeAnyReducerThatGivesTheDecisiveReplays(t *testing.T) {
 			t.Errorf("it examined %d events, want %d to %d", got.Examined, c.least, c.most)
 		}
 	}
-	heir := verdict.NewSweeper(w, w, reducer.Func("another build", calculate))
+	heir := visit.NewSweeper(w, w, reducer.Func("another build", calculate))
 	Equal(t, "events that a new build sweeps again", sweep(t, heir).Examined, int64(0))
 }
 
@@ -125,7 +126,7 @@ func TestARoomCannotFillTheSweepersMemory(t *testing.T) {
 		apart.play("a", fmt.Sprintf("p:%d x+1", n))
 		apart.play("b", fmt.Sprintf("q:%d x+1", n))
 	}
-	for w, want := range map[*world]error{apart: verdict.ErrTooLarge, newWorld("").count(1, 2000, only(9)): nil} {
+	for w, want := range map[*world]error{apart: visit.ErrTooLarge, newWorld("").count(1, 2000, only(9)): nil} {
 		s := w.sweeper(w)
 		s.MemoryBytes = 1 << 20
 		if _, err := s.Sweep(t.Context(), room); !errors.Is(err, want) {
@@ -193,7 +194,7 @@ func TestRankingDoesNotSearchForAnEventThatWasSkippedLongAgo(t *testing.T) {
 
 func TestReplicasThatGoOnMatchWithoutALogThatStaysClosed(t *testing.T) {
 	w := newWorld("c: p:1 l+1").count(1, 2, only(0))
-	s := verdict.NewSweeper(w, w, calculator)
+	s := visit.NewSweeper(w, w, calculator)
 	s.MemoryBytes = 4 << 20 // which fails a room once 4,096 of its records wait
 	for n := 3; n <= 6000; n++ {
 		for _, replica := range []string{"a", "b"} {

@@ -22,8 +22,8 @@ import (
 const mostCrowded = 4 * ListedSplits
 
 // followUp says what has become of the splits that the last listing had and this one lacks.
-func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
-	l := &r.listed
+func (r *lister) followUp(f *analysis, last Listing, behind bool) {
+	l := r.listed
 	isOver := func(was *report.Culprit) bool {
 		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *report.Culprit) bool { return mayRestate(now, was) })
 	}
@@ -60,7 +60,7 @@ func (r *sweptRoom) followUp(f *analysis, last Listing, behind bool) {
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.
-func (r *sweptRoom) followCrowded(f *analysis, was *report.Culprit, allAreHeard func() bool) *report.Culprit {
+func (r *lister) followCrowded(f *analysis, was *report.Culprit, allAreHeard func() bool) *report.Culprit {
 	now := outlineOf(was)
 	now.Healed = report.Healed
 	for _, found := range f.all {

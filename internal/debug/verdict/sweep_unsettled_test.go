@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -74,7 +75,7 @@ func TestAWrongReducerEndsNoListedSplit(t *testing.T) {
 		Equal(t, "the split", w.listedAfter(t, alike+"q:1 x=1, r:1 x=2", alike+"r:1 x=2, q:1 x=1").Splits[0].Kind, report.Order)
 		w.count(9, 100, only(0))
 		doesNothing := reducer.Func("wrong", func(reducer.Event, reducer.State) error { return nil })
-		listing := sweep(t, verdict.NewSweeper(w, w, doesNothing))
+		listing := sweep(t, visit.NewSweeper(w, w, doesNothing))
 		Equal(t, "the reducer is wrong", listing.WrongReducer, true)
 		Equal(t, "the room is still listed", len(listing.Splits) > 0 || listing.Unexplained != "", true)
 	})
@@ -227,7 +228,7 @@ func TestAnExpiredSplitStaysListedThoughItsMarksAreMadeAnew(t *testing.T) {
 				w.play("a", fmt.Sprintf("t:%d y+1", n))
 				w.play("b", fmt.Sprintf("t:%d y+1", n))
 			}
-			slow := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+			slow := visit.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
 			slow.Pace = 2
 			Equal(t, "a backlog is left", Must(slow.Sweep(t.Context(), room)).Behind, true)
 		},

@@ -10,7 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -39,7 +39,7 @@ func TestVisitsOfLargeStatesTakeTurnsAndHoldUpNoSmallRoom(t *testing.T) {
 			records = append(records, span.Records...)
 		}
 		marks := &heldMarks{release: make(chan struct{})}
-		s := verdict.NewSweeper(w, marks, calculator)
+		s := visit.NewSweeper(w, marks, calculator)
 		s.MemoryBytes = 64 << 20
 		var visits sync.WaitGroup
 		visit := func(name string, records []history.Record) {

@@ -8,6 +8,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -98,7 +99,7 @@ func TestAnExpiredDriftThatHealedHasTheRecordsOfASplitThatLasts(t *testing.T) {
 				}
 				run(40, "n+1", a, b)
 				src := p.capture()
-				sweeper := verdict.NewSweeper(src, src, p.reducer())
+				sweeper := visit.NewSweeper(src, src, p.reducer())
 				step := func(steps func()) {
 					captureNews(p, src, steps)
 					src.SetTail(room, "a", source.Live)

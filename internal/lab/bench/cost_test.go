@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -72,7 +73,7 @@ func TestTheStateInALongPartitionIsNotStored(t *testing.T) {
 	for _, replica := range truth.Replicas {
 		src.SetTail("big", replica, source.Live)
 	}
-	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	sweeper := visit.NewSweeper(src, src, kv.Reducer{})
 	sweeper.Pace = 1 << 16 // so that it doesn't give c up
 	for more := true; more; {
 		more = expect.Must(sweeper.Sweep(t.Context(), "big")).Behind
@@ -93,7 +94,7 @@ func TestASweeperRefusesARoomOfTooManyGaps(t *testing.T) {
 	for pos := history.Pos(2); pos < 2400; pos += 2 {
 		src.Lose("r", source.Range{Replica: "a", From: pos, To: pos}, source.Gap)
 	}
-	if _, err := verdict.NewSweeper(src, src, kv.Reducer{}).Sweep(t.Context(), "r"); err == nil {
+	if _, err := visit.NewSweeper(src, src, kv.Reducer{}).Sweep(t.Context(), "r"); err == nil {
 		t.Error("it was swept")
 	}
 	report := expect.Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -34,7 +34,7 @@ func benchmarkSweep(b *testing.B, shape string, visits int) {
 	b.ResetTimer()
 	for range b.N {
 		src := new(memory.Source)
-		sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+		sweeper := visit.NewSweeper(src, src, kv.Reducer{})
 		for visit := range visits {
 			for i, log := range logs {
 				expect.Check(src.Append("big", truth.Replicas[i], log[len(log)*visit/visits:len(log)*(visit+1)/visits]...))

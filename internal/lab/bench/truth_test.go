@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -99,7 +100,7 @@ func sweptSource(t *testing.T, truth *sim.Truth, logs [][]history.Record, throug
 		}
 		src.SetTail(truth.Room, truth.Replicas[i], source.Closed)
 	}
-	sweeper := verdict.NewSweeper(src, src, through)
+	sweeper := visit.NewSweeper(src, src, through)
 	for more := true; more; {
 		swept, err := sweeper.Sweep(t.Context(), truth.Room)
 		if more = swept.Behind; err != nil {

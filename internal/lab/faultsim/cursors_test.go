@@ -10,7 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -92,7 +92,7 @@ func (w *world) checkListed() {
 }
 
 func (w *world) splitIsUnlisted(nodes *client.Client, room string) bool {
-	examiner := verdict.NewSweeper(nodes, nil, kv.Reducer{})
+	examiner := visit.NewSweeper(nodes, nil, kv.Reducer{})
 	examiner.Pace = pace
 	swept, _ := examiner.Sweep(w.ctx, room) // other checkers see that it can be read
 	listed, _ := sweep.Survey(w.ctx, nodes.Wire(), room)

@@ -20,6 +20,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/sweep"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -230,7 +231,7 @@ func (w *world) sweep() {
 func (w *world) sweepUntil(ctx context.Context) {
 	nodes := w.connect(sweeperMachine)
 	defer nodes.Close()
-	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
+	examiner := visit.NewSweeper(nodes, nodes, kv.Reducer{})
 	examiner.Pace = pace
 	sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Delivery: sweep.Delivery{Receivers: []sweep.Receiver{w.checkFinding}},

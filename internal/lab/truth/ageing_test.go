@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/truth"
@@ -31,7 +32,7 @@ func TestRoomsThatAreSweptAsTheyExpire(t *testing.T) {
 type ageing struct {
 	*trial
 	src     *memory.Source
-	sweeper *verdict.Sweeper
+	sweeper *visit.Sweeper
 	sent    map[string]int
 	expired map[string]history.Pos
 }

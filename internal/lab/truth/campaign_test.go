@@ -20,6 +20,7 @@ import (
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -142,7 +143,7 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 		sweepWith = otherBuild{sweepWith, pick[uint64](t.plan, 1, 3, 20)}
 	default:
 	}
-	sweeper, sent := verdict.NewSweeper(src, src, sweepWith), map[string]int{}
+	sweeper, sent := visit.NewSweeper(src, src, sweepWith), map[string]int{}
 	sweeper.Pace = t.anyPace()
 	for round := 1; round <= rounds; round++ {
 		if err := t.grow(src, view, sent, round, rounds); err != nil {
@@ -236,7 +237,7 @@ func (b otherBuild) Apply(event reducer.Event, keys []history.Change) error {
 // anyPace is mostly short, so that a small room has many rounds and snapshots.
 func (t *trial) anyPace() uint64 { return pick[uint64](t.plan, 0, 1, 3, 8, 40) }
 
-func sweep(ctx context.Context, sweeper *verdict.Sweeper) error {
+func sweep(ctx context.Context, sweeper *visit.Sweeper) error {
 	for {
 		if progress, err := sweeper.Sweep(ctx, roomName); err != nil {
 			return fmt.Errorf("sweep: %w", err)
@@ -671,7 +672,7 @@ func TestAHealthyBusyRoomAgreesThroughoutExpiry(t *testing.T) {
 			room := newTrial(s, seed).anyStyle()
 			room.enact()
 			src, sweeps := &memory.Source{Interval: max(16, room.interval%1024)}, room.IntN(2) == 0
-			sweeper, sent := verdict.NewSweeper(src, src, room.room.Reducer), map[string]int{}
+			sweeper, sent := visit.NewSweeper(src, src, room.room.Reducer), map[string]int{}
 			for round := 1; round <= rounds+1; round++ {
 				view := truth.View{Expired: map[string]history.Pos{}}
 				for _, replica := range room.room.Replicas {

@@ -11,21 +11,22 @@ import (
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/truth"
 )
 
-func (t *trial) newSweeper(src *memory.Source) *verdict.Sweeper {
-	sweeper := verdict.NewSweeper(src, src, t.room.Reducer)
+func (t *trial) newSweeper(src *memory.Source) *visit.Sweeper {
+	sweeper := visit.NewSweeper(src, src, t.room.Reducer)
 	sweeper.Pace = t.anyPace()
 	return sweeper
 }
 
 // listingOf sweeps until no work is put off, and returns a copy of what is then listed.
-func listingOf(ctx context.Context, sweeper *verdict.Sweeper) (listing verdict.Listing, _ error) {
+func listingOf(ctx context.Context, sweeper *visit.Sweeper) (listing verdict.Listing, _ error) {
 	const mostVisits = 5 // a hole that is held back keeps it coming
-	last, err := verdict.Swept{Again: true}, sweep(ctx, sweeper)
+	last, err := visit.Swept{Again: true}, sweep(ctx, sweeper)
 	for visit := 0; visit < mostVisits && last.Again && err == nil; visit++ {
 		time.Sleep(time.Until(last.Due))
 		last, err = sweeper.Sweep(ctx, roomName)

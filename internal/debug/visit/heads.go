@@ -1,4 +1,4 @@
-package verdict
+package visit
 
 import (
 	"slices"
@@ -14,30 +14,25 @@ import (
 const resendGrace = 20 * time.Second
 
 // head returns one that has all that the book rests on, if the recorders keep up.
-func (r *sweptRoom) head() (source.Head, error) {
-	head, err := r.src.Head(r.ctx, r.Room)
-	if ahead := r.book.ReadPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
-		return r.src.FreshHead(r.ctx, r.Room, ahead)
+func (r *room) head() (source.Head, error) {
+	isLive := func(l source.Log) bool { return l.Tail == source.Live }
+	head, err := r.src.Head(r.ctx, r.name)
+	if ahead := r.book().ReadPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) {
+		return r.src.FreshHead(r.ctx, r.name, ahead)
 	}
 	return head, err
 }
 
 // awaitSweptRecords fails while a head lacks records that the book rests on, and that their recorder may yet send.
-func (r *sweptRoom) awaitSweptRecords(head source.Head) error {
-	if time.Since(time.Unix(0, int64(r.book.Version))) > resendGrace {
+func (r *room) awaitSweptRecords(head source.Head) error {
+	if time.Since(time.Unix(0, int64(r.book().Version))) > resendGrace {
 		return nil
 	}
 	for _, l := range head.Logs {
-		if anchor := r.book.Anchors[l.Replica]; !l.Ended() && anchor.Epoch == l.Epoch && anchor.Pos > l.End {
+		if anchor := r.book().Anchors[l.Replica]; !l.Ended() && anchor.Epoch == l.Epoch && anchor.Pos > l.End {
 			lacked := source.Range{Replica: l.Replica, From: l.End + 1, To: anchor.Pos}
 			return &source.MissingError{Missing: []source.Missing{{Range: lacked, Reason: source.Unavailable}}}
 		}
 	}
 	return nil
-}
-
-// freshHead is for a listing, whose waits for recorders don't count as its work.
-func (r *sweptRoom) freshHead(replicas []string) (source.Head, error) {
-	defer func(began time.Time) { r.listed.waited += time.Since(began) }(time.Now())
-	return r.src.FreshHead(r.ctx, r.Room, replicas)
 }

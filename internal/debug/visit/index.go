@@ -1,4 +1,4 @@
-package verdict
+package visit
 
 import (
 	"errors"
@@ -19,6 +19,8 @@ const (
 	segmentRounds = 4
 	// backlogSegments is how many are indexed at a time in a backlog, since each time may store every key's value again.
 	backlogSegments = 256
+	// logsAtOnce is the most whose indexes one visit extends.
+	logsAtOnce = 8
 )
 
 // indexing is how far a room's indexes have come.
@@ -31,17 +33,17 @@ type indexing struct {
 }
 
 // indexOf returns a log's index, or a new one.
-func (r *sweptRoom) indexOf(l *timeline.Log) *lookup.Index {
-	if index := r.book.Indexes[l.Replica]; index != nil {
+func (r *room) indexOf(l *timeline.Log) *lookup.Index {
+	if index := r.book().Indexes[l.Replica]; index != nil {
 		return index
 	}
-	return lookup.New(history.Pos(segmentRounds * r.pace()))
+	return lookup.New(history.Pos(segmentRounds * r.pace))
 }
 
 // skim extends the preludes and, if they are stored, the indexes.
-func (r *sweptRoom) skim(behind, indexes bool, deadline time.Time) error {
+func (r *room) skim(behind, indexes bool, deadline time.Time) error {
 	through := r.passed(behind)
-	lagsFar := slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool {
+	lagsFar := slices.ContainsFunc(r.openLogs(), func(l *timeline.Log) bool {
 		index := r.indexOf(l)
 		return through(l) >= index.Due(l.Expired)+backlogSegments*index.Segment
 	})
@@ -60,20 +62,20 @@ func (r *sweptRoom) skim(behind, indexes bool, deadline time.Time) error {
 }
 
 // extendIndexes adds the segments that are due, until a deadline.
-func (r *sweptRoom) extendIndexes(behind bool, deadline time.Time) error {
-	logs, through := r.extent.Room.Logs, r.passed(behind)
+func (r *room) extendIndexes(behind bool, deadline time.Time) error {
+	logs, through := r.openLogs(), r.passed(behind)
 	isDue := func(l *timeline.Log) bool { return through(l) >= r.indexOf(l).Due(l.Expired) }
 	var due []lookup.Growth
 	for _, l := range logs {
-		if isDue(l) && len(due) < sideBySide {
-			r.book.Indexes[l.Replica] = r.indexOf(l)
-			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book.IndexShelf(r.ctx, l.Replica)})
+		if isDue(l) && len(due) < logsAtOnce {
+			r.book().Indexes[l.Replica] = r.indexOf(l)
+			due = append(due, lookup.Growth{Index: r.indexOf(l), Log: l, To: through(l), Shelf: r.book().IndexShelf(r.ctx, l.Replica)})
 		}
 	}
-	switch err := lookup.Extend(due, deadline, r.book.PreludesBulk(r.ctx, r.duePreludes(), through)); {
+	switch err := lookup.Extend(due, deadline, r.book().PreludesBulk(r.ctx, r.duePreludes(), through)); {
 	case errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach): // they are made again, and the pass's work stays
 		for _, growth := range due {
-			r.book.DropIndex(growth.Log.Replica)
+			r.book().DropIndex(growth.Log.Replica)
 		}
 	case err != nil:
 		return err
@@ -81,14 +83,14 @@ func (r *sweptRoom) extendIndexes(behind bool, deadline time.Time) error {
 	r.indexesLag = slices.ContainsFunc(logs, isDue)
 	r.indexesDue = map[string]history.Pos{}
 	for _, l := range logs {
-		r.book.ExpireIndex(l.Replica, l.Expired)
+		r.book().ExpireIndex(l.Replica, l.Expired)
 		r.indexesDue[l.Replica] = r.indexOf(l).Due(l.Expired)
 	}
 	return nil
 }
 
 // owesAnIndex reports whether a log has been followed to where its index is due.
-func (r *sweptRoom) owesAnIndex() bool {
+func (r *room) owesAnIndex() bool {
 	return slices.ContainsFunc(r.logs, func(s source.Sequel) bool {
 		due := r.indexesDue[s.Replica]
 		return due > 0 && s.From > due

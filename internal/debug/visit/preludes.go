@@ -1,4 +1,4 @@
-package verdict
+package visit
 
 import (
 	"slices"
@@ -10,8 +10,8 @@ import (
 )
 
 // duePreludes returns the roots whose preludes the sweeper is to store.
-func (r *sweptRoom) duePreludes() []*lineage.Life {
-	return slices.DeleteFunc(slices.Clone(r.extent.Lives), func(life *lineage.Life) bool {
+func (r *room) duePreludes() []*lineage.Life {
+	return slices.DeleteFunc(slices.Clone(r.watch.Forest().Lives), func(life *lineage.Life) bool {
 		due := r.preludeDue(life)
 		return life.Start != timeline.Born || due == 0 || life.End < due
 	})
@@ -19,9 +19,9 @@ func (r *sweptRoom) duePreludes() []*lineage.Life {
 
 // preludeDue is Book.PreludeDue, but a stored prelude is also due at the end of a life that has stopped growing.
 // A query then has no records to settle, and so reads no keys.
-func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
-	stored, due := r.book.Preludes[life.Log.Replica].Through, r.book.PreludeDue(life.Log.Replica)
-	stopped := life.End < life.Log.End || ended(life.Log)
+func (r *room) preludeDue(life *lineage.Life) history.Pos {
+	stored, due := r.book().Preludes[life.Log.Replica].Through, r.book().PreludeDue(life.Log.Replica)
+	stopped := life.End < life.Log.End || life.Log.Ended()
 	if stopped && 0 < stored && stored < life.End {
 		return min(due, life.End)
 	}
@@ -29,13 +29,13 @@ func (r *sweptRoom) preludeDue(life *lineage.Life) history.Pos {
 }
 
 // extendPreludes reads those that are due, as far as the pass has.
-func (r *sweptRoom) extendPreludes(behind bool) error {
+func (r *room) extendPreludes(behind bool) error {
 	roots, through := r.duePreludes(), r.passed(behind)
-	if err := timeline.SkimPreludes(r.book.PreludesBulk(r.ctx, roots, through)); err != nil {
+	if err := timeline.SkimPreludes(r.book().PreludesBulk(r.ctx, roots, through)); err != nil {
 		return err
 	}
 	for _, root := range roots {
-		if err := r.prelude(root.Log).Extend(root.Log, min(root.End, through(root.Log))); err != nil {
+		if err := r.book().PreludeOf(r.ctx, root.Log).Extend(root.Log, min(root.End, through(root.Log))); err != nil {
 			return err
 		}
 	}
@@ -43,36 +43,36 @@ func (r *sweptRoom) extendPreludes(behind bool) error {
 }
 
 // storePreludes puts those that are due in the book, and drops those whose logs have begun to expire.
-func (r *sweptRoom) storePreludes() error {
+func (r *room) storePreludes() error {
 	for _, root := range r.duePreludes() {
 		l := root.Log
-		if p := r.prelude(l); !p.Ended && p.Through < r.preludeDue(root) {
+		if p := r.book().PreludeOf(r.ctx, l); !p.Ended && p.Through < r.preludeDue(root) {
 			continue
 		}
-		if err := r.settle(l, anyFind); err != nil {
+		if err := r.watch.SettlePrelude(l); err != nil {
 			return err
 		}
-		if err := r.book.PutPrelude(r.ctx, l.Replica, r.prelude(l)); err != nil {
+		if err := r.book().PutPrelude(r.ctx, l.Replica, r.book().PreludeOf(r.ctx, l)); err != nil {
 			return err
 		}
 		l.Prelude = nil // its lists of keys have changed
 	}
 	r.preludesDue = map[string]history.Pos{}
-	for _, life := range r.extent.Lives {
+	for _, life := range r.watch.Forest().Lives {
 		switch replica := life.Log.Replica; {
 		case life.Start != timeline.Born:
 		case life.End < life.Log.End: // it grows no more
 			r.preludesDue[replica] = 0
 		default:
-			r.preludesDue[replica] = r.book.PreludeDue(replica)
+			r.preludesDue[replica] = r.book().PreludeDue(replica)
 		}
 	}
-	r.book.KeepPreludes(r.preludesDue)
+	r.book().KeepPreludes(r.preludesDue)
 	return nil
 }
 
 // owesAPrelude reports whether a log has been followed to where its prelude is due.
-func (r *sweptRoom) owesAPrelude() bool {
+func (r *room) owesAPrelude() bool {
 	return slices.ContainsFunc(r.logs, func(s source.Sequel) bool {
 		due := r.preludesDue[s.Replica]
 		return due > 0 && s.From > due

@@ -1,0 +1,18 @@
+// Package visit is the sweeper's driver. It takes one room's pass on as its records land, and stores that work as marks.
+//
+// Package sweep says which room is visited when, and what becomes of a listing. Package verdict says what a listing holds,
+// and is reached only through verdict.Watch. This package owns the rest: the pass between visits, the memory, the clock and all waits.
+// Nothing here decides what a split is.
+//
+// A visit takes these steps, each in the file of its name:
+//
+//	follow     Take the new records of logs that have simply grown. That opens nothing, and is all that most visits do.
+//	advance    Otherwise open the room from a head (heads.go), and pass on from the book's newest state that fits.
+//	index      After that, extend the indexes of long logs,
+//	preludes   and what logs with no opening restore began with.
+//	retention  Drop the marks of what has expired, and take its content out of the rest.
+//	listing    Have the room listed again, if that may show something new and is worth its cost.
+//
+// Last it saves the book, if enough has changed (room.go). A Sweeper keeps rooms in memory between visits, but may
+// lose any of them at any time: the next visit then begins from the stored book.
+package visit
