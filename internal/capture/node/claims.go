@@ -72,6 +72,10 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 	return held, nil
 }
 
+func (n *Node) saveForks(ctx context.Context, _ *wire.Session, room string) (protocol.None, error) {
+	return protocol.None{}, n.cluster.SaveForks(ctx, room)
+}
+
 func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 	if len(claims) == 0 {
 		return nil

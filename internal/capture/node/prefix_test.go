@@ -34,6 +34,7 @@ func requestsAbout(room string) map[wire.Method][]byte {
 		protocol.Head.Method:          protocol.HeadRequest{Rooms: []string{"b/ours", room}},
 		protocol.Read.Method:          parts,
 		protocol.ReadBulk.Method:      parts,
+		protocol.SaveForks.Method:     room,
 		protocol.Size.Method:          room,
 		protocol.Checkpoint.Method:    parts,
 		protocol.Seek.Method:          protocol.SeekRequest{Parts: parts},

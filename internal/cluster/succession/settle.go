@@ -39,7 +39,7 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 		for _, r := range o.positions.Without(Between(0, l.Expired)) {
 			same, err := l.sameUpTo(ctx, store, o, r)
 			if unsure(Between(same+1, r.To), err); err == nil {
-				l.broken = l.broken.Union(Between(same+1, r.To))
+				l.noteFork(Between(same+1, r.To), o.earlier, o.later)
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 		for _, lost := range l.covered(r) {
 			same, err := l.standsIn(ctx, store, r, lost)
 			if unsure(Set{lost}, err); err == nil && !same {
-				l.broken = l.broken.Union(Set{lost})
+				l.noteFork(Set{lost}, r, l.pieceAt(lost.From).Run)
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -169,11 +168,8 @@ func (w *world) forkHasSurfaced(ctx context.Context, nodes *client.Client, r *ro
 	})
 }
 
-// demandForksInReads demands that no log which a verdict found forked reads as whole. That is an open bug.
+// demandForksInReads demands that no log which a verdict found forked reads as whole.
 func (w *world) demandForksInReads(ctx context.Context, src source.Source, r *room, report *report.Report, when string) {
-	if !ShowsOpenBugs() {
-		return
-	}
 	for _, m := range report.Missing {
 		if l := r.logs[slices.Index(r.replicas, m.Replica)]; w.checkOwed(l, w.readBack(ctx, src, l), when) {
 			w.mu.Lock()
