@@ -107,7 +107,13 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 		if len(bounds.Unread) > 0 {
 			return nil, Lacking(bounds.Unread)
 		}
-		narrow(bounds.Events)
+		events := bounds.Events
+		if owner, unnamed := bounds.Room.Log(bounds.Until.Replica); unnamed == nil && len(logs) > 1 {
+			if events, err = bounds.Reach(owner, bounds.Until.Pos); err != nil {
+				return nil, err
+			}
+		}
+		narrow(events)
 	}
 	logs, ends := slices.Clone(logs), make([]history.Pos, len(logs))
 	for i := range logs {
@@ -118,22 +124,17 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 			return nil, err
 		}
 		held, err := ranges[0].CutAt(logs[i].Replica, ends[i])
+		if len(logs) > 1 && err == nil { // what it has skipped matters only to its peers' states
+			held, err = ranges[0].Reach(logs[i], ends[i])
+		}
 		if narrow(held); err != nil {
 			return nil, err
 		}
 	}
-	sequel, seen := scope.Sequel{Forest: forest}, time.Now()
+	sequel, seen := &scope.Sequel{Forest: forest}, time.Now()
 	for i := 0; i < len(logs) && len(logs) > 1; i++ {
-		if life := forest.At(history.Place{Replica: logs[i].Replica, Pos: ends[i]}); life != nil {
-			late, err := sequel.Late(life, ends[i])
-			if err != nil {
-				return nil, err
-			}
-			cut = cut.Without(late)
-			if late, err = scope.AwaitParents(logs[i], cut, seen); err != nil {
-				return nil, err
-			}
-			cut = cut.Without(late)
+		if cut, err = withoutLate(cut, sequel, logs[i], ends[i], seen); err != nil {
+			return nil, err
 		}
 	}
 	// After a gap a log's own records still say what it held at each of them, but not with which events.
@@ -143,6 +144,36 @@ func matchWithin(ranges []*scope.Range, logs []*timeline.Log, r *replay.Replayer
 		return []*Point{p}, err
 	}
 	return bringAll(forest, logs, ends, cut, r, recallIn(forest))
+}
+
+// withoutLate takes from a cut the events that a log lacks at a position, and goes on to apply.
+func withoutLate(cut *history.Cut, sequel *scope.Sequel, log *timeline.Log, pos history.Pos, seen time.Time) (*history.Cut, error) {
+	life := sequel.At(history.Place{Replica: log.Replica, Pos: pos})
+	if life == nil {
+		return cut, nil
+	}
+	at, err := log.ProgressAt(pos)
+	if err != nil {
+		return nil, err
+	}
+	named := at.Cut.Filled() // the cut's other events are known to be skipped only by older records, or by its peers'
+	late, err := sequel.Late(life, pos)
+	if err != nil {
+		return nil, err
+	}
+	lateUnnamed, err := sequel.Applies(life, cut.Without(named))
+	if err != nil {
+		return nil, err
+	}
+	cut = cut.Without(late).Without(lateUnnamed)
+	came, err := scope.AwaitParents(log, cut, seen)
+	if err != nil {
+		return nil, err
+	}
+	if late.Size() > 0 || came.Size() > 0 { // a late parent's own ancestors may be on their way too
+		cut = cut.Intersect(named)
+	}
+	return cut.Without(came), nil
 }
 
 // endOf returns the position from which a log is brought to the cut, unless a missing range might move that.
@@ -200,6 +231,11 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 	if err := Lacking(log.Lacks(max(end, 1), end)); err != nil {
 		return nil, err
 	}
+	atEnd, err := log.ProgressAt(end)
+	if err != nil {
+		return nil, err
+	}
+	needed := cut.Intersect(atEnd.Cut.Filled()) // it has skipped the rest
 	for _, life := range slices.Backward(forest.Of(log.Replica)) {
 		if life.Base > end {
 			continue
@@ -208,7 +244,7 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 		last, err := log.ProgressAt(through)
 		if err != nil {
 			return nil, err
-		} else if !last.Cut.Filled().Contains(cut) {
+		} else if !last.Cut.Filled().Contains(needed) {
 			continue
 		}
 		for start := life; start != nil; start = start.Source {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lookup"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -63,16 +64,15 @@ func (g *gatherer) requireEmptyStart() error {
 	return g.requireStoredKeys()
 }
 
-// requireStoredKeys is for a log whose first event found a value, and so began from a stored state.
-// It refuses to leave out a key that later records, up to the first hash, show to come from no event.
+// requireStoredKeys refuses to leave out a key that later records, up to the first hash, show to come from no event.
+// The replica may have begun with it.
 func (g *gatherer) requireStoredKeys() error {
 	life := g.point.life
 	if !g.restsOnItsStart() || life != g.life || g.point.Pos >= life.End || g.wanted != nil && len(g.values) == len(g.wanted) {
 		return nil
 	}
-	first, err := life.Log.At(life.FirstRecord())
-	if err != nil || first.Kind != history.Event || !slices.ContainsFunc(first.Changes, func(c history.Change) bool { return len(c.Before) > 0 }) {
-		return err
+	if g.indexRulesOutStoredKeys() {
+		return nil
 	}
 	written := map[string]bool{}
 	for e, err := range life.Log.Scan(g.point.Pos+1, life.End) {
@@ -92,6 +92,20 @@ func (g *gatherer) requireStoredKeys() error {
 		}
 	}
 	return nil
+}
+
+// indexRulesOutStoredKeys reports whether the sweeper has seen each record after the point find what the log had left. That saves reading them.
+func (g *gatherer) indexRulesOutStoredKeys() bool {
+	p := g.point
+	end := &Point{forest: p.forest, life: p.life}
+	end.Place = p.life.Place(p.life.End)
+	drifts, known := driftsBefore(end, func() *lookup.Ledger {
+		if ledger := p.guide.Index(p.life.Log).Ledger(end.Pos); ledger != nil && ledger.Complete != 0 { // or it lists no key that appears
+			return ledger
+		}
+		return nil
+	})
+	return known && !slices.ContainsFunc(drifts, func(d lookup.Drift) bool { return d.Pos > p.Pos })
 }
 
 func (g *gatherer) refuseStored(keys map[string]bool, holder string) error {

@@ -97,6 +97,9 @@ func TestAStateLacksNoStoredKeyThatLaterRecordsGive(t *testing.T) {
 		"a: secretly x=5, secretly old=5, p:1 x+1, p:2 x+1, check":   true,
 		"a: secretly x=5, p:1 x+1, p:2 new+1, p:3 new+1, check":      false,
 		"a: secretly x=5, p:1 x+1, check, secretly old=5, p:2 old+1": false,
+		"a: secretly old=5, p:1 x+1, p:2 old+1":                      true,
+		"a: secretly old=5, p:1 x+1, p:2 x+1, check":                 true,
+		"a: p:1 x+1, p:2 new+1, p:3 new+1, check":                    false,
 	} {
 		_, err := State(Must(pointsIn(t, script.NewRoom(text).Source(), "a", source.Bound{Replica: "a", Pos: 1}))[0], StateQuery{})
 		Equal(t, text+" is refused", IsRefusal(err), refused)

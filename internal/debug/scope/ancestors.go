@@ -10,6 +10,48 @@ import (
 
 // A cut's holes are the events that its log names and lacks. What those follow in turn, only the other logs say.
 
+// Reach returns the events that a replica holds at a position, with those that it has skipped on the way, and their ancestors.
+func (r *Range) Reach(l *timeline.Log, pos history.Pos) (*history.Cut, error) {
+	progress, err := l.ProgressAt(pos)
+	if err != nil {
+		return nil, err
+	} else if progress.Gapped { // its holes may be what the gap holds
+		return progress.Cut.Filled(), nil
+	}
+	cut, err := r.withOlderHoles(l, pos, progress.Cut)
+	if err != nil {
+		return nil, err
+	}
+	return r.withAncestors(cut)
+}
+
+// withOlderHoles gives a log's cut the holes that its lineage had at each snapshot. A restore's own cut leaves them out, or claims them.
+func (r *Range) withOlderHoles(l *timeline.Log, pos history.Pos, cut *history.Cut) (*history.Cut, error) {
+	if len(l.Restores) == 0 || l.Restores[0] > pos {
+		return cut, nil
+	}
+	forest, err := r.forest()
+	if err != nil {
+		return nil, err
+	}
+	heard, holes := cut, history.NewCut(cut.Origins())
+	for life := forest.At(history.Place{Replica: l.Replica, Pos: pos}); life != nil && life.Source != nil; life = life.Source {
+		taken, err := life.Source.Last() // which is cached, and is where most snapshots are taken
+		if life.From.Pos < life.Source.End {
+			taken, err = life.Source.Log.ProgressAt(life.From.Pos)
+		}
+		if errors.As(err, new(*source.MissingError)) { // which refuses the questions that rest on it, and no others
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if taken.Cut.HasHoles() && !taken.Gapped && cut.Contains(taken.Cut) {
+			heard, holes = heard.Union(taken.Cut), holes.Union(taken.Cut.Filled().Without(taken.Cut))
+		}
+	}
+	return heard.Without(holes), nil
+}
+
 // withAncestors returns a cut with its holes filled, and with the ancestors of each that has a record in the room.
 func (r *Range) withAncestors(cut *history.Cut) (*history.Cut, error) {
 	cut = cut.Clone()

@@ -228,8 +228,8 @@ func (r *Range) readUntil() error {
 		return err
 	}
 	r.Events = progress.Cut.Filled()
-	if !progress.Gapped && !slices.Equal(r.Replicas, []string{owner.Replica}) {
-		r.Events, err = r.withAncestors(progress.Cut)
+	if !slices.Equal(r.Replicas, []string{owner.Replica}) {
+		r.Events, err = r.Reach(owner, r.Until.Pos)
 	}
 	if lacking := owner.Lacks(1, r.Until.Pos); progress.Gapped && len(lacking) > 0 && !slices.Contains(r.Replicas, owner.Replica) {
 		r.Unread = lacking[len(lacking)-1:]
