@@ -28,11 +28,10 @@ func TestAnIncidentLeadsItsReportAndTheCulpritStaysTheEarliest(t *testing.T) {
 		bisect r --incident 0 => 2 want an event`)
 }
 
-func TestARefusalLeadsWithTheIncidentThatWasAskedFor(t *testing.T) {
+func TestARefusalSaysWhetherItsLeadIsTheIncident(t *testing.T) {
 	room := newCounters("a: x1-6 z1~ z2 check y1-6 \n b: x1-2 x3! x4-6 z1-2 y1-6 \n c: x1-6 z1-2 y1-3 y4! y5-6")
 	newShell(t, room).expect(`
 		bisect r => 3 A lead[^\n]*event y:4
-		bisect r --incident x:3 => 3 A lead[^\n]*event x:3.*--incident x:3 --until a:6
 		bisect r --incident x:5 => 3 Incident x:5 isn't proved here.*A lead[^\n]*event y:4`)
 
 	var out strings.Builder

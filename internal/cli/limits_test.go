@@ -103,7 +103,7 @@ func TestAPageIsRefusedOverAParentThatMayHaveComeLater(t *testing.T) {
 		twins = append(twins, string(Must(os.ReadFile(s.file))))
 	}
 	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)
-	newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 z1 y2")).expect(page + ` => 1 b skipped event x:2\n`)
+	newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 z1 y2")).expect(page + ` => 1 b skipped event x:2; compared only`)
 }
 
 func TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement(t *testing.T) {

@@ -18,5 +18,5 @@ func TestAPageThatMayMeanOtherPlacesSaysSoFirstAndGivesTheirCommands(t *testing.
 	_, output := s.run(pageOf(1, 1, 2, 1) + " --json")
 	Check(json.Unmarshal([]byte(output), &report))
 	command := regexp.MustCompile(`bisect r| --hash \S+`).FindAllString(report.Alert.Others[0].Command, -1)
-	s.expect(command[0] + command[1] + command[2] + ` => 0 \A[^\n]*replica a lacks event x:2\n`)
+	s.expect(command[0] + command[1] + command[2] + ` => 0 \A[^\n]*replica a lacks event x:2; compared only`)
 }

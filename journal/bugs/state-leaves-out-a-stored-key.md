@@ -12,4 +12,4 @@
 
 **Cost.** In such a log with no check, `state --at` may read to the end.
 
-**Left.** If the first event finds no value, a key that appears later still passes for a drift after the position. That was read, not run.
+**Again.** It repeated in a log whose first event finds no value. Now every log with no opening restore is read on, unless the sweeper's index lists no drift after the position. The same test has that room, and was seen to fail on it.

@@ -14,7 +14,7 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// ErrNoCulprit is WriteCase's error for a verdict that is no split.
+// ErrNoCulprit is WriteCase's error for a verdict with neither a culprit nor a lead.
 var ErrNoCulprit = errors.New("there is no culprit, so no case was written")
 
 // WriteCase saves a verdict's case, and returns its size.
@@ -22,7 +22,7 @@ func (a *Asker) WriteCase(ctx context.Context, v *render.Verdict, path string) (
 	if v.Case != nil {
 		return 0, WrongCallf("the source is a case already, so --case doesn't apply")
 	}
-	if v.Culprit == nil {
+	if !v.HasCase() {
 		return 0, ErrNoCulprit
 	}
 	counted, charge := a.meter(v)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -22,6 +23,7 @@ type Question struct {
 	Since, Until verdict.Bound
 	Hashes       []string // none, or two of the form [REPLICA=]HASH
 	Around       time.Time
+	AsOf         time.Time // the hashes' places after it don't count
 	Incident     verdict.IncidentName
 
 	// No address holds these.
@@ -45,6 +47,8 @@ func (q Question) Check() error {
 		return WrongCallf("a replica's name is empty")
 	case !paged && !q.Around.IsZero():
 		return WrongCallf("--around goes with --hash; --since and --until narrow the range")
+	case !q.AsOf.IsZero() && (!paged || !q.Around.IsZero()):
+		return WrongCallf("--as-of goes with --hash, in place of --around")
 	case paged && !q.Until.IsZero():
 		return WrongCallf("the range ends at the two hashes, so --until doesn't go with --hash")
 	case !q.Incident.IsZero() && (paged || q.Quick):
@@ -60,6 +64,7 @@ func (q Question) Call() Call {
 		flag("incident", q.Incident.String()).
 		flag("hash", q.Hashes...).
 		flag("around", verdict.Bound{Time: q.Around}.String()).
+		flag("as-of", verdict.Bound{Time: q.AsOf}.String()).
 		flag("since", q.Since.String()).
 		flag("until", q.Until.String())
 }
@@ -68,9 +73,10 @@ func (q Question) Call() Call {
 func ParseQuestion(params url.Values) (Question, error) {
 	q := Question{Room: params.Get("room"), Replicas: params["replica"], Hashes: params["hash"]}
 	err := errors.Join(
-		CheckParams(params, []string{"room", "incident", "around", "since", "until"}, "replica", "hash"),
+		CheckParams(params, []string{"room", "incident", "around", "as-of", "since", "until"}, "replica", "hash"),
 		ParseParam(params, "incident", verdict.ParseIncidentName, &q.Incident),
 		ParseParam(params, "around", ParseTime, &q.Around),
+		ParseParam(params, "as-of", ParseTime, &q.AsOf),
 		ParseParam(params, "since", ParseBound, &q.Since),
 		ParseParam(params, "until", ParseBound, &q.Until),
 	)
@@ -137,4 +143,11 @@ func ParseBound(text string) (verdict.Bound, error) {
 		return verdict.Bound{}, fmt.Errorf("%w, or REPLICA:POS with POS from 1", errNoTime)
 	}
 	return verdict.Bound{Replica: text[:colon], Pos: history.Pos(pos)}, nil
+}
+
+// BoundsOf reads back a report's range.
+func BoundsOf(r *report.Range) (since, until verdict.Bound) {
+	since, _ = ParseBound(r.Since) // a Bound wrote them, and an empty one gives the zero Bound
+	until, _ = ParseBound(r.Until)
+	return since, until
 }

@@ -109,11 +109,14 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *report.C
 func (c *Case) copyContext(report *report.Report) {
 	original := &c.Report
 	report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
-	report.Unheard, report.Begins = original.Unheard, original.Begins
+	report.Unheard, report.Begins, report.Narrowed = original.Unheard, original.Begins, original.Narrowed
 }
 
 func (c *Case) taken() []string {
 	taken := []string{fmt.Sprintf("That the range was whole, and the search, which used the reducer %q.", c.Report.Reducer)}
+	if isLeadOfNoRange := c.Report.Reason != "" && c.Report.Range == nil; isLeadOfNoRange {
+		taken = []string{fmt.Sprintf("The search, which used the reducer %q.", c.Report.Reducer)}
+	}
 	if !c.Report.Quick {
 		taken = append(taken, "That no split is earlier.")
 	}

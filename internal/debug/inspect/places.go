@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -127,6 +128,11 @@ func (b *lookBack) seek(i int) error {
 			to = newest.Pos
 		case log.Unwritten() && log.Time.Before(b.time): // it had left before either state arose
 			continue
+		case w.notAfter < math.MaxInt64:
+			var err error
+			if to, err = log.LastBy(time.Unix(0, w.notAfter)); err != nil {
+				return err
+			}
 		}
 		places, from, err := b.placesIn(log, w, to)
 		if IsRefusal(err) { // what lies outside the two lineages can't refuse a page

@@ -1,19 +1,15 @@
 package render
 
 import (
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
 )
 
@@ -33,6 +29,7 @@ var parsedPage = sync.OnceValue(func() *template.Template {
 
 type page struct {
 	story
+	Tone        string // the class that sets its colour
 	Style       template.CSS
 	Replicas    string
 	Links       []Step
@@ -64,8 +61,11 @@ func (v *Verdict) page() page {
 	if v.Scene != nil {
 		p.Splits[0].Lanes = draw(v.Scene, v.Leading(), v.Masked)
 	}
-	if v.Outcome != report.Split {
-		p.Extents, p.Folded = extents(v.Report)
+	if p.Tone = string(p.Outcome); p.Partial {
+		p.Tone, p.Badge = "partial", "agree, in part"
+	}
+	if v.Outcome != report.Split || v.Narrowed != nil {
+		p.Extents, p.Folded = v.extents()
 	}
 	for i, row := range probes(v.Probes) {
 		if c, pair := v.Leading(), v.Probes[i].Replicas; c != nil && (pair == c.Evidence.Pair || pair == [2]string{c.Evidence.Pair[1], c.Evidence.Pair[0]}) {
@@ -75,68 +75,6 @@ func (v *Verdict) page() page {
 		}
 	}
 	return p
-}
-
-// extent is one log as a bar. Its lengths are percentages.
-type extent struct {
-	Replica, Label string
-	Held           float64
-	Holes          []hole
-}
-
-type hole struct {
-	Left, Width float64
-	Title       string
-}
-
-// extents draws the logs that lack something, and a few others.
-func extents(r *report.Report) (bars []extent, folded int) {
-	// The bars share one scale, and leave room for a range whose end is unknown.
-	const scale, mostHoles = 90, 200
-	byReplica, lacks := map[string]report.Log{}, map[string][]report.Missing{}
-	for _, replica := range r.Replicas {
-		byReplica[replica] = report.Log{Replica: replica, From: 1}
-	}
-	for _, m := range r.Missing {
-		byReplica[m.Replica], lacks[m.Replica] = report.Log{Replica: m.Replica, From: 1}, append(lacks[m.Replica], m)
-	}
-	for _, log := range r.Logs {
-		byReplica[log.Replica] = log
-	}
-	logs := slices.SortedFunc(maps.Values(byReplica), func(x, y report.Log) int {
-		return cmp.Or(min(len(lacks[y.Replica]), 1)-min(len(lacks[x.Replica]), 1), strings.Compare(x.Replica, y.Replica))
-	})
-	logs = logs[:min(len(logs), mostItems)]
-	first, last := history.Pos(history.MaxPos), history.Pos(1)
-	for _, log := range logs {
-		first, last = min(first, log.From), max(last, log.To)
-	}
-	for _, m := range r.Missing {
-		if first, last = min(first, m.From), max(last, m.From-1); m.To != nil {
-			last = max(last, *m.To)
-		}
-	}
-	percent := func(pos history.Pos) float64 { return scale * float64(pos-first) / float64(max(last+1-first, 1)) }
-
-	for _, log := range logs {
-		bar := extent{Replica: Name(log.Replica), Label: "nothing in the range"}
-		if log.To >= log.From {
-			bar.Held, bar.Label = percent(log.To+1), fmt.Sprintf("positions %d-%d", log.From, log.To)
-		}
-		lacked := lacks[log.Replica]
-		for _, m := range lacked[:min(len(lacked), mostHoles)] {
-			right := 100.0
-			if m.To != nil {
-				right = percent(*m.To + 1)
-			}
-			bar.Holes = append(bar.Holes, hole{percent(m.From), right - percent(m.From), Lacks(m)})
-		}
-		if len(lacked) > 0 {
-			bar.Label += "; lacks " + someOf(lacked, span)
-		}
-		bars = append(bars, bar)
-	}
-	return bars, len(byReplica) - len(bars)
 }
 
 type probe struct {

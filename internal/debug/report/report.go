@@ -29,6 +29,8 @@ type Report struct {
 	Replicas []string `json:"replicas"`
 	Outcome  Outcome  `json:"outcome"`
 	Range    *Range   `json:"range,omitempty"` // the bounds that were given, or an export's own
+	// Narrowed is nil if the question was about the whole room.
+	Narrowed *Narrowing `json:"narrowed,omitempty"`
 
 	Culprit *Culprit `json:"culprit,omitempty"`
 	Lasting *Culprit `json:"lasting,omitempty"`
@@ -61,11 +63,9 @@ type Report struct {
 	Suspect *Culprit `json:"suspect,omitempty"`
 	// Whole is the range that gave Lead or, with no lead, the newest whole one.
 	Whole *Range `json:"whole,omitempty"`
-	// Before is the newest whole range, if that ends before Lead.
-	Before *Range `json:"-"`
 	// Unlisted says that a recorder is silent and nothing lists the room's replicas, so only those that are named can agree.
 	Unlisted bool `json:"-"`
-	// Others has the replicas that lack nothing, if they can be compared by themselves.
+	// Others has the replicas that lack nothing, if they can be compared by themselves. It is empty if they would agree, and a split is known.
 	Others []string `json:"-"`
 
 	Logs   []Log    `json:"logs,omitempty"`
@@ -83,6 +83,16 @@ type Report struct {
 func (r *Report) Withdraw() {
 	r.Outcome, r.Culprit, r.Lasting, r.Incident = Refused, nil, nil, nil
 	r.Behind, r.Unheard, r.Begins, r.LastChecks = nil, nil, nil, nil
+}
+
+// LeadAlone returns a refusal's lead as the culprit of a report of its own. That is Quick, and keeps the Reason.
+func (r *Report) LeadAlone() *Report {
+	lead := *r.Lead
+	lead.Command = ""
+	return &Report{
+		Room: r.Room, Replicas: r.Replicas, Outcome: Split, Range: r.Whole, Culprit: &lead, Quick: true, Reason: r.Reason, Logs: r.Logs, Reducer: r.Reducer,
+		Notes: []string{"this split was the lead of a refusal: " + cmp.Or(r.Detail, string(r.Reason))},
+	}
 }
 
 // ListMissing puts ranges in a report's form.

@@ -121,8 +121,8 @@ func TestFromAnAlertsLinkToTheEventByKeyboard(t *testing.T) {
 
 	k.follow(`a[href="./ask"]`, "Ask about a room")
 	k.press("doc-42\t" + hashOfA + " \tb=" + hashOfB + "\r")
-	k.await("Replica b misapplied event a:4")
-	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB+"&around=2026-03-01T02%3A54%3A50Z")
+	k.await("Replica b misapplied event a:4; compared only the lineages of a:10 and b:10, from the start, without c")
+	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB+"&as-of=2026-03-01T02%3A54%3A50Z")
 }
 
 func TestABrowserSignsInOverTLSUntilItsCookieExpires(t *testing.T) {
@@ -149,7 +149,7 @@ func TestABrowserBehindAProxyNeedsNoTokenAndIsLoggedByName(t *testing.T) {
 	k.await("Incidents")
 	k.follow(`a[href="./ask"]`, "Ask about a room")
 	k.press("doc-42\t" + hashOfA + "\t" + hashOfB + "\r") // which takes two redirects
-	k.await("Replica b misapplied event a:4")
+	k.await("Replica b misapplied event a:4; compared only the lineages of a:10 and b:10, from the start, without c")
 	k.follow(`a[href^="show"]`, "Event a:4")
 	k.follow(`.top a[href="./"]`, "Incidents")
 	Equal(t, "the log names the reader", regexp.MustCompile(`who=kim .*action=read room=doc-42`).Match(Must(os.ReadFile(s.log))), true)

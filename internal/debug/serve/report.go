@@ -11,7 +11,6 @@ import (
 
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
-	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
@@ -48,7 +47,7 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if pinned := found.pinned(); !wantsJSON(r) && !pinned.Around.Equal(q.Around) {
+	if pinned := found.pinned(); !wantsJSON(r) && !pinned.AsOf.Equal(q.AsOf) {
 		return elsewhere(pinned.Call().Address()), nil
 	}
 	if s.Annals != nil && (found.Reason == source.Expired || len(found.Begins) > 0) {
@@ -60,12 +59,11 @@ func (s *Server) bisect(r *http.Request) (answer, error) {
 // elsewhere is an answer that has another address.
 type elsewhere string
 
-// pinned returns the question with the time at which its hashes were first found, since they may recur.
-// Positions wouldn't do, which a late run moves. Where other places lead to another event, the report lists them instead.
+// pinned returns the question as of its hashes' newest places, since they may recur. Positions wouldn't do, which a late run moves.
 func (found bisected) pinned() ask.Question {
 	q := found.question
-	if found.Alert != nil && found.Outcome != report.Refused && len(found.Alert.Others) == 0 && q.Around.IsZero() {
-		q.Around = slices.MinFunc(found.Alert.Hashes[:], func(x, y inspect.Sighting) int { return x.Time.Compare(y.Time) }).Time
+	if found.Alert != nil && found.Outcome != report.Refused && q.Around.IsZero() && q.AsOf.IsZero() {
+		q.AsOf = found.Alert.Newest
 	}
 	return q
 }
@@ -87,7 +85,7 @@ func (found bisected) page(*http.Request) (view, error) {
 	call := found.question.Call()
 	asJSON := render.Step{Why: "JSON", Address: "." + apiRoot + call.Address()}
 	sourceIsCase := v.Case != nil && !found.isKept
-	if v.Culprit != nil && !sourceIsCase && !v.Masked {
+	if v.HasCase() && !sourceIsCase && !v.Masked {
 		call.Verb = "case"
 		links = append(links, render.Step{Why: "download the case", Address: call.Address()})
 	}
@@ -116,7 +114,7 @@ func (s *Server) caseFile(r *http.Request) (answer, error) {
 	err = s.Ask(r.Context(), q.Room, func(ctx context.Context, asker *ask.Asker) (err error) {
 		v, err = asker.Bisect(ctx, q)
 		switch {
-		case err != nil || v.Culprit == nil:
+		case err != nil || !v.HasCase():
 		case v.Case != nil:
 			err = ask.WrongCallf("the source is a case already")
 		default:

@@ -91,12 +91,13 @@ func replicasOf(c *report.Culprit) []string {
 // caseFile takes a lead's case from the whole range that gave it.
 func (a *Archivist) caseFile(ctx context.Context, split *Finding, query verdict.Query, report *report.Report) (_ []byte, err error) {
 	if report.Incident == nil && report.Whole != nil {
-		query.Since, _ = ask.ParseBound(report.Whole.Since) // a Bound wrote them, and an empty one gives the zero Bound
-		query.Until, _ = ask.ParseBound(report.Whole.Until)
+		query.Since, query.Until = ask.BoundsOf(report.Whole)
 		report, err = verdict.Bisect(ctx, a.nodes, query)
 	}
 	if err != nil {
 		return nil, err
+	} else if split.is(report.Lead) { // which no whole range gives
+		report = report.LeadAlone()
 	} else if !split.is(report.Incident) {
 		return nil, fmt.Errorf("the verdict gives no case: %s %s", report.Outcome, report.Reason)
 	}

@@ -1,0 +1,62 @@
+package serve_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+)
+
+func TestANarrowedPageDrawsWhatWasComparedAndWhatIsMissing(t *testing.T) {
+	s := startServe(t, "--local", examples(t))
+	s.get("bisect?room=doc-43&until=b:3", http.StatusOK,
+		`<article class="partial">.*agree, in part.*<h1>[^<]*only from the start through b:3; outside that, replica b lacks positions 4-5</h1>`+
+			`.*class="missing".*compared positions 1-3 of 1-10; lacks positions 4-5`)
+	s.get("bisect?room=doc-43&replica=a&replica=c", http.StatusOK, `not compared: positions 1-10; lacks positions 4-5`)
+}
+
+func TestThePageOfARefusalOffersItsLeadsCase(t *testing.T) {
+	folder := recorded(t, roundOfCounts(0)+`{"room":"r","replica":"a","pos":9,"check":{"state":{}}}`+"\n")
+	s := startServe(t, "--local", folder)
+	s.get("bisect?room=r", http.StatusOK, `refused.*href="case\?room=r"`)
+	s.get("case?room=r", http.StatusOK, ".")
+}
+
+// roundOfCounts brings a and b back to a count of 0, and then b misapplies an event. So each round ends with the same two states.
+func roundOfCounts(round int) string {
+	var lines strings.Builder
+	event := func(replica string, pos int, before string, add, after int) {
+		fmt.Fprintf(&lines, `{"room":"r","replica":%q,"pos":%d,"id":"u:%[2]d","payload":{"op":"add","key":"k","n":%d},"before":{"k":%s},"after":{"k":{"count":%d}},"time":"2026-03-01T1%d:00:00Z"}`+"\n",
+			replica, pos, add, before, after, round)
+	}
+	before := "null"
+	if round > 0 {
+		event("a", 2*round, `{"count":1}`, -1, 0)
+		event("b", 2*round, `{"count":2}`, -1, 0)
+		before = `{"count":0}`
+	}
+	event("a", 2*round+1, before, 1, 1)
+	event("b", 2*round+1, before, 1, 2)
+	return lines.String()
+}
+
+func TestASavedAddressKeepsItsEventThoughTheHashesRecurAgain(t *testing.T) {
+	hashOf := func(count string) string { return history.KeyHash("k", []byte(`{"count":`+count+`}`)).String() }
+	question := "bisect?room=r&hash=a=" + hashOf("1") + "&hash=b=" + hashOf("2")
+	const answer = `<h1>Replica b misapplied event u:3[^<]*</h1>.*may instead mean a at position 1 and b at 1`
+
+	then := startServe(t, "--local", recorded(t, roundOfCounts(0)+roundOfCounts(1)))
+	saved := question
+	then.client.CheckRedirect = func(to *http.Request, _ []*http.Request) error {
+		saved = (&url.URL{Path: to.URL.Path, RawQuery: to.URL.RawQuery}).String()
+		return nil
+	}
+	then.get(question, http.StatusOK, answer)
+
+	later := startServe(t, "--local", recorded(t, roundOfCounts(0)+roundOfCounts(1)+roundOfCounts(2)))
+	later.get(saved, http.StatusOK, answer)
+	later.get(question, http.StatusOK, `<h1>Replica b misapplied event u:5`)
+}

@@ -1,0 +1,77 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// narrowing says what the measured range leaves out of its room. It is nil if the question was about all of it, or its bounds can't be read.
+func (in *inquiry) narrowing() *report.Narrowing {
+	x := in.extent
+	if x == nil || x.bounds == nil || len(x.bounds.Unread) > 0 {
+		return nil
+	}
+	n := &report.Narrowing{Compared: []report.Log{}}
+	for _, state := range in.States {
+		n.States = append(n.States, Bound{Replica: state.Replica, Pos: state.Pos}.String())
+	}
+	var outside []source.Missing
+	for _, member := range x.Room.Members {
+		if _, err := x.Room.Log(member); err != nil && !slices.Contains(x.replicas, member) {
+			n.LeftOut = append(n.LeftOut, report.Log{Replica: member, From: 1})
+			outside = append(outside, source.Missing{Range: source.Range{Replica: member, From: 1}, Reason: source.Gap})
+		}
+	}
+	for _, l := range x.Room.Logs {
+		last, open, isCompared := in.comparedThrough(l.Replica)
+		if !isCompared {
+			if !hasDeparted(l) {
+				n.LeftOut, outside = append(n.LeftOut, report.Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, SealedAfter: l.Seals}), append(outside, lossesOf(l)...)
+			}
+			continue
+		}
+		first, err := x.bounds.First(l)
+		if err != nil {
+			return nil
+		}
+		n.Compared = append(n.Compared, report.Log{Replica: l.Replica, From: first, To: last})
+		outside = append(outside, slices.DeleteFunc(lossesOf(l), func(m source.Missing) bool {
+			inRange := first < m.From && (m.From <= last || open)
+			return inRange && len(in.States) == 0 || slices.Contains(x.missing, m) // a page's lineage may begin after it
+		})...)
+	}
+	if in.report.Range == nil && len(in.States) == 0 && len(n.LeftOut) == 0 {
+		return nil
+	}
+	n.Missing = report.ListMissing(scope.Sort(outside))
+	return n
+}
+
+// comparedThrough returns the last position of a log in the range, and whether what follows it would be in the range too.
+func (in *inquiry) comparedThrough(replica string) (last history.Pos, open, isCompared bool) {
+	for _, state := range in.States {
+		if state.Replica == replica {
+			last, isCompared = max(last, state.Pos), true
+		}
+	}
+	for _, l := range in.extent.logs {
+		if l.Replica == replica && l.part != nil {
+			return l.part.Last(), l.part.Open, true
+		}
+	}
+	return last, false, isCompared
+}
+
+// lossesOf lists a log's gaps and unknown ends. What has expired, or was left out of an export, is no loss.
+func lossesOf(l *timeline.Log) []source.Missing {
+	losses := slices.Concat(l.Lacks(l.Expired+1, l.End), scope.SealedEnds(l.Log, l.Expired, l.End+1))
+	if l.Tail == source.Silent || l.Tail == source.Unreachable {
+		losses = append(losses, scope.Tail(l, 0))
+	}
+	return losses
+}
