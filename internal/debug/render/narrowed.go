@@ -27,19 +27,19 @@ func (v *Verdict) tellNarrowing(s *story) {
 	}
 	switch {
 	case len(n.States) > 0:
-		s.Headline += fmt.Sprintf("; compared only the lineages of %s, from %s", Names(n.States), since)
+		s.Scope += fmt.Sprintf("; compared only the lineages of %s, from %s", Names(n.States), since)
 	case v.Outcome == report.Agree && v.Range != nil:
-		s.Headline += fmt.Sprintf(", only from %s through %s", since, until)
+		s.Scope += fmt.Sprintf(", only from %s through %s", since, until)
 	case v.Outcome == report.Agree:
-		s.Headline += ", from the start through the end"
+		s.Scope += ", from the start through the end"
 	default:
-		s.Headline += fmt.Sprintf("; compared only replicas %s, from %s through %s", Names(v.Replicas), since, until)
+		s.Scope += fmt.Sprintf("; compared only replicas %s, from %s through %s", Names(v.Replicas), since, until)
 	}
 	if len(n.LeftOut) > 0 {
-		s.Headline += ", without " + someOf(n.LeftOut, func(l report.Log) string { return Name(l.Replica) })
+		s.Scope += ", without " + someOf(n.LeftOut, func(l report.Log) string { return Name(l.Replica) })
 	}
 	if len(n.Missing) > 0 {
-		s.Headline += "; outside that, " + someOf(n.Missing, func(m report.Missing) string { return "replica " + Name(m.Replica) + " lacks " + v.loss(m) })
+		s.Scope += "; outside that, " + someOf(n.Missing, func(m report.Missing) string { return "replica " + Name(m.Replica) + " lacks " + v.loss(m) })
 	}
 	s.Partial = v.Outcome == report.Agree
 }

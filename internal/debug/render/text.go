@@ -30,7 +30,7 @@ func (v *Verdict) Text(w io.Writer) error {
 	s := v.story(TextWidth)
 	var text bytes.Buffer
 	out := Table(&text)
-	fmt.Fprintf(out, "room %s: %s: %s\n", s.Room, s.Badge, s.Headline)
+	fmt.Fprintf(out, "room %s: %s: %s%s\n", s.Room, s.Badge, s.Headline, s.Scope)
 	for _, line := range s.Lead {
 		fmt.Fprintf(out, "  %s\n", line)
 	}

@@ -13,7 +13,7 @@ import (
 func TestANarrowedPageDrawsWhatWasComparedAndWhatIsMissing(t *testing.T) {
 	s := startServe(t, "--local", examples(t))
 	s.get("bisect?room=doc-43&until=b:3", http.StatusOK,
-		`<article class="partial">.*agree, in part.*<h1>[^<]*only from the start through b:3; outside that, replica b lacks positions 4-5</h1>`+
+		`<article class="partial">.*agree, in part.*<h1>No split[^\n]*only from the start through b:3; outside that, replica b lacks positions 4-5</span></h1>`+
 			`.*class="missing".*compared positions 1-3 of 1-10; lacks positions 4-5`)
 	s.get("bisect?room=doc-43&replica=a&replica=c", http.StatusOK, `not compared: positions 1-10; lacks positions 4-5`)
 }
@@ -46,7 +46,7 @@ func roundOfCounts(round int) string {
 func TestASavedAddressKeepsItsEventThoughTheHashesRecurAgain(t *testing.T) {
 	hashOf := func(count string) string { return history.KeyHash("k", []byte(`{"count":`+count+`}`)).String() }
 	question := "bisect?room=r&hash=a=" + hashOf("1") + "&hash=b=" + hashOf("2")
-	const answer = `<h1>Replica b misapplied event u:3[^<]*</h1>.*may instead mean a at position 1 and b at 1`
+	const answer = `<h1>Replica b misapplied event u:3.*may instead mean a at position 1 and b at 1`
 
 	then := startServe(t, "--local", recorded(t, roundOfCounts(0)+roundOfCounts(1)))
 	saved := question

@@ -17,6 +17,7 @@ func TestALeadAfterASealHasTheWholeRangeThatProvesIt(t *testing.T) {
 	src := sealedAfter{w.Source, []history.Pos{2}}
 	refusal := ask(t, src, verdict.Query{})
 	Equal(t, "the refusal's range", refusal.Whole, &report.Range{Since: "b:3"})
+	Equal(t, "the lead is no mere suspect besides", refusal.Suspect == refusal.Lead, true)
 	proved := ask(t, src, verdict.Query{Since: at("b:3")})
 	Equal(t, "what that names", spell(proved.Culprit), spell(refusal.Lead))
 }
