@@ -26,10 +26,10 @@ type Recheck struct {
 const everyByte = "Every byte of the file."
 
 var proofs = map[report.Kind]string{
-	report.Misapplied: "Replayed from the same inputs, twice, the event doesn't give what the replica recorded.",
+	report.Misapplied: "Replayed from the same inputs, the event doesn't give what the replica recorded.",
 	report.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
-	report.Order:      "The replicas applied the two events in different orders, and replayed both ways, twice, they don't commute.",
-	report.Content:    "The two payloads differ, and replayed from the same state, twice, they have different effects.",
+	report.Order:      "The replicas applied the two events in different orders, and replayed both ways, they don't commute.",
+	report.Content:    "The two payloads differ, and replayed from the same state, they have different effects.",
 	report.Duplicate:  "The replica's log holds the event twice, and the repeat changed its state.",
 	report.Skipped:    "The event changed the state of the replica that applied it.",
 	report.Drift:      "What the replica held is not what its records had left.",

@@ -47,7 +47,7 @@ func NewChecker(room *timeline.Room, replayer *replay.Replayer, claim *Claim) (k
 	return k, nil
 }
 
-// Prove checks the claim, twice over, and returns the values that show the split.
+// Prove checks the claim, and returns the values that show the split. It takes each replay at its word: Repeat is what doubts that.
 func (k *Checker) Prove() ([]Value, error) {
 	show := map[Kind]func() ([]Value, error){
 		Misapplied: k.misapplied, Disputed: k.disputed, Content: k.content, Order: k.order, Duplicate: k.duplicate, Skipped: k.skipped, Drift: k.drift,
@@ -55,16 +55,7 @@ func (k *Checker) Prove() ([]Value, error) {
 	if show == nil {
 		return nil, fmt.Errorf("%q is not a kind of split", k.Kind)
 	}
-	values, err := show()
-	if err != nil {
-		return nil, err
-	}
-	sameOutcomes := func(x, y Value) bool { return bytes.Equal(x.Expected, y.Expected) && bytes.Equal(x.Actual, y.Actual) }
-	again, err := show()
-	if err != nil || !slices.EqualFunc(again, values, sameOutcomes) {
-		return nil, errors.Join(fmt.Errorf("the reducer isn't deterministic: two replays of event %q differ", k.ID), err)
-	}
-	return values, nil
+	return show()
 }
 
 // Recall is Prove with no reducer. For the kinds that only replay can show, it returns the values that it is given.

@@ -46,6 +46,8 @@ type Claim struct {
 	Recorded  bool `json:",omitzero"` // the reducer is not to be asked
 	Confirmed bool `json:",omitzero"` // later records found the values of From in the keys that a misapplied event missed
 	Restored  bool `json:",omitzero"` // a side of an order split may hold an event in a restore, as in version 1
+	// Varies says that the reducer gave two outcomes for a disputed event, so its records needn't have the same inputs.
+	Varies bool `json:",omitzero"`
 }
 
 // Witness is one key of the state in which a split shows.

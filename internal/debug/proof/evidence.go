@@ -31,6 +31,8 @@ type Evidence struct {
 	// Reproduced counts the events near the culprit on which the reducer was
 	// tried and gave what the replicas recorded.
 	Reproduced int `json:"reproduced"`
+	// Replays counts how often the culprit was replayed from one input, to see whether the reducer gives one outcome.
+	Replays int `json:"replays,omitempty"`
 }
 
 // Value is one key at a split, as JSON. What Expected and Actual are depends on the kind:

@@ -39,7 +39,8 @@ func (k *Checker) disputed() ([]Value, error) {
 		}
 	}
 	for _, e := range k.at {
-		if slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(c.Before, from[c.Key].Seen) }) {
+		otherInputs := slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(c.Before, from[c.Key].Seen) })
+		if otherInputs && !k.Varies {
 			return k.content() // two builds, which the replicas happened to give other inputs
 		}
 	}

@@ -58,6 +58,8 @@ type memory struct {
 	reducer  reducer.Reducer
 	standing standing
 
+	repetitions repetitions
+
 	skipsIdleRepeats bool
 	skippedARepeat   atomic.Bool
 

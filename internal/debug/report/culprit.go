@@ -56,6 +56,8 @@ type Culprit struct {
 	Readings []Reading `json:"readings,omitempty"`
 	// Assumed says that a misapplied event rests on the value of a key which its record doesn't list.
 	Assumed bool `json:"assumed,omitempty"`
+	// Nondeterministic says that the reducer gave two outcomes from one input of a disputed event.
+	Nondeterministic bool `json:"nondeterministic,omitempty"`
 	// Unfollowed says that nobody looked whether it healed, which is why that is unknown.
 	Unfollowed bool `json:"unfollowed,omitempty"`
 

@@ -24,6 +24,7 @@ type collector struct {
 // collect returns the splits between compared lineages, without those that rest on a parent which only came late.
 func collect(f *facts, late *lateParents) (*findings, error) {
 	c := &collector{findings: &findings{facts: f, lateParents: late, bySplit: map[*judge.Split]*finding{}}, known: map[identity]*finding{}}
+	c.luckless = f.replayer.HasVaried()
 	var paired, repeats []*judge.Incident
 	for _, incident := range f.closed {
 		if incident.Unpaired {
@@ -89,7 +90,10 @@ func (c *collector) takeSplit(shown *judge.Split, incident *judge.Incident) erro
 		return nil
 	}
 	split, err := c.whereItArose(shown, incident)
-	if err != nil {
+	if err == nil && c.luckless {
+		split, err = c.withoutLuck(split)
+	}
+	if split == nil || err != nil {
 		return err
 	}
 	id := identify(split)

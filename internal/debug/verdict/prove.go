@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/proof"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -32,6 +33,13 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *report.Culp
 		}
 		proved := *culprit
 		proved.Evidence = report.Evidence{Pair: culprit.Evidence.Pair}
+		repeated, err := claim.Repeat(room, in.replayer)
+		if err != nil {
+			return err
+		} else if repeated.Varied && (culprit.Kind == report.Order || !culprit.Witnessed) {
+			return undecidedByLuck(claim.ID)
+		}
+		noteRepetition(&proved, claim, repeated)
 		if err := in.prove(room, claim, &proved); errors.Is(err, proof.ErrUnproved) {
 			in.report.Outcome, in.report.Detail = report.Agree, err.Error()
 			return nil
@@ -43,9 +51,20 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *report.Culp
 		}
 		proved.WeighEvidence()
 		in.report.Outcome, in.report.Culprit = report.Split, &proved
-		proved.Evidence.Reproduced, err = in.tryReducer(room, claim, true)
+		if !repeated.Varied {
+			proved.Evidence.Reproduced, err = in.tryReducer(room, claim, true)
+		}
 		return err
 	})
+}
+
+// noteRepetition says how often a culprit was replayed. If that gave two outcomes, it makes it a dispute for which no replica is blamed.
+func noteRepetition(c *report.Culprit, claim *proof.Claim, repeated replay.Repetition) {
+	c.Evidence.Replays = repeated.Times
+	if repeated.Varied {
+		c.Kind, c.Replica, c.Readings, c.Assumed, c.Nondeterministic = report.Disputed, "", nil, false, true
+		claim.Kind, claim.Varies, claim.Faint = report.Disputed, true, true
+	}
 }
 
 // ProofPositions lists, by replica, the records of a culprit's events that Prove must read.

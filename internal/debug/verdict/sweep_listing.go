@@ -123,6 +123,10 @@ func (r *lister) listAgain(reducerDoubted, behind bool) error {
 	if err == nil {
 		err = r.listSplits(gate, slices.Clone(current), append(older, unheard...), stranger)
 	}
+	if err == nil && f.restsOnLuck() {
+		r.listed.Listing = last
+		return r.listAgain(reducerDoubted, behind)
+	}
 	if err == nil && !behind && r.listed.Unexplained != "" {
 		r.listed.Suspect, err = gate.chooseSuspect(current, unheard)
 	}
@@ -236,7 +240,7 @@ func (f *findings) reducerIsAtFault() (bool, error) {
 		return true, nil
 	}
 	takesASide := slices.ContainsFunc(f.all, func(found *finding) bool { return found.Kind == judge.Misapplied && found.SameInputs })
-	return reproduced == 0 && !takesASide, err
+	return reproduced == 0 && !takesASide && !f.replayer.HasVaried(), err
 }
 
 // thin keeps the most findings that fit: half are the newest, and of the others those that last come first.

@@ -1,0 +1,91 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A reducer may give two outcomes from one input, as when it goes by a map's order. One replay then proves nothing.
+const (
+	// Repeats is how often an event is replayed to find that out. It misses an outcome with odds of one in eight twice in 10,000 times.
+	Repeats = 64
+	// RepeatFor is how long the repeats of one culprit may take. Each event gets two all the same.
+	RepeatFor = 2 * time.Second
+)
+
+// Repetition is what came of replaying an event many times from one input.
+type Repetition struct {
+	Times  int  // zero if the input couldn't be worked out
+	Varied bool // the last replay differed from the others
+}
+
+// repetitions remembers each input's, so that a query gets one answer for it.
+type repetitions struct {
+	byInput   sync.Map // of Repetition
+	anyVaried atomic.Bool
+}
+
+// HasVaried reports whether Repeat has seen the reducer give two outcomes from one input.
+func (r *Replayer) HasVaried() bool { return r.repetitions.anyVaried.Load() }
+
+// Repeat replays an event on one value for each of its keys, until two outcomes differ, it has done so Repeats times, or a deadline has passed.
+func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time) (done Repetition, err error) {
+	keys := make([]history.Change, len(before))
+	for i, value := range before {
+		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
+	}
+	input := inputOf(fmt.Appendf(nil, "%q %q %s", e.ID, e.MarkedBuild(), e.Payload), keys)
+	if known, ok := r.repetitions.byInput.Load(input); ok {
+		return known.(Repetition), nil
+	}
+	replay := func() (history.StateHash, error) { return r.outcomeOf(e, slices.Clone(keys)) }
+	if e.Whole() {
+		state, known, err := r.State(before[0])
+		if !known || err != nil {
+			return done, err
+		}
+		replay = func() (history.StateHash, error) { return r.wholeOutcomeOf(e, WholeValue(before[0].Seen, state)) }
+	}
+	first, err := replay()
+	for done.Times = 1; err == nil && !done.Varied && done.Times < Repeats; done.Times++ {
+		if done.Times >= 2 && time.Now().After(deadline) {
+			break
+		}
+		var next history.StateHash
+		next, err = replay()
+		done.Varied = next != first
+	}
+	if err != nil {
+		return Repetition{}, err
+	}
+	r.repetitions.byInput.Store(input, done)
+	if done.Varied {
+		r.repetitions.anyVaried.Store(true)
+	}
+	return done, nil
+}
+
+// outcomeOf is the digest of one call of the reducer, and zero for a rejection.
+func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.StateHash, error) {
+	if understood, err := r.call(e, keys, new(reach)); !understood {
+		return history.StateHash{}, err
+	}
+	return digest(keys, nil), nil
+}
+
+// wholeOutcomeOf is outcomeOf for a whole state, of which the product's hash is all that counts.
+func (r *Replayer) wholeOutcomeOf(e *timeline.Entry, before Value) (history.StateHash, error) {
+	apart := New(r.reducer)
+	defer func() {
+		apart.Close()
+		r.Count(apart.Calls())
+	}()
+	after, err := apart.ApplyWhole(before, e)
+	return history.KeyHash(history.WholeKey, after.Seen), err
+}
