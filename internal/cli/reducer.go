@@ -32,17 +32,22 @@ type reducerFlags struct {
 func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 	r := &reducerFlags{app: app}
 	flags := cmd.Flags()
-	flags.Func("reducer-cmd", "replay through the shell `COMMAND`, which answers each line {id,payload,before} with {after}", func(text string) error {
-		if r.command = text; strings.TrimSpace(text) == "" {
-			return errors.New("the command is empty")
-		}
-		return nil
-	})
+	flags.Func("reducer-cmd", "replay through the shell `COMMAND`, which answers each line {id,payload,before} with {after}", setCommand(&r.command))
 	flags.StringArrayVar(&r.builds, "build-cmd", nil, "as --reducer-cmd, for the events that one build applied: `BUILD=COMMAND`, repeatable")
 	flags.String("reducer-version", "", "has no effect")
 	flags.Lookup("reducer-version").Hidden = true
 	flags.DurationVar(&r.timeout, "reducer-timeout", process.DefaultTimeout, "how long a reducer command may take over one event")
 	return r
+}
+
+// setCommand reads a flag that gives a shell command.
+func setCommand(command *string) func(string) error {
+	return func(text string) error {
+		if *command = text; strings.TrimSpace(text) == "" {
+			return errors.New("the command is empty")
+		}
+		return nil
+	}
 }
 
 // open returns the reducer. Its answers stand only if finish returns nil.

@@ -14,9 +14,6 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// disputeReplays is how often each side of a dispute is replayed: a reducer that tosses a coin passes once in two billion.
-const disputeReplays = 16
-
 const (
 	recordAgain    = ": record the same events with it, and bisect those"
 	unknownOutcome = "what this reducer gives is unknown, since it depends on the order of an object's fields, or on a state that the case doesn't hold" + recordAgain
@@ -25,23 +22,11 @@ const (
 // tryFix asks whether replicas that ran r would have split. It says yes or no only from replays whose outcomes are known.
 // A mended reducer may rightly depart from the records, so it needn't reproduce
 // them; but one that rejects or ignores the events commutes without mending anything.
-func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.StateHash, proved *report.Report, recheck *Recheck) (err error) {
-	t := &trial{culprit: recheck.Original}
-	if t.room, err = timeline.Open(ctx, c.src, c.Report.Room); err != nil {
+func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.StateHash, proved *report.Report, recheck *Recheck) error {
+	t, err := c.newTrial(ctx, r, recheck.Original)
+	if err != nil {
 		return err
 	}
-	if t.claim, _, err = proof.Read(t.culprit.Proof, t.culprit.Kind, t.culprit.Cause); err != nil {
-		return err
-	}
-	var earlier []*timeline.Entry
-	for _, e := range t.at(t.claim.At[1].Replica, t.claim.At[1].Pos) {
-		earlier = t.trail(e)
-	}
-	t.watch = watch(r, [2]history.ID{t.claim.ID, t.claim.With}, earlier)
-	if !slices.Contains(t.culprit.Keys, history.WholeKey) { // a whole state has no key beyond it
-		r = t.watch
-	}
-	t.replayer = replay.New(r)
 	defer t.replayer.Close()
 
 	worth, why := untestable, "this kind of fault lies outside the reducer, so no reducer can mend it"
@@ -55,6 +40,9 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.
 	case report.Order, report.Content:
 		worth, why = t.twoSides()
 	case report.Skipped, report.Drift:
+	}
+	if t.varies() {
+		worth, why = unmended, "from the same inputs, this reducer still gives different outcomes"
 	}
 	if t.watch.reached {
 		worth, why = untestable, "this reducer uses a key that the case's records don't list, so its outcome is unknown"+recordAgain
@@ -107,22 +95,29 @@ func (t *trial) misapplied(expected *history.StateHash) (worth int, why string) 
 	return mended, "from what the faulty replica held, this reducer gives the expected values"
 }
 
-// disputed gives each record the other's keys. A build that misses a cascade doesn't list what it missed, and its mended successor needs those.
-func (t *trial) disputed() (worth int, why string) {
-	records := t.records(t.culprit.Evidence.Pair, t.culprit.ID, t.culprit.Positions)
+// compareRecords returns what the reducer does with the records of a dispute, and how their outcomes compare. It gives each
+// the other's keys. A build that misses a cascade doesn't list what it missed, and its mended successor needs those.
+func (t *trial) compareRecords(records []*timeline.Entry) (did, sides map[effect]bool) {
 	var found []proof.State
 	for _, e := range records {
 		found = append(found, t.found(e))
 	}
-	did, sides := map[effect]bool{}, map[effect]bool{}
+	did, sides = map[effect]bool{}, map[effect]bool{}
 	for _, own := range found {
 		from := over(over(found...), own)
 		first := t.apply(from, records[0])
 		did[compare(from, first)] = true
-		for _, e := range slices.Repeat(records, disputeReplays) {
+		for _, e := range records {
 			sides[compare(first, t.apply(from, e))] = true
+			sides[changed] = sides[changed] || t.variesFrom(from, e)
 		}
 	}
+	return did, sides
+}
+
+func (t *trial) disputed() (worth int, why string) {
+	records := t.records(t.culprit.Evidence.Pair, t.culprit.ID, t.culprit.Positions)
+	did, sides := t.compareRecords(records)
 	mayIdle := slices.ContainsFunc(records, func(e *timeline.Entry) bool { return !e.Changed() })
 	switch {
 	case sides[changed]:
@@ -135,8 +130,8 @@ func (t *trial) disputed() (worth int, why string) {
 	return mended, "from the same inputs, this reducer gives both replicas one outcome, every time"
 }
 
-// twoSides tries the two orders of two events, or the two payloads of one.
-func (t *trial) twoSides() (worth int, why string) {
+// compareSides tries the two orders of two events, or the two payloads of one, and returns how their outcomes compare.
+func (t *trial) compareSides() map[effect]bool {
 	var ends [][2]proof.State
 	checker, err := proof.NewChecker(t.room, t.replayer, t.claim)
 	if t.err = err; err == nil {
@@ -147,6 +142,11 @@ func (t *trial) twoSides() (worth int, why string) {
 		sides[compare(end[0], end[1])] = true
 		sides[rejected] = sides[rejected] || compare(end[0], nil) == rejected || compare(end[1], nil) == rejected
 	}
+	return sides
+}
+
+func (t *trial) twoSides() (worth int, why string) {
+	sides := t.compareSides()
 	one, other := t.both(t.claim.At), t.both(t.claim.WithAt)
 	ignores := func(records []*timeline.Entry) bool {
 		return slices.ContainsFunc(records, func(e *timeline.Entry) bool { return e.Changed() }) && t.most(records) == idle

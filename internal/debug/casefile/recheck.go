@@ -16,7 +16,7 @@ type Recheck struct {
 	Rechecked []string `json:"rechecked"`
 	Taken     []string `json:"taken"` // from the original query
 	// Fixed says whether the room would have stayed whole had its replicas run
-	// this reducer, and Fix says why. It is nil where no reducer could tell.
+	// this reducer, and Fix says why. It is nil where that can't be told.
 	Fixed *bool  `json:"fixed"`
 	Fix   string `json:"fix"`
 	// Original is the split that the case was written for.
@@ -27,7 +27,7 @@ const everyByte = "Every byte of the file."
 
 var proofs = map[report.Kind]string{
 	report.Misapplied: "Replayed from the same inputs, the event doesn't give what the replica recorded.",
-	report.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
+	report.Disputed:   "The replicas recorded different outcomes, and the reducer takes no side.",
 	report.Order:      "The replicas applied the two events in different orders, and replayed both ways, they don't commute.",
 	report.Content:    "The two payloads differ, and replayed from the same state, they have different effects.",
 	report.Duplicate:  "The replica's log holds the event twice, and the repeat changed its state.",
@@ -38,12 +38,17 @@ var proofs = map[report.Kind]string{
 // Recheck proves the culprit again from the case's records, and the lasting split too.
 // The outcome is agree only if the reducer mends both.
 func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*report.Report, *Recheck, error) {
+	return c.CheckFix(ctx, r, nil)
+}
+
+// CheckFix is Recheck with the reducer that had the fault, or nil. That must show each split, for anything to be said of the other.
+func (c *Case) CheckFix(ctx context.Context, r, broken reducer.Reducer) (*report.Report, *Recheck, error) {
 	original := &c.Report
-	answer, recheck, err := c.recheck(ctx, r, original.Culprit, &c.Expected)
+	answer, recheck, err := c.recheck(ctx, r, broken, original.Culprit, &c.Expected)
 	if err != nil || recheck == nil || original.Lasting == nil {
 		return answer, recheck, err
 	}
-	lasting, other, err := c.recheck(ctx, r, original.Lasting, c.Lasting)
+	lasting, other, err := c.recheck(ctx, r, broken, original.Lasting, c.Lasting)
 	if err != nil || other == nil {
 		return lasting, nil, err
 	}
@@ -84,7 +89,7 @@ func (r *Recheck) worth() int {
 }
 
 // recheck is Recheck for one of the case's splits. It has only a report if records are missing.
-func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *report.Culprit, expected *history.StateHash) (*report.Report, *Recheck, error) {
+func (c *Case) recheck(ctx context.Context, r, broken reducer.Reducer, culprit *report.Culprit, expected *history.StateHash) (*report.Report, *Recheck, error) {
 	original := &c.Report
 	answer, err := verdict.Prove(ctx, c.src, verdict.Query{Room: original.Room, Replicas: original.Replicas, Reducer: r}, culprit)
 	if err != nil || len(answer.Missing) > 0 {
@@ -102,7 +107,7 @@ func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *report.C
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
 		answer.Outcome, answer.Reason = report.Refused, source.Reducer
 	}
-	return answer, recheck, nil
+	return answer, recheck, c.requireFault(ctx, r, broken, answer, recheck)
 }
 
 // copyContext gives a report what only the original query knew.

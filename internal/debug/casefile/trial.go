@@ -2,8 +2,10 @@ package casefile
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
@@ -11,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
 
 // trial reads a culprit's records and replays them under a mended reducer. It keeps the first error.
@@ -21,6 +24,27 @@ type trial struct {
 	replayer *replay.Replayer
 	watch    *watched
 	err      error
+}
+
+// newTrial returns one whose replayer the caller must close.
+func (c *Case) newTrial(ctx context.Context, r reducer.Reducer, culprit *report.Culprit) (t *trial, err error) {
+	t = &trial{culprit: culprit}
+	if t.room, err = timeline.Open(ctx, c.src, c.Report.Room); err != nil {
+		return nil, err
+	}
+	if t.claim, _, err = proof.Read(t.culprit.Proof, t.culprit.Kind, t.culprit.Cause); err != nil {
+		return nil, err
+	}
+	var earlier []*timeline.Entry
+	for _, e := range t.at(t.claim.At[1].Replica, t.claim.At[1].Pos) {
+		earlier = t.trail(e)
+	}
+	t.watch = watch(r, [2]history.ID{t.claim.ID, t.claim.With}, earlier)
+	if !slices.Contains(t.culprit.Keys, history.WholeKey) { // a whole state has no key beyond it
+		r = t.watch
+	}
+	t.replayer = replay.New(r)
+	return t, nil
 }
 
 // at reads a record, unless the replica had the event from a snapshot, or from before retention.
@@ -109,6 +133,24 @@ func (t *trial) apply(from proof.State, e *timeline.Entry) (after proof.State) {
 		after, t.err = from.After(t.replayer, e)
 	}
 	return after
+}
+
+// varies reports whether the reducer gives two outcomes from one input of the culprit's events.
+func (t *trial) varies() bool {
+	var repeated replay.Repetition
+	if t.err == nil {
+		repeated, t.err = t.claim.Repeat(t.room, t.replayer)
+	}
+	return repeated.Varied
+}
+
+// variesFrom is varies for one event and one state.
+func (t *trial) variesFrom(from proof.State, e *timeline.Entry) bool {
+	var repeated replay.Repetition
+	if t.err == nil {
+		repeated, t.err = from.Repeat(t.replayer, e, time.Now().Add(replay.RepeatFor))
+	}
+	return repeated.Varied
 }
 
 // effect is what an event does to a state.
