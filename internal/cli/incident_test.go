@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -46,10 +47,13 @@ func TestAnIncidentsCaseHoldsItAloneAndClaimsNoRank(t *testing.T) {
 	s, saved := newShell(t, newCounters(twoIncidents)), filepath.Join(t.TempDir(), "case")
 	s.expect("bisect r --incident y:4 --case " + saved + " => 1 wrote")
 	s.file = saved
+	broken := filepath.Join(t.TempDir(), "broken")
+	Check(os.WriteFile(broken, []byte(`while read -r line; do echo '{"after":{"y":{"count":104}},"confined":true}'; done`), 0o600))
 	s.expect(`
 		bisect => 1 ^room r: split: replica c misapplied event y:4.*an earlier one has not been ruled out
 		bisect --json => 1 "quick":true
-		bisect --check-fix => 0 the fix works`)
+		bisect --check-fix => 2 --broken-cmd
+		bisect --check-fix --broken-cmd=sh${IFS}` + broken + ` => 0 the fix works`)
 }
 
 func TestEachListedSplitIsFoundByItsName(t *testing.T) {

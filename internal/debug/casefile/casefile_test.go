@@ -33,8 +33,14 @@ func load(t *testing.T, logs [][]history.Record) *memory.Source {
 	return src
 }
 
+// savedCase is a case, and the reducer against which its fixes are checked: at first, the one that it was written with.
+type savedCase struct {
+	*Case
+	broken reducer.Reducer
+}
+
 // roundTrip writes a room's case, and checks that it gives the original's culprits, evidence included.
-func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *report.Report) {
+func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*savedCase, *report.Report) {
 	t.Helper()
 	original, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: "room", Reducer: r})
 	Check(err)
@@ -57,6 +63,7 @@ func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *rep
 	for _, pair := range [][2]*report.Culprit{{original.Culprit, again.Culprit}, {original.Lasting, again.Lasting}} {
 		if pair[0] != nil && pair[1] != nil {
 			pair[1].Evidence.Reproduced = pair[0].Evidence.Reproduced
+			pair[1].Evidence.Replays = pair[0].Evidence.Replays // which goes by the clock, and by luck
 		}
 		if !reflect.DeepEqual(pair[0], pair[1]) {
 			t.Fatalf("the original has %.500s\nand the case %.500s", fmt.Sprintf("%+v", pair[0]), fmt.Sprintf("%+v", pair[1]))
@@ -67,7 +74,7 @@ func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *rep
 	if scene, err := inspect.Stage(room.Logs, again.Culprit, replay.New(r)); err != nil || len(scene.Lanes) == 0 {
 		t.Errorf("the case can't be drawn: %v", err)
 	}
-	return c, original
+	return &savedCase{c, r}, original
 }
 
 func TestEveryKindIsProvedAgain(t *testing.T) {
@@ -187,8 +194,11 @@ func TestFixes(t *testing.T) {
 		logs, _, err := sim.Generate(sim.Config{Events: 500, Faults: []sim.Fault{fault}})
 		Check(err)
 		saved, _ := roundTrip(t, load(t, logs), kv.Reducer{})
+		if fault.Ignore {
+			saved.broken = idle
+		}
 		for i, r := range append(c.fixes, c.others...) {
-			answer, recheck, err := saved.Recheck(t.Context(), r)
+			answer, recheck, err := saved.CheckFix(t.Context(), r, saved.broken)
 			Check(err)
 			if want := i < len(c.fixes); *recheck.Fixed != want || !want && answer.Outcome == report.Agree {
 				t.Errorf("%s, reducer %d: %s, and %s", c.kind, i, answer.Outcome, recheck.Fix)
@@ -212,7 +222,7 @@ func TestAFixOfARepeatIsTriedThoughASnapshotHeldTheEvent(t *testing.T) {
 	})
 	idle := function(func(reducer.Event, []history.Change) error { return nil })
 	for i, r := range []reducer.Reducer{addsOnce, idle, kv.Reducer{}} {
-		_, recheck, err := saved.Recheck(t.Context(), r)
+		_, recheck, err := saved.CheckFix(t.Context(), r, saved.broken)
 		Check(err)
 		Equal(t, fmt.Sprint("whether reducer ", i, " is a fix"), *recheck.Fixed, i == 0)
 	}

@@ -66,7 +66,7 @@ func wholly(r rule) function {
 	}
 }
 
-func wholeCaseOf(t *testing.T, r rule, orders ...string) *Case {
+func wholeCaseOf(t *testing.T, r rule, orders ...string) *savedCase {
 	logs := make([][]history.Record, len(orders))
 	for i, order := range orders {
 		logs[i] = logOf(r, reducer.Map{"k": []byte("1")}, order)
@@ -92,7 +92,7 @@ func TestFixesOfWholeStatesMayDepartFromTheRecords(t *testing.T) {
 	})), "true")
 }
 
-func TestTheReducerThatNamedAMisappliedEventIsItsFix(t *testing.T) {
+func TestTheReducerThatNamedAMisappliedEventIsTheFixOfTheFaultyOne(t *testing.T) {
 	own := func(digit []byte, state reducer.State) { state.Set("own"+string(digit), digit) }
 	sound := rule(func(digit []byte, state reducer.State) {
 		greatestWins(digit, state)
@@ -101,6 +101,7 @@ func TestTheReducerThatNamedAMisappliedEventIsItsFix(t *testing.T) {
 	logs := [][]history.Record{logOf(sound, reducer.Map{}, "12"), logOf(sound, reducer.Map{}, "21")}
 	logs[0][1].Changes = slices.Delete(logs[0][1].Changes, 0, 1) // it misses the key that the other event wrote
 	c, _ := roundTrip(t, load(t, logs), reducer.Func("sound", sound.apply))
+	c = c.against(own)
 	Equal(t, "the sound one", c.fixedBy(t, sound), "true")
 	Equal(t, "the faulty one", c.fixedBy(t, own), "false")
 }

@@ -30,7 +30,7 @@ func logOf(r rule, state reducer.Map, order string) (log []history.Record) {
 }
 
 // caseOf writes the case of replicas that each apply some digits by a rule.
-func caseOf(t *testing.T, r rule, orders ...string) *Case {
+func caseOf(t *testing.T, r rule, orders ...string) *savedCase {
 	logs := make([][]history.Record, len(orders))
 	for i, order := range orders {
 		logs[i] = logOf(r, reducer.Map{}, order)
@@ -39,12 +39,12 @@ func caseOf(t *testing.T, r rule, orders ...string) *Case {
 	return c
 }
 
-func (c *Case) fixedBy(t *testing.T, r rule) string {
+func (c *savedCase) fixedBy(t *testing.T, r rule) string {
 	return c.fixedUnder(t, reducer.Func("new", r.apply))
 }
 
-func (c *Case) fixedUnder(t *testing.T, r reducer.Reducer) string {
-	_, recheck, err := c.Recheck(t.Context(), r)
+func (c *savedCase) fixedUnder(t *testing.T, r reducer.Reducer) string {
+	_, recheck, err := c.CheckFix(t.Context(), r, c.broken)
 	if Check(err); recheck.Fixed == nil {
 		return "unknown"
 	}

@@ -38,7 +38,8 @@ var reasons = map[source.Reason]struct{ means, settles string }{
 	},
 	source.Reducer: {
 		"This reducer fails on events that the replicas applied, so it can't judge them.",
-		"give the replicas' own, with --reducer-cmd or --build-cmd.",
+		"give the replicas' own, with --reducer-cmd or --build-cmd. If it is theirs, it reads something that no record holds, such as a clock, " +
+			"a time zone or a locale, and the replicas may have split by that too: put what it reads into the payload.",
 	},
 	source.Undecided: {
 		"Two different pasts leave these records, and the answer isn't the same for both.",

@@ -28,14 +28,24 @@ type Repetition struct {
 // repetitions remembers each input's, so that a query gets one answer for it.
 type repetitions struct {
 	byInput   sync.Map // of Repetition
+	varying   sync.Map // the ids given to TakeAsVarying
 	anyVaried atomic.Bool
 }
 
 // HasVaried reports whether Repeat has seen the reducer give two outcomes from one input.
 func (r *Replayer) HasVaried() bool { return r.repetitions.anyVaried.Load() }
 
+// TakeAsVarying has Repeat take an earlier replayer's word that an event has several outcomes.
+func (r *Replayer) TakeAsVarying(id history.ID) {
+	r.repetitions.varying.Store(id, true)
+	r.repetitions.anyVaried.Store(true)
+}
+
 // Repeat replays an event on one value for each of its keys, until two outcomes differ, it has done so Repeats times, or a deadline has passed.
 func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time) (done Repetition, err error) {
+	if _, varies := r.repetitions.varying.Load(e.ID); varies {
+		return Repetition{Varied: true}, nil
+	}
 	keys := make([]history.Change, len(before))
 	for i, value := range before {
 		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}

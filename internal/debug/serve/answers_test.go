@@ -97,7 +97,8 @@ func TestAReportLeadsToItsEventItsKeysAndItsCase(t *testing.T) {
 	_, question, _ := strings.Cut(s.incidents("")[0].URL, "?")
 	saved := filepath.Join(t.TempDir(), "case")
 	Check(os.WriteFile(saved, []byte(pages["case?"+question]), 0o600))
-	command(t, 0, "", "bisect", "--check-fix", "--local", saved)
+	const doubles = `while read -r line; do echo '{"after":{"likes":{"count":7}},"confined":true}'; done`
+	command(t, 0, "", "bisect", "--check-fix", "--broken-cmd", doubles, "--local", saved)
 	s = startServe(t, "--local", saved)
 	Equal(t, "the case's own pages", strings.Contains(s.crawl()["bisect?"+question], "Rechecked from this case"), true)
 }

@@ -49,6 +49,15 @@ func (f *facts) withoutLuck(s *judge.Split) (*judge.Split, error) {
 	return f.disputeIn(stretch, s)
 }
 
+// seekLuckIn repeats the events of a difference that replay didn't explain, so that restsOnLuck tells if the reducer varies there.
+func (f *facts) seekLuckIn(found *finding) error {
+	if found.Kind != judge.Unexplained {
+		return nil
+	}
+	_, err := f.withoutLuck(found.Split)
+	return err
+}
+
 // repeatable returns as much of a split's claim as it takes to repeat its events.
 func repeatable(s *judge.Split) *proof.Claim {
 	claim := &proof.Claim{Kind: kinds[s.Kind], At: s.At, WithAt: s.WithAt}

@@ -79,6 +79,11 @@ type lister struct {
 }
 
 func (r *lister) listAgain(reducerDoubted, behind bool) error {
+	for _, c := range r.listed.Splits {
+		if c.Nondeterministic { // or one listing in thousands would miss that, and blame a replica
+			r.replayer.TakeAsVarying(*c.ID)
+		}
+	}
 	ending := r.Pass()
 	// The logs may have grown since, and the lineages end where the lanes do.
 	for _, at := range ending.Lanes() {
@@ -219,6 +224,7 @@ func (r *lister) listSplits(f listingGate, current, unnamed []*finding, stranger
 	}
 	if i := slices.IndexFunc(unnamed, f.provesDifference); i >= 0 {
 		l.Unexplained = f.describeDifference(unnamed[i])
+		return f.seekLuckIn(unnamed[i])
 	}
 	return nil
 }
