@@ -25,6 +25,7 @@ Both histories now give one answer in 50 runs of 50: `disputed` and `nondetermin
 
 - The sweeper never writes up a difference that replay can't explain, so it listed nothing when both lucky replays matched their records. It now repeats that stretch's events.
 - A listing is made again every ten seconds, and one in 5,000 would miss the rare outcome and blame a replica. So an event that was listed as varying stays so.
+- All 64 replays went to one copy of a command, and Python fixes the order of a set for each process. They now go round eight copies, the most that the manual allows, which start side by side. More would miss less than one in 128, for a further start-up in each query.
 
 ## What is left
 

@@ -27,6 +27,9 @@ type Event struct {
 	// Threw, if it isn't nil, is for Apply to set if the event broke off, as it may have on a replica that then went on.
 	// What it left counts only if the reducer reproduces the event's record. Otherwise the outcome is unknown.
 	Threw *bool `cbor:"-" json:"-"`
+	// Repeated says that the event is replayed many times, to see whether it has one outcome. A reducer that runs as
+	// several processes should spread those calls over them, since each may keep to an order of its own, as Python's sets do.
+	Repeated bool `cbor:"-" json:"-"`
 }
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.

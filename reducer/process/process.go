@@ -135,6 +135,9 @@ func within(where string, err error) error {
 }
 
 func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
+	if event.Repeated {
+		r.startAllCopies()
+	}
 	return r.withCopy(func(c *child, wait patience) error {
 		return c.apply(appendRequest(nil, event, keys), keys, reachOf(event), wait)
 	})
@@ -187,7 +190,21 @@ func (r *Reducer) release(c *child, waited patience) {
 	if r.flushing.absent() && r.options.Unflushed != nil {
 		r.options.Unflushed()
 	}
-	for !r.flushing.trusted && len(r.idle) < cap(r.slots) {
+	if !r.flushing.trusted {
+		r.startSpares(cap(r.slots))
+	}
+}
+
+// startAllCopies has as many running as there may be. The idle ones take requests in turn.
+func (r *Reducer) startAllCopies() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.startSpares(maxCopies - len(r.slots))
+}
+
+// startSpares starts copies until some number are idle. The caller holds r.mu.
+func (r *Reducer) startSpares(idle int) {
+	for len(r.idle) < idle {
 		spare, err := start(r.ctx, r.options)
 		if err != nil {
 			return // take reports it, if it comes to that

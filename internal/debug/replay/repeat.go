@@ -83,7 +83,9 @@ func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time)
 
 // outcomeOf is the digest of one call of the reducer, and zero for a rejection.
 func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.StateHash, error) {
-	if understood, err := r.call(e, keys, new(reach)); !understood {
+	r.Count(1)
+	repeating := &Replayer{memory: r.memory, repeats: true}
+	if understood, err := repeating.call(e, keys, new(reach)); !understood {
 		return history.StateHash{}, err
 	}
 	return digest(keys, nil), nil
@@ -92,6 +94,7 @@ func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.
 // wholeOutcomeOf is outcomeOf for a whole state, of which the product's hash is all that counts.
 func (r *Replayer) wholeOutcomeOf(e *timeline.Entry, before Value) (history.StateHash, error) {
 	apart := New(r.reducer)
+	apart.repeats = true
 	defer func() {
 		apart.Close()
 		r.Count(apart.Calls())

@@ -49,8 +49,9 @@ const (
 // Replayer counts a reducer's work. It is safe for concurrent use.
 type Replayer struct {
 	*memory
-	calls atomic.Int64
-	await func(*reducer.Call) bool // nil, except in a task of Together
+	calls   atomic.Int64
+	repeats bool                     // its calls are reducer.Event.Repeated
+	await   func(*reducer.Call) bool // nil, except in a task of Together
 }
 
 // memory is what a replayer shares with its forks.
@@ -310,6 +311,7 @@ type reach struct{ beyond, confined, ordered, threw bool }
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
 	event := eventOf(e)
+	event.Repeated = r.repeats
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
 	}
