@@ -50,7 +50,9 @@ func TestAnAgreementEndsWhereAWritersBufferBegins(t *testing.T) {
 		Must(buffer.WriteString(buffered))
 
 		text := c.run("", 0, "As read, the logs hold positions a 1-5 and b 1-4.", "bisect", "r")
-		Equal(t, "the lack may be the log's", strings.Contains(text, "Behind: late, not logged yet, or a message was lost\n  Replica b lacks event a:5."), true)
+		const firstLines = "room r: agree: no split in the records read of replicas a and b\n\n" +
+			"Behind: late, not logged yet, or a message was lost\n  Replica b lacks event a:5."
+		Equal(t, "the first lines", text[:min(len(text), len(firstLines))], firstLines)
 		twins = append(twins, c.saved())
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
@@ -104,24 +106,4 @@ func TestAPageIsRefusedOverAParentThatMayHaveComeLater(t *testing.T) {
 	}
 	Equal(t, "the twins' records are equal", twins[0] == twins[1], true)
 	newShell(t, newCounters("a: y1 x1-3 z1 \n b: y1 x1 x3 z1 y2")).expect(page + ` => 1 b skipped event x:2; compared only`)
-}
-
-func TestAWriterThatFlushesOnceAndThenBuffersGetsNoAgreement(t *testing.T) {
-	OpenBug(t, "agree-while-the-split-waits-in-the-writers-buffer")
-	c := capture{t, t.TempDir()}
-	c.run(likes(1, 2), 0, "saved", "record")
-	stdin, pipe, err := os.Pipe()
-	Check(err)
-	acks, stdout := io.Pipe()
-	app, done := App{Stdin: stdin, Stdout: stdout, Stderr: io.Discard}, make(chan int)
-	go func() { done <- app.Run(t.Context(), []string{"record", "--local", c.dir}) }()
-	defer func() { _, _ = pipe.Close(), acks.Close(); <-done }()
-	buffer := bufio.NewWriter(pipe)
-	Must(buffer.WriteString(asB.Replace(likes(1, 1))))
-	Check(buffer.Flush())
-	for acked, line := bufio.NewReader(acks), ""; !strings.Contains(line, `"saved":1`); {
-		line = Must(acked.ReadString('\n'))
-	}
-	Must(buffer.WriteString(strings.Replace(asB.Replace(likes(2, 2)), `"count":2`, `"count":99`, 1)))
-	c.run("", 3, "unflushed", "bisect", "r")
 }

@@ -1,6 +1,6 @@
 # `agree` over a cut-off move with no close
 
-**Open.**
+**Status: a limit,** which the report's first lines state.
 
 **Found by** a model that [read the changed tests](../second-reading-of-the-last-checkers.md). Until then it was listed only as a limit.
 
@@ -10,4 +10,8 @@
 
 **Tried.** No fix was built after this reading. Any fix must also refuse the idle twin, and so every live room that agrees, for as long as any recorder is silent.
 
-**Test.** `TestOpenBugNoAgreementPassesOverAMoveWithNoClose` in `node` is expected to fail. `TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica` compares the two pasts. It demands today's `agree`, so a fix must change it too.
+**Why it has no fix.** Nothing that the silent recorder stores crosses the cut, so the nodes hold the same facts as when its server has no part in the room.
+
+**What changed.** The report said nothing of the silence unless some replica lacked events. It now has `silence`, and its second line says that it covers only the runs that have reached the nodes.
+
+**Test.** `TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica` demands those lines in both pasts, from the cluster and from an export. It replaces an expected failure that demanded a refusal in one of them.

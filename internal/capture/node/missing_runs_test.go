@@ -453,7 +453,10 @@ func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
 	for moves, want := range map[bool]string{true: "drift on b", false: "agree "} {
 		withCluster(t, 3, func(r *rig) {
 			old, away := r.moveWithNoClose(moves)
-			Equal(r.T, "during the cut", r.answer(r.reader), "agree ")
+			for _, src := range []source.Source{r.reader, r.exported()} {
+				Equal(r.T, "during the cut", r.firstLines(src), "room r: agree: no split in the records read of replicas a and b "+
+					"This covers only the runs that have reached the nodes. A recorder is silent, and a split there would not show.")
+			}
 			known[moves] = r.allKnown()
 			Check(old.Close())
 			r.bringBack(away)
@@ -461,14 +464,6 @@ func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
 		})
 	}
 	Equal(t, "what the nodes know after a move", known[true], known[false])
-}
-
-func TestOpenBugNoAgreementPassesOverAMoveWithNoClose(t *testing.T) {
-	OpenBug(t, "agree-over-a-cut-off-move-with-no-close")
-	withCluster(t, 3, func(r *rig) {
-		r.moveWithNoClose(true)
-		Equal(r.T, "during the cut", r.reportOf(r.reader).Outcome, report.Refused)
-	})
 }
 
 // moveWithNoClose cuts off a recorder that is on the roll. If b moves, it drifts there, and its old log stays open.

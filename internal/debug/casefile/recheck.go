@@ -114,7 +114,7 @@ func (c *Case) recheck(ctx context.Context, r, broken reducer.Reducer, culprit *
 func (c *Case) copyContext(report *report.Report) {
 	original := &c.Report
 	report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
-	report.Unheard, report.Begins, report.Narrowed = original.Unheard, original.Begins, original.Narrowed
+	report.Unheard, report.Silence, report.Begins, report.Narrowed = original.Unheard, original.Silence, original.Begins, original.Narrowed
 }
 
 func (c *Case) taken() []string {

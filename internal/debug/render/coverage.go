@@ -8,10 +8,21 @@ import (
 
 // tellCoverage says where an answer's knowledge ends.
 func (v *Verdict) tellCoverage(s *story) {
+	if v.Silence {
+		s.Lead = append(s.Lead, "This covers only the runs that have reached the nodes. A recorder is silent, and "+mayHide(v.Outcome))
+	}
 	s.add("Sealed: the end of the log is unknown", sealed(v.Logs)...)
 	s.add("Unheard: a recorder is silent, and this answer doesn't cover what it may hold", unheard(v.Unheard)...)
 	s.add("Where the range begins", beginnings(v.Begins)...)
 	s.add("Last checks of the whole state", lastChecks(v.LastChecks)...)
+}
+
+// mayHide says what a run that no node knows could change.
+func mayHide(outcome report.Outcome) string {
+	if outcome == report.Agree {
+		return "a split there would not show."
+	}
+	return "an earlier split there would not show."
 }
 
 func sealed(logs []report.Log) (lines []string) {

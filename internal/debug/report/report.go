@@ -42,6 +42,8 @@ type Report struct {
 	Unheard []Missing `json:"unheard,omitempty"`
 	// Unconfirmed is a node's restart that the report takes on trust.
 	Unconfirmed source.Restart `json:"unconfirmed_restart,omitzero"`
+	// Silence says that some recorder doesn't answer, so the verdict is only of the runs that have reached the nodes. A note says who.
+	Silence bool `json:"silence,omitempty"`
 	// Begins says where the range begins, if retention bounds it.
 	Begins []Beginning `json:"begins,omitempty"`
 	// LastChecks says, for an agreement, where each replica in use last checked its state.
@@ -82,7 +84,7 @@ type Report struct {
 // Withdraw makes a report a refusal, without what only an answer may claim.
 func (r *Report) Withdraw() {
 	r.Outcome, r.Culprit, r.Lasting, r.Incident = Refused, nil, nil, nil
-	r.Behind, r.Unheard, r.Begins, r.LastChecks = nil, nil, nil, nil
+	r.Behind, r.Unheard, r.Begins, r.LastChecks, r.Silence = nil, nil, nil, nil, false
 }
 
 // LeadAlone returns a refusal's lead as the culprit of a report of its own. That is Quick, and keeps the Reason.
@@ -178,12 +180,18 @@ type Beginning struct {
 	Pos     *history.Pos `json:"pos"` // nil if it doesn't get that far in the range
 }
 
+// NoteSilence says that some recorder doesn't answer, and what is known of it.
+func (r *Report) NoteSilence(silent error) {
+	r.Silence = true
+	if note := "this covers only the runs that have reached the nodes: " + silent.Error(); !slices.Contains(r.Notes, note) {
+		r.Notes = append(r.Notes, note)
+	}
+}
+
 // AddUnheard lists places at which a silent recorder may hold a run, and notes what is known of it. Each replica keeps its first.
 func (r *Report) AddUnheard(places []Missing, silent error) {
 	for _, place := range places {
-		if note := "this covers only the runs that have reached the nodes: " + silent.Error(); !slices.Contains(r.Notes, note) {
-			r.Notes = append(r.Notes, note)
-		}
+		r.NoteSilence(silent)
 		place.Recorders = source.RecordersOf(silent)
 		r.Unheard = append(r.Unheard, place)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
@@ -68,11 +69,8 @@ func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 		past(a, b, true)
 		sameRecords(t, faulty, late)
 		Equal(t, "the answer", faulty.readings(t), want)
-		if !strings.HasPrefix(want, "earlier") {
-			t.Run("the healthy past", func(t *testing.T) {
-				OpenBug(t, "numbered-late-log-convicts-a-healthy-replica")
-				Equal(t, "the outcome", ask(t, late.capture(), verdict.Query{Reducer: late.reducer()}).Outcome, report.Refused)
-			})
+		for _, p := range []*play{faulty, late} {
+			Equal(t, "the first lines of "+want+" say what is taken on trust", p.saysItTrustsTheStart(t), !strings.HasPrefix(want, "earlier"))
 		}
 	}
 }
@@ -304,4 +302,20 @@ func TestARepeatFromBeforeTheLogsOfWholeStatesIsNoSkipOfThePeer(t *testing.T) {
 		run(6, "n+1", a, b)
 		Equal(t, "the answer", p.readings(t), want)
 	}
+}
+
+func (p *play) saysItTrustsTheStart(t *testing.T) bool {
+	var text strings.Builder
+	Check((&render.Verdict{Report: ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})}).Text(&text))
+	firstLines, _, _ := strings.Cut(text.String(), "\n\n")
+	return strings.Contains(firstLines, "That holds if nothing came before position 1, as the log's writer says.")
+}
+
+func TestASkipAfterAnOpeningRestoreTakesNothingOnTrust(t *testing.T) {
+	p, a, b := newPlay()
+	openEmpty(a, b)
+	a.make("cold=1")
+	run(2, "n+1", a, b)
+	Equal(t, "the answer", p.readings(t), "skipped a:1 on b [cold] []")
+	Equal(t, "it trusts the start", p.saysItTrustsTheStart(t), false)
 }

@@ -98,16 +98,19 @@ func timeOfLast(l *timeline.Log, counts func(*timeline.Entry) bool) time.Time {
 }
 
 // runsOfStrangers is for a room whose replicas nothing lists. Any recorder that has not vouched since the range ended
-// may have another. That refuses an agreement, and a split if an origin points to one.
+// may have another. That refuses an agreement, and a split if an origin points to one. Any other split only says so.
 func (in *inquiry) runsOfStrangers() []unheardRun {
 	heard := in.extent.Room.AllHeard
 	if !in.isUnlisted() || !in.endsAfter(heard) {
 		return nil
 	}
-	if in.report.Outcome != report.Agree && (in.Quick || !in.extent.gainedOriginSince(heard.Add(-clockSkew))) {
-		return nil
+	switch {
+	case in.report.Outcome == report.Agree || !in.Quick && in.extent.gainedOriginSince(heard.Add(-clockSkew)):
+		return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
+	case !in.Quick && len(in.States) == 0 && in.asked.Sub(heard) > scope.Grace:
+		return []unheardRun{{refusing: onlyListed, reach: source.Lately}}
 	}
-	return []unheardRun{{refusing: source.SomeSilent, reach: source.Now}}
+	return nil
 }
 
 // endsAfter reports whether the range may reach past some time.
