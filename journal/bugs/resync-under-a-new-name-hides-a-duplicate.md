@@ -1,11 +1,13 @@
 # A resync under a new name hides a duplicate
 
-**Open.** Found by a model tester of this round's fixes, as a lead. Another showed it with the real program on a local folder.
+**Status: fixed.** Found by a model tester of this round's fixes, as a lead. Another showed it with the real program on a local folder.
 
 **How it shows.** Two replicas apply an event twice. The third has applied it once and is one event behind. It resyncs from one of them under a new name, and `members` drops the old one. `bisect` then agrees. It names the duplicate if there is no list, if only one repeats, or if the new name first loads the old one's state.
 
 **Cause.** Against several repeaters, an abandoned lineage [speaks only if its own log goes on](second-repeater-hides-a-duplicate.md) to load the repeat.
 
-**Not built.** But for their times, these are the records of a replica that left before a repeat that all applied, and of a newcomer. Letting every abandoned lineage speak [split such rooms](repeat-that-all-apply-splits-after-any-failover.md).
+But for their times, these are the records of a replica that left before a repeat that all applied, and of a newcomer. Letting every abandoned lineage speak [split such rooms](repeat-that-all-apply-splits-after-any-failover.md).
 
-**To see it:** `SPLITPOINT_OPEN_BUGS=1 go test ./internal/debug/verdict -run TestAResyncUnderANewNameHidesNoDuplicate`
+**Fix.** A run now [stores where each list was given](../where-a-list-was-given.md). The lineage speaks if each repeater still listed its replica at the repeat. Lists that were recorded below level 3 don't say, so there the duplicate stays hidden.
+
+**Tests.** `TestAResyncUnderANewNameHidesNoDuplicate`, which failed before, and `TestAListShowsWhetherAReplicaHadLeftBeforeARepeat`, which plays both pasts on a cluster.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -97,7 +98,7 @@ func (w *Writer) despiteDamage(log protocol.LogID, read func(view) error) error 
 func (w *Writer) declare(request protocol.DeclareRequest) (protocol.DeclareReply, error) {
 	var items []byte
 	for _, d := range request.Logs {
-		items = appendClaim(items, d.Log, d.Claim.ByRecorder())
+		items = appendClaim(items, d.Log, d.Claim.ByRecorder(cluster.TopLevel))
 	}
 	return protocol.DeclareReply{Logs: make([]protocol.Outcome, len(request.Logs))}, w.commit(nil, items)
 }

@@ -161,7 +161,7 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 		log.Buffered = log.Tail == source.Live && isBuffered(f.dir)
 		head.Logs = append(head.Logs, log)
 	}
-	head.Members = succession.Members(v.logs)
+	succession.DescribeLists(&head, v.logs)
 	return head, nil
 }
 

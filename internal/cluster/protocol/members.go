@@ -1,6 +1,10 @@
 package protocol
 
-import lru "github.com/hashicorp/golang-lru/v2"
+import (
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
 
 // Members names a room's replicas. Each replica of a crowded room declares the same long list, so
 // equal ones are decoded into one slice, which nobody may change.
@@ -34,4 +38,17 @@ func (m Members) Bytes() (bytes int) {
 		bytes += 2 + len(name)
 	}
 	return bytes
+}
+
+// Without returns the names that another list lacks. Recorders sort their lists, and that one must be sorted.
+func (m Members) Without(other Members) (lacked Members) {
+	if slices.Equal(m, other) { // as a rule
+		return nil
+	}
+	for _, name := range m {
+		if _, found := slices.BinarySearch(other, name); !found {
+			lacked = append(lacked, name)
+		}
+	}
+	return lacked
 }

@@ -41,11 +41,12 @@ func (c *Claim) Renewals() (renewals []Renewal) {
 	return renewals
 }
 
-// uniteJumps keeps, of the renewals, the lowest of each of the latest times.
+// uniteJumps keeps, of the renewals, the lowest of each of the latest times. Of the relistings it keeps the latest of each name.
 func uniteJumps(a, b []Jump) []Jump {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b Jump) int { return cmp.Or(slices.Compare(b.Prev[:], a.Prev[:]), a.compare(b)) })
 	var times []history.ChainHash
+	var names []NameDigest
 	kept := all[:0]
 	for _, j := range all {
 		if j.isRenewal() {
@@ -53,6 +54,12 @@ func uniteJumps(a, b []Jump) []Jump {
 				continue
 			}
 			times = append(times, j.Prev)
+		} else if j.isRelisting() {
+			name := j.relisting().Dropped
+			if len(names) == MostRelistings || slices.Contains(names, name) {
+				continue
+			}
+			names = append(names, name)
 		}
 		kept = append(kept, j)
 	}

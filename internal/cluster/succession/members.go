@@ -1,11 +1,15 @@
 package succession
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Members returns the replicas that the logs' recorders last declared. The list
@@ -50,16 +54,65 @@ func (l *Log) lastTime() uint64 {
 }
 
 func (l *Log) members() []string {
-	members, _ := l.lastList()
-	return members
-}
-
-// lastList returns source.Log.Members and Relisted. A close's revision hides whether its list was the first.
-func (l *Log) lastList() (members []string, relisted bool) {
 	for _, run := range slices.Backward(l.Runs) {
-		if len(run.Members) > 0 && !run.dormant {
-			return run.Members, run.Revised > 1 && run.Revised < protocol.ClosingRevision(0)
+		if run.lists() {
+			return run.Members
 		}
 	}
-	return nil, false
+	return nil
+}
+
+func (r *Run) lists() bool { return len(r.Members) > 0 && !r.dormant }
+
+// DescribeLists fills in what a head says of lists of members. Its Logs must be those of the same room, in the same order.
+func DescribeLists(head *source.Head, logs []*Log) {
+	head.Members = Members(logs)
+	names := sync.OnceValue(func() map[protocol.NameDigest]string {
+		names := map[protocol.NameDigest]string{}
+		for _, l := range logs {
+			names[protocol.DigestName(l.Replica)] = l.Replica
+		}
+		return names
+	})
+	for i, l := range logs {
+		head.Logs[i].Listed, head.Logs[i].Dropped = l.relistings(names)
+	}
+}
+
+// relistings returns source.Log.Listed and Dropped, given the names of the room's logs.
+func (l *Log) relistings(names func() map[protocol.NameDigest]string) (listed time.Time, dropped map[string]source.Drop) {
+	note := func(name protocol.NameDigest, after history.Pos, at time.Time) {
+		if member, hasLog := names()[name]; hasLog {
+			if dropped == nil {
+				dropped = map[string]source.Drop{}
+			}
+			dropped[member] = source.Drop{After: after, At: at}
+		}
+	}
+	var earlier protocol.Members
+	for _, run := range l.Runs {
+		if !run.lists() {
+			continue
+		}
+		listed = protocol.TimeOf(run.Epoch)
+		for _, member := range earlier.Without(run.Members) { // if the run had it at first, a relisting follows
+			note(protocol.DigestName(member), run.start()+run.shift, time.Time{})
+		}
+		for _, r := range run.Relistings() {
+			at := protocol.TimeOf(cmp.Or(run.Began, run.Epoch)).Add(r.Age)
+			if note(r.Dropped, run.positionOf(r.Number), at); at.After(listed) {
+				listed = at
+			}
+		}
+		earlier = run.Members
+	}
+	return listed, dropped
+}
+
+// positionOf returns where in the log a run stood at a protocol.Relisting's number.
+func (r *Run) positionOf(number uint64) history.Pos {
+	if r.counts() {
+		return r.After + history.Pos(number) + r.shift
+	}
+	return cmp.Or(history.Pos(number), r.start()) + r.shift
 }

@@ -1,11 +1,11 @@
 package verdict_test
 
 import (
+	"fmt"
 	"testing"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 func TestARepeatedBatchRanksByItsFirstEvent(t *testing.T) {
@@ -80,7 +80,6 @@ func TestARepeatThatAllApplyIsNoSplitAfterAResync(t *testing.T) {
 }
 
 func TestAResyncUnderANewNameHidesNoDuplicate(t *testing.T) {
-	expect.OpenBug(t, "resync-under-a-new-name-hides-a-duplicate")
 	p, a, b := newPlay()
 	c := p.cast("c")
 	openEmpty(a, b, c)
@@ -95,9 +94,15 @@ func TestAResyncUnderANewNameHidesNoDuplicate(t *testing.T) {
 	next := a.make("k+1")
 	c.apply(next)
 	d.apply(next)
-	src := p.capture()
-	src.SetMembers(room, "a", "c", "d")
-	if r := ask(t, src, verdict.Query{Reducer: p.reducer()}); r.Outcome != report.Split {
-		t.Errorf("got %s, though b applied a:1 only once", gist(r))
+	for _, lists := range []struct {
+		a, c history.Pos // the last positions at which they had b. The repeats are at 4.
+		want string
+	}{{4, 4, "duplicate a:1 on a [k] healed"}, {5, 5, "duplicate a:1 on a [k] healed"}, {3, 3, "agree"}, {4, 3, "agree"}} {
+		src := p.capture()
+		src.SetMembers(room, "a", "c", "d")
+		src.Drop(room, "b", history.Place{Replica: "a", Pos: lists.a})
+		src.Drop(room, "b", history.Place{Replica: "c", Pos: lists.c})
+		answer, _ := p.askEveryWay(t, src)
+		expect.Equal(t, fmt.Sprint("the answer for ", lists), gist(answer), lists.want)
 	}
 }

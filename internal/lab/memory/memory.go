@@ -52,6 +52,7 @@ type log struct {
 	missing     []source.Missing
 	expired     history.Pos
 	tail        source.Tail
+	dropped     map[string]source.Drop
 }
 
 // Append adds copies of records to a log, which starts out Closed. A jump in
@@ -102,6 +103,16 @@ func (s *Source) SetMembers(room string, members ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room(room).members = slices.Sorted(slices.Values(members))
+}
+
+// Drop says that a log listed a member through some position, and not since.
+func (s *Source) Drop(room, member string, after history.Place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.log(room, after.Replica)
+	dropped := map[string]source.Drop{} // heads share the old one
+	maps.Copy(dropped, l.dropped)
+	dropped[member], l.dropped = source.Drop{After: after.Pos}, dropped
 }
 
 // Lose makes records that were captured unreadable, for the given reason.

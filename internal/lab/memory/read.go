@@ -42,7 +42,7 @@ func (s *Source) Head(_ context.Context, room string) (source.Head, error) {
 		l := r.logs[replica]
 		entry := source.Log{
 			Replica: replica, Expired: l.expired, End: l.progress.Pos, Chain: l.chainBefore(len(l.records)),
-			Tail: l.tail, Automatic: s.Automatic, Members: r.members, Missing: l.lostWithin(l.expired+1, l.progress.Pos),
+			Tail: l.tail, Automatic: s.Automatic, Members: r.members, Dropped: l.dropped, Missing: l.lostWithin(l.expired+1, l.progress.Pos),
 			Restores: slices.DeleteFunc(slices.Clone(l.restores), func(pos history.Pos) bool { return pos <= l.expired }),
 		}
 		if len(l.records) > 0 {

@@ -115,7 +115,9 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
-	w.told.roster = n.roster
+	if len(n.relistings) == 0 { // only a declaration can carry them
+		w.told.roster = n.roster
+	}
 	if !w.asked { // a node may keep the first try's session, which only a declaration outranks
 		w.asked, w.told.life = true, w.life()
 	}

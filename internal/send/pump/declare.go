@@ -26,6 +26,9 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	case t.roster > w.told.roster || t.life > w.told.life:
 		c.Members, c.Revised = n.members, uint64(n.roster)
 	}
+	if len(c.Members) > 0 {
+		c.AddRelistings(n.relistings)
+	}
 	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -73,29 +72,6 @@ func setNumber(entry []byte, number uint64, counted bool) {
 func readEntry(b []byte) entry {
 	in := field.NewReader(b[8:])
 	return entry{binary.LittleEndian.Uint64(b), in.Byte(), in.Int(), in.Uint(), in.Rest(), 0}
-}
-
-func label(id protocol.LogID, members []string, prior uint64) []byte {
-	b := field.Uints(field.Text(field.Text(nil, id.Room), id.Replica), uint64(len(members)))
-	for _, member := range members {
-		b = field.Text(b, member)
-	}
-	if prior != 0 {
-		b = field.Uints(b, prior)
-	}
-	return b
-}
-
-func readLabel(b []byte) (id protocol.LogID, members []string, prior uint64) {
-	in := field.NewReader(b)
-	id.Room, id.Replica = in.Text(), in.Text()
-	for range in.Count() {
-		members = append(members, in.Text())
-	}
-	if !in.Done() {
-		prior = in.Uint()
-	}
-	return id, members, prior
 }
 
 func bit(set bool) uint64 {

@@ -24,7 +24,7 @@ func (p *pump) inherit(w *writer, end history.Pos) {
 		return
 	}
 	p.closeInherited(w.log.id)
-	queue, err := p.recorder.spool.NewQueue(label(w.log.id, nil, 0))
+	queue, err := p.recorder.spool.NewQueue(label{id: w.log.id}.encode())
 	if err != nil {
 		p.report(w.errorAt(0, 0, err))
 		return

@@ -37,7 +37,7 @@ func (p *pump) laneOf(orphan spool.Orphan, late bool) lane {
 			continue
 		}
 		var id timedLog
-		id.log, _, _ = readLabel(q.Label)
+		id.log = readLabel(q.Label).id
 		if boot, offset := q.EarlierBoot(); byHost && boot != "" {
 			id.boot, opened = boot, protocol.EpochPlus(opened, -offset)
 		} else if byHost {

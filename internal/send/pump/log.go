@@ -70,6 +70,8 @@ type intake struct {
 	rivalled  bool   // it gave a record after a later run was known to have some
 	roster    uint32 // counts the lists of members that were given
 	members   []string
+	// relistings say where those replaced each other. It is never changed in place.
+	relistings []protocol.Relisting
 }
 
 func newTag() uint64 { return rand.Uint64() | 1 }
@@ -286,9 +288,12 @@ func (l *Log) announce(members []string) error {
 	for i := range members {
 		members[i] = strings.Clone(members[i])
 	}
+	if len(l.members) > 0 {
+		l.relistings = protocol.Relist(l.relistings, l.members, members, protocol.Relisting{Number: l.last, Age: l.sinceOpening()})
+	}
 	l.members, l.roster = members, l.roster+1
 	l.touch()
-	return l.queue.SetLabel(label(l.id, members, l.prior))
+	return l.queue.SetLabel(l.label())
 }
 
 // Close has the log closed once its records are saved.

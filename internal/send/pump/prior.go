@@ -40,7 +40,7 @@ func (r *Recorder) releaseSuccessors(l *Log) {
 	for _, next := range waiting {
 		next.mu.Lock()
 		next.prior = 0
-		_ = next.queue.SetLabel(label(next.id, next.members, 0)) // a shorter one takes no room
+		_ = next.queue.SetLabel(next.label()) // a shorter one takes no room
 		next.mu.Unlock()
 	}
 }
@@ -57,7 +57,7 @@ func (p *pump) standIn(w *writer, prior uint64) {
 			return
 		}
 	}
-	queue, err := p.recorder.spool.NewQueue(label(w.log.id, nil, prior))
+	queue, err := p.recorder.spool.NewQueue(label{id: w.log.id, prior: prior}.encode())
 	if err != nil {
 		p.report(w.errorAt(0, 0, err))
 		return

@@ -15,7 +15,8 @@ const lastRoster = math.MaxUint32
 
 // revive puts a dead recorder's run in line, unless another has sent it.
 func (p *pump) revive(q spool.Leftover, lane lane) {
-	id, members, prior := readLabel(q.Label)
+	said := readLabel(q.Label)
+	id, members, prior := said.id, said.members, said.prior
 	report := func(err error) { p.report(&Error{Room: id.Room, Replica: id.Replica, Recovered: true, Err: err}) }
 	if q.Removed() || prior != 0 && prior == q.Word(wordTag) { // or it is a stand-in
 		q.Remove()
@@ -48,6 +49,9 @@ func (p *pump) revive(q spool.Leftover, lane lane) {
 		report(fmt.Errorf("its list of members is left out: %w", err))
 	}
 	l := restoreLog(p.recorder, id, q.Queue, members, q.Newest)
+	if len(members) > 0 && !q.Void { // a void queue begins a new run
+		l.relistings = said.relistings
+	}
 	if w := &l.writer; w.hostTime && !w.based() && !q.Void {
 		w.ask(protocol.EpochPlus(w.epoch, q.ClockStep(p.link.Clock.Host)))
 	}
