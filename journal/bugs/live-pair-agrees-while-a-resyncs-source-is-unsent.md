@@ -10,4 +10,4 @@
 
 **Test.** `TestALivePairDoesNotAgreeWhileAResyncsSourceIsUnsent`.
 
-**Cost.** Those refusals. A sealed log or a gap still doesn't refuse a question that leaves its replica out.
+**Cost.** Those refusals. A sealed log or a gap [was fixed later](named-pair-agrees-over-a-lost-source.md).
