@@ -26,6 +26,10 @@ func TestTheEdgeOfRetentionGoesBackWhenANodeReturns(t *testing.T) {
 		r.awaitReady("n2")
 		time.Sleep(10 * time.Second) // until the reader calls it again
 		Equal(t, "the next head's edge", Must(r.reader.Head(r.soon(), "r")).Logs[0].Expired, history.Pos(0))
-		Equal(t, "records read", len(Must(r.reader.Read(r.soon(), "r", all))[0].Records), 10)
+		read := 0
+		for _, span := range Must(r.reader.Read(r.soon(), "r", all)) {
+			read += len(span.Records)
+		}
+		Equal(t, "records read", read, 10)
 	})
 }
