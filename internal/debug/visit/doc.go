@@ -15,4 +15,6 @@
 //
 // Last it saves the book, if enough has changed (room.go). A Sweeper keeps rooms in memory between visits, but may
 // lose any of them at any time: the next visit then begins from the stored book.
+//
+// Its tests are the files named sweep in package verdict, since most end by asking what the marks then answer.
 package visit
