@@ -24,7 +24,8 @@ Promise.all([import("node:fs"), import("node:worker_threads")]).then(([{ writeSy
   });
 });`;
 
-type Socket = Writable & { _handle: { fd: number } };
+/** Node has no public way to a pipe's descriptor. `npm run test:versions` tries this one on each supported version. */
+type Socket = Writable & { _handle?: { fd?: number } };
 
 /** How long an exit waits for a program that reads nothing. */
 const exitPatienceMs = 2000;
@@ -50,9 +51,14 @@ export class Outlet {
 
   constructor(child: ChildProcess, onFailure: (error: Error) => void) {
     const socket = child.stdin as Socket;
+    const fd = socket._handle?.fd ?? -1;
+    if (fd < 0) {
+      child.kill("SIGKILL");
+      throw new Error(`Node ${process.version} on ${process.platform} gives no descriptor of the program's input, so nothing can be recorded`);
+    }
     child.stdin = null; // or Node would close it at the program's end, and the thread might write to the next file with its number
     this.#socket = socket;
-    this.#fd = socket._handle.fd;
+    this.#fd = fd;
     this.#onFailure = onFailure;
   }
 
