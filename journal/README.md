@@ -59,6 +59,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [From a page to its event](pages.md) | How are two hashes found, and how is a week of pages judged? |
 | [Reducers as commands](reducer-commands.md) | What if the command doesn't flush, or answers twice? |
 | [Lines with no position, and Node](node.md) | How does a writer that can't count learn what is saved, and name a snapshot? |
+| [Rejections in their true order](rejections-in-order.md) | When does the Node package record an event that was rejected, and may come again? |
 | [Yjs](yjs.md) | How is a document with no content hash hashed after every event, and what of changes that no event holds? |
 | [Keeping a whole state loaded](whole-states.md) | How does a replay branch without copying the document? |
 

@@ -80,6 +80,6 @@ None of these was traced.
 - Under faults two suggested queries were refused, and once an export, apparently during a move. `unheard` often names position 1 and hides the real place.
 - After a restore of all nodes, a few rooms were `disjoint`.
 - With a revoked credential, `splits` blamed an unreachable node. `replicas` and `dump` write no access line.
-- In Node, two keys that share one object get a drift named among equal replicas. A restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
+- In Node, a restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
 - Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.

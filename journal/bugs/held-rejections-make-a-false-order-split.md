@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the successor has the Node package record the second rejection, while the first is held until the close. No value has changed, so the first isn't marked as late, and its place passes for the real order.
 
-**Still open.** It was found too late in the round for a fix to be tried.
+**Fix.** [A rejection is recorded before the next record of its key](../rejections-in-order.md).
 
-**Test.** "two rejections that wait for their records keep their order" is expected to fail, and gave `split order u:1`.
+**Test.** "two rejections that wait for their records keep their order", which gave `split order u:1` without the fix.

@@ -21,4 +21,4 @@ The 23 others are still refused as `reducer`. By reading, no peer rejected the e
 
 **Cost.** Such a record is larger by the values that it read, and `show` prints two payloads.
 
-**Still open.** If the rejection was right and only the order differed, the event is often named as `disputed`, with a sentence on the order, and the other event isn't named. "a right rejection that is recorded late is a split of order" is expected to fail. Leaving all such records out of the order was tried, and lost right answers. A whole fix has the judge and the checker move the record to its true place. Recording it there at once would make every retry a gap.
+**What that left.** If the rejection was right and only the order differed, the event was often named as `disputed`. Leaving all such records out of the order was tried, and lost right answers. Now [no rejection is recorded late](../rejections-in-order.md), and all the above applies only to stored records. "a right rejection whose key is then written is a split of order" failed before that.

@@ -11,3 +11,5 @@
 **Test.** None in the project. The tester's script was run, on a local folder, before the upgrade and after each of the three steps. It named the right culprit each time, and agreed in the healthy room. With the servers first it still failed.
 
 **Cost.** Debuggers and sweepers can't safely go back while such records are kept.
+
+**Since.** [The package writes no such record](../rejections-in-order.md).
