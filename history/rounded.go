@@ -27,16 +27,27 @@ func RoundedEpoch(epoch uint64) uint64 {
 
 // Rounded returns a copy of the record whose values have been through canon.Round, and which has no hash of its values.
 func (r *Record) Rounded() *Record {
-	rounded := *r
-	rounded.Payload, rounded.Changes = canon.Round(r.Payload), slices.Clone(r.Changes)
+	rounded := r.Respelt(canon.Round)
+	if r.Extra != nil && r.Extra.Listed {
+		rounded.Extra.State = StateHash{}
+	}
+	return rounded
+}
+
+// Respelt returns a copy of the record whose JSON has been through a function. A state that it lists is hashed anew.
+func (r *Record) Respelt(respell func(value []byte) []byte) *Record {
+	respelt := *r
+	respelt.Payload, respelt.Changes = respell(r.Payload), slices.Clone(r.Changes)
 	for i, c := range r.Changes {
-		rounded.Changes[i].Before, rounded.Changes[i].After = canon.Round(c.Before), canon.Round(c.After)
+		respelt.Changes[i].Before, respelt.Changes[i].After = respell(c.Before), respell(c.After)
 	}
-	if r.Extra != nil {
-		rounded.Extra = new(*r.Extra)
-		if rounded.Extra.Snapshot = canon.Round(r.Extra.Snapshot); r.Extra.Listed {
-			rounded.Extra.State = StateHash{}
-		}
+	if r.Extra == nil {
+		return &respelt
 	}
-	return &rounded
+	x := new(*r.Extra)
+	respelt.Extra, x.Snapshot = x, respell(x.Snapshot)
+	for i := 0; x.Listed && i < len(r.Changes); i++ {
+		x.State = x.State.Replace(r.Changes[i].Key, r.Changes[i].After, respelt.Changes[i].After)
+	}
+	return &respelt
 }

@@ -67,6 +67,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | --- | --- |
 | [Why this is a cluster](why-a-cluster.md) | Why not files beside each replica? |
 | [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
+| [Which decimals are printed doubles](printed-doubles.md) | What do printers of doubles give, and how does a run say which numbers it rounds? |
 | [What `record` may say about its input](record-input.md) | When is a pipe drained, and whose was a broken line? |
 | [The spool](spool.md) | How does an append take no system call, outlive a kill, and never wait for a full or frozen disk? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
@@ -35,7 +37,9 @@ type heldLog struct {
 }
 
 // tagAt returns the tag of a run that a held line opens.
-func (h *heldLines) tagAt(number uint64) uint64 { return maphash.Comparable(h.seed, number) | 1 }
+func (h *heldLines) tagAt(number uint64) uint64 {
+	return protocol.NewTag(maphash.Comparable(h.seed, number), canon.Printed)
+}
 
 // takeOrHold holds a log's lines from its first that has no position.
 func (f *feeder) takeOrHold(line *lines.Line, number uint64) error {

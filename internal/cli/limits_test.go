@@ -74,22 +74,33 @@ func TestABrokenLineThatNamesNoLogFailsRecordAndLeavesClosedLogsAsTheyEnded(t *t
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
 
-// Either b holds a's number, or another decimal that rounds to the same double. Only the product's own hash can tell.
-func TestDecimalsThatRoundToOneDoubleAreOneNumber(t *testing.T) {
-	const total, other = "12345678901234.567", "12345678901234.566"
-	check := func(replica, total, ownHash string) string {
-		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"time":"2026-03-01T02:00:00Z","check":{"cut":{},"state":{"total":%s}}%s}`+"\n", replica, total, ownHash)
-	}
+// Either b holds a's number, or another decimal that a printer gives for the same double. Only the product's own hash can tell.
+func TestDecimalsThatArePrintedForOneDoubleAreOneNumber(t *testing.T) {
+	const total, other = "0.1", "0.10000000000000001"
 	own := func(total string) string { return fmt.Sprintf(`,"own_hash":%q`, total) }
 	var twins []string
 	for onB, withOwnHashes := range map[string]string{total: "0 agree", other: "1 own hashes differ"} {
-		s := newShell(t, roomOf(check("a", total, "")+check("b", onB, "")))
+		s := newShell(t, roomOf(checkOfTotal("a", total, "")+checkOfTotal("b", onB, "")))
 		s.expect("bisect r => 0 agree")
 		_, records := s.run("cat r b")
 		twins = append(twins, records)
-		newShell(t, roomOf(check("a", total, own(total))+check("b", onB, own(onB)))).expect("bisect r => " + withOwnHashes)
+		newShell(t, roomOf(checkOfTotal("a", total, own(total))+checkOfTotal("b", onB, own(onB)))).expect("bisect r => " + withOwnHashes)
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
+}
+
+func TestADecimalThatNoPrinterGivesStaysExact(t *testing.T) {
+	set := func(replica, total string) string {
+		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"id":"u:1","payload":{"op":"set","key":"k","ts":1,"value":12345678901234.567},`+
+			`"before":{"k":null},"after":{"k":{"id":"u:1","ts":1,"value":%s}}}`+"\n", replica, total)
+	}
+	s := newShell(t, roomOf(set("a", "12345678901234.567")+set("b", "12345678901234.566")))
+	s.expect(`cat r a => 0 12345678901234\.567`)
+	s.expect("bisect r => 1 split: .* event u:1")
+}
+
+func checkOfTotal(replica, total, ownHash string) string {
+	return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"time":"2026-03-01T02:00:00Z","check":{"cut":{},"state":{"total":%s}}%s}`+"\n", replica, total, ownHash)
 }
 
 // The record that b lost is of the parent x:2, or of another event.

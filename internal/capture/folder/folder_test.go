@@ -79,7 +79,7 @@ func TestLaterWriterContinuesWhileAReaderReads(t *testing.T) {
 	Equal(t, "the first run's epoch", head[0].Epoch == 1, false)
 	Equal(t, "head", head, []source.Log{{
 		Replica: "a", Epoch: head[0].Epoch, End: 610, Chain: logA.After[600].Chain, Time: time.Unix(0, logA.Records[600].Time), Tail: source.Closed,
-		Missing: []source.Missing{{Range: positions(601, 610), Reason: source.Gap}}, Restores: []history.Pos{500},
+		Missing: []source.Missing{{Range: positions(601, 610), Reason: source.Gap}}, Rounded: history.Between(1, 600), Restores: []history.Pos{500},
 	}})
 	read := 0
 	for _, span := range Must(f.Read(ctx, "r", []source.Range{positions(1, 600)})) {

@@ -79,10 +79,7 @@ func (l *Log) standsIn(ctx context.Context, store Store, r *Run, lost protocol.I
 	var chainer history.Chainer
 	var content []byte
 	err = l.eachOwn(ctx, store, Set{lost}, true, func(record *history.Record) error {
-		if history.RoundedIn(r.Epoch) {
-			record = record.Rounded()
-		}
-		content = record.AppendContent(content[:0])
+		content = asRounded(record, r.rounding()).AppendContent(content[:0])
 		chain = chainer.Next(chain, record.Pos-r.shift, content)
 		return nil
 	})
@@ -139,8 +136,8 @@ func (l *Log) sameUpTo(ctx context.Context, store Store, o overlap, r protocol.I
 	const page = 1 << 12
 	var content []byte
 	digest := func(r *history.Record) protocol.Digest {
-		if history.RoundedIn(o.earlier.Epoch) != history.RoundedIn(o.later.Epoch) {
-			r = r.Rounded()
+		if x, y := o.earlier.rounding(), o.later.rounding(); x != y {
+			r = asRounded(r, max(x, y))
 		}
 		content = r.AppendContent(content[:0])
 		return protocol.DigestOf(content)

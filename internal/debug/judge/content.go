@@ -87,7 +87,7 @@ func (c *comparison) onlyBuildsDiffer(e *event) bool {
 		own, other := c.entry(step, step.At), c.entry(e.steps[1-side], e.steps[1-side].At)
 		swapped := *own.Record
 		swapped.Payload = other.Payload
-		theirs := c.replayEntry(&timeline.Entry{Record: &swapped, Log: own.Log, Dot: own.Dot}, e.keys, e.inputs[side])
+		theirs := c.replayEntry(&timeline.Entry{Record: &swapped, Log: own.Log, Dot: own.Dot, Rounding: own.Rounding}, e.keys, e.inputs[side])
 		if !slices.EqualFunc(c.replayEntry(own, e.keys, e.inputs[side]), theirs, value.equals) {
 			return false
 		}

@@ -9,34 +9,32 @@ import (
 	"example.com/splitpoint/internal/format/canon"
 )
 
-// The first release stored whole numbers past 63 bits, and long fractions, as doubles. In its runs, which
-// their epochs tell apart and which include what it left in a spool, such a number counts as equal to any
-// that rounds to it. A later state hash that differs from those records and lists no values is refused as
-// `earlier`. So is a whole number of 64 bits beside its own nearest double, since the first release rounded
-// it only if it was written with a fraction or an exponent.
+// Earlier releases stored more numbers as doubles: see canon.Rounding. Beside a record of another rule, such a number
+// counts as equal to any that rounds to it. A state hash that follows records of another rule, differs from them and
+// lists no values is refused as `earlier`. So is a whole number beside its own nearest double, since it was rounded
+// only if it was written with a fraction or an exponent.
 
-// excuse changes the kind of a split that lies between records of the first release
-// and later ones: to Rounding if its rounded numbers are all that differs, and to
-// Earlier if the records can't tell.
+// excuse changes the kind of a split that lies between records of two rules: to Rounding if
+// the rounded numbers are all that differs, and to Earlier if the records can't tell.
 func (c *comparison) excuse(s *Split) {
 	switch {
 	case s.Kind == Drift && len(s.Keys) == 0:
-		if shown := c.kept(s.Shown()); shown != nil && !shown.Rounded && c.followsRounded(s.Shown(), s.Since[s.Side]) {
+		if shown := c.kept(s.Shown()); shown != nil && shown.Rounding != canon.All && mixed(shown, c.hashedFrom(s.Shown(), s.Since[s.Side])) {
 			s.Kind, s.Rounded = Earlier, true
 		}
 	case s.Kind == Drift:
-		if left := c.kept(s.Left); mixed(left, c.kept(s.Shown())) && left.Change(s.Keys[0]) != nil {
+		if left, shown := c.kept(s.Left), c.kept(s.Shown()); mixed(left, shown) && left.Change(s.Keys[0]) != nil {
 			if found, known := c.foundFrom(s); !known {
 				s.Kind, s.Rounded = Earlier, true
-			} else if canon.RoundAlike(left.Change(s.Keys[0]).After, found) {
+			} else if max(left.Rounding, shown.Rounding).Alike(left.Change(s.Keys[0]).After, found) {
 				s.Kind = Rounding
-			} else if mayBeRounded(left, left.Change(s.Keys[0]).After, found) {
+			} else if mayBeRounded(left, shown, left.Change(s.Keys[0]).After, found) {
 				s.Kind, s.Rounded = Earlier, true
 			}
 		}
 	case s.Kind == Content || s.Kind == Misapplied || s.Kind == Disputed:
 		x, y := c.kept(s.At[0]), c.kept(s.At[1])
-		if !mixed(x, y) || !mayBeRounded(x, x.Payload, y.Payload) {
+		if !mixed(x, y) || !mayBeRounded(x, y, x.Payload, y.Payload) {
 			return
 		}
 		alike := func(equal func(a, b []byte) bool) bool {
@@ -45,10 +43,11 @@ func (c *comparison) excuse(s *Split) {
 			}
 			return equal(x.Payload, y.Payload) && (s.Kind == Content || slices.EqualFunc(x.Changes, y.Changes, sameChange))
 		}
-		misled := s.Side != Neither && c.kept(s.Shown()).Rounded && !bytes.Equal(x.Payload, y.Payload) // the reducer wasn't given what the replica was
-		if alike(canon.RoundAlike) {
+		rounding := max(x.Rounding, y.Rounding)
+		misled := s.Side != Neither && c.kept(s.Shown()).Rounding == rounding && !bytes.Equal(x.Payload, y.Payload) // the reducer wasn't given what the replica was
+		if alike(rounding.Alike) {
 			s.Kind = Rounding
-		} else if misled || alike(func(a, b []byte) bool { return mayBeRounded(x, a, b) }) {
+		} else if misled || alike(func(a, b []byte) bool { return mayBeRounded(x, y, a, b) }) {
 			s.Kind, s.Rounded = Earlier, true
 		}
 	}
@@ -75,18 +74,18 @@ func (c *comparison) foundFrom(s *Split) (value []byte, known bool) {
 	return e.Change(key).After, true
 }
 
-func mixed(x, y *timeline.Entry) bool { return x != nil && y != nil && x.Rounded != y.Rounded }
+func mixed(x, y *timeline.Entry) bool { return x != nil && y != nil && x.Rounding != y.Rounding }
 
-// mayBeRounded compares a value of x with one of a record from the other side of the upgrade.
-func mayBeRounded(x *timeline.Entry, own, other []byte) bool {
-	if x.Rounded {
-		return canon.MayRoundTo(other, own)
+// mayBeRounded compares a value of x with one of y, which has another rule.
+func mayBeRounded(x, y *timeline.Entry, own, other []byte) bool {
+	if x.Rounding > y.Rounding {
+		return x.Rounding.MayRoundTo(other, own)
 	}
-	return canon.MayRoundTo(own, other)
+	return y.Rounding.MayRoundTo(own, other)
 }
 
-// followsRounded reports whether a check or restore may be the first to hash values that were stored rounded.
-func (c *comparison) followsRounded(at history.Place, since history.Pos) bool {
+// hashedFrom returns the record that the hash of a check or restore goes on from, or nil.
+func (c *comparison) hashedFrom(at history.Place, since history.Pos) *timeline.Entry {
 	life := c.forest().At(at)
 	previous := history.Place{Replica: at.Replica, Pos: since}
 	if life.Base == at.Pos && life.Source != nil {
@@ -95,10 +94,9 @@ func (c *comparison) followsRounded(at history.Place, since history.Pos) bool {
 		}
 	}
 	if e := c.kept(previous); e != nil && e.Kind != history.Event {
-		return e.Rounded
+		return e
 	}
-	first := c.kept(life.Root().Place(min(life.Root().Base+1, life.Root().End)))
-	return first != nil && first.Rounded
+	return c.kept(life.Root().Place(min(life.Root().Base+1, life.Root().End)))
 }
 
 // kept returns nil unless there is a record at the place, and it hasn't expired.

@@ -419,7 +419,7 @@ func (l *lane) keep(growing bool) {
 	for i := l.owned; i < len(l.Steps); i++ {
 		step := *l.Steps[i]
 		if step.Uses = slices.Clone(step.Uses); step.Entry != nil && len(l.Steps) <= records && !step.Entry.Whole() {
-			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Rounded: step.Entry.Rounded, Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
+			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Rounding: step.Entry.Rounding, Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
 		} else {
 			step.Entry = nil
 		}

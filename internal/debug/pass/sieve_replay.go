@@ -114,7 +114,7 @@ func (s *verifier) apply(b *body, values []replay.Value) bool {
 	return !s.failed && after[0].Status == replay.Sure && !after[0].Partial
 }
 
-// entryOf returns an entry that lasts until the next call. It isn't Rounded, so only the reducer's very bytes are right.
+// entryOf returns an entry that lasts until the next call. It has today's Rounding, so only the reducer's very bytes are right.
 func (s *verifier) entryOf(b *body) *timeline.Entry {
 	s.entry = timeline.Entry{Record: b.Record}
 	return &s.entry
@@ -272,7 +272,7 @@ func (s *verifier) suppose(e *siftedEvent, values []replay.Value) bool {
 
 func (s *sieve) anyRounded() bool {
 	for i := range s.rows {
-		if s.rows[i].Rounded {
+		if s.rows[i].Rounding == canon.All {
 			return true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // State is all that a pass carries from one round to the next.
@@ -230,7 +231,7 @@ func (s *State) Store() *Stored {
 			if step.Dot.Seq != 0 {
 				last.Origin = origins.ID(step.Dot).Origin
 			}
-			if last.Thinned, last.Sound = step.Thinned, step.Sound && settled(step); settled(step) && step.Entry != nil && !step.Entry.Rounded {
+			if last.Thinned, last.Sound = step.Thinned, step.Sound && settled(step); settled(step) && step.Entry != nil && step.Entry.Rounding == canon.Printed {
 				last.Record = step.Entry.Record
 			}
 		}

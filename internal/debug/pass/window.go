@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // window is what a sieve has made of some records: what they assume of a pass, and what they do to it. It shares no memory with them.
@@ -187,7 +188,7 @@ func (s *sieve) leaveSteps(w *window, lane int) {
 			continue
 		}
 		b, first := &s.bodies[c.body], len(uses)
-		entry := s.clone(w, b, row.Rounded)
+		entry := s.clone(w, b, row.Rounding)
 		for i, use := range s.usesIn(b.uses) {
 			uses = append(uses, judge.Use{Key: entry.Changes[i].Key, Name: nameOf(entry.Changes[i].Key), Before: use.before, After: use.after})
 		}
@@ -196,9 +197,9 @@ func (s *sieve) leaveSteps(w *window, lane int) {
 }
 
 // clone returns a copy of a body that outlasts the sieve's records.
-func (s *sieve) clone(w *window, b *body, rounded bool) *timeline.Entry {
-	if b.clone == nil || b.clone.Rounded != rounded {
-		b.clone = &timeline.Entry{Record: b.Clone(), Rounded: rounded, Dot: w.dot(s.events[b.event].dot)}
+func (s *sieve) clone(w *window, b *body, rounding canon.Rounding) *timeline.Entry {
+	if b.clone == nil || b.clone.Rounding != rounding {
+		b.clone = &timeline.Entry{Record: b.Clone(), Rounding: rounding, Dot: w.dot(s.events[b.event].dot)}
 		for _, parent := range s.parents[b.parents.from:b.parents.to] {
 			b.clone.ParentDots = append(b.clone.ParentDots, w.dot(parent))
 		}

@@ -228,7 +228,7 @@ func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
 	for i, key := range keys {
 		record.Changes[i].Key = key
 	}
-	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot, Original: cmp.Or(e.Original, e)}
+	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot, Rounding: e.Rounding, Original: cmp.Or(e.Original, e)}
 }
 
 func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
@@ -257,9 +257,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		if after[i].Seen, err = canonical(e.ID, keys[i].After); err != nil {
 			return nil, err
 		}
-		if e.Rounded && canon.RoundAlike(after[i].Seen, e.Changes[i].After) {
-			after[i].Seen = e.Changes[i].After
-		}
+		after[i].Seen = asStored(e, keys, after[i].Seen, e.Changes[i].After)
 	}
 	if reach.threw {
 		if counts, err := r.throwCounts(e, before, after, reach.beyond); !counts {
@@ -276,6 +274,19 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		r.standing.noteFailure(e, keys)
 	}
 	return after, nil
+}
+
+// asStored returns a replay's canonical value as the event's run would have stored it, given the replay's keys and what that run did store.
+func asStored(e *timeline.Entry, keys []history.Change, value, recorded []byte) []byte {
+	// To round what a later run's record has left would make the two events seem not to commute.
+	fromLaterRun := func(key history.Change) bool { return !bytes.Equal(canon.Short.Round(key.Before), key.Before) }
+	switch {
+	case e.Rounding == canon.All && canon.RoundAlike(value, recorded):
+		return recorded
+	case e.Rounding == canon.Printed, slices.ContainsFunc(keys, fromLaterRun):
+		return value
+	}
+	return canon.Short.Round(value)
 }
 
 // changedFrom reports whether an event's record found some values, and changed them.

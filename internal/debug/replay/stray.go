@@ -8,7 +8,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/canon"
 )
 
 // Stray is why a constructed state isn't known to follow from the keys that its events list. It is empty if it does.
@@ -142,8 +141,7 @@ func (l *lookout) replayBeside(state map[string][]byte, e *timeline.Entry, after
 		if err != nil {
 			return "", err
 		}
-		alike := bytes.Equal(got, want) || e.Rounded && canon.RoundAlike(got, want)
-		if !alike {
+		if !bytes.Equal(asStored(e, e.Changes, got, want), want) {
 			return NeedsOtherKeys, nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -29,9 +30,9 @@ type heldBlock struct {
 
 // Strip is a range of one log, as an Abreast has read it.
 type Strip struct {
-	Records []*history.Record
-	Rounded bool     // as history.RoundedIn says of all their runs
-	Anchors []Anchor // the ends of the stored spans that they lie in. There are none if they came through the cache.
+	Records  []*history.Record
+	Rounding canon.Rounding // of all their runs
+	Anchors  []Anchor       // the ends of the stored spans that they lie in. There are none if they came through the cache.
 }
 
 // Anchor is a log's chain hash after some position.
@@ -129,7 +130,7 @@ func (a *Abreast) Read(s *Strip, i int, from, to history.Pos) bool {
 		if from > to {
 			break
 		}
-		if !s.takes(history.RoundedIn(last.Epoch)) || !a.decode(b) {
+		if !s.takes(l.roundingAt(from, last.Epoch)) || !a.decode(b) {
 			return false
 		}
 		records := b.spans[span].Records[from-last.First : min(to, last.Last)+1-last.First]
@@ -142,7 +143,7 @@ func (a *Abreast) Read(s *Strip, i int, from, to history.Pos) bool {
 
 func (s *Strip) readCached(l *Log, from, to history.Pos) bool {
 	for e, err := range l.short(from, to) {
-		if err != nil || !s.takes(e.Rounded) {
+		if err != nil || !s.takes(e.Rounding) {
 			return false
 		}
 		s.Records = append(s.Records, e.Record)
@@ -151,11 +152,11 @@ func (s *Strip) readCached(l *Log, from, to history.Pos) bool {
 }
 
 // takes reports whether the next records are rounded as the strip's others are.
-func (s *Strip) takes(rounded bool) bool {
+func (s *Strip) takes(rounding canon.Rounding) bool {
 	if len(s.Records) == 0 {
-		s.Rounded = rounded
+		s.Rounding = rounding
 	}
-	return s.Rounded == rounded
+	return s.Rounding == rounding
 }
 
 // continues reports whether a span is known to lie on the same chain as the one before it, which it may overlap.

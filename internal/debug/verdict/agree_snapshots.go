@@ -116,7 +116,7 @@ func (d *decision) requireLeftBy(end *end, hashed, stated *timeline.Entry) (know
 	left, known, err := d.inquiry.replayer.State(value)
 	if !known {
 		return false, err
-	} else if left, err = canon.Value(left); err != nil || d.spellOneState(end, left, stated.Extra.Snapshot) {
+	} else if left, err = min(stated.Rounding, canon.Short).Append(nil, left); err != nil || d.spellOneState(end, left, stated.Extra.Snapshot) {
 		return true, err
 	}
 	return true, undecided("the state at position %d of replica %q isn't the one that its events give: a hash on that record settles it", stated.Pos, stated.Log.Replica)

@@ -23,7 +23,7 @@ func (f *facts) checkedEqual(e *end) bool {
 func (f *facts) compareLastChecks(x, y *end) (equal, sameEvents bool) {
 	ours, ourCut := f.recentCheck(x)
 	theirs, theirCut := f.recentCheck(y)
-	if ours == nil || theirs == nil || ours.Rounded != theirs.Rounded {
+	if ours == nil || theirs == nil || ours.Rounding != theirs.Rounding {
 		return false, false
 	}
 	return ours.Extra.State == theirs.Extra.State, ourCut.Contains(theirCut) && theirCut.Contains(ourCut)

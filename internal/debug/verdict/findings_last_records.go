@@ -8,7 +8,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -122,10 +121,10 @@ func (f *findings) skips(e, other *end, events *history.Cut) bool {
 	return !e.cut.Union(before).Contains(other.cut.Intersect(events))
 }
 
-// sameValue allows for the numbers that the first release rounded.
+// sameValue allows for the numbers that an earlier release rounded.
 func sameValue(a, b *timeline.Entry, key string) bool {
 	x, y := a.Change(key).After, b.Change(key).After
-	return bytes.Equal(x, y) || a.Rounded != b.Rounded && canon.RoundAlike(x, y)
+	return bytes.Equal(x, y) || a.Rounding != b.Rounding && max(a.Rounding, b.Rounding).Alike(x, y)
 }
 
 // lastWords reads a lineage's last life from its last checkpoint short of some events.
@@ -192,5 +191,5 @@ func statedHashesDiffer(a, b *timeline.Entry) bool {
 	case a.Kind == history.Event || b.Kind == history.Event:
 		return false
 	}
-	return a.Rounded == b.Rounded && a.Extra.State != b.Extra.State
+	return a.Rounding == b.Rounding && a.Extra.State != b.Extra.State
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -169,12 +170,12 @@ const checksToSettle = 16
 
 // checkRound is the checks that replicas made at the same events: the newest of each.
 type checkRound struct {
-	events  *history.Cut
-	rounded bool
-	hash    history.StateHash
-	unequal bool
-	logs    map[string]bool // those with such a check
-	ends    map[*end]bool   // the lineages through one
+	events   *history.Cut
+	rounding canon.Rounding
+	hash     history.StateHash
+	unequal  bool
+	logs     map[string]bool // those with such a check
+	ends     map[*end]bool   // the lineages through one
 }
 
 // checkedEqualAfter reports whether, past a split, all the replicas in use have given one hash at the same events, and none differ since.
@@ -208,11 +209,11 @@ func (a *analysis) checkRoundsAfter(c *report.Culprit) (rounds []*checkRound) {
 				break
 			}
 			i := slices.IndexFunc(rounds, func(r *checkRound) bool {
-				return r.rounded == check.Rounded && r.events.Contains(events) && events.Contains(r.events)
+				return r.rounding == check.Rounding && r.events.Contains(events) && events.Contains(r.events)
 			})
 			if i < 0 {
 				i = len(rounds)
-				rounds = append(rounds, &checkRound{events: events, rounded: check.Rounded, hash: check.Extra.State, logs: map[string]bool{}, ends: map[*end]bool{}})
+				rounds = append(rounds, &checkRound{events: events, rounding: check.Rounding, hash: check.Extra.State, logs: map[string]bool{}, ends: map[*end]bool{}})
 			}
 			if r := rounds[i]; !r.ends[e] {
 				r.ends[e], r.logs[check.Log.Replica] = true, true

@@ -5,10 +5,10 @@
 // names' UTF-8 bytes. Strings escape only what they must (RFC 8785), and lone
 // surrogates.
 //
-// Numbers are exact decimals, so 1.0 and 1e0 are 1. But one that could be a
-// printed double, since it has a fraction or an exponent, at most 17 digits and a
-// double's range, is first rounded to that double's shortest decimal. A shortest
-// decimal is written as ECMAScript writes it, and other whole numbers in plain digits.
+// Numbers are exact decimals, so 1.0 and 1e0 are 1. But one that has a fraction or an
+// exponent and at most 17 digits, and that some printer gives for a double, is first
+// rounded to that double's shortest decimal. A shortest decimal is written as
+// ECMAScript writes it, and other whole numbers in plain digits.
 package canon
 
 import (
@@ -34,7 +34,11 @@ func (e *Error) Error() string { return fmt.Sprintf("%s at byte %d", e.Cause, e.
 func Append(dst, src []byte) ([]byte, error) { return appendRespelt(dst, src, nil) }
 
 func appendRespelt(dst, src []byte, respell func(out, number []byte) []byte) ([]byte, error) {
-	p := parser{src: src, out: dst, respell: respell}
+	return parser{src: src, out: dst, respell: respell}.appendWhole()
+}
+
+func (p parser) appendWhole() ([]byte, error) {
+	dst := p.out
 	if !p.whole(0) {
 		return dst, p.err
 	}
@@ -97,12 +101,13 @@ func Value(src []byte) ([]byte, error) {
 // Most of any text stays as it is, so that is copied in long stretches: the
 // output so far is out, and then src from copied up to at.
 type parser struct {
-	src, out   []byte
-	copied, at int
-	err        error
-	respell    func(out, number []byte) []byte // if set, it appends each number that a double can hold
-	edit       edit
-	sole       bool // the object that ended last had one member
+	src, out    []byte
+	copied, at  int
+	err         error
+	respell     func(out, number []byte) []byte // if set, it appends each number that a double can hold
+	roundsShort bool                            // as the Rounding of that name
+	edit        edit
+	sole        bool // the object that ended last had one member
 }
 
 // whole rewrites all of the source, as one value at a depth.

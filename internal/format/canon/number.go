@@ -69,8 +69,12 @@ func (p *parser) number() bool {
 	switch {
 	case !isDouble:
 		p.out = d.append(p.out)
-	case !integer:
+	case !integer && (p.roundsShort || d.isPrintOf(double)):
 		p.out = jsontext.AppendFloat(p.out, double, 64)
+	case !integer && d.point >= int64(len(d.digits)): // as it would be kept if it were written so, whatever its length
+		p.out = d.appendPlain(p.out)
+	case !integer:
+		p.out = d.append(p.out)
 	default: // exact, so it takes the double's spelling only if that is the same number
 		mark := len(p.out)
 		if p.out = jsontext.AppendFloat(p.out, double, 64); CompareNumbers(p.out[mark:], literal) != 0 {
@@ -120,12 +124,14 @@ func (d decimal) double(literal []byte) (float64, bool) {
 
 // append lays the number out as ECMAScript does, except for spareZeros.
 func (d decimal) append(b []byte) []byte {
+	length := int64(len(d.digits))
+	if d.point >= length && d.point-length <= length+spareZeros {
+		return d.appendPlain(b)
+	}
 	if d.negative {
 		b = append(b, '-')
 	}
-	switch length := int64(len(d.digits)); {
-	case d.point >= length && d.point-length <= length+spareZeros:
-		return append(append(b, d.digits...), bytes.Repeat([]byte("0"), int(d.point-length))...)
+	switch {
 	case d.point > 0 && d.point < length:
 		return append(append(append(b, d.digits[:d.point]...), '.'), d.digits[d.point:]...)
 	case d.point <= 0 && d.point > -6:
@@ -138,6 +144,14 @@ func (d decimal) append(b []byte) []byte {
 		b = append(b, '+')
 	}
 	return strconv.AppendInt(b, d.point-1, 10)
+}
+
+// appendPlain writes a whole number with no exponent.
+func (d decimal) appendPlain(b []byte) []byte {
+	if d.negative {
+		b = append(b, '-')
+	}
+	return append(append(b, d.digits...), bytes.Repeat([]byte("0"), int(d.point)-len(d.digits))...)
 }
 
 func (d decimal) sign() int {

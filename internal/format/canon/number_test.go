@@ -22,9 +22,39 @@ func meaning(literal string) *big.Rat {
 	exact, _ := new(big.Rat).SetString(literal)
 	digits := strings.Trim(strings.ReplaceAll(shortExponent.FindStringSubmatch(literal)[1], ".", ""), "-0")
 	if double, _ := exact.Float64(); strings.ContainsAny(literal, ".eE") && len(digits) <= 17 && double != 0 && !math.IsInf(double, 0) {
-		exact.SetString(strconv.FormatFloat(double, 'e', -1, 64))
+		if isPrinted(exact, double, len(digits)) {
+			exact.SetString(strconv.FormatFloat(double, 'e', -1, 64))
+		}
 	}
 	return exact
+}
+
+func isPrinted(exact *big.Rat, double float64, digits int) bool {
+	_, power, _ := strings.Cut(new(big.Float).SetPrec(2000).SetRat(exact).Text('e', 20), "e")
+	exponent := Must(strconv.Atoi(power))
+	unit, _ := new(big.Rat).SetString(fmt.Sprintf("1e%d", exponent+1-digits))
+	above := new(big.Rat).Sub(new(big.Rat).Abs(exact), new(big.Rat).SetFloat64(math.Abs(double)))
+	off, _ := above.Quo(above, unit).Float64()
+	return math.Abs(off) < 0.525 || exponent == 25 && digits == 17 && off < 0 && off > -1.005
+}
+
+func TestOnlyWhatAPrinterGivesIsRounded(t *testing.T) {
+	for _, c := range []struct{ who, literal, now, before string }{
+		{"printf", "0.10000000000000001", "0.1", "0.1"},
+		{"nlohmann/json", "767.1950847856521", "767.195084785652", "767.195084785652"},
+		{"nlohmann/json, near a tie", "-8.501562413907296e-40", "-8.501562413907295e-40", "-8.501562413907295e-40"},
+		{"one that rounds a tie up", "562949953421312.3", "562949953421312.2", "562949953421312.2"},
+		{"Java 17", "3.1967831042894096E25", "3.1967831042894097e+25", "3.1967831042894097e+25"},
+		{"Java 17, a subnormal", "4.9E-324", "5e-324", "5e-324"},
+		{"none", "12345678901234.567", "12345678901234.567", "12345678901234.566"},
+		{"none, a whole number", "9007199254740993.0", "9007199254740993", "9007199254740992"},
+		{"none, below a power of ten", "0.99999999999999999", "0.99999999999999999", "1"},
+	} {
+		Equal(t, c.who, string(Must(Value([]byte(c.literal)))), c.now)
+		Equal(t, c.who+", under Short", string(Must(Short.Append(nil, []byte(c.literal)))), c.before)
+		Equal(t, c.who+", the two together", Short.MayRoundTo([]byte(c.now), []byte(c.before)), true)
+	}
+	Equal(t, "two ids are alike", Short.Alike([]byte("9007199254740993"), []byte("9007199254740992")), false)
 }
 
 func checkNumbers(t *testing.T, a, b string) {

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // blocksPerWrite share an fsync.
@@ -101,7 +102,7 @@ func (p *past) play(ctx context.Context, s *story, events int, stretch time.Dura
 // close tells all of a room's candidates that the logs in use have ended.
 func (p *past) close(s *story) {
 	for i, log := range s.logs {
-		value := protocol.EncodeClaim(protocol.Claim{Epoch: log.epoch, Began: log.epoch, Tag: uint64(i + 1), Numbered: true, End: log.progress.Pos, Closed: true})
+		value := protocol.EncodeClaim(protocol.Claim{Epoch: log.epoch, Began: log.epoch, Tag: protocol.NewTag(uint64(2*i+2), canon.Printed), Numbered: true, End: log.progress.Pos, Closed: true})
 		for _, candidate := range protocol.Candidates(p.m, cluster.PartitionOf(s.room)) {
 			n := p.nodes[candidate.Name]
 			n.claims = append(n.claims, store.Claim{RunID: store.RunID{Room: s.room, Replica: log.replica, Epoch: log.epoch}, Value: value})

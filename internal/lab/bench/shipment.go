@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/pack"
 )
 
@@ -31,7 +32,7 @@ type shippedLog struct {
 
 func newShippedLog(log PackedLog, m *cluster.Map) shippedLog {
 	l := shippedLog{
-		id: protocol.LogID{Room: log.Room, Replica: log.Replica}, members: log.Members, epoch: protocol.EpochAt(time.Now()), tag: rand.Uint64() | 1,
+		id: protocol.LogID{Room: log.Room, Replica: log.Replica}, members: log.Members, epoch: protocol.EpochAt(time.Now()), tag: protocol.NewTag(rand.Uint64(), canon.Printed),
 		progress: history.Progress{Cut: history.NewCut(new(history.Origins))}, chain: history.ChainStart(log.Room, log.Replica),
 	}
 	for _, home := range m.Homes(cluster.PartitionOf(log.Room)) {

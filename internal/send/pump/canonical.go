@@ -36,14 +36,14 @@ func ValidID(id history.ID) bool {
 
 // canonicaliser brings records to the one form that history.Record describes.
 type canonicaliser struct {
-	values []byte // what the last record's JSON points into
-	err    error
-	rounds bool
+	values   []byte // what the last record's JSON points into
+	err      error
+	rounding canon.Rounding
 }
 
-// rewrite rounds numbers in a run of the first release, which may have sent the same record already.
-func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
-	c.values, c.err, c.rounds = c.values[:0], nil, history.RoundedIn(epoch)
+// rewrite rounds numbers as the release that began the run did, since that may have sent the same record already.
+func (c *canonicaliser) rewrite(r *history.Record, rounding canon.Rounding) error {
+	c.values, c.err, c.rounding = c.values[:0], nil, rounding
 	slices.SortFunc(r.Parents, history.ID.Compare)
 	r.Parents = slices.Compact(r.Parents)
 	if r.Kind == history.Event {
@@ -95,7 +95,7 @@ var null = []byte("null")
 const pairedBytes = 128
 
 func (c *canonicaliser) change(change *history.Change) {
-	if !c.rounds && min(len(change.Before), len(change.After)) >= pairedBytes {
+	if c.rounding == canon.Printed && min(len(change.Before), len(change.After)) >= pairedBytes {
 		values, middle, ok := canon.AppendPair(c.values, change.Before, change.After)
 		if ok { // or else value finds the cause
 			change.Before, change.After = present(values[len(c.values):middle]), present(values[middle:])
@@ -115,12 +115,9 @@ func present(value []byte) []byte {
 
 // value returns a value's canonical form, which is nil for an absent one.
 func (c *canonicaliser) value(name string, src []byte) []byte {
-	start, appendCanonical := len(c.values), canon.Append
-	if c.rounds {
-		appendCanonical = canon.AppendRounded
-	}
+	start := len(c.values)
 	var err error
-	if c.values, err = AppendValue(c.values, src, appendCanonical); err != nil {
+	if c.values, err = AppendValue(c.values, src, c.rounding.Append); err != nil {
 		c.err = Invalid("the JSON of %.80q: %v", name, err)
 	}
 	if len(c.values) == start {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // FuzzChange holds a change to its values taken one by one, errors and absent values included.
@@ -21,7 +22,8 @@ func FuzzChange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, before, after string, rounds bool) {
 		padding := strings.Repeat(" ", pairedBytes)
 		got := history.Change{Key: "k", Before: []byte(padding + before), After: []byte(padding + after)}
-		plain, paired := canonicaliser{rounds: rounds}, canonicaliser{rounds: rounds}
+		rounding := map[bool]canon.Rounding{false: canon.Printed, true: canon.All}[rounds]
+		plain, paired := canonicaliser{rounding: rounding}, canonicaliser{rounding: rounding}
 		want := history.Change{Key: "k", Before: plain.value("k", got.Before), After: plain.value("k", got.After)}
 		paired.change(&got)
 		if !reflect.DeepEqual(got, want) || fmt.Sprint(paired.err) != fmt.Sprint(plain.err) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
@@ -39,6 +40,8 @@ type placing struct {
 // maxWaits is how often a run asks again while the one before it is open. In a
 // move that one is about to close, and records that needn't be moved are cheaper to read.
 const maxWaits = 3
+
+func (c *claimant) rounding() canon.Rounding { return protocol.RoundingOf(c.epoch, c.tag) }
 
 func (w *writer) mayWait() bool { return !w.recovered && w.waits < maxWaits }
 

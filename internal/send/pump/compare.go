@@ -5,11 +5,12 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 )
 
-// What one comparison covers at most. Half of MaxDigests fit in a call even if each is Rounded,
+// What one comparison covers at most. A quarter of MaxDigests fit in a call even if each is also Rounded and Short,
 // and a node reads all their content within it.
-const maxCompared, maxComparedBytes = protocol.MaxDigests / 2, 32 << 20
+const maxCompared, maxComparedBytes = protocol.MaxDigests / 4, 32 << 20
 
 // mayBeHeld reports whether the log may have a record at a position. Either the run is past it, or the
 // run fills a gap and has yet to ask. Then it still writes the record, since its own chain needs that.
@@ -25,6 +26,7 @@ type comparison struct {
 
 func (r *reader) comparison(w *writer) (c comparison) {
 	c.Log, c.Rounded = w.log.id, map[int]protocol.Digest{}
+	c.Printed, c.Short = w.rounding() == canon.Printed, map[int]protocol.Digest{}
 	size, unread, seen := 0, w.unread, w.seen
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		n := len(c.Digests)
@@ -38,6 +40,9 @@ func (r *reader) comparison(w *writer) (c comparison) {
 			c.tags, c.ends, size = append(c.tags, e.tag), append(c.ends, e.end), size+len(content)
 			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
 				c.Rounded[n] = protocol.DigestOf(rounded)
+				if short := r.record.Respelt(canon.Short.Round).AppendContent(nil); !bytes.Equal(short, content) {
+					c.Short[n] = protocol.DigestOf(short)
+				}
 			}
 		}
 		return true

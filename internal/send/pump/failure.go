@@ -95,7 +95,7 @@ func (p *pump) renew(w *writer, first history.Pos) {
 	l.mu.Lock()
 	*w = writer{
 		log: l, turn: w.turn, released: w.released,
-		claimant: claimant{tag: newTag(), epoch: w.epoch, began: w.began},
+		claimant: claimant{tag: newTag(w.rounding()), epoch: w.epoch, began: w.began},
 		cursor:   cursor{partition: w.partition, waiting: w.waiting},
 	}
 	l.first = first

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 )
@@ -74,7 +75,7 @@ type intake struct {
 	relistings []protocol.Relisting
 }
 
-func newTag() uint64 { return rand.Uint64() | 1 }
+func newTag(rounding canon.Rounding) uint64 { return protocol.NewTag(rand.Uint64(), rounding) }
 
 // nameRun gives the run in a queue its tag, its flags, and the epoch that it will ask for.
 func nameRun(queue *spool.Queue, clock *uplink.Clock, flags uint64) {
@@ -84,7 +85,7 @@ func nameRun(queue *spool.Queue, clock *uplink.Clock, flags uint64) {
 // nameRunOfAge is nameRun for a run that began some time ago.
 func nameRunOfAge(queue *spool.Queue, clock *uplink.Clock, flags uint64, age time.Duration) {
 	host, correction, set := clock.Read()
-	queue.SetWord(wordTag, newTag())
+	queue.SetWord(wordTag, newTag(canon.Printed))
 	queue.SetWord(wordFlags, flags|bit(!set)*flagHostTime)
 	queue.SetWord(wordEpoch, protocol.EpochAt(host.Add(correction-age)))
 }

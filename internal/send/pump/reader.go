@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -102,7 +103,7 @@ func (r *reader) noteLoss(w *writer, last history.Pos) (lost bool) {
 // decode leaves an entry's record in r.record, and returns its content, which
 // is valid as long as the entry is. It notes a flawed one, and returns nil.
 func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
-	content, err := r.canonical(pos, e, w.epoch)
+	content, err := r.canonical(pos, e, w.rounding())
 	if err == nil && r.record.Kind == history.Event && pos > w.progress.Pos {
 		if full := w.progress.Cut.CheckLimits(); full != nil {
 			err = Invalid("%v", full)
@@ -119,7 +120,7 @@ func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 	return content
 }
 
-func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []byte, err error) {
+func (r *reader) canonical(pos history.Pos, e *entry, rounding canon.Rounding) (content []byte, err error) {
 	record := &r.record
 	record.Pos, record.Time = pos, e.stamp*int64(time.Millisecond)
 	if record.ReadContent(e.content) != nil {
@@ -139,7 +140,7 @@ func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []b
 	if e.flags&EntryCanonical != 0 {
 		return e.content, nil
 	}
-	if err := r.canon.rewrite(record, epoch); err != nil {
+	if err := r.canon.rewrite(record, rounding); err != nil {
 		return nil, err
 	}
 	r.content = record.AppendContent(r.content[:0])

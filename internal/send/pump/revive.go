@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -37,7 +38,7 @@ func (p *pump) revive(q spool.Leftover, lane lane) {
 		if q.Version() == 1 {
 			epoch = history.RoundedEpoch(epoch)
 		}
-		q.SetWord(wordTag, newTag())
+		q.SetWord(wordTag, newTag(canon.Short)) // nothing says which release spooled it
 		q.SetWord(wordEpoch, epoch)
 		q.SetWord(wordFlags, q.Word(wordFlags)|flagHostTime)
 	}

@@ -1,17 +1,15 @@
 package canon
 
 import (
-	"bytes"
 	"cmp"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// AppendRounded is Append as the first release had it: a number is a double, unless it is written as a whole number of 64 bits.
-func AppendRounded(dst, src []byte) ([]byte, error) {
+// appendAllRounded is Append as the first release had it: a number is a double, unless it is written as a whole number of 64 bits.
+func appendAllRounded(dst, src []byte) ([]byte, error) {
 	return appendRespelt(dst, src, func(out, number []byte) []byte {
 		if n, whole := Int(number); whole {
 			return strconv.AppendInt(out, n, 10)
@@ -29,25 +27,8 @@ func appendDouble(out, number []byte) []byte {
 	return jsontext.AppendFloat(out, double, 64)
 }
 
-// RoundAlike reports whether two canonical values are equal once rounded.
-func RoundAlike(a, b []byte) bool { return bytes.Equal(a, b) || bytes.Equal(Round(a), Round(b)) }
-
-// MayRoundTo reports whether some spelling of a canonical value was stored as another. It allows
-// more than RoundAlike: a whole number of 64 bits was rounded too if it had a fraction or an exponent.
-func MayRoundTo(value, stored []byte) bool {
-	hollow := func(value []byte) (rest []byte, numbers [][]byte) {
-		rest, _ = appendRespelt(nil, value, func(out, number []byte) []byte {
-			numbers = append(numbers, number)
-			return append(out, '0')
-		})
-		return rest, numbers
-	}
-	rest, numbers := hollow(value)
-	storedRest, storedNumbers := hollow(stored)
-	return bytes.Equal(rest, storedRest) && slices.EqualFunc(numbers, storedNumbers, func(number, stored []byte) bool {
-		return RoundAlike(number, stored) || bytes.Equal(appendDouble(nil, number), stored)
-	})
-}
+// RoundAlike reports whether two canonical values are equal once rounded by any release.
+func RoundAlike(a, b []byte) bool { return All.Alike(a, b) }
 
 // Round returns a canonical value with each number as a double's shortest decimal,
 // except for whole numbers of 64 bits that no double holds.
