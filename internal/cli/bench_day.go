@@ -41,6 +41,9 @@ answer, a lost record or a crash fails the run. A cluster that falls behind does
 	b, flags := &benchDayCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
 	b.day.AddFlags(flags)
 	flags.Lookup("spool-bytes").Usage = "the limit of each recorder's spool; at the limit the day ends"
+	// A real server has a disk of its own, so the spools stay off the nodes'.
+	spools := flags.Lookup("spools")
+	b.setup.recorders.Spool, spools.DefValue, spools.Usage = "/dev/shm", "/dev/shm", "make the recorders' temporary spools in `DIR`"
 	flags.StringVar(&b.program, "program", "", "run the nodes, sweepers and queries from the splitpoint at `PATH`")
 	flags.BoolVar(&b.json, "json", false, "print the figures as one line of JSON, and their text to standard error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return b.run(cmd.Context()) }

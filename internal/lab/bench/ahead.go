@@ -23,11 +23,12 @@ const leastStock = 10 * time.Second
 
 // packedDriver offers a load from shipments that are made ahead.
 type packedDriver struct {
-	load   *load
-	packer packer
-	window int
-	stock  chan *packedStretch // is closed once the traffic's end is packed
-	packed bool
+	load    *load
+	packer  packer
+	window  int
+	stock   chan *packedStretch // is closed once the traffic's end is packed
+	packed  bool
+	joiners joiners
 }
 
 func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.Writer) error {
@@ -39,8 +40,11 @@ func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.W
 	p := &d.packer
 	*p = packer{tracks: l.tracks, queues: make([][sim.MaxReplicas]logQueue, len(l.tracks)), workers: l.Workers, start: start.UnixNano()}
 	p.interval, d.window = target.Pace()
+	if l.joins {
+		p.speedAt = l.speedAt
+	}
 	for i, mine := range places {
-		if err := d.addSender(target, mine, p.interval*time.Duration(i+1)/time.Duration(len(places))); err != nil {
+		if err := d.addSender(target, mine, float64(i+1)/float64(len(places))); err != nil {
 			return err
 		}
 	}
@@ -55,7 +59,7 @@ func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.W
 	return d.restock(l.ctx, cap(d.stock))
 }
 
-func (d *packedDriver) addSender(target PackedTarget, places []logPlace, phase time.Duration) (err error) {
+func (d *packedDriver) addSender(target PackedTarget, places []logPlace, phase float64) (err error) {
 	s := &packingSender{phase: phase, sampler: newSampler(d.load.Traffic)}
 	var logs []PackedLog
 	for _, place := range places {
@@ -111,6 +115,7 @@ func (d *packedDriver) play(generating context.Context) error {
 	} else if d.load.joins {
 		lead = 1 + int(longestJoin/d.packer.length())
 	}
+	d.joiners = newJoiners()
 	lanes := make([]chan []round, len(d.packer.senders))
 	for i := range lanes {
 		lanes[i] = make(chan []round, lead)
@@ -172,7 +177,9 @@ func (d *packedDriver) send(ctx context.Context, lane <-chan []round) error {
 		err := wait.For(ctx, l.timer.due(r.due)-l.timer.now())
 		if err == nil && l.joins {
 			<-latest
-			r, err = join(r, queue.overdue(func(r *round) bool { return l.timer.due(r.due) <= l.timer.now() }))
+			var waited time.Duration
+			r, waited, err = d.joiners.join(r, queue.overdue(func(r *round) bool { return l.timer.due(r.due) <= l.timer.now() }))
+			l.counts.joinWaits.Add(int64(waited))
 		}
 		if err != nil {
 			return errors.Join(flights.Wait(), err)

@@ -81,6 +81,11 @@ func (b *Backdrop) Drain(ctx context.Context) error {
 // Stockouts counts how often the senders had to wait for the packing.
 func (b *Backdrop) Stockouts() int64 { return b.load.counts.stockouts.Load() }
 
+// JoinWait is how long a sender has waited, on average, for a core on which to join its overdue packs.
+func (b *Backdrop) JoinWait() time.Duration {
+	return time.Duration(b.load.counts.joinWaits.Load() / int64(b.load.senders))
+}
+
 // ReadBack compares every log with what was sent, which must have drained.
 func (b *Backdrop) ReadBack(ctx context.Context) ReadBack {
 	l := b.load

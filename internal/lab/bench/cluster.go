@@ -185,7 +185,7 @@ func (c *Cluster) readRoom(ctx context.Context, room string, head source.Head) (
 		slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
 		for _, span := range spans {
 			for i, log := 0, logs[span.Replica]; log != nil && i < len(span.Records); i++ {
-				if r := &span.Records[i]; r.Pos == log.next {
+				if r := &span.Records[i]; r.Pos == log.next && r.Pos <= log.end {
 					content = r.AppendContent(content[:0])
 					log.Add(r.Pos, content)
 					log.next++

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -48,11 +49,37 @@ func (q *roundQueue) overdue(isDue func(*round) bool) (taken []round) {
 	}
 }
 
-// join makes one round of a sender's consecutive ones.
-func join(first round, later []round) (round, error) {
-	if len(later) == 0 {
-		return first, nil
+// joiner is the memory for joining packs.
+type joiner struct {
+	packScratch
+	decoders []*pack.Decoder // one for each pack, since its runs alias it
+}
+
+// joiners are those that are free. They may take two thirds of the cores, so that the other senders stay on time.
+type joiners chan *joiner
+
+func newJoiners() joiners {
+	free := make(joiners, max(1, runtime.GOMAXPROCS(0)*2/3))
+	for range cap(free) {
+		free <- new(joiner)
 	}
+	return free
+}
+
+// join makes one round of a sender's consecutive ones, and says how long it waited for its turn.
+func (free joiners) join(first round, later []round) (_ round, waited time.Duration, err error) {
+	if len(later) == 0 {
+		return first, 0, nil
+	}
+	asked := time.Now()
+	j := <-free
+	defer func() { free <- j }()
+	waited = time.Since(asked)
+	joined, err := j.join(first, later)
+	return joined, waited, err
+}
+
+func (j *joiner) join(first round, later []round) (round, error) {
 	joined, whole := round{due: first.due}, new(packedShipment)
 	var byNode [][][]byte
 	for _, r := range slices.Concat([]round{first}, later) {
@@ -73,7 +100,7 @@ func join(first round, later []round) (round, error) {
 			whole.bodies = append(whole.bodies, whole.bodies[node-1])
 			continue
 		}
-		body, err := joinPacks(packs)
+		body, err := j.joinPacks(packs)
 		if err != nil {
 			return round{}, err
 		}
@@ -84,16 +111,14 @@ func join(first round, later []round) (round, error) {
 }
 
 // joinPacks makes one pack of several, with one run for each log.
-func joinPacks(packs [][]byte) ([]byte, error) {
-	scratch := packScratches.Get().(*packScratch)
-	defer packScratches.Put(scratch)
+func (j *joiner) joinPacks(packs [][]byte) ([]byte, error) {
 	var runs []*pack.Run
 	byLog := map[LogName]*pack.Run{}
 	for i, packed := range packs {
-		if i == len(scratch.decoders) {
-			scratch.decoders = append(scratch.decoders, new(pack.Decoder))
+		if i == len(j.decoders) {
+			j.decoders = append(j.decoders, new(pack.Decoder))
 		}
-		decoded, err := scratch.decoders[i].Decode(packed)
+		decoded, err := j.decoders[i].Decode(packed)
 		if err != nil {
 			return nil, err
 		}
@@ -107,5 +132,5 @@ func joinPacks(packs [][]byte) ([]byte, error) {
 			run.Contents, run.Checkpoints, run.Chain = append(run.Contents, next.Contents...), append(run.Checkpoints, next.Checkpoints...), next.Chain
 		}
 	}
-	return scratch.pack(runs), nil
+	return j.pack(runs), nil
 }

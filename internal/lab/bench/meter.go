@@ -117,7 +117,26 @@ func pidsIn(folders []string) []int {
 }
 
 // UsageIn returns what the process that runs in a folder has used since it started, or zero if none does.
-func UsageIn(folder string) Usage { return usageOf(pidsIn([]string{folder})) }
+// Its CPU includes that of its children, in which a sweeper runs the reducer.
+func UsageIn(folder string) Usage {
+	pids := pidsIn([]string{folder})
+	usage := usageOf(pids)
+	if usage.Processes == 0 {
+		return usage
+	}
+	const tick = 10 * time.Millisecond // of /proc, on all of Linux's platforms that Go runs on
+	all, _ := procfs.AllProcs()
+	for _, process := range all {
+		switch stat, err := process.Stat(); {
+		case err != nil: // it has just ended
+		case stat.PID == pids[0]:
+			usage.CPU += time.Duration(stat.CUTime+stat.CSTime) * tick
+		case stat.PPID == pids[0]:
+			usage.CPU += time.Duration(stat.UTime+stat.STime) * tick
+		}
+	}
+	return usage
+}
 
 func usageOf(pids []int) Usage {
 	var usage Usage

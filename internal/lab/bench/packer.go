@@ -38,6 +38,8 @@ type packer struct {
 	start    int64 // of the rooms' clock
 	interval time.Duration
 	made     time.Duration // by that clock
+	// speedAt, if set, says how fast that clock runs at some time. Shipments then keep their real interval.
+	speedAt func(time.Duration) float64
 }
 
 // logQueue holds the records that are simulated but not packed: for each, its time and its content.
@@ -52,7 +54,7 @@ type packingSender struct {
 	Shipper
 	queues  []*logQueue
 	logs    []*sentLog
-	phase   time.Duration // real servers don't tick together
+	phase   float64 // a share of the interval, since real servers don't tick together
 	sampler sampler
 }
 
@@ -60,12 +62,15 @@ func (p *packer) length() time.Duration { return stretchRounds * p.interval }
 
 // next makes a stretch.
 func (p *packer) next() (*packedStretch, error) {
-	from := p.made
-	p.made += p.length()
+	from, interval := p.made, p.interval
+	if p.speedAt != nil {
+		interval = time.Duration(p.speedAt(from) * float64(interval))
+	}
+	p.made += stretchRounds * interval
 	_ = inParallel(p.workers, len(p.tracks), func(room int) error { p.simulate(room); return nil })
 	s := &packedStretch{rounds: make([][]round, len(p.senders)), tallies: make([][sim.MaxReplicas]Tally, len(p.tracks))}
 	err := inParallel(p.workers, len(p.senders), func(i int) (err error) {
-		s.rounds[i], err = p.senders[i].pack(from, p.interval)
+		s.rounds[i], err = p.senders[i].pack(from, interval)
 		return err
 	})
 	for room := range p.queues {
@@ -118,7 +123,7 @@ func (s *packingSender) pack(from, interval time.Duration) (rounds []round, err 
 	var contents [][]byte
 	firstCame := make([]time.Duration, len(s.queues))
 	for i := range time.Duration(stretchRounds) {
-		r := round{due: from + i*interval + s.phase}
+		r := round{due: from + i*interval + time.Duration(s.phase*float64(interval))}
 		runs, contents = runs[:0], contents[:0]
 		for log, q := range s.queues {
 			first, begin := history.Pos(q.tally.Records+1), len(contents)

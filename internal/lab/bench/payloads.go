@@ -20,7 +20,7 @@ import (
 // The payloads besides the generator's own. Traces are in the format of github.com/josephg/editing-traces.
 //
 //   - `--payloads json`: the fleet's values and edits, 12 keys to a room.
-//   - `--payloads small-json`: the same edits, of 32 values of about 55 bytes.
+//   - `--payloads small-json`: the same edits, of 32 values of about 70 bytes.
 //   - `--payloads keystrokes --trace FILE`: a gzipped concurrent trace from editing-traces, with a paragraph
 //     to a key. Each replica types it from another place, with letters swapped.
 

@@ -96,8 +96,7 @@ func (p *packedShipment) Send(ctx context.Context) (bool, error) { return p.from
 
 type packScratch struct {
 	pack.Builder
-	body     []byte
-	decoders []*pack.Decoder // one for each pack that is joined, since its runs alias it
+	body []byte
 }
 
 var packScratches = sync.Pool{New: func() any { return new(packScratch) }}

@@ -44,7 +44,7 @@ type Traffic struct {
 	// These are for a Backdrop.
 	roomRates []float64     // records a second, in place of the Zipf law's
 	ends      time.Duration // by the rooms' clock; zero is never
-	joins     bool          // a sender that is late sends all its overdue shipments as one
+	joins     bool          // a sender that is late sends all its overdue shipments as one, and a surge makes them larger, not more
 }
 
 // peakRate is today's peak, in records a second.
@@ -93,6 +93,14 @@ func (t *Traffic) speed() float64 {
 		return 1
 	}
 	return t.Surge / t.Rate
+}
+
+// speedAt is how fast the rooms' clock runs when it shows some time.
+func (t *Traffic) speedAt(shown time.Duration) float64 {
+	if shown < t.WarmUp || float64(shown-t.WarmUp) >= t.speed()*float64(t.Duration) {
+		return 1
+	}
+	return t.speed()
 }
 
 // rooms returns this shard's rooms, busiest first.

@@ -11,7 +11,7 @@
 // How the figures in figures.go are taken:
 //
 //   - An acknowledgement's wait runs from when a sampled record was due. One that never comes counts with its wait
-//     so far. Records of a server that is made sick meanwhile are left out.
+//     so far. A sick server's records count as offered, but neither here nor as saved.
 //   - A question is a new process, timed from its start to its exit. Refusals count in the times. Rooms that a sick
 //     server holds are graded too, but count only toward the wrong answers.
 //   - A split is listed once `splits`, which runs every two seconds, has its room.
@@ -184,7 +184,7 @@ func (r *run) drain(ctx context.Context) {
 	if r.backdrop != nil {
 		err = cmp.Or(r.backdrop.Drain(ctx), err)
 		r.backdrop.Halt()
-		r.figures.Stockouts = r.backdrop.Stockouts()
+		r.figures.Stockouts, r.figures.JoinWaitSeconds = r.backdrop.Stockouts(), r.backdrop.JoinWait().Seconds()
 	}
 	r.figures.Drained, r.figures.DrainSeconds = err == nil, time.Since(ended).Seconds()
 	r.measuring.Wait()

@@ -33,11 +33,12 @@ type Figures struct {
 	Answers  *fleet.Figures     `json:"answers"`
 	ReadBack bench.ReadBack     `json:"read_back"`
 
-	Stockouts    int64   `json:"stockouts"` // times that the packs ran out
-	Drained      bool    `json:"drained"`   // all that was offered was saved within the patience
-	DrainSeconds float64 `json:"drain_s"`
-	SetUpSeconds float64 `json:"set_up_s"`
-	ReadSeconds  float64 `json:"read_s"`
+	Stockouts       int64   `json:"stockouts"`   // times that the packs ran out
+	JoinWaitSeconds float64 `json:"join_wait_s"` // see bench.Backdrop.JoinWait
+	Drained         bool    `json:"drained"`     // all that was offered was saved within the patience
+	DrainSeconds    float64 `json:"drain_s"`
+	SetUpSeconds    float64 `json:"set_up_s"`
+	ReadSeconds     float64 `json:"read_s"`
 
 	outcomes outcomes
 	listings []fleet.Listing

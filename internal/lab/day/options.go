@@ -52,7 +52,7 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of all that is generated")
 	flags.Float64Var(&o.Scale, "scale", 1, "multiply --rate, --loads, --checks, --rooms, --servers and --storm by this")
-	flags.StringVar(&o.Payloads, "payloads", smallPayloads, "what rooms hold: small (32 values of 55 bytes) or json (12 of 0.2 to 5 KB)")
+	flags.StringVar(&o.Payloads, "payloads", smallPayloads, "what rooms hold: small (32 values of 70 bytes) or json (12 of 0.2 to 5 KB)")
 	flags.Float64Var(&o.Packed, "packed", 0.9, "the share of the records that is packed beforehand; 0 sends all through real recorders")
 	flags.Float64Var(&o.Rate, "rate", 1_250_000, "records a second")
 	flags.Float64Var(&o.Loads, "loads", 100, "rooms that load each second, while as many unload")

@@ -41,7 +41,8 @@ type Phase struct {
 	Sweeper   float64   `json:"sweeper"`
 	Senders   float64   `json:"senders"`
 	Questions float64   `json:"questions"`
-	Others    float64   `json:"others"` // on the same cores: other processes, the kernel's threads, and what a hypervisor took
+	Others    float64   `json:"others"` // on the same cores: other processes, and the kernel's threads
+	Stolen    float64   `json:"stolen"` // by a hypervisor
 	// SendersLate is how long the senders' goroutines waited for a core, or for their collector.
 	SendersLate Times `json:"senders_late"`
 
@@ -166,8 +167,8 @@ func timeOversleeping(ctx context.Context) Times {
 
 // usage is what the operating system has counted so far.
 type usage struct {
-	nodes, sweepers          []bench.Usage
-	senders, questions, busy time.Duration
+	nodes, sweepers                  []bench.Usage
+	senders, questions, busy, stolen time.Duration
 }
 
 func (r *run) readUsage() (u usage) {
@@ -186,7 +187,8 @@ func (r *run) readUsage() (u usage) {
 	stat, _ := proc.Stat() // without it, nothing else seems to run
 	for core, cpu := range stat.CPU {
 		if slices.Contains(r.layout.All, uint64(core)) {
-			u.busy += time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.Steal) * float64(time.Second))
+			u.busy += time.Duration((cpu.User + cpu.Nice + cpu.System) * float64(time.Second))
+			u.stolen += time.Duration(cpu.Steal * float64(time.Second))
 		}
 	}
 	return u
@@ -213,7 +215,7 @@ func (p *Phase) noteUsage(before, after usage) {
 		p.Sweeper, p.SweeperMemory = p.Sweeper+since(before.sweepers[i], sweeper), max(p.SweeperMemory, sweeper.PeakMemory)
 	}
 	p.Senders, p.Questions = cores(after.senders-before.senders), cores(after.questions-before.questions)
-	p.Others = max(0, cores(after.busy-before.busy)-p.ours())
+	p.Others, p.Stolen = max(0, cores(after.busy-before.busy)-p.ours()), cores(after.stolen-before.stolen)
 }
 
 // ours is the CPU of all the benchmark's processes.

@@ -71,7 +71,7 @@ func (f *Figures) printPhases(w io.Writer) {
 	row("cores: sweeper", "%.2f", func(p *Phase) any { return p.Sweeper })
 	row("cores: senders", "%.2f", func(p *Phase) any { return p.Senders })
 	row("cores: questions", "%.2f", func(p *Phase) any { return p.Questions })
-	row("cores: other work", "%.2f", func(p *Phase) any { return p.Others })
+	row("cores: other work, stolen", "%.2f", func(p *Phase) any { return []float64{p.Others, p.Stolen} })
 	row("senders woke late", "%s", func(p *Phase) any { return p.SendersLate })
 	row("GB: largest node, sweeper", "%.2f", func(p *Phase) any { return []float64{float64(p.NodeMemory) / 1e9, float64(p.SweeperMemory) / 1e9} })
 }
@@ -116,8 +116,8 @@ func (f *Figures) printSummary(w io.Writer) {
 	f.printCosts(w)
 	listed, absent := f.listed()
 	young := f.outcomes.where(func(o fleet.Outcome) bool { return o.Young && !o.Touched }).times()
-	fmt.Fprintf(w, "Splits: %d of %d listed, sweeper's lag %.0f s. Waits for a late parent: p99 %.1f s\n",
-		listed.Count-absent, listed.Count, f.worst(func(p *Phase) float64 { return p.SweeperLag }), young.P99/1e3)
+	fmt.Fprintf(w, "Splits: %d of %d listed, sweeper's lag %.0f s. %d answers waited for a late parent, up to %.1f s\n",
+		listed.Count-absent, listed.Count, f.worst(func(p *Phase) float64 { return p.SweeperLag }), young.Count, young.Max/1e3)
 	if len(f.Limits) > 0 {
 		fmt.Fprintf(w, "NOT ONLY THE CLUSTER WAS THE LIMIT: %s\n", strings.Join(f.Limits, "; "))
 	}

@@ -101,7 +101,11 @@ func (f *Figures) addCostTargets() {
 		f.measured("an opening and a close", 1e3*ratio(cores*first.Seconds, float64(first.Fleet.Openings)), 0.4, "ms")
 	}
 	goal := map[string]float64{smallPayloads: 0.7, jsonPayloads: 4}[f.Options.Payloads]
-	f.measured("sweeper, a record", f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper })), goal, "µs")
+	sweeper := "sweeper, a record"
+	if f.worst(func(p *Phase) float64 { return p.SweeperLag }) > 30 { // it has left work undone
+		sweeper += ", at least"
+	}
+	f.measured(sweeper, f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper })), goal, "µs")
 	f.measured("nodes' work for it", 100*ratio(f.Work[sweeperWork], f.nodeCores()), 5, "%")
 	f.measured("a record in a pack", f.Bytes.InPacks, 80, "B")
 	f.measured("index, of the blocks", 100*f.Bytes.IndexShare, 10, "%")
@@ -116,14 +120,17 @@ func (f *Figures) addLimits() {
 	}
 	l := f.Layout
 	limit(f.Stockouts > 0, "the packs ran out %d times", f.Stockouts)
+	limit(f.JoinWaitSeconds > f.Options.Duration.Seconds()/20, "late packs waited %.0f s for a core to be joined on", f.JoinWaitSeconds)
 	unmade := f.worst(func(p *Phase) float64 { return ratio(float64(p.Fleet.Unmade), float64(p.Fleet.Records+p.Fleet.Unmade)) })
 	limit(unmade > 0.01, "the real rooms left %.0f%% of their records unmade", 100*unmade)
 	late := f.worst(func(p *Phase) float64 { return p.SendersLate.P99 })
 	limit(late > 50, "the senders woke %.0f ms late", late)
 	others := f.worst(func(p *Phase) float64 { return p.Others })
 	limit(others > 0.1*float64(len(l.All)), "other work took %.1f of the %d cores", others, len(l.All))
+	stolen := f.worst(func(p *Phase) float64 { return p.Stolen })
+	limit(stolen > 0.1*float64(len(l.All)), "the hypervisor took %.1f of the %d cores", stolen, len(l.All))
 	if !l.pinsNodes() {
-		busy := f.worst(func(p *Phase) float64 { return p.ours() + p.Others })
+		busy := f.worst(func(p *Phase) float64 { return p.ours() + p.Others + p.Stolen })
 		limit(busy > 0.85*float64(len(l.All)), "all parts share %d cores, and used %.1f", len(l.All), busy)
 		return
 	}

@@ -15,7 +15,6 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/send/hook"
-	"example.com/splitpoint/recorder"
 )
 
 // Fleet is a day whose caller sets its pace and bounds its waits, so that it can run beside
@@ -148,22 +147,22 @@ func (d *day) timeAck(c *replica) {
 		return
 	}
 	if changes := c.Chart.changes.Load(); changes%2 == 0 {
-		d.acks.Add(&timedLog{c.log, c.Chart, changes}, history.Pos(c.records), d.ackEvery)
+		d.acks.Add(&timedRun{c.saved, c.Chart, changes}, history.Pos(c.records), d.ackEvery)
 	}
 }
 
-// timedLog counts a run's saved records, unless its server has fallen sick since.
-type timedLog struct {
-	log     *recorder.Log
+// timedRun counts a run's saved records, unless its server has fallen sick since.
+type timedRun struct {
+	saved   func() uint64
 	chart   *chart
 	changes int64
 }
 
-func (t *timedLog) Saved() history.Pos {
+func (t *timedRun) Saved() history.Pos {
 	if t.chart.changes.Load() != t.changes {
 		return bench.Excused
 	}
-	return history.Pos(hook.SavedNumber(t.log))
+	return history.Pos(t.saved())
 }
 
 // Failed is closed if the fleet can't go on, such as when a recorder has had to drop a record.

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,27 +110,32 @@ func (l *listing) whyAbsent(t *truth) error {
 func (d *day) list() (*listing, error) {
 	stdout, _, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
 	l, now := new(listing), time.Now()
-	var rooms struct{ Splits []struct{ Room string } }
-	if err := cmp.Or(json.Unmarshal(stdout, l), json.Unmarshal(stdout, &rooms)); err != nil {
+	if err := json.Unmarshal(stdout, l); err != nil {
 		return nil, errors.Join(failure, err)
 	}
-	for _, split := range rooms.Splits {
-		d.firstListed.LoadOrStore(split.Room, now)
+	for _, split := range l.Splits {
+		d.firstListed.LoadOrStore(roomOf(split), now)
 	}
 	return l, nil
 }
 
 // awaitSweepers returns their listing once they have had their time for the last fault. Those that
-// lag get longer, or a false post that they are yet to make would go unseen.
-func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
+// lag get longer, or a false post that they are yet to make would go unseen. Once the
+// rooms are quiet, it is enough that they have seen all, and told of every fault.
+func (d *day) awaitSweepers(ctx context.Context, posts *Posts) (*listing, error) {
 	var last time.Time
 	d.eachFault(func(t *truth) {
 		if t.Fault.Planted.After(last) {
 			last = t.Fault.Planted
 		}
 	})
-	due, givenUp := last.Add(sweepersFindWithin), time.Now().Add(d.Patience)
-	for next := due; ; next = time.Now().Add(listEvery) {
+	start := time.Now()
+	due, givenUp := last.Add(sweepersFindWithin), start.Add(d.Patience)
+	next := due
+	if d.quiet {
+		next = start
+	}
+	for ; ; next = time.Now().Add(listEvery) {
 		if err := wait.For(ctx, time.Until(next)); err != nil {
 			return nil, err
 		}
@@ -139,6 +143,12 @@ func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 		l, err := d.list()
 		if err != nil {
 			return nil, err
+		}
+		if d.quiet && l.caughtUp(asked.Sub(start)) && d.allTold(l, posts) {
+			return l, nil
+		}
+		if asked.Before(due) {
+			continue
 		}
 		if l.caughtUp(asked.Sub(due)) {
 			return l, nil
@@ -150,9 +160,30 @@ func (d *day) awaitSweepers(ctx context.Context) (*listing, error) {
 	}
 }
 
+// allTold reports whether every fault is both listed and posted.
+func (d *day) allTold(l *listing, posts *Posts) bool {
+	listed, posted := map[string]bool{}, map[string]bool{}
+	for _, split := range l.Splits {
+		listed[roomOf(split)] = true
+	}
+	for _, p := range posts.all() {
+		posted[roomOf(p.body)] = true
+	}
+	all := true
+	d.eachFault(func(t *truth) { all = all && listed[t.Room] && posted[t.Room] })
+	return all
+}
+
+// roomOf returns the room of a post or a listed split.
+func roomOf(body []byte) string {
+	var named struct{ Room string }
+	_ = json.Unmarshal(body, &named) // judgeFindings tells of a malformed one
+	return named.Room
+}
+
 // judgeSweepers grades all that the sweepers have posted and list.
 func (d *day) judgeSweepers(ctx context.Context, posts *Posts) error {
-	listing, err := d.awaitSweepers(ctx)
+	listing, err := d.awaitSweepers(ctx, posts)
 	if err != nil {
 		return err
 	}

@@ -109,17 +109,13 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 // whose spool is lost may have taken along those that weren't acknowledged.
 func (t *truth) compare(counts map[string]uint64) (result bench.ReadBack) {
 	now := time.Now()
-	given, owed, gaps := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+	given, owed := map[string]uint64{}, map[string]uint64{}
 	for _, r := range t.Runs {
-		if r.held(period{now, now}) {
-			latestStart := given[r.Replica] + gaps[r.Replica]
-			owed[r.Replica] += max(uint64(r.savedAtDeath), latestStart) - latestStart
+		given[r.Replica] += r.records
+		if r.records > 0 && r.held(period{now, now}) {
+			owed[r.Replica] += r.saved()
 		} else {
 			owed[r.Replica] += r.records
-		}
-		given[r.Replica] += r.records
-		if r.held(period{r.Placed, now}) {
-			gaps[r.Replica]++ // until its end was known, if ever
 		}
 	}
 	for replica := range given {

@@ -257,7 +257,7 @@ func (r *room) followServers() {
 	for seat, c := range r.replicas {
 		switch {
 		case c.server.state == ended:
-			c.die()
+			c.Died = r.now
 			r.replicas[seat] = r.place(seat, r.stored)
 		case c.server.state == draining && c.running():
 			r.replicas[seat] = r.place(seat, c.unload())

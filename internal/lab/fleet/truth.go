@@ -40,9 +40,9 @@ type run struct {
 	Died    time.Time `json:"died,omitzero"` // when the room saw that its server had
 	Chart   *chart    `json:"server"`
 
-	records      uint64      // that its log was given
-	digest       uint64      // the sum of theirs
-	savedAtDeath history.Pos // how far its log was acknowledged when it Died
+	records uint64        // that its log was given
+	digest  uint64        // the sum of theirs
+	saved   func() uint64 // counts those that are acknowledged, once it has a log
 }
 
 // fault is what was planted in a room.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -34,22 +35,21 @@ type Generator struct {
 	random *rand.Rand
 	fields []int // how many texts each key's value has
 	clock  int   // leads each text, so that the later of two writes wins
-
-	shortestText, longestText int
+	small  bool
 }
 
 // NewGenerator draws the sizes of so many keys. It goes on using random.
 func NewGenerator(random *rand.Rand, keys int) *Generator {
-	g := &Generator{random: random, fields: make([]int, keys), shortestText: shortestText, longestText: longestText}
+	g := &Generator{random: random, fields: make([]int, keys)}
 	for i := range g.fields {
 		g.fields[i] = int(float64(fewestFields) * math.Pow(float64(mostFields+1)/float64(fewestFields), random.Float64()))
 	}
 	return g
 }
 
-// NewSmallGenerator is NewGenerator for values of about 55 bytes, which have one short text.
+// NewSmallGenerator is NewGenerator for values of about 70 bytes. They have one short text, most of which doesn't compress.
 func NewSmallGenerator(random *rand.Rand, keys int) *Generator {
-	return &Generator{random: random, fields: slices.Repeat([]int{1}, keys), shortestText: 14, longestText: 20}
+	return &Generator{random: random, fields: slices.Repeat([]int{1}, keys), small: true}
 }
 
 // Key names a key, counted from 0.
@@ -103,8 +103,11 @@ func fieldName(field int) string { return fmt.Sprintf("f%02d", field) }
 
 func (g *Generator) text() string {
 	g.clock++
-	length := g.shortestText + g.random.IntN(g.longestText-g.shortestText+1)
-	text := fmt.Appendf(make([]byte, 0, 2*g.longestText), "%010d", g.clock)
+	text := fmt.Appendf(make([]byte, 0, 2*longestText), "%010d", g.clock)
+	if g.small {
+		return string(strconv.AppendUint(strconv.AppendUint(text, g.random.Uint64(), 36), g.random.Uint64()>>g.random.IntN(48), 36))
+	}
+	length := shortestText + g.random.IntN(longestText-shortestText+1)
 	for len(text) < length {
 		text = append(append(text, ' '), words[g.random.IntN(len(words))]...)
 	}
