@@ -21,6 +21,10 @@ The rule is in `verdict/collect_varying.go`. It replaced the checker's second ru
 
 Both histories now give one answer in 50 runs of 50: `disputed` and `nondeterministic`, at the first event whose records differ. The tests use a reducer that counts its calls, at every phase of odds of one in 2, 3 and 8, so that they need no luck themselves.
 
+A Python command that goes by a set's order had replica a blamed in 52 runs of 100 and b in 48. It is now the finding in all 100.
+
+The cost shows with a command, since seven more copies start. On four cores of a busy machine, a `misapplied` verdict through Python went from 0.24 s to 0.7 s (two rounds of ten runs each).
+
 ## What went wrong on the way
 
 - The sweeper never writes up a difference that replay can't explain, so it listed nothing when both lucky replays matched their records. It now repeats that stretch's events.

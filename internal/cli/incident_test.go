@@ -47,13 +47,28 @@ func TestAnIncidentsCaseHoldsItAloneAndClaimsNoRank(t *testing.T) {
 	s, saved := newShell(t, newCounters(twoIncidents)), filepath.Join(t.TempDir(), "case")
 	s.expect("bisect r --incident y:4 --case " + saved + " => 1 wrote")
 	s.file = saved
-	broken := filepath.Join(t.TempDir(), "broken")
-	Check(os.WriteFile(broken, []byte(`while read -r line; do echo '{"after":{"y":{"count":104}},"confined":true}'; done`), 0o600))
 	s.expect(`
 		bisect => 1 ^room r: split: replica c misapplied event y:4.*an earlier one has not been ruled out
 		bisect --json => 1 "quick":true
 		bisect --check-fix => 2 --broken-cmd
-		bisect --check-fix --broken-cmd=sh${IFS}` + broken + ` => 0 the fix works`)
+		bisect --check-fix ` + brokenTo(t, "y", 104) + ` => 0 the fix works`)
+}
+
+func TestTheFixOfTheFirstIncidentIsNotHeldToALaterDrift(t *testing.T) {
+	s := newShell(t, newCounters("a: x1-6 y1-6 \n b: x1-2 x3! from=a:3 x4-6 y1-6 \n c: x1-6 y1-3 drift=y y4-6"))
+	saved := filepath.Join(t.TempDir(), "case")
+	s.expect(`
+		bisect r --json => 1 "culprit":\{"id":"x:3".*"lasting":\{"id":null,"kind":"drift"
+		bisect r --incident x:3 --case ` + saved + " => 1 wrote")
+	s.file = saved
+	s.expect("bisect --incident x:3 --check-fix " + brokenTo(t, "x", 103) + " => 0 the fix works")
+}
+
+// brokenTo returns, as one word, the flag for a broken reducer that always leaves a key with one count.
+func brokenTo(t *testing.T, key string, count int) string {
+	script := filepath.Join(t.TempDir(), "broken")
+	Check(os.WriteFile(script, fmt.Appendf(nil, `while read -r line; do echo '{"after":{%q:{"count":%d}},"confined":true}'; done`, key, count), 0o600))
+	return "--broken-cmd=sh${IFS}" + script
 }
 
 func TestEachListedSplitIsFoundByItsName(t *testing.T) {

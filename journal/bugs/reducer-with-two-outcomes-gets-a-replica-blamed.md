@@ -8,4 +8,4 @@
 
 **Fix.** [A culprit is replayed 64 times](../a-reducer-with-two-outcomes.md), and two outcomes are the finding.
 
-**Test.** `internal/debug/verdict/collect_varying_test.go`. The same histories failed by script before the fix.
+**Test.** `internal/debug/verdict/collect_varying_test.go`. It fails if a culprit is replayed only once. `two-outcomes.txtar` failed while all replays went to one copy of a command.

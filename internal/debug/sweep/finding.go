@@ -49,6 +49,8 @@ type Finding struct {
 	Found  time.Time      `json:"found"`
 	Cause
 	ShownBy string `json:"cause,omitempty"` // drift: own_hash, check or restore, unless an event showed it
+	// Nondeterministic says that the reducer gave two outcomes for a disputed event.
+	Nondeterministic bool `json:"nondeterministic,omitempty"`
 	// LastSoundCheck is where a drifted replica was last seen sound. It is no part of the Cause, since each room has its own.
 	LastSoundCheck *report.SoundCheck `json:"last_sound_check,omitempty"`
 	// Unlisted counts the room's other incidents, for which its list has no place. They get no post.
@@ -112,7 +114,7 @@ func findingOf(room string, c *report.Culprit) Finding {
 	f := Finding{
 		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
 		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c), ShownBy: c.Cause,
-		LastSoundCheck: c.LastSoundCheck,
+		LastSoundCheck: c.LastSoundCheck, Nondeterministic: c.Nondeterministic,
 	}
 	if !c.Time.IsZero() {
 		f.Shown = c.Time.UnixNano()

@@ -46,6 +46,7 @@ func splitBody(findings []Finding, pointers Pointers) (any, error) {
 		Healed   report.Healing   `json:"healed"`
 		Readings []report.Reading `json:"readings,omitempty"`
 		ShownBy  string           `json:"cause,omitempty"`
+		Varies   bool             `json:"nondeterministic,omitempty"`
 		Unlisted int              `json:"unlisted,omitempty"`
 		Suspect  *Suspicion       `json:"suspect,omitempty"`
 		Link     string           `json:"link,omitempty"`
@@ -56,7 +57,7 @@ func splitBody(findings []Finding, pointers Pointers) (any, error) {
 		Paths          []string           `json:"paths,omitempty"`
 		LastSoundCheck *report.SoundCheck `json:"last_sound_check,omitempty"`
 	}{
-		1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Unlisted, f.Suspect, pointers.Link(&f),
+		1, f.Room, f.Incident, f.Keys, f.Found.UTC(), f.Healed, f.Readings, f.ShownBy, f.Nondeterministic, f.Unlisted, f.Suspect, pointers.Link(&f),
 		drift.Group, drift.Build, drift.Builds, drift.Paths, f.LastSoundCheck,
 	}, nil
 }

@@ -37,6 +37,21 @@ func TestEachFormSaysWhatIsNotSureAndWhatIsNotPosted(t *testing.T) {
 	})
 }
 
+func TestAReducerWithTwoOutcomesIsListedAndPostedAsThat(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		w.change("r", func(r *counters) {
+			r.found.Splits = []*report.Culprit{{Kind: report.Disputed, ID: &history.ID{Origin: "x", Seq: 1}, Nondeterministic: true}}
+		})
+		time.Sleep(promise)
+		Equal(t, "the listing's mark", w.survey().Splits[0].Nondeterministic, true)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		body := string(Must(json.Marshal(Must(Forms["split"].body(w.posts[0], Pointers{})))))
+		Equal(t, "the post's", strings.Contains(body, `"nondeterministic":true`), true)
+	})
+}
+
 func TestOneDeployIsOneGroupWhereverItIsTheMajority(t *testing.T) {
 	readings := []report.Reading{"misapplied", report.OrReducer}
 	groups := groupsOf([]Finding{findingOf("few", &report.Culprit{Kind: report.Misapplied}), findingOf("most", &report.Culprit{Kind: report.Misapplied, Readings: readings})})
