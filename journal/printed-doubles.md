@@ -39,7 +39,7 @@ Generated rooms of three replicas and 40 events in different orders, half with a
 | Old, then new, also with all lines sent again | 890 | 10 | 0 |
 | New, then old | 882 | 18 | 0 |
 
-All the refused rooms have a fault. At first one room in 120 got a false `order`: an old record, replayed after a new one, rounded what that had left. So a replay whose inputs hold an exact decimal isn't rounded.
+All the refused rooms have a fault. With hashes in place of states in checks and restores, 7 of 120 rooms were refused, 5 of them healthy, and none was wrong. At first one room in 120 got a false `order`: an old record, replayed after a new one, rounded what that had left. So a replay whose inputs hold an exact decimal isn't rounded.
 
 ## What is left
 
