@@ -111,6 +111,15 @@ func (s *Store) bases(held Room, id RunID) (bases []history.Pos) {
 	return bases
 }
 
+// FloorChain returns the chain hash after a run's last expired position, given the last checkpoint that could be read
+// up to there. If that is not the floor itself, the hash is unknown, and so zero: any other would pass for a fork.
+func FloorChain(last history.Checkpoint, expired history.Pos) history.ChainHash {
+	if last.Pos != expired {
+		return history.ChainHash{}
+	}
+	return last.Chain
+}
+
 // loadFloor returns a run's last floor at or before pos, or the zero Checkpoint.
 func loadFloor(x *index.Index, id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
 	walkErr := x.Walk(index.Range{Prefix: runPrefix(index.FloorKeys, id), Start: appendPos(nil, pos+1), Backward: true}, func(_, value []byte) bool {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
@@ -18,4 +19,14 @@ func TestAStoreWhoseDiskHasFailedAdoptsNoFloor(t *testing.T) {
 	s.Fail(syscall.EIO)
 	err := s.Expire(l.Room, Floors{idOf(l, 1): {l.After[5]}})
 	Equal(t, "refused, and the floor", []any{errors.Is(err, syscall.EIO), holdingOf(s, l, 1).Expired}, []any{true, history.Pos(0)})
+}
+
+func TestAFloorThatCannotBeReadGivesNoOtherHash(t *testing.T) {
+	s, peer, l := openOn(t, vfs.NewMem()), openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 10)
+	put(t, peer, l.Run(1, 1, 10))
+	Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[5], l.After[9]}}))
+	Check(s.index.Write(func(batch index.Batch) { batch.Delete(appendPos(runPrefix(index.FloorKeys, idOf(l, 1)), 9)) }))
+	Check(s.Import(everything(peer, l, 1)))
+	extent := holdingOf(s, l, 1).Extents[0]
+	Equal(t, "the extent", []any{extent.From, extent.Prev}, []any{history.Pos(10), history.ChainHash{}})
 }

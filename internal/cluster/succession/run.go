@@ -65,7 +65,11 @@ func (r *Run) add(node string, held *protocol.Run) {
 	for _, e := range held.Extents {
 		before := e.From - 1 - history.Pos(e.Gap)
 		r.gaps = append(r.gaps, Between(before+1, e.From-1)...)
-		r.links = append(r.links, link{before, e.Prev}, link{e.To, e.Chain})
+		for _, k := range []link{{before, e.Prev}, {e.To, e.Chain}} {
+			if k.chain != (history.ChainHash{}) { // zero is unknown, and contradicts nothing
+				r.links = append(r.links, k)
+			}
+		}
 		if e.To > r.Last.To {
 			r.Last = e
 		}

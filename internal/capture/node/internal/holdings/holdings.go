@@ -106,7 +106,8 @@ func describeRun(s *store.Store, log protocol.LogID, stored *store.Run) (protoco
 				return describeRun(s, log, now)
 			}
 		}
-		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: last.Chain, Chain: last.Chain}}
+		chain := store.FloorChain(last, run.Expired)
+		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: chain, Chain: chain}}
 	}
 	return run, nil
 }
