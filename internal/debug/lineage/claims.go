@@ -86,3 +86,27 @@ func (life *Life) UnawareSource() (*Life, error) {
 	}
 	return nil, nil
 }
+
+// FirstOf returns the first record of any event in a set, in the life's lineage as far as a position at which it has some cut.
+// It is nil if that isn't on record.
+func (life *Life) FirstOf(end history.Pos, cut, set *history.Cut) (*timeline.Entry, error) {
+	rest := cut.Without(set)
+	for part, through := life, end; part != nil; part, through = part.Source, part.From.Pos {
+		first, err := part.First()
+		if err != nil {
+			return nil, err
+		}
+		if first.Cut.Intersect(set).Size() > 0 {
+			continue
+		}
+		pos, found, err := part.FirstOutside(rest.Union(first.Cut), through-min(through, history.Pos(cut.CountOutside(rest))))
+		cameAfterTheCopy := part != life && (!found || pos > through)
+		if err == nil && cameAfterTheCopy {
+			return life.FirstSince(part.Place(through), end, set.Has)
+		} else if !found || err != nil {
+			return nil, err
+		}
+		return part.Log.At(pos)
+	}
+	return nil, nil
+}

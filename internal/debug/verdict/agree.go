@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
@@ -36,7 +37,7 @@ func (d *decision) agree(older []*finding) error {
 	for i := range pairs {
 		pairs[i] = i
 	}
-	_ = each(pairs, func(i int) error { // so that the same pair is always named
+	_ = wait.Each(pairs, func(i int) error { // so that the same pair is always named
 		doubts[i] = d.requireCrossedEndsReplayed([2]*end(ends[i:]))
 		return nil
 	})
@@ -95,7 +96,7 @@ func (d *decision) requireEqualLastWords() error {
 		pairs = append(pairs, i-1)
 	}
 	differences := make([]string, len(pairs))
-	if err := each(pairs, func(i int) (err error) {
+	if err := wait.Each(pairs, func(i int) (err error) {
 		differences[i], err = d.lastDifference(ends[i], ends[i+1])
 		return err
 	}); err != nil {

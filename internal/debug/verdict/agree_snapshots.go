@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
@@ -24,7 +25,7 @@ func (d *decision) requireExplainedSnapshots() error {
 	for i, e := range d.inUse {
 		lasts[i] = &lastState{end: e}
 	}
-	if err := each(lasts, func(l *lastState) (err error) { l.stated, l.hashed, err = lastHashlessState(l.end); return err }); err != nil {
+	if err := wait.Each(lasts, func(l *lastState) (err error) { l.stated, l.hashed, err = lastHashlessState(l.end); return err }); err != nil {
 		return err
 	}
 	firsts := map[string]word{} // by cut

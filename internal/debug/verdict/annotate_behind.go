@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -27,7 +28,7 @@ func (f *findings) behindBy() ([]report.Behind, []*history.Cut, error) {
 	if err := f.learnCuts(placed); err != nil {
 		return nil, nil, err
 	}
-	if err := each(placed, func(e *end) error { _, err := e.life.First(); return err }); err != nil {
+	if err := wait.Each(placed, func(e *end) error { _, err := e.life.First(); return err }); err != nil {
 		return nil, nil, err
 	}
 	all := history.NewCut(f.origins)
@@ -57,7 +58,7 @@ func (f *findings) behindBy() ([]report.Behind, []*history.Cut, error) {
 			}
 			heard = heard.Without(late).Without(arrived.Without(e.cut))
 		}
-		if lacking := all.Without(heard); lacking.Size() > 0 && !f.movedUnlinked(e) {
+		if lacking := all.Without(heard); lacking.Size() > 0 && !f.extent.roster.MovedUnlinked(e.forRoster()) {
 			key := string(lacking.Bytes())
 			alike[key] = append(alike[key], len(found))
 			if len(alike[key]) == 1 {
@@ -67,7 +68,7 @@ func (f *findings) behindBy() ([]report.Behind, []*history.Cut, error) {
 		}
 	}
 	ladder := ladderOf(placed)
-	return found, lacks, each(lacks, func(lacking *history.Cut) error {
+	return found, lacks, wait.Each(lacks, func(lacking *history.Cut) error {
 		first, since, err := f.firstLacked(lacking, ladder.beyond(all.Without(lacking)), placed)
 		for _, i := range alike[string(lacking.Bytes())] {
 			found[i].First, found[i].Since = first, since
@@ -175,7 +176,7 @@ func (f *findings) lagging() (lagging []report.Behind, lacked map[string]uint64,
 		if err != nil {
 			return nil, nil, err
 		}
-		if log.Tail == source.Sealed || hasDeparted(log) {
+		if log.Tail == source.Sealed || log.HasDeparted() {
 			continue
 		} else if log.Tail == source.Closed && log.End > log.Expired {
 			if last, err := log.At(log.End); err != nil {
@@ -216,23 +217,5 @@ func earliestOf(first *timeline.Entry, donors []*end, set *history.Cut) (*timeli
 
 // firstOf returns a lineage's first record of any event in a set, or nil if that isn't on record.
 func firstOf(e *end, set *history.Cut) (*timeline.Entry, error) {
-	rest := e.cut.Without(set)
-	for life, through := e.life, e.pos; life != nil; life, through = life.Source, life.From.Pos {
-		first, err := life.First()
-		if err != nil {
-			return nil, err
-		}
-		if first.Cut.Intersect(set).Size() > 0 {
-			continue
-		}
-		pos, found, err := life.FirstOutside(rest.Union(first.Cut), through-min(through, history.Pos(e.cut.CountOutside(rest))))
-		cameAfterTheCopy := life != e.life && (!found || pos > through)
-		if err == nil && cameAfterTheCopy {
-			return e.life.FirstSince(life.Place(through), e.pos, set.Has)
-		} else if !found || err != nil {
-			return nil, err
-		}
-		return life.Log.At(pos)
-	}
-	return nil, nil
+	return e.life.FirstOf(e.pos, e.cut, set)
 }

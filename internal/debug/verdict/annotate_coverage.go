@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -28,7 +29,7 @@ func (d *decision) describeCoverage() {
 func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
 	byEnd := make(map[*end]*T, len(ends))
 	var noting sync.Mutex
-	_ = each(ends, func(e *end) error {
+	_ = wait.Each(ends, func(e *end) error {
 		answer := ask(e)
 		noting.Lock()
 		defer noting.Unlock()

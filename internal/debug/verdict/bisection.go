@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
@@ -61,7 +62,7 @@ func (in *inquiry) probe(pair [2]*end, events uint64) (probe, error) {
 func (in *input) construct(pair [2]*end, events uint64, choose func(*history.Cut) *history.Cut) (p probe, err error) {
 	var cuts [2]*history.Cut
 	var hints [2]history.Pos
-	err = each([]int{0, 1}, func(side int) error {
+	err = wait.Each([]int{0, 1}, func(side int) error {
 		p.lives[side], hints[side] = pair[side].near(events)
 		progress, err := p.lives[side].Log.ProgressAt(hints[side])
 		if err == nil {
@@ -76,7 +77,7 @@ func (in *input) construct(pair [2]*end, events uint64, choose func(*history.Cut
 	if in.extent.until != nil {
 		p.cut = p.cut.Intersect(in.extent.until)
 	}
-	err = each([]int{0, 1}, func(side int) (err error) {
+	err = wait.Each([]int{0, 1}, func(side int) (err error) {
 		if !p.lives[side].Root().FollowsGap() && !p.lives[side].Root().Attached {
 			if p.at[side], err = in.replayer.HashAt(p.lives[side].Life, p.cut, hints[side]); err == nil {
 				err = p.at[side].Rebase(p.lives[side].Life)

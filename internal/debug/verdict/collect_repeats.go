@@ -59,27 +59,8 @@ func (c *collector) strangersTo(at history.Place, repeats []history.Place) []*en
 		if life == nil || e.life.Log == life.Log || life.Through(at.Pos, e.place()) {
 			return true
 		}
-		return several && !e.onlyLoads(repeats) && !c.wasListedAt(e, repeats)
+		return several && !e.onlyLoads(repeats) && !c.extent.roster.WasListedAt(e.forRoster(), repeats)
 	})
-}
-
-// wasListedAt reports whether a lineage is its replica's last, and each log with a list still had that as a member when it made its repeat.
-func (c *collector) wasListedAt(e *end, repeats []history.Place) (listed bool) {
-	if e.life.Next() != nil {
-		return false
-	}
-	for _, at := range repeats {
-		switch repeater := c.extent.At(at); {
-		case repeater == nil || repeater.Through(at.Pos, e.place()): // the replica has gone on there
-			return false
-		case len(repeater.Log.Members) == 0:
-		case !repeater.Log.ListedSince(at.Pos, e.life.Log.Replica):
-			return false
-		default:
-			listed = true
-		}
-	}
-	return listed
 }
 
 // onlyLoads reports whether a lineage's replica made none of some repeats, and next restored a state that holds one.

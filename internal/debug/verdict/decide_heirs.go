@@ -20,9 +20,9 @@ func (d *decision) followHeirs() error {
 		if e.inUse || e.pos < e.life.Log.End {
 			continue
 		}
-		if heirs, _, err := x.heirs(e.life); err != nil {
+		if heirs, err := x.roster.Heirs(e.life); err != nil {
 			return err
-		} else if slices.ContainsFunc(heirs, func(heir string) bool { return !slices.Contains(d.Replicas, heir) }) {
+		} else if slices.ContainsFunc(heirs.Replicas, func(heir string) bool { return !slices.Contains(d.Replicas, heir) }) {
 			moved = append(moved, e)
 		}
 	}
@@ -36,11 +36,11 @@ func (d *decision) followHeirs() error {
 	linked := true // a file may have left out an heir's restore
 	for i := 0; i < len(q.Replicas); i++ {
 		if lives := x.Of(q.Replicas[i]); len(lives) > 0 {
-			heirs, _, err := x.heirs(lives[len(lives)-1])
+			heirs, err := x.roster.Heirs(lives[len(lives)-1])
 			if err != nil {
 				return err
 			}
-			for _, heir := range heirs {
+			for _, heir := range heirs.Replicas {
 				if !slices.Contains(q.Replicas, heir) {
 					q.Replicas = append(q.Replicas, heir)
 				}

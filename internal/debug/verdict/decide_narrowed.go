@@ -30,7 +30,7 @@ func (in *inquiry) narrowing() *report.Narrowing {
 	for _, l := range x.Room.Logs {
 		last, open, isCompared := in.comparedThrough(l.Replica)
 		if !isCompared {
-			if !hasDeparted(l) {
+			if !l.HasDeparted() {
 				n.LeftOut, outside = append(n.LeftOut, report.Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, SealedAfter: l.Seals}), append(outside, lossesOf(l)...)
 			}
 			continue

@@ -9,7 +9,7 @@
 //
 // Their order stands in pipeline.go. Each stage's files begin with its name.
 //
-//	measure       Work out the range on each lineage, and prove it whole or refuse.
+//	measure       Work out the range on each lineage, and prove it whole or refuse. Package roster says who has left.
 //	examine       Resume the sweeper's pass from its last state inside the range, and end it there.
 //	              With no sweeper that is the whole history: slower, and the same answer.
 //	facts         Say what the records show of each lineage, whichever splits there are.
@@ -25,7 +25,7 @@
 //	prove         Put that to the checker, package proof, and try the reducer on the events before it.
 //	decide        Name the culprit, or refuse. With no split, the files named agree say what that answer needs.
 //	annotate      Say who is behind, and how far the answer reaches.
-//	unheard       Refuse an answer that a run which no node knows would change.
+//	unheard       Call the roll, and refuse an answer over which package silence has a doubt.
 //
 // A refusal may then get a lead (lead.go). The sweeper's listing uses the stages from facts to prove.
 //

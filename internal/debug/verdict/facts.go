@@ -3,7 +3,6 @@ package verdict
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
@@ -23,18 +22,17 @@ type facts struct {
 	read    map[*lineage.Life]scope.Reading // how far the pass has read each life
 
 	// These keep answers that are asked for again and again.
-	members     func() (func(*comparedLog) (listed, said bool), error) // of extent.members
-	below       map[*lineage.Life]owners                               // of ownersFrom, for a whole life
-	lasted      map[string]history.Pos                                 // by replica, through where the sweeper saw holes last
-	mendings    map[*lineage.Life]map[string]*mending                  // of mend
-	soundHashes wait.Memo[history.Place, bool]                         // of runningHashIsSound
+	below       map[*lineage.Life]owners              // of ownersFrom, for a whole life
+	lasted      map[string]history.Pos                // by replica, through where the sweeper saw holes last
+	mendings    map[*lineage.Life]map[string]*mending // of mend
+	soundHashes wait.Memo[history.Place, bool]        // of runningHashIsSound
 }
 
 // establishFacts gives each compared lineage the events that it has applied, and those whose records it has lost.
 func establishFacts(in *input, passed passResult) (*facts, error) {
 	f := &facts{
 		input: in, passResult: passed, endsOf: map[*lineage.Life][]*end{}, repeats: repeatsAmong(passed.closed),
-		read: in.extent.readings(passed.cuts), members: sync.OnceValues(in.extent.members), below: map[*lineage.Life]owners{},
+		read: in.extent.readings(passed.cuts), below: map[*lineage.Life]owners{},
 	}
 	for _, e := range in.extent.ends {
 		f.endsOf[e.life] = append(f.endsOf[e.life], e)
@@ -70,7 +68,7 @@ func (f *facts) cutOf(e *end) (*history.Cut, error) {
 
 // learnCuts is cutOf for many ends at once, since each may take a round trip.
 func (f *facts) learnCuts(ends []*end) error {
-	return each(ends, func(e *end) error { _, err := f.cutOf(e); return err })
+	return wait.Each(ends, func(e *end) error { _, err := f.cutOf(e); return err })
 }
 
 // statesInUse returns the lineages in use that have a record.

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/silence"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -22,6 +23,8 @@ type lack struct {
 	// shown is that side's record which shows the hole, and held the other's which shows the event.
 	shown, held history.Place
 }
+
+func (l lack) hole() silence.Hole { return silence.Hole{Event: l.dot, Shown: l.shown, Held: l.held} }
 
 // lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.
 func (f *facts) lacks(s *judge.Split) (lacks []lack, err error) {
@@ -137,7 +140,7 @@ func (f *facts) pastExport(e *end, l lack) (missing []source.Missing, _ error) {
 	logs, err := f.goesOnIn(e, source.Excerpt)
 	for _, log := range logs {
 		if !scope.Overdue(log).Has(l.dot) {
-			missing = append(missing, unflushedFrom(log.Replica, log.End+1))
+			missing = append(missing, scope.UnflushedFrom(log.Replica, log.End+1))
 		}
 	}
 	return missing, err
@@ -168,29 +171,10 @@ func (f *facts) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
 // sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
 func (f *facts) sequel() *scope.Sequel {
 	s := &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
-	if f.endsEarly() && f.members != nil { // which lineages are in use in the range says nothing of who stayed
-		s.Stays = f.staysListed
+	if hadAPass := f.read != nil; hadAPass && f.endsEarly() { // which lineages are in use in the range says nothing of who stayed
+		s.Stays = f.extent.roster.StaysListed
 	}
 	return s
-}
-
-// staysListed reports whether the others' last members lines still list a log's replica.
-func (f *facts) staysListed(l *timeline.Log) (bool, error) {
-	current, err := f.members()
-	if err != nil {
-		return false, err
-	}
-	listed, said := current(&comparedLog{Log: l, stop: l.End})
-	return listed && said && slices.Contains(f.extent.Room.Members, l.Replica), nil
-}
-
-// staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.
-// One may pass for in use only because its heir isn't compared.
-func (f *facts) staysAt(e *end) bool {
-	if !e.inUse {
-		return false
-	}
-	return e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica)
 }
 
 // readings returns what the pass's last cuts say of the lives that led to them.

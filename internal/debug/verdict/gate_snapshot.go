@@ -235,7 +235,7 @@ func (g *gate) noHeirGotIt(found *finding) (*refusal, error) {
 		if e.continued { // the judge has followed it
 			return nil, nil
 		}
-		if stays, err := g.staysListed(e.life.Log); stays || err != nil {
+		if stays, err := g.extent.roster.StaysListed(e.life.Log); stays || err != nil {
 			return nil, err
 		}
 		heirs, err := e.life.MayGoOnIn()

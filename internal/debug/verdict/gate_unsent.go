@@ -12,7 +12,7 @@ func (g *gate) noSourceIsOnItsWay(found *finding) (*refusal, error) {
 	if found.Kind != judge.UnequalStart || life == nil || !life.Restored() {
 		return nil, nil
 	}
-	behind, err := g.extent.logsBehind(life, func(l *timeline.Log) bool { return !ended(l) })
+	behind, err := g.extent.logsBehind(life, func(l *timeline.Log) bool { return !l.Ended() })
 	if len(behind) == 0 {
 		return nil, err
 	}

@@ -221,7 +221,7 @@ func (h *healer) awaitsAReplica(found *finding) bool {
 		return false
 	}
 	return slices.ContainsFunc(h.extent.logs, func(l *comparedLog) bool {
-		open := l.Running || l.Tail == source.Silent && h.extent.listerOf(l.Replica) != nil
+		open := l.Running || l.Tail == source.Silent && h.extent.roster.ListerOf(l.Replica) != nil
 		return open && !h.hasComeAsFar(l, found.Shown())
 	})
 }

@@ -90,7 +90,7 @@ func (h *healer) mayGoOnUnseen(found *finding) bool {
 				}
 				// An heir whose own hashes differ from those of its supposed source may be another replica altogether.
 				showsOwnDrift := s.Kind == judge.OwnDrift && slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.extent.At(at) == next })
-				return next.Guessed || next.Inferred && (showsOwnDrift || !h.mayShareOwnHash(next.From, next.Begins))
+				return next.Guessed || next.Inferred && (showsOwnDrift || !h.extent.Room.MayShareOwnHash(next.From, next.Begins))
 			}
 			return found.load == nil && slices.ContainsFunc(e.life.Copies, guessedMove) || h.badlyReplaced(e.life, s.incident)
 		})
@@ -394,7 +394,7 @@ func (h *healer) loadedStateOf(e, other *end) bool {
 	if start == nil || start.Source == nil || !other.life.Through(other.pos, start.From) {
 		return false
 	}
-	return h.unprovedStart(other.life) == h.unprovedStart(start.Source) && !h.mayDifferFromSource(start) && h.mayShareOwnHash(start.From, start.Begins)
+	return h.unprovedStart(other.life) == h.unprovedStart(start.Source) && !h.mayDifferFromSource(start) && h.extent.Room.MayShareOwnHash(start.From, start.Begins)
 }
 
 // hashesCompared reports whether two lineages have a match at which their whole states' hashes are known.

@@ -75,7 +75,7 @@ func (h *healer) lastsOnlyByALink(found *finding, s sighting) bool {
 			guessed := life.Inferred && !life.Restarts()
 			if s.Kind == judge.OwnDrift { // a snapshot from between two of the other side's records may have its unrecorded change too
 				mayShare := life.From == s.At[side] && life.From.Replica == s.At[1-side].Replica
-				guessed = (life.Inferred || !life.Sure || mayShare) && h.ownHash(life.Begins) == ""
+				guessed = (life.Inferred || !life.Sure || mayShare) && h.extent.Room.OwnHash(life.Begins) == ""
 			}
 			if guessed && life.Source != nil {
 				return true

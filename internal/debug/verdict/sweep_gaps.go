@@ -15,7 +15,7 @@ func (x *extent) unwatched() string {
 			continue
 		}
 		movedTo := func(next *lineage.Life) bool { return next.From == e.life.Place(log.End) }
-		if !ended(log) || log.End > log.Expired && !slices.ContainsFunc(x.Lives, movedTo) {
+		if !log.Ended() || log.End > log.Expired && !slices.ContainsFunc(x.Lives, movedTo) {
 			return fmt.Sprintf("replica %q can't be compared since a gap, until it logs a restore or a check with a cut", shorten(log.Replica))
 		}
 	}

@@ -3,9 +3,11 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -73,7 +75,7 @@ func (f *facts) seesAllIn(head source.Head) bool {
 	for _, e := range f.inUse {
 		read[e.life.Log.Replica] = e.pos
 	}
-	if awaitsMember(head) || listsMember(head, func(member string) bool { return read[member] == 0 }) {
+	if roster.AwaitsMember(head, time.Now()) || roster.ListsMember(head, func(member string) bool { return read[member] == 0 }) {
 		return false
 	}
 	return !slices.ContainsFunc(head.Logs, func(l source.Log) bool {

@@ -69,7 +69,7 @@ func (r *lister) sortOutHoles(f *analysis, current []*finding) (kept, unheard []
 		switch {
 		case h.Lasted:
 			kept = append(kept, found)
-		case old && log.Tail != source.Live && !ended(log):
+		case old && log.Tail != source.Live && !log.Ended():
 			unheard, l.VouchDue = append(unheard, found), now.Add(holeGrace)
 		case l.HoleDue.IsZero() || h.Since.Add(holeGrace).Before(l.HoleDue):
 			l.HoleDue = h.Since.Add(holeGrace)
@@ -118,7 +118,7 @@ func (r *lister) openLogOf(f *analysis, found *finding) (_ *timeline.Log, shown 
 
 // readToItsEnd reports whether a log has ended, and the pass has had all of it. The head may be the newer of the two.
 func (r *lister) readToItsEnd(log *timeline.Log) bool {
-	return ended(log) && r.book.Anchors[log.Replica].Pos >= log.End
+	return log.Ended() && r.book.Anchors[log.Replica].Pos >= log.End
 }
 
 // holeAt returns what is known of a hole that shows at some place.

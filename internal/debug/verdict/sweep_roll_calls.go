@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/silence"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -18,7 +19,7 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 		return current, nil, nil
 	}
 	holding := map[*finding]source.Silence{} // the least that holds back each one in doubt
-	least, reach := onlyListed, source.LastRun
+	least, reach := silence.OnlyListed, source.LastRun
 	called := r.listed.called
 	r.listed.called = map[identity]bool{}
 	for _, found := range current {
@@ -33,13 +34,13 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 			r.listed.called[id] = true
 			continue
 		}
-		mayBeLate, silence, err := r.skipInDoubt(f, found)
+		mayBeLate, level, err := r.skipInDoubt(f, found)
 		switch cause := cmp.Or(found.cause, found); {
 		case err != nil:
 			return nil, nil, err
 		case mayBeLate:
-			holding[found], least, reach = silence, min(least, silence), source.Now
-		case kinds[cause.Kind] == report.Drift && r.mayHaveLoadedUnheard(cause.blamed):
+			holding[found], least, reach = level, min(least, level), source.Now
+		case kinds[cause.Kind] == report.Drift && silence.MayHaveLoadedUnheard(r.extent.Forest, cause.blamed):
 			holding[found], least = source.SomeSilent, source.SomeSilent
 		}
 	}
@@ -47,8 +48,8 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 		return current, nil, nil
 	}
 	silent := r.CallRoll(caller, reach, least)
-	silence := source.SilenceOf(silent)
-	if silence == source.Unknown {
+	level := source.SilenceOf(silent)
+	if level == source.Unknown {
 		return nil, nil, silent
 	}
 	head, err := r.src.Head(r.ctx, r.Room)
@@ -58,7 +59,7 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 	changed := scope.HasNewRun(r.extent.Room, head)
 	for _, found := range current {
 		switch enough, inDoubt := holding[found]; {
-		case inDoubt && silence >= enough:
+		case inDoubt && level >= enough:
 			held, r.listed.HoleDue = append(held, found), cmp.Or(r.listed.HoleDue, r.Now().Add(holeGrace))
 		case inDoubt && changed:
 			r.listed.called[found.listedAs()], r.listed.HoleDue = true, r.Now()
@@ -78,13 +79,13 @@ func (r *lister) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding
 			return false, 0, err
 		}
 		for _, lack := range lacks {
-			young := r.isYoungHole(lack)
-			refusing := r.refusingHole(young)
+			young := lack.hole().IsYoung(r.extent.Forest)
+			refusing := silence.RefusingHole(r.extent.Room, young)
 			end := s.incident.Sides[lack.side]
 			if log, err := r.extent.Log(end.Replica); err == nil {
 				mayGoOn := log.Unwritten() && end.Pos == log.End
 				inDoubt = inDoubt || mayGoOn || slices.Contains(log.Unproved, end.Pos+1)
-				if mayGoOn && young && r.extent.listerOf(end.Replica) != nil { // as in missMembers
+				if mayGoOn && young && r.extent.roster.ListerOf(end.Replica) != nil { // as in silence.Review.Traced
 					refusing = source.AllHeard
 				}
 			}
@@ -95,13 +96,13 @@ func (r *lister) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding
 	return inDoubt || log != nil && log.Unwritten(), holding, err
 }
 
-// mayRestOnLostRun is lostRunBehind, for a sweeper's finding.
+// mayRestOnLostRun is silence.Review.LostRunBehind, for a sweeper's finding.
 func (r *lister) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
 	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}
-	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == report.Drift && r.mayHaveLoadedUnheard(cause.blamed) {
-		return r.lostRunAt(unflushedFrom(cause.blamed.Replica, cause.blamed.Pos)) != nil, nil
+	if cause := cmp.Or(found.cause, found); kinds[cause.Kind] == report.Drift && silence.MayHaveLoadedUnheard(r.extent.Forest, cause.blamed) {
+		return silence.LostRunAt(r.extent.Room, cause.blamed.Replica, cause.blamed.Pos) != nil, nil
 	}
 	for _, s := range found.sightings {
 		lacks, err := f.lacks(s.Split)
@@ -110,9 +111,9 @@ func (r *lister) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
 		}
 		for _, lack := range lacks {
 			end := s.incident.Sides[lack.side] // in a joiner's log, if it inherited the hole
-			after := r.lostRunAt(unflushedFrom(end.Replica, end.Pos+1))
-			mayHaveGoneOn := after != nil && r.isYoungHole(lack)
-			if mayHaveGoneOn || r.lostRunInHole(lack) != nil {
+			after := silence.LostRunAt(r.extent.Room, end.Replica, end.Pos+1)
+			mayHaveGoneOn := after != nil && lack.hole().IsYoung(r.extent.Forest)
+			if mayHaveGoneOn || lack.hole().LostRun(r.extent.Forest) != nil {
 				return true, nil
 			}
 		}

@@ -145,7 +145,7 @@ func (a *analysis) heirInUse(incident *judge.Incident, side int) *end {
 
 // isDeserted reports whether all of a room's logs have ended and expired.
 func (x *extent) isDeserted() bool {
-	return !slices.ContainsFunc(x.Room.Logs, func(log *timeline.Log) bool { return !ended(log) || log.End > log.Expired })
+	return !slices.ContainsFunc(x.Room.Logs, func(log *timeline.Log) bool { return !log.Ended() || log.End > log.Expired })
 }
 
 // hasLost reports whether some record of a split has expired.

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/splitpoint/internal/debug/lineage"
@@ -12,35 +11,6 @@ import (
 
 // A snapshot that no record at hand has made may be of what a replica has yet to send. Those records would then be
 // part of its lineage, also if the question doesn't name that replica.
-
-// missSources refuses for the silent logs that may have made one.
-func (in *inquiry) missSources() error {
-	var places []source.Missing
-	for _, l := range in.sourcesInDoubt() {
-		if l.Tail == source.Silent || l.Tail == source.Unreachable {
-			places = append(places, scope.Tail(l, 0))
-		}
-	}
-	if len(places) == 0 {
-		return nil
-	}
-	return in.refuseOver(places, places[0].Reason, fmt.Sprintf(
-		"a snapshot in the range may come from replica %q, which lacks positions from %d on", places[0].Replica, places[0].From))
-}
-
-// runsOfSources lists the ends of the logs with no writer that may have gone on to make one.
-func (in *inquiry) runsOfSources() (runs []unheardRun) {
-	for _, l := range in.sourcesInDoubt() {
-		if l.Unwritten() {
-			runs = append(runs, runAfter(l, source.SomeSilent))
-		}
-	}
-	return runs
-}
-
-func (in *inquiry) sourcesInDoubt() []*timeline.Log {
-	return slices.DeleteFunc(slices.Clone(in.extent.hiders), func(l *timeline.Log) bool { return !in.mayChangeAfter(&comparedLog{Log: l}, l.End) })
-}
 
 // noteHiders notes the logs that aren't compared, and may have made a root's snapshot after their last records.
 func (x *extent) noteHiders(root *lineage.Life) error {
@@ -53,7 +23,7 @@ func (x *extent) noteHiders(root *lineage.Life) error {
 		}
 	}
 	behind, err := x.logsBehind(root, func(l *timeline.Log) bool {
-		return !slices.Contains(x.replicas, l.Replica) && !hasDeparted(l) && !slices.Contains(x.hiders, l)
+		return !slices.Contains(x.replicas, l.Replica) && !l.HasDeparted() && !slices.Contains(x.hiders, l)
 	})
 	for _, l := range behind {
 		if wasVouchedForSince(l, root) {
@@ -75,7 +45,7 @@ func wasVouchedForSince(l *timeline.Log, life *lineage.Life) bool {
 	}
 	gain, known := life.Log.ClockGain(life.Base, life.Base)
 	load, err := life.Log.At(life.Base)
-	return known && err == nil && voucher.VouchedThrough(ctx, l.Room.Name, l.Log).After(timeOf(load).Add(gain+clockSkew))
+	return known && err == nil && voucher.VouchedThrough(ctx, l.Room.Name, l.Log).After(timeOf(load).Add(gain+scope.ClockSkew))
 }
 
 // logsBehind returns those of some logs that end with only some of the events that a life began with.

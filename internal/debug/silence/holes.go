@@ -1,0 +1,77 @@
+package silence
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Hole is an event that a lineage has gone on without. If an unheard run applied it, it only came late.
+type Hole struct {
+	Event history.Dot
+	// Shown is that lineage's record which shows the hole, and Held another's which has the event.
+	Shown, Held history.Place
+}
+
+// IsYoung reports whether a hole had yet to last when its records ended. That hints at a late parent.
+func (h Hole) IsYoung(forest *lineage.Forest) bool {
+	life := forest.At(h.Shown)
+	return life == nil || !h.lasted(forest, life, h.Shown.Pos)
+}
+
+// RefusingHole is the least silence that keeps a hole from being called a skip. An old one would be named in a live log too.
+func RefusingHole(room *timeline.Room, young bool) source.Silence {
+	if young {
+		return source.SomeSilent
+	}
+	return room.RefusingUntraced()
+}
+
+// lasted reports whether a life, or one that goes on from it, has lacked the event for the grace by its own records, or does under a running writer.
+func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Pos) bool {
+	log := life.Log
+	first, err := log.At(from)
+	last, lastErr := log.At(lastMomentOf(life))
+	held, heldErr := life.Last()
+	if cmp.Or(err, lastErr, heldErr) != nil || held.Cut.Has(h.Event) {
+		return false
+	}
+	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
+	if stillWritten || h.graceLiesBetween(forest, first, last) {
+		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
+	}
+	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && h.lasted(forest, next, next.Base) })
+}
+
+// graceLiesBetween reports whether two records of the hole are a grace apart, and no step of their clock explains that.
+// A clock that lagged and was set right may show no gain, so a peer's record of the event must be as old.
+func (h Hole) graceLiesBetween(forest *lineage.Forest, first, last *timeline.Entry) bool {
+	apart := time.Unix(0, last.Time).Sub(time.Unix(0, first.Time))
+	if apart < scope.Grace {
+		return false
+	}
+	if gain, known := first.Log.ClockGain(first.Pos, last.Pos); known && apart-gain >= scope.Grace {
+		event, err := forest.Entry(h.Held)
+		if err == nil && last.Log.GivenBetween(last).Through.Sub(event.Log.GivenBetween(event).Through) >= scope.Grace-scope.ClockSkew {
+			return true
+		}
+	}
+	age, err := scope.ProvedAge(first, last.Pos)
+	return err == nil && age >= scope.Grace
+}
+
+// lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.
+func lastMomentOf(life *lineage.Life) history.Pos {
+	log, next := life.Log, life.End+1
+	runsAreMarked := len(log.Resumes) > 0 // they aren't where the host gives the positions
+	if runsAreMarked && slices.Contains(log.Restores, next) && !slices.Contains(log.Resumes, next) {
+		return next
+	}
+	return life.End
+}

@@ -1,0 +1,85 @@
+// Package silence says whether a run that no node knows could change an answer.
+//
+// No log shows a run whose opening has yet to reach a node. So an answer comes with the places at which such a run
+// could change it, and is in Doubt if one is suspected there:
+//
+//   - Whoever is on the roll, if the room's own records point to it: by an origin, a list of members, a snapshot or
+//     a seal. That is Review.Traced.
+//   - If a recorder hasn't vouched since, for whatever reason and however long: past the end of a replica in use that
+//     has no writer or stands still, in a pause between two runs, where an event seems skipped, behind a snapshot
+//     that no record has made, and anywhere if nothing says who the replicas are. Those are Review.Suspicions, and
+//     Review.Weigh puts a Roll to them.
+//   - If a recorder that is written off may have held it. That is Review.Lost.
+//
+// Each of those refuses an agreement. A split is refused only by a place that may hold an earlier one, or clear its
+// culprit, and the other places are only listed. The sweeper doesn't say which split is the earliest, so it holds
+// back only the drifts and skips that such a run may clear (holes.go, lost.go).
+//
+// The package reads records, but never waits, reads the clock, calls the roll or changes a report. Its caller does
+// those, and package roster says who has left.
+//
+// # Whose silence counts
+//
+// Nothing here knows of single recorders. Silence comes in by two values, each for one room: the Roll, and
+// source.Head.Heard, from which a source also works out each log's Unproved and Unvouched. So a recorder that can
+// hold no run of some room casts no suspicion on it once the source leaves it out of those two. What is Traced or
+// Lost stays.
+package silence
+
+import (
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/roster"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Question is what was asked.
+type Question struct {
+	Named        []string // the replicas, or those of a page; none if all the room's are meant
+	Since, Until source.Bound
+	AnySplit     bool      // a split needn't be the earliest
+	Asked        time.Time // when the question began
+}
+
+// Compared is what an answer was given on.
+type Compared struct {
+	Extent *scope.Extent
+	Roster *roster.Roster
+	Ends   []roster.End
+	// Cuts has the events of each of those that is behind, and maybe of others.
+	Cuts map[history.Place]*history.Cut
+	// Sources are the logs that aren't compared, and may have made a compared snapshot after their last records.
+	Sources []*timeline.Log
+}
+
+// Review holds one answer against the runs that may be missing.
+type Review struct {
+	q       Question
+	x       *scope.Extent
+	roster  *roster.Roster
+	origins *roster.Origins
+	ends    []roster.End
+	cuts    map[history.Place]*history.Cut
+	sources []*timeline.Log
+	answer  *report.Report
+}
+
+// NewReview reads nothing yet. The answer is an agreement or a split. While the review is in use, it may only gain notes and unheard places.
+func NewReview(q Question, c Compared, answer *report.Report) *Review {
+	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Sources, answer}
+}
+
+func (r *Review) agrees() bool { return r.answer.Outcome == report.Agree }
+
+// Roll is the outcome of a roll call for one room.
+type Roll struct {
+	// Silent is nil if every recorder that may hold a run of the room has answered. Otherwise it says who hasn't.
+	Silent error
+}
+
+// Silence is how much of that there is.
+func (r Roll) Silence() source.Silence { return source.SilenceOf(r.Silent) }
