@@ -13,3 +13,5 @@
 **Cost.** In such a log with no check, `state --at` may read to the end.
 
 **Again.** It repeated in a log whose first event finds no value. Now every log with no opening restore is read on, unless the sweeper's index lists no drift after the position. The same test has that room, and was seen to fail on it.
+
+That takes `state --at` near the start of an unswept local log of 400,000 events from 63 to 388 ms (one run each, four cores).
