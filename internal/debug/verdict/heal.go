@@ -62,6 +62,7 @@ type healer struct {
 	drifts    map[history.Place][]*finding // by the record that they blame
 	keyDrifts map[string][]history.Place   // by key, the drifts that are no split against a lineage which has them too
 	failures  map[attempt]*failures        // see failuresOf
+	stuck     map[attempt]bool             // of isStuck
 
 	hasAFirstValue func() bool // some log with no opening restore has such a drift
 }

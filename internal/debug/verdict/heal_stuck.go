@@ -67,12 +67,15 @@ func (found *finding) wrongOutcomes() (places []history.Place) {
 // leavesOneStuck reports whether a replica in use has failed a split's event more than once, and has yet to get past it.
 func (h *healer) leavesOneStuck(found *finding) bool {
 	return slices.ContainsFunc(found.wrongOutcomes(), func(at history.Place) bool {
-		failed := h.failuresOf(attempt{at.Replica, found.ID})
-		if failed == nil || len(failed.positions) < 2 {
-			return false
-		}
-		return slices.ContainsFunc(h.inUse, func(e *end) bool { return e.life.Begins.Replica == at.Replica && !h.gotPast(e, failed) })
+		a := attempt{at.Replica, found.ID}
+		return remembered(&h.stuck, a, func() bool { return h.isStuck(a) })
 	})
+}
+
+func (h *healer) isStuck(a attempt) bool {
+	failed := h.failuresOf(a)
+	repeated := failed != nil && len(failed.positions) > 1
+	return repeated && slices.ContainsFunc(h.inUse, func(e *end) bool { return e.life.Begins.Replica == a.replica && !h.gotPast(e, failed) })
 }
 
 // gotPast reports whether a lineage has an event that its replica has failed, and is rid of the damage of each failure.
