@@ -87,6 +87,9 @@ func (b *blame) outvote(accused party, opponents func(party) []party) bool {
 		since := cmp.Or(p.Agreed[p.side], p.At[p.side])
 		if neverEqual {
 			since = b.sureStart(since)
+			if life := b.extent.At(since); life != nil && startsBlind(life) { // each of those may be another's copy, so they share a voice
+				since = history.Place{}
+			}
 		}
 		if !heard[since] && !voices[p.At[p.side].Replica] && !b.mayHaveLoadedItsHash(p) {
 			heard[since] = true
