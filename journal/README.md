@@ -81,6 +81,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Saved in two zones](zones.md) | How does a recorder that counts nodes come to save in two zones? |
 | [Doing without a zone](doing-without-a-zone.md) | When may a reader, a roll call or a vote leave a whole zone out? |
 | [Choosing nodes](choosing-nodes.md) | Why did help for slow nodes make them slower, and what kept an outage's backlog waiting? |
+| [Guesses and healing](guesses-and-healing.md) | Which guesses still supported a name or a healing, and when does a rollback heal nothing? |
 | [The closing rooms](closing-rooms.md) | How many generated rooms got a wrong answer on the last code, and why? |
 | [The closing runs](closing-runs.md) | How are the two largest benchmarks run, what did one machine show, and what is left for many? |
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |

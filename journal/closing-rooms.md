@@ -16,8 +16,8 @@ Both runs had 8 cores of a crowded machine. A seed counts once in each scenario 
 | Room | How it showed | Cause |
 | --- | --- | --- |
 | `whole/a_cascade_that_stops_short` 67100001 | With `--since` past a gap, the right culprit has `healed: false`, though its key was overwritten. | No match is seen past a gap, and the last values differ only because a peer is further on. That healing is now unknown, and the room is a specimen. |
-| `merged/thousands_of_origins` 67100001 | The sweeper lists the right culprit as healed, beside an unexplained difference. `bisect` says `null`. | By reading, only the backstop takes that healing back, and a listing doesn't pass it. The room was too large to shrink in time. Open. |
-| `in_flight/all_migrate_one_snapshot` 67100016 | A real split is named before a flush, and is only a refusal's lead after it. | A lasting `content` split doesn't wait for the flush, which held a resync. Open. |
+| `merged/thousands_of_origins` 67100001 | The sweeper lists the right culprit as healed, beside an unexplained difference. `bisect` says `null`. | A listing amid the backlog took the judge's silence for equality. [Fixed since](guesses-and-healing.md). |
+| `in_flight/all_migrate_one_snapshot` 67100016 | A real split is named before a flush, and is only a refusal's lead after it. | A lasting `content` split doesn't wait for the flush, which held a resync. It is filed as an incomplete answer. |
 
 [The open bug](bugs/rare-wrong-answers-in-small-rooms.md) has their tests. Rooms of only the aftermaths fail more often than this mix does.
 

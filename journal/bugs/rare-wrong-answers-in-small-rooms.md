@@ -19,6 +19,7 @@
 | 65000310 | A page exited 2. | It is refused as `undecided`. |
 | 65000003, 65000257 | `show` denied an event that a snapshot had brought. | Its fate is unknown if a place that had it fits the snapshot too. |
 | 65000167 | `show` exited 2 for an event that was rolled back and has expired. | In a room with expired records, any event that isn't found exits 3. |
+| 65000239, 65000304, 65000691, 67100001, 68000047, 68000191, 68000235, 68100006, 69000185 | A guessed source or a backlog supported a name or a healing. | [Rules for each](../guesses-and-healing.md) |
 
 ## The judge's mistakes
 
@@ -29,16 +30,24 @@
 | 65000204 | Compares a late opening with another source by the recorded state only |
 | 62000005 and three more | Doesn't count `behind` where a snapshot has two sources and some lineage had a hole. That check is new. |
 
-## Open
+## Incomplete answers
 
-`TestOpenSpecimens` has these. They were traced, and no fix was built.
+The judge rejects these, though none blames the innocent or falsely heals. `TestIncompleteAnswersGetNoOtherObjection` allows each just this objection.
 
 | Seed | How it shows |
 | --- | --- |
-| 65000239 | A replica loads a drifted snapshot with no `from` at its own cut. Until the source's check arrives, the sweeper lists the loader. |
 | 65000638, 65000639 | Own hashes show a drift on a replica that then moves. Padding changes its `healed`, its `replica` or `lasting`. |
-| 65000304 | A skipper's heir merges a snapshot, and is then named for the same skip, as `lasting`. |
-| 65000691 | A skipper's merge is linked to another replica with the same skip, so its own is listed as healed. The other's is listed as lasting. |
 | 65000694 | In a late capture, `behind` leaves out a closed replica whose last state another loaded elsewhere. |
-| 65000439, 65000726 | These seem to be the judge's mistakes. One wants a replica with no captured record under `behind`. The other rejects a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. |
-| 67100001, 67100016 | Those of [the closing rooms](../closing-rooms.md). The large one is `TestOpenRoomWithAMerge`. |
+| 65000439, 68000026 | `behind` leaves out a replica with no captured record, or one that lacks an event which only such a replica still holds. |
+| 65000726 | The sweeper lists a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. The cause is that source's event, but a spoiled load leaves the same records. |
+| 67100016 | A real split is named before a flush, and is only a refusal's lead after it. |
+
+## Open
+
+`TestOpenSpecimens` has these. No fix was built.
+
+| Seed | How it shows |
+| --- | --- |
+| 69000077 | Two late logs open at the empty cut with copies of one unrecorded drift. They outvote a sound replica, which the sweeper lists, behind the right split. |
+| 68000232 | A page exits 2 where one hash is of a drifted state, and the other of its copy. |
+| 68100008 | Two replicas make the same change to their snapshots at different cuts, and agree. The judge wants a drift, and may be the one that is wrong. |
