@@ -13,7 +13,7 @@ They shared one assumption. The gate's premises are argued for a split that no o
 | A premise for each shape | It is what had failed: twenty such rules left the rate as it was. |
 | List only what `bisect` names | A second bug in a room would get no post until the first had healed. Not built. |
 | Doubt a later drift only if an earlier split shares its key | A healed incident has forgotten its keys, and a hash gives none. Not built. |
-| List a later split only if it rests on no guess | Chosen: `verdict/sweep_listing_gate.go`. |
+| List a later split only if it rests on no guess | Chosen: `verdict/gate_later.go`. |
 
 ## The rule
 

@@ -13,7 +13,7 @@ healing, and the list of past incidents took the fifth for the first.
 | The ledger keeps each incident's positions, and decides | It outlives the marks | It sees no records, so it can prove neither equality nor a withdrawal. |
 | Each listing follows up the last one's splits | It has the positions, the gaps and the judge's findings | It is forgotten if the room's marks are lost. |
 
-The last was built, in `verdict/sweep_unsettled.go`. The others were only reasoned about. An unsettled split lists its room as differing,
+The last was built, in `verdict/listing_unsettled.go`. The others were only reasoned about. An unsettled split lists its room as differing,
 which already kept an alert firing, so the ledger needed no new state. Only a skip is ever withdrawn: it alone is claimed "as of the end of
 the range", and hiding a real incident is worse than keeping a stale one.
 

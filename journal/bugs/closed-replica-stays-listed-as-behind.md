@@ -8,7 +8,7 @@
 
 **Fix.** As for [the right reducer](right-reducer-never-lists-what-the-wrong-one-swept.md).
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestACloseWithNoRecordChangesTheListing`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestACloseWithNoRecordChangesTheListing`. It failed without the fix, and the find's script now passes.
 
 **Cost.** As there.
 

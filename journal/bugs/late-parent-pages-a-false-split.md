@@ -8,7 +8,7 @@
 
 **Fix.** A hole in a log that is still open is listed once it has lasted 10 s by a sweeper's clock. Since when is stored with the listing, so a room that doesn't stay in memory isn't put off for ever.
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestAHoleAtALiveEndIsListedOnceItHasLasted`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestAHoleAtALiveEndIsListedOnceItHasLasted`. It failed without the fix, and the find's script now passes.
 
 **Cost.** A real skip on a live replica is listed up to 10 s later.
 

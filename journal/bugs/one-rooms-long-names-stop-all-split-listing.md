@@ -8,7 +8,7 @@
 
 **Fix.** A listed split has at most 64 keys, and names are cut at 256 bytes and end with a digest, so groups stay apart. A finding has at most 16 builds.
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestLongNamesAreListedShort`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestLongNamesAreListedShort`. It failed without the fix, and the find's script now passes.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The list of triggers is gone. A room that has anything to show is listed again at each visit, at most every ten seconds while it grows.
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestTheRightReducerListsWhatAWrongOneSwept`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestTheRightReducerListsWhatAWrongOneSwept`. It failed without the fix, and the find's script now passes.
 
 **Cost.** Rooms with splits or with a replica behind are listed more often, and once after each start. Healthy rooms cost nothing more.
 

@@ -8,7 +8,7 @@
 
 **Fix.** As for [an unexplained split](unexplained-split-is-in-no-list.md).
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestADifferenceIsListedAfterItsCulpritHasExpired`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestADifferenceIsListedAfterItsCulpritHasExpired`. It failed without the fix, and the find's script now passes.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A room with no open log and no record has none.
 
-**Test.** `internal/debug/verdict/sweep_listing_test.go`, `TestARoomThatIsWhollyGoneIsInNoList`. It failed without the fix, and the find's script now passes.
+**Test.** `internal/debug/verdict/listing_test.go`, `TestARoomThatIsWhollyGoneIsInNoList`. It failed without the fix, and the find's script now passes.
 
 **Cost.** None.
 

@@ -3,7 +3,7 @@
 // Most splits heal: a later write erases the wrong value. "The hashes differ
 // here" is therefore not monotone, and no search can rule out an earlier split
 // without one look at every event. The sweeper takes that look as data lands
-// (sweep.go), and a query does the rest.
+// (package visit, through watch.go), and a query does the rest.
 //
 // # Stages
 //
@@ -27,7 +27,9 @@
 //	annotate      Say who is behind, and how far the answer reaches.
 //	unheard       Call the roll, and refuse an answer over which package silence has a doubt.
 //
-// A refusal may then get a lead (lead.go). The sweeper's listing uses the stages from facts to prove.
+// A refusal may then get a lead (lead.go). A sweeper's visit uses the stages from facts to prove, and then one of its own:
+//
+//	listing       Choose the room's splits that may be posted, and say what has become of those that were.
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before

@@ -25,6 +25,7 @@ type gate struct {
 	blame   *blame
 	damage  *damage
 	ranking *ranking
+	first   *finding // the earliest split, once admitFirst has found no doubt about it
 
 	// These keep answers that the healer asks for with each sighting.
 	torn        map[*lineage.Life]history.Pos     // of tornSeams

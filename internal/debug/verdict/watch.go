@@ -113,10 +113,7 @@ type Occasion struct {
 }
 
 // List turns a room's last listing into its next. It fails with pass.ErrWrongGuess if the driver's pass must first go back.
-func (w *Watch) List(last *Listed, o Occasion) error {
-	r := &lister{input: &w.in.input, inquiry: w.in, Occasion: o, listed: last}
-	return r.listAgain(o.DoubtsReducer, o.InBacklog)
-}
+func (w *Watch) List(last *Listed, o Occasion) error { return w.in.list(last, o) }
 
 // DoubtsReducer reports whether it has failed on so many of a pass's records that a listing must try it.
 func DoubtsReducer(t *pass.Tally) bool { return t.Failed >= trialFailures && 2*t.Failed > t.Tried }

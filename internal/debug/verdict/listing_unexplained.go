@@ -16,22 +16,22 @@ import (
 // What can't be read proves no difference, and the next listing tries again.
 
 // provesDifference reports whether a finding that can't be named shows that two replicas still differ.
-func (g listingGate) provesDifference(found *finding) bool {
-	if found.Rounded || g.damage.seemsHealed(found) {
+func (r *lister) provesDifference(found *finding) bool {
+	if found.Rounded || r.damage.seemsHealed(found) {
 		return false
 	}
-	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && g.healer.healing(found) == report.Unhealed {
+	if found.Kind != judge.Earlier && found.Kind != judge.Unexplained && len(found.Keys) > 0 && r.healer.healing(found) == report.Unhealed {
 		// It was judged on its own records, which may have expired since.
-		if doubt, err := g.doubtListing(found); doubt == nil && err == nil {
+		if doubt, err := r.doubtListing(found); doubt == nil && err == nil {
 			return true
 		}
 	}
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
-		x, y := g.holderInUse(s.incident, 0), g.holderInUse(s.incident, 1)
+		x, y := r.holderInUse(s.incident, 0), r.holderInUse(s.incident, 1)
 		if x == nil || y == nil || s.incident.Healed() {
 			return false
 		}
-		return g.endApart(x, y, s.incident.Damage) && !g.healer.mayBeNoMatch(s.incident)
+		return r.endApart(x, y, s.incident.Damage) && !r.healer.mayBeNoMatch(s.incident)
 	})
 }
 

@@ -22,25 +22,25 @@ type hole struct {
 
 // sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
 // It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
-func (r *lister) sortOutHoles(f *analysis, current []*finding) (kept, unheard []*finding, err error) {
+func (r *lister) sortOutHoles(current []*finding) (kept, unheard []*finding, err error) {
 	l, now := r.listed, r.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
 	l.HoleDue, l.VouchDue = time.Time{}, time.Time{}
 	for _, found := range current {
-		if seam, err := f.gate.seamUnder(cmp.Or(found.cause, found)); err != nil {
+		if seam, err := r.gate.seamUnder(cmp.Or(found.cause, found)); err != nil {
 			return nil, nil, err
 		} else if seam.Pos > 0 {
 			unheard = append(unheard, found)
 			continue
 		}
-		if doubt, err := f.gate.outlastedTheSeal(found); err != nil {
+		if doubt, err := r.gate.outlastedTheSeal(found); err != nil {
 			return nil, nil, err
 		} else if doubt != nil { // its run is over, so it gets no older
 			unheard = append(unheard, found)
 			continue
 		}
-		log, shown, err := r.openLogOf(f, found)
+		log, shown, err := r.openLogOf(found)
 		if err != nil {
 			return nil, nil, err
 		} else if log == nil {
@@ -84,15 +84,15 @@ func (r *lister) sortOutHoles(f *analysis, current []*finding) (kept, unheard []
 		}
 	}
 	l.Holes = r.extent.merged(holes)
-	kept, held, err := r.holdUnproved(f, kept)
+	kept, held, err := r.holdUnproved(kept)
 	return kept, append(unheard, held...), err
 }
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.
 // One that has only just closed, or did so with a check, may be about to go on at another server.
-func (r *lister) openLogOf(f *analysis, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
+func (r *lister) openLogOf(found *finding) (_ *timeline.Log, shown history.Place, _ error) {
 	for _, s := range found.sightings {
-		lacks, err := f.lacks(s.Split)
+		lacks, err := r.lacks(s.Split)
 		if err != nil {
 			return nil, shown, err
 		}

@@ -13,7 +13,7 @@ import (
 
 // holdUnproved returns apart the findings that a run which no node knows may explain, while a
 // recorder is silent. If such a run may just have come, they are left to the next visit.
-func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*finding, _ error) {
+func (r *lister) holdUnproved(current []*finding) (kept, held []*finding, _ error) {
 	caller, can := r.src.(source.RollCaller)
 	if !can {
 		return current, nil, nil
@@ -24,7 +24,7 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 	r.listed.called = map[identity]bool{}
 	for _, found := range current {
 		id := found.listedAs()
-		if lost, err := r.mayRestOnLostRun(f, found); err != nil {
+		if lost, err := r.mayRestOnLostRun(found); err != nil {
 			return nil, nil, err
 		} else if lost && r.listed.named[id] == nil {
 			holding[found] = source.AllHeard
@@ -34,7 +34,7 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 			r.listed.called[id] = true
 			continue
 		}
-		mayBeLate, level, err := r.skipInDoubt(f, found)
+		mayBeLate, level, err := r.skipInDoubt(found)
 		switch cause := cmp.Or(found.cause, found); {
 		case err != nil:
 			return nil, nil, err
@@ -71,10 +71,10 @@ func (r *lister) holdUnproved(f *analysis, current []*finding) (kept, held []*fi
 }
 
 // skipInDoubt reports whether such a run may have applied a finding's skipped event, and how much silence then holds it back.
-func (r *lister) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding source.Silence, _ error) {
+func (r *lister) skipInDoubt(found *finding) (inDoubt bool, holding source.Silence, _ error) {
 	holding = r.extent.Room.RefusingUntraced()
 	for _, s := range found.sightings {
-		lacks, err := f.lacks(s.Split)
+		lacks, err := r.lacks(s.Split)
 		if err != nil {
 			return false, 0, err
 		}
@@ -92,12 +92,12 @@ func (r *lister) skipInDoubt(f *analysis, found *finding) (inDoubt bool, holding
 			holding = min(holding, refusing)
 		}
 	}
-	log, _, err := r.openLogOf(f, found)
+	log, _, err := r.openLogOf(found)
 	return inDoubt || log != nil && log.Unwritten(), holding, err
 }
 
 // mayRestOnLostRun is silence.Review.LostRunBehind, for a sweeper's finding.
-func (r *lister) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
+func (r *lister) mayRestOnLostRun(found *finding) (bool, error) {
 	if !slices.ContainsFunc(r.extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}
@@ -105,7 +105,7 @@ func (r *lister) mayRestOnLostRun(f *analysis, found *finding) (bool, error) {
 		return silence.LostRunAt(r.extent.Room, cause.blamed.Replica, cause.blamed.Pos) != nil, nil
 	}
 	for _, s := range found.sightings {
-		lacks, err := f.lacks(s.Split)
+		lacks, err := r.lacks(s.Split)
 		if err != nil {
 			return false, err
 		}

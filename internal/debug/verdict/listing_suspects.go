@@ -18,14 +18,14 @@ type Suspect struct {
 }
 
 // chooseSuspect returns the first finding that shows a lasting difference, and is doubted or held back for records that may be missing.
-func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
+func (r *lister) chooseSuspect(current, heldBack []*finding) (*Suspect, error) {
 	for i, found := range slices.Concat(current, heldBack) {
-		if found.Kind == judge.Unexplained || g.skipsAnIdleEvent(found) || !g.provesDifference(found) {
+		if found.Kind == judge.Unexplained || r.skipsAnIdleEvent(found) || !r.provesDifference(found) {
 			continue
 		}
-		why := g.whyDoubted
+		why := r.whyDoubted
 		if i >= len(current) {
-			why = g.whyHeldBack
+			why = r.whyHeldBack
 		}
 		reason, err := why(found)
 		if err != nil {
@@ -34,7 +34,7 @@ func (g listingGate) chooseSuspect(current, heldBack []*finding) (*Suspect, erro
 		if reason == "" {
 			continue
 		}
-		split, _, err := g.describer.describe(cmp.Or(found.cause, found))
+		split, _, err := r.describer.describe(cmp.Or(found.cause, found))
 		if errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*refusal)) {
 			continue
 		} else if err != nil {
@@ -58,8 +58,8 @@ func (f *facts) skipsAnIdleEvent(found *finding) bool {
 }
 
 // whyDoubted returns no reason for a finding that passes the gate.
-func (g listingGate) whyDoubted(found *finding) (source.Reason, error) {
-	doubt, err := g.doubtListing(found)
+func (r *lister) whyDoubted(found *finding) (source.Reason, error) {
+	doubt, err := r.doubtListing(found)
 	if doubt == nil {
 		return "", err
 	}
@@ -67,16 +67,16 @@ func (g listingGate) whyDoubted(found *finding) (source.Reason, error) {
 }
 
 // whyHeldBack returns no reason for a hole that was young where its records end. Its parent may only have come late, and then nothing differs.
-func (g listingGate) whyHeldBack(found *finding) (source.Reason, error) {
-	lacks, err := g.lacks(found.Split)
-	if err != nil || slices.ContainsFunc(lacks, g.endsYoung) {
+func (r *lister) whyHeldBack(found *finding) (source.Reason, error) {
+	lacks, err := r.lacks(found.Split)
+	if err != nil || slices.ContainsFunc(lacks, r.endsYoung) {
 		return "", err
 	}
-	seam, err := g.gate.seamUnder(cmp.Or(found.cause, found))
+	seam, err := r.gate.seamUnder(cmp.Or(found.cause, found))
 	if seam.Pos > 0 || err != nil {
 		return source.Gap, err
 	}
-	reason, err := g.whyDoubted(found)
+	reason, err := r.whyDoubted(found)
 	return cmp.Or(reason, source.Unflushed), err
 }
 

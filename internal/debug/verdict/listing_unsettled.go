@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -23,31 +22,30 @@ import (
 const mostCrowded = 4 * ListedSplits
 
 // followUp says what has become of the splits that the last listing had and this one lacks.
-func (r *lister) followUp(f *analysis, last Listing, behind bool) {
-	l := r.listed
+func (r *lister) followUp(last Listing) {
+	l, behind := r.listed, r.InBacklog
 	isOver := func(was *report.Culprit) bool {
 		return r.extent.hasLost(was) || slices.ContainsFunc(l.Splits, func(now *report.Culprit) bool { return mayRestate(now, was) })
 	}
 	l.Withdrawn = slices.DeleteFunc(slices.Clone(last.Withdrawn), isOver)
 	l.Crowded = slices.DeleteFunc(slices.Clone(last.Crowded), func(was *report.Culprit) bool { return was.Healed != report.Healed || isOver(was) })
-	allAreHeard := sync.OnceValue(func() bool { return r.allAreHeard(f) })
 	for _, was := range slices.Concat(last.Crowded, last.Unsettled, last.Splits) {
 		isBlind := func() bool { return behind || l.WrongReducer || r.extent.hasGapAfter(was) }
 		switch {
-		case was.Healed == report.Unhealed && r.extent.hasLost(was) && f.outlastsItsRecords(was, behind):
+		case was.Healed == report.Unhealed && r.extent.hasLost(was) && r.outlastsItsRecords(was, behind):
 			l.Unsettled = append(l.Unsettled, unsettledOf(was))
 		case was.Healed == report.Healed, isOver(was):
-		case !behind && !slices.ContainsFunc(f.all, concerning(was)) && f.hasArrived(was):
+		case !behind && !slices.ContainsFunc(r.all, concerning(was)) && r.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
-		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(f.all, concerning(was)):
-			l.Crowded = append(l.Crowded, r.followCrowded(f, was, allAreHeard))
-		case isBlind() || f.stillSuspects(was):
-			if f.checkedEqualAfter(was) {
+		case l.Unlisted > 0 && !isBlind() && slices.ContainsFunc(r.all, concerning(was)):
+			l.Crowded = append(l.Crowded, r.followCrowded(was))
+		case isBlind() || r.stillSuspects(was):
+			if r.checkedEqualAfter(was) {
 				l.Settled = true
 			} else {
 				l.Unsettled = append(l.Unsettled, unsettledOf(was))
 			}
-		case was.Kind == report.Skipped && !slices.ContainsFunc(f.all, concerning(was)):
+		case was.Kind == report.Skipped && !slices.ContainsFunc(r.all, concerning(was)):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
 		}
 	}
@@ -61,12 +59,12 @@ func (r *lister) followUp(f *analysis, last Listing, behind bool) {
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.
-func (r *lister) followCrowded(f *analysis, was *report.Culprit, allAreHeard func() bool) *report.Culprit {
+func (r *lister) followCrowded(was *report.Culprit) *report.Culprit {
 	now := outlineOf(was)
 	now.Healed = report.Healed
-	for _, found := range f.all {
+	for _, found := range r.all {
 		if concerning(was)(found) {
-			now.Healed = now.Healed.And(r.listedHealing(f, found, was, allAreHeard))
+			now.Healed = now.Healed.And(r.listedHealing(found, was))
 		}
 	}
 	return now

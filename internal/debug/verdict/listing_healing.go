@@ -22,16 +22,16 @@ func (a *analysis) healsByDeparture(found *finding) bool {
 
 // listedHealing is healer.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
-func (r *lister) listedHealing(f *analysis, found *finding, c *report.Culprit, allAreHeard func() bool) report.Healing {
-	healing := f.healer.healing(found)
-	newDamage := f.healer.leavesOneStuck(cmp.Or(found.cause, found))
+func (r *lister) listedHealing(found *finding, c *report.Culprit) report.Healing {
+	healing := r.healer.healing(found)
+	newDamage := r.healer.leavesOneStuck(cmp.Or(found.cause, found))
 	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
 		return report.Healed
 	}
 	if _, hasRecorders := r.src.(source.RollCaller); !hasRecorders || healing != report.Healed {
 		return healing
 	}
-	if !f.healsByDeparture(cmp.Or(found.cause, found)) || r.wasListedAsHealed(c) || allAreHeard() {
+	if !r.healsByDeparture(cmp.Or(found.cause, found)) || r.wasListedAsHealed(c) || r.allAreHeard() {
 		return report.Healed
 	}
 	r.listed.HoleDue = cmp.Or(r.listed.HoleDue, r.Now().Add(holeGrace)) // a vouch brings no visit
@@ -56,17 +56,17 @@ func sameEventOrPlace(x, y *report.Culprit) bool {
 	return x.Time.Equal(y.Time)
 }
 
-// allAreHeard reports whether each replica in use is still in the lineage in which the pass has left it, by its recorder's word.
-func (r *lister) allAreHeard(f *analysis) bool {
-	if !f.seesAllIn(r.extent.Room.Head()) { // no recorder is worth a wait
+// hearsAll reports whether each replica in use is still in the lineage in which the pass has left it, by its recorder's word.
+func (r *lister) hearsAll() bool {
+	if !r.seesAllIn(r.extent.Room.Head()) { // no recorder is worth a wait
 		return false
 	}
 	var inUse []string
-	for _, e := range f.inUse {
+	for _, e := range r.inUse {
 		inUse = append(inUse, e.life.Log.Replica)
 	}
 	fresh, err := r.FreshHead(inUse)
-	return err == nil && !scope.HasNewRun(r.extent.Room, fresh) && f.seesAllIn(fresh)
+	return err == nil && !scope.HasNewRun(r.extent.Room, fresh) && r.seesAllIn(fresh)
 }
 
 // seesAllIn reports whether a head shows no replica in use that may hold a state from outside the compared lineages.
