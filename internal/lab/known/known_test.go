@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,19 +23,39 @@ var findsFlag = flag.String("finds", "", "run the open bugs' scripts, from this 
 
 const project = "../../.."
 
-func TestTheReadmeHasEachIssue(t *testing.T) {
-	_, section, _ := strings.Cut(string(Must(os.ReadFile(project+"/README.md"))), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, issue := range open {
-		if !strings.Contains(section, "\n- **"+issue.line+".** ") {
-			t.Errorf("the README's known issues lack %q", issue.line)
+var (
+	markedOpen = regexp.MustCompile(`[oO]penBug\((?:t, )?"([^"]+)"`)
+	linkedBug  = regexp.MustCompile(`journal/bugs/([^)]+)\.md`)
+)
+
+func namesIn(path string, pattern *regexp.Regexp) (names []string) {
+	for _, match := range pattern.FindAllSubmatch(Must(os.ReadFile(path)), -1) {
+		names = append(names, string(match[1]))
+	}
+	return names
+}
+
+func TestTheKnownIssuesAreTheBugsWithAFailingTest(t *testing.T) {
+	shown := slices.Collect(maps.Keys(scripts))
+	Check(filepath.WalkDir(project, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
+			return fs.SkipDir
 		}
-		for _, name := range issue.tested {
-			Must(os.Stat(filepath.Join(project, "journal/bugs", name+".md")))
+		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts") {
+			shown = append(shown, namesIn(path, markedOpen)...)
+		}
+		return err
+	}))
+	listed := namesIn(project+"/docs/known-issues.md", linkedBug)
+	for _, name := range shown {
+		if !slices.Contains(listed, name) {
+			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
-	if lines := strings.Count(section, "\n- **"); lines != len(open) {
-		t.Errorf("the README has %d known issues, and the table %d", lines, len(open))
+	for _, name := range listed {
+		if Must(os.Stat(filepath.Join(project, "journal/bugs", name+".md"))); !slices.Contains(shown, name) {
+			t.Errorf("docs/known-issues.md lists %s, which has no test that is expected to fail", name)
+		}
 	}
 }
 
@@ -43,19 +67,17 @@ func TestExpectedFailures(t *testing.T) {
 			t.Skipf("not run: %v\n%s", err, said)
 		}
 	}
-	for _, issue := range open {
-		for _, find := range issue.finds {
-			t.Run(find, func(t *testing.T) {
-				switch code, said := reproduce(t, script(t, find), program); {
-				case code == 0:
-					t.Logf("no longer shows, at least in this run:\n%s", said)
-				case code == 1 && !bytes.Contains(said, []byte("Traceback (most recent call last)")): // Python's own failures exit 1 too
-					t.Skipf("expected to fail, and did:\n%s", said)
-				default:
-					t.Skipf("not run to its end: exit %d\n%s", code, said)
-				}
-			})
-		}
+	for _, find := range scripts {
+		t.Run(find, func(t *testing.T) {
+			switch code, said := reproduce(t, script(t, find), program); {
+			case code == 0:
+				t.Logf("no longer shows, at least in this run:\n%s", said)
+			case code == 1 && !bytes.Contains(said, []byte("Traceback (most recent call last)")): // Python's own failures exit 1 too
+				t.Skipf("expected to fail, and did:\n%s", said)
+			default:
+				t.Skipf("not run to its end: exit %d\n%s", code, said)
+			}
+		})
 	}
 }
 
