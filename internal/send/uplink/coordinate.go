@@ -46,6 +46,25 @@ func (l *Link) Declare(ctx context.Context, request protocol.DeclareRequest) []R
 
 // Compare asks until it has an answer, the room is erased, the call proves too large or the context ends.
 func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
+	reply, err := l.compare(ctx, request)
+	for isShort := true; err == nil && !reply.InGap && l.to.Map().Level < protocol.PrintedLevel; isShort = !isShort {
+		// The node may know only canon.Short, so each record that this would change is given in its other form too.
+		if _, hasTwoForms := request.Short[reply.Same]; !hasTwoForms {
+			break
+		}
+		further, err := l.compare(ctx, request.After(reply.Same, isShort))
+		if err != nil || further.Same == 0 {
+			return reply, err
+		}
+		if further.Expired > 0 {
+			reply.Expired = reply.Same + further.Expired
+		}
+		reply.Same, reply.InGap = reply.Same+further.Same, further.InGap
+	}
+	return reply, err
+}
+
+func (l *Link) compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
 	for {
 		reply, err := coordinate(ctx, l, protocol.Compare, request.Log.Room, len(request.Digests)/64, request)
 		if errors.Is(err, wire.ErrTooLarge) || err == nil && 0 <= reply.Expired && reply.Expired <= reply.Same && reply.Same <= len(request.Digests) {
