@@ -54,6 +54,7 @@ var premises = []premise{
 	(*gate).noUncapturedStateGaveIt,
 	(*gate).noSourceIsOnItsWay,
 	(*gate).beganOutsideTheLogs,
+	(*gate).startsWereRoundedAlike,
 	(*gate).sourcesHaveCome,
 	(*gate).holeAroseInTheLoad,
 	(*gate).onlyOwnHashesDiffer,

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 // No printer gives the first for a double. The second is that double's shortest decimal.
@@ -28,17 +30,57 @@ func totals(room, replica, total string, swapped bool) (lines []string) {
 	return lines
 }
 
+func (s site) record(r release, code int, lines []string) {
+	s.Helper()
+	cmd := s.command(r, "splitpoint", "record", "--complete")
+	cmd.Stdin = strings.NewReader(strings.Join(lines, ""))
+	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != code {
+		s.Fatalf("record exits %d, want %d:\n%s", cmd.ProcessState.ExitCode(), code, out)
+	}
+}
+
+func TestOlderNodesTakeADecimalAgainFromANewRecorder(t *testing.T) {
+	t.Parallel()
+	s, old, now := site{t, t.TempDir()}, build(t, levelTwo), build(t, "")
+	s.up(old)
+	lines := totals("r", "a", exactTotal, false)
+	s.record(old, 0, lines[:1])
+	s.record(now, 0, lines[:3])
+	s.record(now, 0, lines)
+	Equal(t, "the saved records", strings.Count(s.run(now, 0, "cat", "r", "a"), `"room"`), len(lines))
+	s.record(now, 2, totals("r", "a", "12345678901235.567", false))
+}
+
+// openWith records a room whose replicas each open with a total: b by a new recorder, and a and c by an old one.
+func openWith(t *testing.T, totalOfB string) (site, release) {
+	s, old, now := site{t, t.TempDir()}, build(t, levelTwo), build(t, "")
+	log := func(replica, total string) []string {
+		return []string{
+			fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"restore":{"cut":{},"state":{"total":{"value":%s}}}}`+"\n", replica, total),
+			fmt.Sprintf(`{"room":"r","replica":%q,"pos":2,"id":"u:1","payload":{"op":"add","key":"k","n":1},"before":{"k":null},"after":{"k":{"count":1}}}`+"\n", replica),
+		}
+	}
+	s.up(now)
+	s.record(old, 0, append(log("a", exactTotal), log("c", exactTotal)...))
+	s.record(now, 0, log("b", totalOfB))
+	return s, now
+}
+
+func TestSnapshotsThatDifferOnlyByAnOlderRoundingAreNoSplit(t *testing.T) {
+	t.Parallel()
+	s, now := openWith(t, exactTotal)
+	if ShowsOpenBugs() {
+		OpenBug(t, "older-rounding-of-an-opening-snapshot-is-refused")
+		s.run(now, 0, "bisect", "r")
+	}
+	Equal(t, "it is refused as earlier", strings.Contains(s.run(now, 3, "bisect", "r"), "(earlier)"), true)
+	s, now = openWith(t, "12345678901235.567")
+	s.run(now, 1, "bisect", "r")
+}
+
 func TestDecimalsThatAnOlderRecorderRoundedAreNoSplit(t *testing.T) {
 	t.Parallel()
 	s, old, now := site{t, t.TempDir()}, build(t, levelTwo), build(t, "")
-	record := func(r release, code int, lines []string) {
-		t.Helper()
-		cmd := s.command(r, "splitpoint", "record", "--complete")
-		cmd.Stdin = strings.NewReader(strings.Join(lines, ""))
-		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != code {
-			t.Fatalf("record exits %d, want %d:\n%s", cmd.ProcessState.ExitCode(), code, out)
-		}
-	}
 	s.up(now)
 
 	// Each of b's logs changes its recorder after so many lines, and is then given whole to both.
@@ -51,10 +93,10 @@ func TestDecimalsThatAnOlderRecorderRoundedAreNoSplit(t *testing.T) {
 			starts, rests, wholes = append(starts, b[:cut]...), append(rests, b[cut:]...), append(wholes, b...)
 		}
 	}
-	record(old, 0, starts)
-	record(now, 0, append(beside, rests...))
-	record(now, 0, wholes)
-	record(old, 0, wholes)
+	s.record(old, 0, starts)
+	s.record(now, 0, append(beside, rests...))
+	s.record(now, 0, wholes)
+	s.record(old, 0, wholes)
 	for _, room := range rooms {
 		s.run(now, 0, "bisect", room)
 	}
@@ -65,8 +107,8 @@ func TestDecimalsThatAnOlderRecorderRoundedAreNoSplit(t *testing.T) {
 		recorder release
 		code     int
 	}{"old": {old, 0}, "new": {now, 1}} {
-		record(c.recorder, 0, append(totals(name, "a", exactTotal, false), totals(name, "b", roundedTotal, false)...))
-		record(c.recorder, 2*c.code, totals(name, "a", roundedTotal, false))
+		s.record(c.recorder, 0, append(totals(name, "a", exactTotal, false), totals(name, "b", roundedTotal, false)...))
+		s.record(c.recorder, 2*c.code, totals(name, "a", roundedTotal, false))
 		s.run(now, c.code, "bisect", name, "--exhaustive")
 		s.run(c.recorder, 0, "export", name, "--out", name)
 		s.run(now, c.code, "bisect", name, "--local", name, "--exhaustive")
