@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -127,6 +128,22 @@ func (f *Flow) Condition(name string, now time.Time) Condition {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.node(name).condition(now)
+}
+
+// LeastDelay is how long packs have lately waited at the quickest of the other nodes, or zero if all of those fail.
+func (f *Flow) LeastDelay(except string, now time.Time) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var delays []time.Duration
+	for name, n := range f.nodes {
+		if name != except && !n.failing {
+			delays = append(delays, n.delay(now))
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	return slices.Min(delays)
 }
 
 // Ready reports whether a node would take a pack now, and answer promptly.

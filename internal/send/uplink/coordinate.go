@@ -174,7 +174,7 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 			failed[last.node], next = true, true
 		case <-time.After(minPatience / 3):
 			waited := time.Since(asked) / time.Duration(len(waiting))
-			busy := waiting[latest] && l.isBusy(latest, waited)
+			busy := waiting[latest] && (l.isAsGoodAsAny(latest, waited) || l.isBusy(latest, waited))
 			next = waited >= l.patience() && !busy
 			if next {
 				for node := range waiting {
@@ -192,6 +192,15 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 
 // minPatience is about what a paused node adds to the opening of a log.
 const minPatience = 60 * time.Millisecond
+
+// queuesPassed is about how often a coordinated call waits in some node's queue, where a pack waits once.
+const queuesPassed = 8
+
+// isAsGoodAsAny reports whether our packs give no reason to think that another coordinator would have answered by now.
+// To ask one that is just as busy would double the work of both, and so feed an overload.
+func (l *Link) isAsGoodAsAny(node string, waited time.Duration) bool {
+	return waited < queuesPassed*l.Flow.LeastDelay(node, time.Now())
+}
 
 // patience grows with the calls in progress, which slow each other down, and with the queues that they have
 // lately met. Asking more nodes then would only have the same work done again.
