@@ -48,3 +48,6 @@ func (r Role) Names() []string {
 }
 
 func (r Role) String() string { return strings.Join(r.Names(), ", ") }
+
+// OnlySweeps reports whether a credential is a sweeper's, and not one that may do everything, with which people ask and nodes save.
+func (r Role) OnlySweeps() bool { return r&RoleSweeper != 0 && r&(RoleAdmin|RoleNode) == 0 }

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -22,8 +21,7 @@ func newSweepersShare() *rate.Limiter {
 // of a fleet that starts are all new, and their first visits would take most of the node just when capture needs it.
 func afterOpenings[Request, Reply any](n *Node, handle func(context.Context, *wire.Session, Request) (Reply, error)) func(context.Context, *wire.Session, Request) (Reply, error) {
 	return func(ctx context.Context, from *wire.Session, request Request) (none Reply, _ error) {
-		isSweeper := from.Role&cluster.RoleSweeper != 0 && from.Role&(cluster.RoleAdmin|cluster.RoleNode) == 0
-		if isSweeper && n.cluster.IsBacklogged() {
+		if from.Role.OnlySweeps() && n.cluster.IsBacklogged() {
 			if err := n.sweepersShare.Wait(ctx); err != nil {
 				return none, err
 			}

@@ -23,10 +23,16 @@ func TestOnlySweepersGiveWayAndOnlyWhileOpeningsQueue(t *testing.T) {
 		sweeper, reader, writer := as(cluster.RoleSweeper|cluster.RoleReader), as(cluster.RoleReader), as(cluster.RoleRecorder)
 		isHeldBack := func(caller *wire.Peer) bool {
 			began := time.Now()
+			var calls sync.WaitGroup
 			for range 200 * runtime.GOMAXPROCS(0) {
-				Must(protocol.Head.Call(r.Context(), caller, protocol.HeadRequest{Rooms: []string{"r"}}))
+				calls.Go(func() { Must(protocol.Head.Call(r.Context(), caller, protocol.HeadRequest{Rooms: []string{"r"}})) })
 			}
-			return time.Since(began) > 0 // by the fake clock
+			calls.Wait()
+			var onTheWire time.Duration // by the fake clock
+			if caller == sweeper {
+				onTheWire = 24 * time.Millisecond // a beat each way
+			}
+			return time.Since(began) > onTheWire
 		}
 		Equal(r.T, "a sweeper is held back before", isHeldBack(sweeper), false)
 

@@ -29,6 +29,7 @@ type outbox struct {
 	frames []byte
 	long   []longReply // they take turns, a part each
 	queued int         // bytes in frames and long
+	added  uint64      // frames, since the start
 }
 
 type longReply struct {
@@ -52,6 +53,7 @@ func (o *outbox) add(kind frameKind, code uint8, call uint32, body []byte) {
 	o.mu.Lock()
 	o.frames = appendFrame(o.frames, kind, code, call, body)
 	o.queued += headerLen + len(body)
+	o.added++
 	o.mu.Unlock()
 	signal(o.ready)
 }
@@ -114,6 +116,18 @@ func (o *outbox) shrink() {
 	if len(o.frames) == 0 && cap(o.frames) > keptBuffer {
 		o.frames = nil
 	}
+}
+
+// load is what an outbox has had to do.
+type load struct {
+	added  uint64
+	queued int
+}
+
+func (o *outbox) load() load {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return load{o.added, o.queued}
 }
 
 func (o *outbox) full() bool {
