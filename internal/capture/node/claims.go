@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
@@ -13,23 +12,13 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-func checkClaim(c *protocol.LogClaim) error {
-	if len(c.Log.Room) > history.MaxNameBytes || len(c.Log.Replica) > history.MaxNameBytes {
-		return fmt.Errorf("%w: a name is longer than %d bytes", protocol.ErrMalformed, history.MaxNameBytes)
-	}
-	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.After, c.Claim.Base.Pos) > history.MaxPos {
-		return fmt.Errorf("%w: a claim's epoch or position is out of range", protocol.ErrMalformed)
-	}
-	return nil
-}
-
 func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol.ClaimsRequest) ([]protocol.Holding, error) {
 	claims := request.Claims
 	if err := calls.CheckBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
 	for i, c := range claims {
-		if err := checkClaim(&claims[i]); err != nil {
+		if err := claims[i].Check(); err != nil {
 			return nil, err
 		}
 		if seal := c.Claim.NextSeal(c.Claim.End, c.Claim.SealedAt()); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {

@@ -7,20 +7,16 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
+// roomMembersBytes keeps a room well within a message, also where its homes have each taken other lists.
 // Each run's claim has its own list of members, and a room's claims are held and sent together.
-const (
-	// roomMembersBytes keeps a room well within a message, also where its homes have each taken other lists.
-	roomMembersBytes = 100 << 20
-	// fewMembersBytes is a list that any room takes, so that one at the limit can go on with few replicas.
-	fewMembersBytes = 1 << 10
-)
+const roomMembersBytes = 100 << 20
 
 // checkMembers refuses claims whose lists would take their room past the limit.
 func (n *Node) checkMembers(claims []protocol.LogClaim) error {
 	grown := map[string]int{}
 	for _, c := range claims {
 		bytes := c.Claim.Members.Bytes()
-		if bytes <= fewMembersBytes {
+		if bytes <= protocol.FewMembersBytes {
 			continue
 		}
 		log, err := n.store.Log(c.Log.Room, c.Log.Replica)

@@ -13,10 +13,10 @@ import (
 )
 
 // begin says where a run that has just claimed its log goes on from.
-func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (protocol.Opened, error) {
-	log, heard, partial := r.view.logs[0], r.view.level, o.Follows != 0
+func (c *Client) begin(ctx context.Context, v *view, o *protocol.Opening) (protocol.Opened, error) {
+	log, heard, partial := v.logs[0], v.level, o.Follows != 0
 	widen := func(want level) error {
-		wider, err := c.look(ctx, r.view.room, want)
+		wider, err := c.look(ctx, v.room, want)
 		if err != nil {
 			return err
 		}
@@ -33,16 +33,16 @@ func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (pro
 			return protocol.Opened{}, err
 		}
 	}
-	opened, tail, err := log.Begin(ctx, roomStore{c, r.view.room}, o, heard == everyone, c.Map().SaveCount())
+	opened, tail, err := log.Begin(ctx, roomStore{c, v.room}, o, heard == everyone, c.Map().SaveCount())
 	if partial && (err != nil || opened.Tail.Gapped) { // the last checkpoint may lie in an earlier run
 		if err = widen(heard); err == nil {
-			opened, tail, err = log.Begin(ctx, roomStore{c, r.view.room}, o, heard == everyone, c.Map().SaveCount())
+			opened, tail, err = log.Begin(ctx, roomStore{c, v.room}, o, heard == everyone, c.Map().SaveCount())
 		}
 	}
 	if opened.Partial = heard < whole; err != nil || tail.Run == nil {
 		return opened, err
 	}
-	return opened, c.secureTail(ctx, r.view, tail)
+	return opened, c.secureTail(ctx, v, tail)
 }
 
 // secureTail copies the records that only one domain has to a second one, since the run builds on them.

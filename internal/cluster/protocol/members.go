@@ -10,6 +10,9 @@ import (
 // equal ones are decoded into one slice, which nobody may change.
 type Members []string
 
+// FewMembersBytes is a list that any room takes, so that one at its limit can go on with few replicas.
+const FewMembersBytes = 1 << 10
+
 const longList, rememberedLists = 1 << 10, 16
 
 var decodedLists, _ = lru.New[string, Members](rememberedLists) // fails only for a size below one
