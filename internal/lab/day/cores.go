@@ -61,7 +61,7 @@ func divideCores(all Cores, nodes, each int) (Layout, error) {
 			l.Nodes = append(l.Nodes, all[i*each:(i+1)*each])
 		}
 	}
-	if sweepers := len(rest) * 2 / 5; each > 0 && sweepers >= 2 {
+	if sweepers := len(rest) * 3 / 10; each > 0 && sweepers >= 2 {
 		l.Sweeper, l.Senders = rest[:sweepers], rest[sweepers:]
 	}
 	return l, nil

@@ -48,7 +48,7 @@ func TestEachPartGetsItsOwnCoresIfThereAreEnough(t *testing.T) {
 		}
 		return fmt.Sprint(l.Nodes[2], "/", len(l.Sweeper), "/", len(l.Senders), "/", l.pinsNodes())
 	}
-	Equal(t, "32 cores", divide(32, -1), "8,9,10,11/8/12/true")
+	Equal(t, "32 cores", divide(32, -1), "8,9,10,11/6/14/true")
 	Equal(t, "4 cores", divide(4, -1), "0,1,2,3/4/4/false")
 	Equal(t, "4 cores, one for each node", divide(4, 1), "2/1/1/true")
 	Equal(t, "12 cores, four for each node", divide(12, 4), "refused")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,9 +36,12 @@ type Fleet struct {
 func Open(ctx context.Context, options Options, cluster *bench.Cluster, narration io.Writer) (*Fleet, error) {
 	f := &Fleet{calmed: make(chan struct{})}
 	f.ctx, f.day = newDay(ctx, options, cluster, narration)
-	f.day.check(f.day.startServers(f.ctx))
+	f.day.serversPatience = math.MaxInt64 // a cluster that is minutes behind must show in the figures, and not end them
+	opening, cancel := context.WithTimeout(f.ctx, patience)
+	defer cancel()
+	f.day.check(f.day.startServers(opening))
 	if f.Err() == nil {
-		f.day.check(f.day.preload(f.ctx))
+		f.day.check(f.day.preload(opening))
 	}
 	if err := f.Err(); err != nil {
 		f.Close()
