@@ -35,7 +35,6 @@ func newCompare() *cobra.Command {
 	both.Duration("retention", 0, "how long they keep records (default: longer than the run)")
 	both.Duration("flush", 0, "how long records gather before they are sent (default: 75ms, and the peer's 100ms)")
 	ours.Int("sweepers", 1, "splitpoint's sweepers")
-	ours.Bool("bundles", false, "have only one of a room's nodes open its records")
 	ours.String("spools", "", "make the recorders' spools in `DIR` (default $TMPDIR)")
 	ours.Int64("spool-bytes", 0, "the limit of each recorder's spool (default: the recorder's own)")
 	flags := cmd.Flags()

@@ -170,10 +170,10 @@ func newBenchLoad(app *App) *cobra.Command {
 	var trial bench.Trial
 	trial.AddFlags(cmd.Flags())
 	setup := addBenchSetupFlags(cmd)
-	cmd.Flags().BoolVar(&setup.Bundles, "bundles", false, "have only one of a room's nodes open its records")
+	addBundlesFlag(cmd, "bundles are gone, so it has no effect")
 	// The environment's cluster is likely a real one, so it is no default here.
 	file := cmd.Flags().String("cluster", "", "load the running cluster that `FILE` describes, not a temporary one")
-	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention", "bundles", "node-cores", "fault"} {
+	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention", "node-cores", "fault"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", flag)
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -187,7 +187,7 @@ func newBenchLoad(app *App) *cobra.Command {
 			return err
 		}
 		run := func(cluster *bench.Cluster) error {
-			cluster.AsProduct, cluster.ExpectsFault = trial.Reducer() != "", trial.Fault != ""
+			cluster.AsProduct = trial.Reducer() != ""
 			return trial.Run(cmd.Context(), app.benchOutput(), cluster, cluster.Meter(), cluster.Nodes)
 		}
 		if *file != "" {

@@ -8,6 +8,6 @@
 
 **Fix.** Before it gives its feed, a node opens what it has lodged for any node that a sweeper reports as unreached.
 
-**Test.** `TestNodesOpenTheBundlesOfALeadThatASweeperCannotReach`
+**Test.** `TestNodesOpenTheBundlesOfALeadThatASweeperCannotReach`, which has gone to [the experiments](../../experiments/bundles/README.md) with bundles themselves.
 
 **Cost.** That lead's bundles save no work while the cut lasts.

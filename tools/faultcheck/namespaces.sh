@@ -6,7 +6,7 @@
 #   tools/faultcheck/namespaces.sh RESULTS --rate 1000000
 #
 # RESULTS is a new folder, and the flags are those of `splitpoint bench load`.
-# SCHEDULE names a file in schedules/, and BUNDLES=true turns bundles on.
+# SCHEDULE names a file in schedules/.
 # With RETENTION=2h a period ends each minute, so the nodes merge amid the faults.
 # NODE_CORES gives them cores of their own, so that their recovery doesn't starve the load.
 # The data goes under $TMPDIR. It exits 1 if a promise was broken.
@@ -141,7 +141,6 @@ if $own_disks; then for node in $nodes; do give_disk "$node"; done; fi
 cp "$dir/cluster.json" "$dir/first.json" # admin refreshes the other, and real clients keep the old one
 # shellcheck disable=SC2086 # $nodes is a list
 { start $nodes; await_ready $nodes; }
-if ${BUNDLES:-false}; then admin admin set --bundles >/dev/null; fi
 start_sweeper "$first_program"
 
 start_load "${@:2}"

@@ -12,8 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol.ClaimsRequest) ([]protocol.Holding, error) {
-	claims := request.Claims
+func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
 	if err := calls.CheckBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
@@ -41,13 +40,6 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, request protocol
 	}
 	held := make([]protocol.Holding, len(claims))
 	for i, c := range claims {
-		hears := request.Hears.Of(i)
-		if c.Claim.Sealed { // a lodged record may void it
-			hears = nil
-		}
-		if err := n.lodging.OpenForPoll(c.Log.Room, hears); err != nil {
-			return nil, err
-		}
 		if len(c.Claim.Renewals()) > 0 {
 			n.store.AwaitCut(c.Log.Room)
 		}

@@ -21,13 +21,6 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 // Busy lists the rooms that may be getting many records.
 func (n *Node) Busy() []string { return n.store.Busy() }
 
-// OpenLedBy opens what the node has only lodged for a lead, and so puts those rooms in its feed.
-func (n *Node) OpenLedBy(lead string) {
-	if n.store.Lodges(lead) {
-		_ = n.store.OpenLedBy(lead) // it has failed the store
-	}
-}
-
 func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowRequest, reply *protocol.FollowWriter) error {
 	if err := calls.CheckBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
@@ -40,24 +39,11 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		if i < len(request.Since) {
 			since = request.Since[i]
 		}
-		if request.Some {
-			err = n.lodging.OpenEarlier(n.view.Map())
-		} else {
-			err = n.lodging.OpenForPoll(room, request.Hears.Of(i))
-		}
-		if err != nil {
-			return reply, err
-		}
-		var withheld time.Duration
-		switch {
-		case request.Follows:
-			reply.Rooms[i], withheld, err = n.rooms.HoldingLessLed(room)
-		case isOfOneRoom && request.Retired != nil:
+		if isOfOneRoom && request.Retired != nil {
 			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, request.Retired)
-		default:
+		} else {
 			reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since)
 		}
-		reply.Withheld = max(reply.Withheld, withheld)
 		if err != nil || ctx.Err() != nil {
 			return reply, cmp.Or(err, ctx.Err())
 		}

@@ -29,9 +29,6 @@ func (n *Node) findTime(request protocol.SeekRequest) (found history.Pos, err er
 	if slices.ContainsFunc(parts, func(p protocol.Part) bool { return p.Log != log }) {
 		return 0, protocol.ErrMalformed
 	}
-	if err := n.lodging.OpenForSearch(log.Room); err != nil {
-		return 0, err
-	}
 	before, err := n.rooms.Holding(log.Room, &log.Replica)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := &parts[i]

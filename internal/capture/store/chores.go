@@ -14,10 +14,7 @@ func (s *Store) startChores() {
 	s.every(regroupEvery, s.payIfPinched)
 	s.every(loadInterval, s.admission.measureLoad)
 	s.every(time.Second, func() { s.admission.holes.check(s.rooms) })
-	s.every(evictEvery, s.evictIdle)
-	s.every(time.Second, s.openOverdue)
-	s.every(time.Second, s.outlet.dropOld)
-	s.every(idleAfter, s.shipIdle)
+	s.every(evictEvery, s.journal.evict)
 	s.every(evictEvery, s.trimFeed)
 	s.every(expireEvery, func() {
 		if err := s.lapseMarksIfDue(); err != nil && s.calls.closing.Err() == nil {
@@ -36,15 +33,6 @@ func (s *Store) startChores() {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
 	})
-}
-
-// evictIdle keeps rooms for longer while sections are lodged, since a follower writes to a busy room only once a draft.
-func (s *Store) evictIdle() {
-	if s.lodge.bytes.Load() == 0 {
-		s.journal.evict()
-		return
-	}
-	s.journal.evictAfter(uint8(longestLodging(defaultRetention) / evictEvery))
 }
 
 // freeSpace goes on expiring after a full disk has failed the store.

@@ -17,17 +17,15 @@ import (
 type drafter struct {
 	backlog *backlog
 	feed    *feed
-	outlet  *outlet
-	clock   *clock
 	tips    tips
 	models  models
 	chunks  chunkPool
 	serial  atomic.Uint64 // of the last draft
 }
 
-func newDrafter(b *backlog, f *feed, o *outlet, c *clock, memory int64) *drafter {
+func newDrafter(b *backlog, f *feed, memory int64) *drafter {
 	return &drafter{
-		backlog: b, feed: f, outlet: o, clock: c, tips: newTips(memory / 64),
+		backlog: b, feed: f, tips: newTips(memory / 64),
 		models: bulk.Table[modelBucket](memory / 32), chunks: chunkPool{slabBytes: memory / 64},
 	}
 }
@@ -65,16 +63,12 @@ func (dr *drafter) newDraft(r *room, window uint64, chunks int) *draft {
 }
 
 // addToPiece copies a decoded run of one window to the end of a piece. It needs the room's lock.
-func (dr *drafter) addToPiece(p *piece, r *pack.Run, from origin) {
+func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 	d := p.draft
 	if d.records == 0 {
-		d.begun = dr.clock.uptime()
-		dr.backlog.enlist(d, from.pin)
-	} else if from.pin < d.pin {
-		dr.backlog.repin(d, from.pin)
-	}
-	if from.turn != 0 && (!d.isLed() || from.turn < d.turn) {
-		dr.outlet.hold(d, from.turn)
+		dr.backlog.enlist(d, pin)
+	} else if pin < d.pin {
+		dr.backlog.repin(d, pin)
 	}
 	chunks, bytes, beside := len(d.tape.chunks), int(d.bytes), 0
 	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {

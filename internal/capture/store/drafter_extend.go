@@ -70,7 +70,7 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 }
 
 // extendTips adds the runs that simply continue their tips, and returns the others, in order.
-func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin, now time.Duration) (left []int) {
+func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64, now time.Duration) (left []int) {
 	dr.findTips(in, runs)
 	in.left = in.left[:0]
 	for first := 0; first < len(runs); first += groupRuns {
@@ -95,7 +95,7 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin, now time
 		}
 		in.sink += sink
 		for i, r := range group {
-			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], from, now) {
+			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], pin, now) {
 				in.left = append(in.left, first+i)
 			}
 		}
@@ -107,18 +107,18 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, from origin, now time
 }
 
 // extendAlone is extend for a room that may have to be waited for.
-func (dr *drafter) extendAlone(p *piece, run *pack.Run, from origin, now time.Duration) bool {
+func (dr *drafter) extendAlone(p *piece, run *pack.Run, pin uint64, now time.Duration) bool {
 	if p == nil {
 		return false
 	}
 	p.room.mu.Lock()
 	defer p.room.mu.Unlock()
-	return dr.extend(p, run, from, now)
+	return dr.extend(p, run, pin, now)
 }
 
 // extend adds a run to a locked room's tip, and reports false if it does anything but continue that.
 // A run that reaches a milestone takes the long way too.
-func (dr *drafter) extend(p *piece, run *pack.Run, from origin, now time.Duration) bool {
+func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64, now time.Duration) bool {
 	r := p.room
 	if r.disturbed && len(r.runs) < crowd {
 		dr.tips.check(r)
@@ -131,7 +131,7 @@ func (dr *drafter) extend(p *piece, run *pack.Run, from origin, now time.Duratio
 	}
 	r.used, r.ahead, p.ahead = true, true, true
 	r.aheadBy = max(r.aheadBy, now)
-	dr.addToPiece(p, run, from)
+	dr.addToPiece(p, run, pin)
 	dr.feed.note(r)
 	return true
 }

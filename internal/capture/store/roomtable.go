@@ -21,7 +21,6 @@ type roomTable struct {
 	tips  *tips
 	clock *clock
 
-	rivals rivals
 	shards [roomShards]shard
 	reads  atomic.Int64 // for Stats
 }
@@ -31,8 +30,8 @@ type shard struct {
 	rooms map[string]*room
 }
 
-func newRoomTable(x *index.Index, f *feed, tips *tips, c *clock, closed func(claim []byte) bool) *roomTable {
-	t := &roomTable{index: x, feed: f, tips: tips, clock: c, rivals: rivals{closed: closed, tags: map[uint32]bool{}}}
+func newRoomTable(x *index.Index, f *feed, tips *tips, c *clock) *roomTable {
+	t := &roomTable{index: x, feed: f, tips: tips, clock: c}
 	for i := range t.shards {
 		t.shards[i].rooms = map[string]*room{}
 	}
@@ -83,7 +82,6 @@ func (t *roomTable) lock(name string) (*room, error) {
 			r.runs[i].heldBy = max(t.clock.uptime()-evictEvery, 0)
 		}
 		r.loaded = true
-		t.rivals.reviewRoom(r)
 	}
 	return r, nil
 }

@@ -67,12 +67,9 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	for i := range claims {
 		p.rooms[i] = claims[i].Log.Room
 	}
-	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int, hears protocol.Hears) ([]protocol.Holding, error) {
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
 		ctx, cancel := outlast(ctx, claimGrace)
 		defer cancel()
-		if hears != nil {
-			return protocol.PutClaimsHearing.Call(ctx, node, protocol.ClaimsRequest{Claims: pick(claims, indexes), Hears: hears})
-		}
 		return protocol.PutClaims.Call(ctx, node, pick(claims, indexes))
 	}
 	tallies, err := p.run(ctx, c)

@@ -38,9 +38,6 @@ type tally struct {
 	level     level
 	settled   bool  // a home has answered that holds what earlier maps saved
 	failure   error // the last one
-
-	leads   []string // that the poll has named: the other nodes' answers lack what these lead
-	awaited []string // those of them that haven't answered as ready, once the answers would otherwise be of use
 }
 
 // add takes in an answer in place of its node's last, and keeps none that has died with its node's disk.
@@ -89,23 +86,7 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 	default:
 		t.level = tooFew
 	}
-	askOthers = !homes.settled && mostHomes && t.level < whole
-	t.allowForLeads(m)
-	return askOthers
-}
-
-// allowForLeads lowers the level for what the nodes have left lodged.
-func (t *tally) allowForLeads(m *cluster.Map) {
-	t.awaited = nil
-	if len(t.leads) == 0 || t.level < majority {
-		return
-	}
-	t.awaited = cluster.Names(t.unheard(cluster.Among(m.Homes(t.partition), t.leads...)))
-	if len(t.awaited) > 0 {
-		t.level = stored
-	} else { // a lodged record that its lead lacks isn't saved by that copy, but nor is it lost
-		t.level = min(t.level, whole)
-	}
+	return !homes.settled && mostHomes && t.level < whole
 }
 
 // unheard returns those of some nodes that may hold a saved fact which no answer shows.

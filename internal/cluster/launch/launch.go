@@ -33,7 +33,6 @@ type Options struct {
 	Nodes     int
 	Copies    int
 	Retention time.Duration
-	Bundles   bool
 
 	Sweepers    int
 	SweeperArgs []string // further arguments of `splitpoint sweeper`
@@ -130,7 +129,7 @@ func create(options Options) error {
 	if err != nil {
 		return err
 	}
-	first := &cluster.Map{Copies: options.Copies, Retention: options.Retention, Bundles: options.Bundles}
+	first := &cluster.Map{Copies: options.Copies, Retention: options.Retention}
 	for i, addr := range addrs {
 		first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("node-", i+1), Addr: addr})
 	}
@@ -146,8 +145,6 @@ func (o Options) check(m *cluster.Map) error {
 		has = fmt.Sprintf("%d copies", m.Copies)
 	case o.Retention != 0 && o.Retention != m.Retention:
 		has = fmt.Sprintf("a retention of %v", m.Retention)
-	case o.Bundles && !m.Bundles:
-		has = "no bundles"
 	default:
 		return nil
 	}

@@ -54,16 +54,11 @@ type Feed interface {
 	Busy() []string
 	// Asked lists the rooms that someone has just asked about.
 	Asked() []string
-	// OpenLedBy has the feed tell of the records that the node holds in bundles for another.
-	OpenLedBy(lead string)
 }
 
 // Register has server answer sweepers and surveys.
 func (b *Board) Register(server *wire.Server, feed Feed) {
 	changesMethod.Handle(server, func(_ context.Context, _ *wire.Session, since protocol.Cursor) (c changes, err error) {
-		for _, node := range b.unreached() { // or only a feed that some sweeper can't read would name their rooms
-			feed.OpenLedBy(node)
-		}
 		c.Busy, c.Asked = feed.Busy(), feed.Asked()
 		c.Rooms, c.Next, err = feed.Changed(since)
 		return c, err
@@ -140,19 +135,6 @@ func (b *Board) live() map[member]heard[Status] {
 		delete(b.joined, who)
 	}
 	return b.sweepers
-}
-
-// unreached lists the nodes that don't answer some sweeper.
-func (b *Board) unreached() (nodes []string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for who, sweeper := range b.live() {
-		if time.Since(b.joined[who]) > rosterTTL { // at its start none does
-			nodes = append(nodes, sweeper.value.Unreached...)
-		}
-	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
 }
 
 // Sweepers counts those at work.

@@ -363,18 +363,6 @@ func TestAListSaysWhenTooFewNodesAnswerForNewSplits(t *testing.T) {
 	})
 }
 
-func TestNodesOpenTheBundlesOfALeadThatASweeperCannotReach(t *testing.T) {
-	withWorld(t, func(w *world) {
-		w.lodged = map[string][]string{"n0": {"hidden"}, "n1": {"left to its lead"}}
-		way := new(link)
-		w.startOn(way.connect(w))
-		time.Sleep(promise)
-		way.cutFrom(w.admin.Map.Nodes[0])
-		time.Sleep(promise)
-		w.wantSplits("hidden")
-	})
-}
-
 func TestAListNamesItsFailingRoomsWhileMostNodesAreDown(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

@@ -41,7 +41,6 @@ type world struct {
 	marks       map[string]source.Mark
 	places      map[int][]byte        // by node
 	storesFeeds bool                  // cursors hold through a node's restart
-	lodged      map[string][]string   // by lead, rooms with a split that no other feed has
 	asked       []string              // the rooms that someone asks about
 	posts       [][]Finding           // as the webhook took them
 	hook        func([]Finding) error // what it does first
@@ -122,16 +121,6 @@ func (f feed) Busy() (rooms []string) {
 		}
 	}
 	return rooms
-}
-
-func (f feed) OpenLedBy(lead string) {
-	f.mu.Lock()
-	rooms := f.lodged[lead]
-	delete(f.lodged, lead)
-	f.mu.Unlock()
-	for _, name := range rooms {
-		f.split(name)
-	}
 }
 
 // change edits a room, and puts it in the feed.

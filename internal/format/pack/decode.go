@@ -3,6 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -82,17 +83,27 @@ func Measure(pack []byte) (size int, err error) {
 	return e.size()
 }
 
+// CountRuns returns how many runs a pack that Measure accepts says that it has.
+func CountRuns(pack []byte) int {
+	e, _ := readEnvelope(pack)
+	return e.runs
+}
+
+// isSound reports whether a pack's checksum holds.
+func isSound(pack []byte) bool {
+	end := len(pack) - checksumBytes
+	return end >= 0 && crc32.Checksum(pack[:end], castagnoli) == binary.LittleEndian.Uint32(pack[end:])
+}
+
 // Rooms returns the room of each run of a pack or a bundle. It expands them, but checks no record.
 func Rooms(b []byte) (rooms []string, err error) {
-	sections := []Section{{Pack: b}}
-	if IsBundle(b) {
-		if sections, err = ReadBundle(nil, b); err != nil {
-			return nil, err
-		}
+	packs, _, err := Unbundle(b)
+	if err != nil {
+		return nil, err
 	}
 	var decoder Decoder
-	for i := range sections {
-		runs, err := decoder.open(sections[i].Pack)
+	for _, packed := range packs {
+		runs, err := decoder.open(packed)
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +140,7 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !Sound(pack) {
+	if !isSound(pack) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
 	}
 	if _, err := e.size(); err != nil {

@@ -23,19 +23,14 @@ func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
 }
 
 func checkLodgedSections(t *testing.T, set string) {
-	followers := 0
 	for _, name := range []string{"node-1", "node-2", "node-3"} {
 		dir := t.TempDir()
 		Check(os.CopyFS(dir, os.DirFS(set+"/lodged/"+name)))
-		s := Must(store.Open(store.Options{Dir: dir, Name: name}))
-		if s.Stats().LodgedBytes > 0 {
-			followers++
-		}
-		Check(s.OpenLodged())
+		s := Must(store.Open(store.Options{Dir: dir}))
+		Check(s.Flush(t.Context())) // or a draft and a copied block may both show a record
 		Equal(t, name+": records", countVerified(s, "doc"), 40)
 		Check(s.Close())
 	}
-	Equal(t, "nodes with lodged sections", followers, 2)
 }
 
 func TestAMapWithTheSettingsOfEachLevel(t *testing.T) {

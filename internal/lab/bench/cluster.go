@@ -29,8 +29,6 @@ type Cluster struct {
 	Sweepers  []*launch.Process
 	// AsProduct gives events to Log.Append, after which the recorder has to make their JSON canonical.
 	AsProduct bool
-	// ExpectsFault says that the last node will be killed or paused.
-	ExpectsFault bool
 
 	config *cluster.Config
 	dir    string

@@ -79,10 +79,6 @@ func (s *clusterShipper) Pack(next []PackedRun) (Shipment, error) {
 			byNode[node] = append(byNode[node], &runs[i])
 		}
 	}
-	if s.m.SendsBundles() {
-		sections := s.packSections(next, runs)
-		return SendFunc(func(ctx context.Context) (bool, error) { return s.sendSections(ctx, sections) }), nil
-	}
 	return &packedShipment{s, appendBodies(byNode)}, nil
 }
 

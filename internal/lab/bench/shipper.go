@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/send/flow"
 )
 
 // retryAfter is the pause before a shipper repeats a call.
@@ -29,13 +27,6 @@ type clusterShipper struct {
 	m       *cluster.Map
 	session protocol.Session
 	logs    []shippedLog
-
-	// For bundles.
-	flow         flow.Flow
-	layout       *flow.Layout
-	sender       uint64
-	serial       atomic.Uint64
-	expectsFault bool
 
 	unanswered   []atomic.Int32 // calls with records, for each node
 	begun, saved atomic.Int64   // shipments
@@ -62,7 +53,6 @@ func (c *Cluster) NewShipper(logs []PackedLog) (Shipper, error) {
 	s := &clusterShipper{client: wire.NewClient(cluster.NewView(c.config), wire.ClientOptions{}), m: m, unanswered: make([]atomic.Int32, len(m.Nodes))}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	rand.Read(s.session[:])
-	s.layout, s.sender, s.expectsFault = flow.NewLayout(m), binary.LittleEndian.Uint64(s.session[:]), c.ExpectsFault
 	for _, log := range logs {
 		s.logs = append(s.logs, newShippedLog(log, m))
 	}

@@ -15,11 +15,6 @@ func TestPacksMadeAheadAreSavedThroughAFault(t *testing.T) {
 	}
 }
 
-func TestBundlesMadeAheadAreSavedWithoutALead(t *testing.T) {
-	t.Parallel()
-	runBench(t, []string{"load", "--bundles", "--ahead", "1s", "--fault", "pause", "--fault-at", "100ms"}, "all as sent", "no split")
-}
-
 func TestRecordersSaveTheFleetsValuesAsSent(t *testing.T) {
 	t.Parallel()
 	runBench(t, []string{"load", "--payloads", "json", "--json"}, "all as sent", `"BytesAtRest":`)

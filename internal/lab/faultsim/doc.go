@@ -43,16 +43,13 @@
 //   - From 600,000,001, for `TestHealingSchedules`: 6 to 9 nodes in three zones that heal after 3 s. A second
 //     zone loses a node once a silent one's rooms are taken over, or once an emptied one votes. Or a node is
 //     removed beside a dead zone. Half have no other fault, and then nothing may be refused or late.
-//   - From 700,000,001, for `TestLeadSchedules`: 3 to 6 nodes that take bundles, every fourth time in zones,
-//     and up to four random faults. With a split lodged, its lead dies, pauses or loses its disk, also during a
-//     change of map, an erasure or an expiry. Or it has missed the bundle, or a follower rots or restarts.
 //   - From 900,000,001, for `TestMergingSchedules`: one of the first four kinds, in which a period ends and
 //     is merged. Every node that may be faulty is killed at some step of that, often with its power.
 //   - From 1,000,000,001, for `TestMeetingSchedules`: one of fifteen meetings in turn, and up to four random
 //     faults. They are aimed at the edge of retention, passing read errors, time bounds, emptied or rolled-back
 //     nodes beside a dead one, reboots, old cluster files, and commands that are interrupted or give up the zones.
 //
-// With `-bundles` the recorders of every schedule send bundles. With `-only-again` a schedule has no faults of
+// With `-only-again` a schedule has no faults of
 // its own, and only asks again after a cut.
 //
 // What the checkers demand:

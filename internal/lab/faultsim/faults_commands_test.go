@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // unrelatedEdit changes nothing that a schedule depends on.
@@ -177,5 +178,18 @@ func (s *spell) giveUpZones() {
 	lacksIt := func(a client.Answer[protocol.NodeStatus]) bool { return a.Err != nil || a.Reply.Map < undone.Version }
 	if !slices.ContainsFunc(client.AskEach(s.ctx, operator, undone, patience, protocol.Status, protocol.None{}), lacksIt) {
 		s.locked(func() { s.zonesRegained = time.Now() })
+	}
+}
+
+// readSoon looks for the target's records at once, at times with one node out of the reader's reach.
+func (s *spell) readSoon(hosts []*host) {
+	for range 3 {
+		mend := func() {}
+		if s.random.IntN(3) == 0 {
+			mend = s.apart([]string{readerMachine}, names(oneOf(s.random, hosts...)))
+		}
+		s.room.look(func(ctx context.Context, src source.Source) { s.target().readBack(ctx, src) }, s.room.ask)
+		mend()
+		s.linger(time.Second)
 	}
 }

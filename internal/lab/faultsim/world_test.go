@@ -143,7 +143,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 }
 
 func (w *world) startCluster() {
-	m := &cluster.Map{Copies: w.copies, Retention: w.retention, HealAfter: w.healAfter, Bundles: w.bundles}
+	m := &cluster.Map{Copies: w.copies, Retention: w.retention, HealAfter: w.healAfter}
 	for i := range w.nodes {
 		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1", Zone: w.zoneOf(nodeName(i))})
 	}

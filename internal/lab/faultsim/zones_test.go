@@ -35,13 +35,9 @@ func newZonedSchedule(seed uint64) *schedule {
 	return s
 }
 
-// zoned holds of a quarter of the schedules that are aimed at leads.
 func (s *schedule) zoned() bool {
 	if s.seed >= firstMeeting {
 		return s.inZones
-	}
-	if s.seed >= firstLeads {
-		return s.seed%4 == 0
 	}
 	return s.seed >= firstZoned
 }

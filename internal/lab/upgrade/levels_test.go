@@ -42,3 +42,20 @@ func TestAnUpgradeBeginsBesideADeadNode(t *testing.T) {
 	f.askBoth()
 	f.readBack()
 }
+
+// The new nodes open every section. The old ones go on lodging, and the old recorder on sending bundles.
+func TestAClusterThatUsesBundlesUpgrades(t *testing.T) {
+	f := startFleetOf(t, levelTwo, nil)
+	f.admin(f.old, 0, "", "set", "--bundles")
+	for _, name := range []string{"n1", "n2", "n3"} {
+		f.awaitSaving()
+		f.restart(name, syscall.SIGKILL, f.now)
+		f.askBoth()
+	}
+	f.admin(f.now, 0, "at level 3", "upgrade")
+	f.awaitSaving()
+	f.admin(f.now, 0, "", "set", "--bundles")
+	f.admin(f.now, 0, "", "set", "--bundles=false")
+	f.awaitSaving()
+	f.readBack()
+}

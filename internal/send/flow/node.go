@@ -33,8 +33,6 @@ type node struct {
 	failedAt  time.Time
 	answering bool // its last call of any kind succeeded in time
 	refusing  bool // it says that it takes no packs
-	loaded    bool // it says that it has no room for another lead's work
-	yields    bool // others lead its rooms for now
 
 	peak   time.Duration
 	peakAt time.Time

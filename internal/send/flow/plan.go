@@ -27,14 +27,11 @@ func NewLayout(m *cluster.Map) *Layout {
 	return l
 }
 
-// Saves reports whether the synced ones among a run's copies are enough. A lodged one counts only
-// beside its lead's: nobody else has checked it, and readers have it opened only if they miss that node.
+// Saves reports whether the synced ones among a run's copies are enough.
 func (l *Layout) Saves(copies []Copy) bool {
-	lead := leadAmong(copies)
-	checked := lead != noLead && copies[lead].State == Synced
 	var holders cluster.Holders
 	for _, c := range copies {
-		if c.State == Synced && (c.Role != Lodges || checked) {
+		if c.State == Synced {
 			holders.Add(l.domains[c.Node])
 		}
 	}
@@ -45,7 +42,6 @@ func (l *Layout) Saves(copies []Copy) bool {
 type Copy struct {
 	Node  uint16
 	State CopyState
-	Role  Role
 }
 
 // CopyState is how far a Copy has got.
@@ -61,10 +57,9 @@ const (
 
 // outlook is what can be expected of a node for now.
 type outlook struct {
-	takesPacks, spared, failing, refusing bool
-	late                                  time.Duration // its lag, once that tells against it; else zero
-	delay                                 time.Duration
-	yieldsTo                              time.Duration // a node with less delay should lead in its place
+	takesPacks, spared, failing bool
+	late                        time.Duration // its lag, once that tells against it; else zero
+	delay                       time.Duration
 }
 
 // Plan chooses the nodes for one run after another, by how they all stood at one moment. It is for one goroutine.
@@ -74,7 +69,7 @@ type Plan struct {
 	rush     bool
 
 	copies []Copy // of the run in hand
-	chosen []Copy
+	chosen []uint16
 }
 
 // Plan begins one try of a shipment, which is overdue once it has waited for MinHedge.
@@ -88,12 +83,11 @@ func (f *Flow) Plan(layout *Layout, overdue bool, now time.Time) *Plan {
 	usual := median(nodes, (*node).lag, now)
 	// Among many busy nodes some are always quick by chance, and aren't worth a spill.
 	likely := min(median(nodes, (*node).delay, now), MinStall)
-	p := &Plan{layout: layout, outlooks: make([]outlook, len(nodes))}
-	p.rush = !layout.Map.SendsBundles() && f.rushing(usual, now) // a lodged copy costs too little to leave out
+	p := &Plan{layout: layout, outlooks: make([]outlook, len(nodes)), rush: f.rushing(usual, now)}
 	for i, n := range nodes {
 		p.outlooks[i] = outlook{
-			takesPacks: n.takesPacks(now), spared: n.spare(usual, now), failing: n.failing, refusing: n.refusing,
-			late: f.lateness(n, layout, overdue, now), delay: max(n.delay(now), likely), yieldsTo: f.yieldsTo(n, nodes, likely, now),
+			takesPacks: n.takesPacks(now), spared: n.spare(usual, now), failing: n.failing,
+			late: f.lateness(n, layout, overdue, now), delay: max(n.delay(now), likely),
 		}
 	}
 	return p
@@ -108,13 +102,10 @@ func median(nodes []*node, of func(*node, time.Time) time.Duration, now time.Tim
 	return all[(len(all)-1)/2]
 }
 
-// grace is added to each wait for a node. In a large cluster some two nodes are
-// always slow for a moment, and its recorders are in less of a hurry. It needs f.mu.
-func (f *Flow) grace() time.Duration { return 4 * (f.interval() - minInterval) }
-
 // lateness is a node's lag once that tells against it, and otherwise zero. It needs f.mu.
 func (f *Flow) lateness(n *node, layout *Layout, overdue bool, now time.Time) time.Duration {
-	grace := f.grace()
+	// In a large cluster some two nodes are always slow for a moment, and its recorders are in less of a hurry.
+	grace := 4 * (f.interval() - minInterval)
 	lag := n.lag(now)
 	someAnswer := now.Sub(f.answeredAt) < lag
 	switch {
@@ -139,56 +130,33 @@ type choice uint8
 
 const (
 	promptHome choice = iota
-	lodger            // has it already, but unopened
 	lastHome          // in a rush
 	sparedHome
 	spare
 	choices
 )
 
-// noLead is the place of no copy.
-const noLead = -1
-
-// Choose returns the copies of a run that should be sent now, as they will then be, given all of them
-// in the order of its candidates. It changes none of those. The result is valid until the next call.
-func (p *Plan) Choose(copies []Copy) []Copy { return p.choose(copies, noLead) }
-
-// choose gives a run the lead at some place, if any.
-func (p *Plan) choose(copies []Copy, lead int) []Copy {
+// Choose returns the nodes that should be sent a run now, given its copies in the
+// order of its candidates. It changes none of them. The result is valid until the next call.
+func (p *Plan) Choose(copies []Copy) []uint16 {
 	p.copies, p.chosen = append(p.copies[:0], copies...), p.chosen[:0]
 	for c := range choices {
 		for i, at := range p.copies {
-			unopened := at.State == Unsent || at.lodged()
-			if !unopened || p.choice(i, lead) != c || !p.outlooks[at.Node].takesPacks {
+			if at.State != Unsent || p.choice(i) != c || !p.outlooks[at.Node].takesPacks {
 				continue
 			}
 			if c == promptHome || p.needs(i, c) {
-				p.copies[i] = Copy{at.Node, Sent, p.role(i, lead)}
-				p.chosen = append(p.chosen, p.copies[i])
+				p.chosen, p.copies[i].State = append(p.chosen, at.Node), Sent
 			}
 		}
 	}
 	return p.chosen
 }
 
-func (p *Plan) role(i, lead int) Role {
-	switch {
-	case lead == noLead || i >= p.layout.Homes:
-		return Opens
-	case i == lead:
-		return Leads
-	}
-	return Lodges
-}
-
-func (p *Plan) choice(i, lead int) choice {
+func (p *Plan) choice(i int) choice {
 	switch {
 	case i >= p.layout.Homes:
 		return spare
-	case i == lead: // sparing it would move its rooms
-		return promptHome
-	case p.copies[i].lodged():
-		return lodger
 	case p.outlooks[p.copies[i].Node].spared:
 		return sparedHome
 	case p.rush && i >= p.layout.Enough:
@@ -199,22 +167,12 @@ func (p *Plan) choice(i, lead int) choice {
 
 // needs reports whether too few of the run's other candidates can be counted on, and none in this one's domain.
 func (p *Plan) needs(i int, c choice) bool {
-	standIn, led := p.copies[i].Node, p.countsOnLead()
-	if c == lodger && led {
-		return false
-	}
+	standIn := p.copies[i].Node
 	var likely cluster.Holders
 	for j, other := range p.copies {
 		// A home that takes no pack just now may still be quicker than a spare.
 		awaited := other.State == Sent || (other.State == Unsent && c == spare && j < p.layout.Homes)
-		counts := other.State == Synced || (awaited && p.worthWaiting(&p.outlooks[other.Node], standIn, c))
-		switch {
-		case other.Role == Leads && other.State == Sent:
-			counts = led
-		case other.lodged():
-			counts = counts && led
-		}
-		if counts {
+		if other.State == Synced || (awaited && p.worthWaiting(&p.outlooks[other.Node], standIn, c)) {
 			likely.Add(p.layout.domains[other.Node])
 		}
 	}

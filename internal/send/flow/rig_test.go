@@ -85,24 +85,16 @@ func layout(nodes string) *flow.Layout {
 	return flow.NewLayout(m)
 }
 
-// copiesOf returns a run whose candidates are the nodes, in order. Each has a
-// mark: '.' for unsent, '>' for sent, '+' for synced and 'x' for refused.
-func copiesOf(marks string) (run []flow.Copy) {
-	for node, mark := range marks {
+// choose plans a run whose candidates are all the nodes, in order. Each has a
+// mark in copies: '.' for unsent, '>' for sent, '+' for synced and 'x' for refused.
+func (r *rig) choose(l *flow.Layout, copies string, overdue bool) (chosen string) {
+	var run []flow.Copy
+	for node, mark := range copies {
 		state := map[rune]flow.CopyState{'.': flow.Unsent, '>': flow.Sent, '+': flow.Synced, 'x': flow.Refused}[mark]
 		run = append(run, flow.Copy{Node: uint16(node), State: state})
 	}
-	return run
-}
-
-// choose plans the run of copiesOf.
-func (r *rig) choose(l *flow.Layout, marks string, overdue bool) string {
-	return r.chooseAmong(l, copiesOf(marks), overdue)
-}
-
-func (r *rig) chooseAmong(l *flow.Layout, run []flow.Copy, overdue bool) (chosen string) {
-	for _, c := range r.Plan(l, overdue, r.now).Choose(run) {
-		chosen += l.Map.Nodes[c.Node].Name
+	for _, node := range r.Plan(l, overdue, r.now).Choose(run) {
+		chosen += l.Map.Nodes[node].Name
 	}
 	return chosen
 }

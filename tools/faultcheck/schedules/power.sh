@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2034,SC2086,SC2154 # namespaces.sh shares its variables, and $nodes is a list
-# Three nodes lose power, one at a time and then together. Each is the lead of a third of the rooms.
+# Three nodes lose power, one at a time and then together.
 nodes="1 2 3" seconds=220 retention=2h own_disks=true probe_flags=(--cut-off 0)
 
 fail_in_turn() {

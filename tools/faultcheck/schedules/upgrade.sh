@@ -22,8 +22,6 @@ fail_in_turn() {
 	change TERM 3 "$splitpoint"; kill $sweeper; wait $sweeper || true; start_sweeper "$splitpoint"; sleep 5
 	phase admin upgrade
 	admin admin upgrade >/dev/null; sleep 10
-	phase bundles turned on
-	admin admin set --bundles >/dev/null; sleep 10
 	phase power cut
 	cut_power 2; sleep $spell; heal; start 2; await_ready 2; await_whole
 	phase empty disk

@@ -46,8 +46,6 @@ type Wear interface {
 type Options struct {
 	Store *store.Store
 	Rooms *holdings.Rooms
-	// OpenEarlier opens the lodged sections that no listing under a map may leave out.
-	OpenEarlier func(*cluster.Map) error
 	// SaveClaims merges a peer's claims into the store.
 	SaveClaims func([]protocol.LogClaim) error
 	Memory     int64 // the store's, of which listings take a small share
@@ -116,10 +114,10 @@ func New(o Options) *Repairer {
 	r.copier = newCopier(o.Store, leisure.NewGate(o.Pressure, briskWhileImporting), view, o.Dial)
 	r.server = &server{
 		store: o.Store, rooms: o.Rooms, view: view, standing: o.Standing, unproven: o.Unproven, memory: o.Memory,
-		openEarlier: o.OpenEarlier, serving: leisure.NewGate(o.Pressure, leisure.Brisk),
+		serving: leisure.NewGate(o.Pressure, leisure.Brisk),
 	}
 	r.damage = &damage{store: o.Store, rooms: o.Rooms}
-	r.survey = &survey{local: l, openEarlier: o.OpenEarlier, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}}
+	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}}
 	r.survey.strayCount.Store(-1)
 	return r
 }

@@ -54,7 +54,6 @@ type follower struct {
 	outOfTouch bool
 	unheard    atomic.Bool // the peer has failed to witness since the round began
 	hasRoll    atomic.Bool
-	synced     time.Time // as in Progress
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -66,11 +65,7 @@ type round struct {
 	cursor protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
-	ready  bool // the node was, as it began
 	began  time.Time
-	// follows says that the peer may leave out what it will ship, and withheld is the age of the oldest such record.
-	follows  bool
-	withheld time.Duration
 	// allMarks says that it takes the marks of all the rooms that it lists.
 	allMarks bool
 
@@ -125,9 +120,8 @@ func (f *follower) follow(ctx context.Context) {
 		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
 			rested += minRoundPause
 			wanted := f.standing.Term(f.view.Map()) != r.term || time.Duration(f.wantedSince.Load()) >= began || f.unheard.Load()
-			leftOutTooMuch := err == nil && f.isAwaited()
 			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
-			if wanted || leftOutTooMuch || (rested >= pause/8 && f.store.Holes()-r.holes > int64(r.compared/8)) {
+			if wanted || (rested >= pause/8 && f.store.Holes()-r.holes > int64(r.compared/8)) {
 				break
 			}
 		}
@@ -157,17 +151,11 @@ func (f *follower) nextRound() *round {
 }
 
 func (f *follower) newRound(m *cluster.Map, from protocol.Cursor) *round {
-	ready := f.standing.IsReady()
-	urgent := !ready || !f.standing.IsSettled(m)
+	urgent := !f.standing.IsReady() || !f.standing.IsSettled(m)
 	return &round{
 		follower: f, m: m, term: f.standing.Term(m), cursor: from, began: time.Now(), holes: f.store.Holes(),
-		urgent: urgent, ready: ready, follows: !urgent && !f.isAwaited() && f.store.Lodges(f.peer.Name()),
+		urgent: urgent,
 	}
-}
-
-// isAwaited reports whether someone waits for more than the rounds so far have brought.
-func (f *follower) isAwaited() bool {
-	return !f.synced.After(f.started.Add(time.Duration(f.wantedSince.Load())))
 }
 
 func (f *follower) failed(err error, first bool) {
@@ -256,10 +244,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.notePlace(ctx); err != nil {
 		return err
 	}
-	if synced := r.began.Add(-r.withheld); synced.After(r.synced) {
-		r.synced = synced
-	}
-	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Synced, p.Failing = r.synced, false })
+	r.standing.Update(r.peer.Name(), func(p *Progress) { p.Synced, p.Failing = r.began, false })
 	return nil
 }
 

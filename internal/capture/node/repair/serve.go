@@ -34,8 +34,6 @@ type server struct {
 	unproven func() bool
 	memory   int64
 	serving  leisure.Gate
-
-	openEarlier func(*cluster.Map) error
 }
 
 func (s *server) inventory(ctx context.Context, from *wire.Session, request protocol.InventoryRequest) (reply protocol.InventoryReply, err error) {
@@ -43,26 +41,11 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 		return reply, diskid.ErrUnproven
 	}
 	m := s.view.Map()
-	if err := s.openEarlier(m); err != nil {
-		return reply, err
-	}
-	if !request.Ready {
-		if err := s.store.OpenLedBy(from.Name); err != nil {
-			return reply, err
-		}
-	}
 	reply.Map = m.Version
 	reply.Ready, _ = s.standing.Overall()
-	withheld, age := s.store.Withheld()
 	var rooms []string
 	if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
 		return reply, err
-	}
-	listsAll := request.From != "" || reply.Next.From != ""
-	if request.Follows {
-		reply.Withheld = age
-	} else if !listsAll {
-		rooms = append(rooms, withheld...)
 	}
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	var memory store.RoomMemory
@@ -74,8 +57,7 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 			reply.Next.From = name
 			return nil
 		}
-		room, age, err := s.room(&memory, name, request.Follows)
-		reply.Withheld = max(reply.Withheld, age)
+		room, err := s.store.RoomIn(&memory, name)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
 			reply.Rooms = append(reply.Rooms, summarize(name, room))
 			budget -= int64(len(reply.Rooms[len(reply.Rooms)-1].Held))
@@ -85,14 +67,6 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 		return err
 	})
 	return reply, err
-}
-
-func (s *server) room(memory *store.RoomMemory, name string, forFollower bool) (_ store.Room, withheld time.Duration, _ error) {
-	if forFollower {
-		return s.store.RoomLessLed(memory, name)
-	}
-	room, err := s.store.RoomIn(memory, name)
-	return room, 0, err
 }
 
 func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {

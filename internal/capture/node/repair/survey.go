@@ -19,8 +19,6 @@ type survey struct {
 	damage   *damage
 	onDamage func()
 
-	openEarlier func(*cluster.Map) error
-
 	// Only step uses these.
 	cursor        protocol.Cursor
 	version       uint64 // of the map under which the strays are such
@@ -39,10 +37,6 @@ func (r *Repairer) Survey(ctx context.Context) { r.survey.step(ctx) }
 
 func (s *survey) step(ctx context.Context) {
 	m := s.view.Map()
-	if err := s.openEarlier(m); err != nil {
-		s.warnUnlessStopping(ctx, "can't open the lodged sections", err)
-		return
-	}
 	if now := s.store.Stats().DamagedBlocks; now != s.damagedBlocks {
 		s.cursor, s.damagedBlocks = protocol.Cursor{}, now
 	}

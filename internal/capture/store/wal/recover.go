@@ -10,7 +10,7 @@ import (
 )
 
 // Replay receives an entry, which is valid only until it returns.
-type Replay func(commit uint64, kind byte, entry []byte, at Place) error
+type Replay func(commit uint64, kind byte, entry []byte) error
 
 // Open replays the commits from the given number on, and returns the log,
 // ready for more. Lost counts the acknowledged commits that it couldn't read, or may have.
@@ -45,7 +45,7 @@ func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint
 			}
 			reach(f.Tag - 1)
 			l.commits.Add(1)
-			return replayCommit(f, Place{l.files[i].first, f.Offset + frame.HeadSize}, replay)
+			return replayCommit(f, replay)
 		})
 		if err != nil {
 			return nil, 0, fmt.Errorf("replaying %s: %w", l.path(l.files[i].first), err)
@@ -91,14 +91,13 @@ func (l *Log) readFile(f *file, visit func(frame.Frame) error) (unread bool, err
 	return content.Lost, nil
 }
 
-func replayCommit(f frame.Frame, payload Place, replay Replay) error {
+func replayCommit(f frame.Frame, replay Replay) error {
 	for in := field.NewReader(f.Payload); !in.Done(); {
 		kind, entry := in.Byte(), in.Bytes()
 		if in.Failed() {
 			return fmt.Errorf("commit %d is malformed", f.Tag)
 		}
-		at := payload.Plus(len(f.Payload) - len(in.Rest()) - len(entry))
-		if err := replay(f.Tag, kind, entry, at); err != nil {
+		if err := replay(f.Tag, kind, entry); err != nil {
 			return err
 		}
 	}

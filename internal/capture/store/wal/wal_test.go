@@ -30,7 +30,7 @@ func TestFilesThatAreWrittenOverReplayOnlyTheirNewCommits(t *testing.T) {
 		spared = spared || strings.Contains(strings.Join(Must(fs.List("wal")), " "), spareSuffix)
 		next := trimmed
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(100), RNG: random})
-		recovered, lost, err := Open(crashed, "wal", trimmed, func(commit uint64, kind byte, entry []byte, _ Place) error {
+		recovered, lost, err := Open(crashed, "wal", trimmed, func(commit uint64, kind byte, entry []byte) error {
 			Equal(t, "entry", []any{commit, kind, entry}, []any{next, byte(7), entryOf(next)})
 			next++
 			return nil

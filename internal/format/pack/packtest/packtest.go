@@ -3,11 +3,14 @@ package packtest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/pack"
 )
 
@@ -97,13 +100,15 @@ func Pack(runs ...pack.Run) []byte {
 	return b.Finish(nil)
 }
 
-// Section makes a section of runs, from sender 1.
-func Section(lead string, serial uint64, runs ...pack.Run) pack.Section {
-	var tags []byte
-	for i := range runs {
-		tags = pack.AppendTag(tags, &runs[i])
+// Bundle puts packs in a bundle, as a recorder of 98968dba does, but with blank tags.
+func Bundle(packs ...[]byte) []byte {
+	b := []byte{0x40}
+	for _, packed := range packs {
+		tags := make([]byte, 4*pack.CountRuns(packed))
+		sum := crc32.Update(binary.LittleEndian.Uint32(packed[len(packed)-4:]), crc32.MakeTable(crc32.Castagnoli), tags)
+		b = field.Text(field.Text(field.Uints(field.Text(b, "lead"), 1, 1, uint64(sum)), tags), packed)
 	}
-	return pack.NewSection(lead, 1, serial, tags, Pack(runs...))
+	return b
 }
 
 // FromSpan is the inverse of pack.Run.Span.

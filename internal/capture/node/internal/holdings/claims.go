@@ -34,12 +34,6 @@ func ClaimBase(encoded []byte) (epoch uint64, pos history.Pos) {
 	return claim.Base.Epoch, claim.Base.Pos
 }
 
-// ClaimClosed is store.Options.ClaimClosed.
-func ClaimClosed(encoded []byte) bool {
-	claim, err := protocol.DecodeClaim(encoded)
-	return err == nil && (claim.Closed || claim.Drained)
-}
-
 // ForgetSpent drops the runs that no reader will need again.
 func (r *Rooms) ForgetSpent(room string, held protocol.Holding) error {
 	for _, log := range held.Logs {

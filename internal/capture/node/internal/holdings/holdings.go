@@ -5,7 +5,6 @@ package holdings
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
@@ -51,16 +50,6 @@ func (r *Rooms) HoldingSince(room string, only *string, epoch uint64) (protocol.
 	holding, err := Describe(r.store, room, stored, only)
 	holding.Standing = standing
 	return holding, err
-}
-
-// HoldingLessLed is Holding without what the node has yet to ship, and also returns the age of that.
-func (r *Rooms) HoldingLessLed(room string) (protocol.Holding, time.Duration, error) {
-	stored, withheld, err := r.store.RoomLessLed(new(store.RoomMemory), room)
-	if err != nil {
-		return protocol.Holding{}, 0, err
-	}
-	holding, err := Describe(r.store, room, stored, nil)
-	return holding, withheld, err
 }
 
 func Describe(s *store.Store, room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
