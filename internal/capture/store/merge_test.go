@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +47,7 @@ func openMerging(t *testing.T, fs disk.FS, level uint8) *merging {
 func (m *merging) merge() {
 	m.idle.Store(true)
 	time.Sleep(70 * time.Second)
+	synctest.Wait() // for the chores of that moment, which would meet a file that the test is rewriting
 	m.idle.Store(false)
 }
 
