@@ -129,6 +129,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Faults that meet](faults-that-meet.md) | Does it find the losses that take two ordinary things at once? |
 | [Capture's faults on the released code](against-the-release.md) | Does each test fail without its fix? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
+| [A second reading of replaced checks](second-reading-of-replaced-checks.md) | Is each check that the fixes after 98968dba replaced as strict as before? |
 | [The fleet's day](the-fleets-day.md) | How many pages get their answer through deploys and sick servers, and why do the rest miss? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
 | [Honest questions](honest-questions.md) | Which questions and rooms does the verdict benchmark need, and where do their answers come from? |

@@ -151,7 +151,7 @@ func TestALargeRoomWithAMergeIsNotListedAsHealed(t *testing.T) {
 	failed := onAFakeClock(t, func(ctx context.Context) *failure {
 		return aspects["merged"](newRoom(scenarioNamed("thousands_of_origins"), 67100001), ctx)
 	})
-	if failed != nil && !failed.Miss {
+	if failed != nil && failed.Class != "a needless doubt of healing" {
 		t.Error(failed.String())
 	}
 }

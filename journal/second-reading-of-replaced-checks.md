@@ -1,0 +1,33 @@
+# A second reading of the checks that were replaced
+
+The fixes after 98968dba changed, renamed or deleted tests and checkers. A model that wrote none of them read each change, and asked whether the new check is as strict as the promises allow. Edits that only follow a renamed package or variable were skimmed.
+
+## Too easy, and tightened
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| `TestALargeRoomWithAMergeIsNotListedAsHealed`, once an open bug | Any miss, such as a needless refusal of the whole room | Only the one that it has: a needless doubt of healing |
+| `TestIncompleteAnswersGetNoOtherObjection` | Any answer within the allowed class. "A false drift" is also the class of one that blames a sound replica, and the judge gives only its first objection. | Each folder also says which replicas its answers may name. |
+| Node's test that a late rejection's case passes no fix | It now records in order, and rightly wants exit 1. That left no test of a rejection which 98968dba stored late, whose case must exit 2. | The test of such stored records demands that. |
+
+A second objection to an incomplete specimen can still hide behind the allowed one, if it comes in a later way of asking.
+
+## As strict as the promises allow
+
+| Check | Why |
+| --- | --- |
+| The judge of listings, for expired splits | It allows one sentence, only beside a refusal as `expired`, for an unsettled split, in a room that had a fault. A test shows that it still rejects the other cases. |
+| The judge of healing | It only gains an objection. The specimens that moved out of `open` are held to the whole judge, or are listed as misses or as incomplete. |
+| `TestARefusalLeadsWithTheIncidentThatWasAskedFor` | Its dropped line wanted a refusal. `TestAnIncidentIsProvedInTheWholeRangeAroundIt` wants the split and its whole headline, in the same room. |
+| Headlines of narrowed answers, and saved addresses | Each wants more text than before. |
+| `TestDecimalsThatRoundToOneDoubleAreOneNumber`, and the spellings | The twins moved to two prints of one double, and the old pair must now split. Both spellings that changed are pinned under the new rule. The property test reckons what a printer gives with exact fractions, apart from the code. |
+| Node's other tests of rejections | They want `order` where they had `disputed`, and every record in its true order. |
+| The tests of `--check-fix` | Each that passed with no broken reducer now gives one, and wants the same answer. Others demand exit 2 without it, and exit 0 for an `order` split. |
+| `TestAnOutcomeThatFewOrdersGiveConvictsNoRecord`, deleted | It asked one replay for what only a culprit's trial now does. `TestAnOutcomeThatOneOrderOfSixFieldsGivesIsDisputed` demands that of the verdict, and the manual states the limit. |
+| Open bugs that became twin pasts: a writer's buffer, a silent server, a late first position, a rolled-back volume, a resent record's stamp | Each demands its wording in both pasts, and the true answer once the missing part is back, where it can be. They can't demand the old refusal, since the healthy past would get it too. They pin limits, and fix nothing. |
+| Alerts after both sides restart in an outage | It wants the one alert that stands in for the lost ones, which is all that a sweeper with no nodes can know. |
+| The fault simulation's check of late forks | It is now on in every run. Sixty runs of one seed gave way to a test that builds the fork directly. |
+
+## What no check had
+
+No test had two replicas open with a listed state under different rules of rounding. On real processes, that gave a false drift, and with three replicas it blamed the upgraded one.
