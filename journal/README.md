@@ -4,7 +4,7 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
-[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and the `leads-` files how the others ended. [Some scripts are left out](scripts-left-out.md), and [What the fixes cost](cost-of-the-fixes.md) has their price.
+[bugs](bugs/README.md) has a file for each bug that testing has shown: who found it, its cause, its fix and its test. One with no status is fixed. A "find's script" is its tester's reproduction, which isn't in this repository. [Open leads](open-leads.md) has what is only suspected, and the `leads-` files how the others ended. [Some scripts are left out](scripts-left-out.md), and [What the fixes cost](cost-of-the-fixes.md) has their price.
 
 [The closing checks](closing-checks.md) say how the last fixes were tried.
 
@@ -118,6 +118,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 
 | Checking and measuring | The question |
 | --- | --- |
+| [A quick check](quick-checks.md) | What can be checked before each commit, and how is a move shown to change no answer? |
 | [The generator](generator.md) | How is the truth known for 400 million events? |
 | [The oracle](oracle.md) | What did 100,000 rooms catch in the first core? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |

@@ -11,3 +11,5 @@ Each demands what the product now refuses on purpose. The first four passed once
 | V24 | An opening restore | A healthy room that began from a stored state gives the same lines, so it is refused. |
 | V18 | Leave for a second reading | It forbids `drift`, which now comes with the reading `unheard_run`. |
 | D16 | A close in place of its seal | It wants `cat` to exit 0 across a seal, which makes a gap. It passed with a close, and `TestASeekCountsOnlyOnWhatANodeHasSearched` has its case. |
+| W39 | `--broken-cmd` | A fix now counts only against a fault that was reproduced. `TestTheFixOfTheFirstIncidentIsNotHeldToALaterDrift` has its case. |
+| A16 | Leave for an alert with no `room` | Its mock can't say when it started, so a cut-off sweeper posts `SplitpointAlertsMissing`. It passed with that alert left out, and `TestACutOffSweeperLeavesResolvedWhatAnotherHasResolved` has its case. |
