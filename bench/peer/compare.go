@@ -33,7 +33,7 @@ func newCompare() *cobra.Command {
 	nodes := both.Int("nodes", 3, "servers of each")
 	both.String("dir", "", "keep their data in `DIR`, on the disk to measure (default $TMPDIR)")
 	both.Duration("retention", 0, "how long they keep records (default: longer than the run)")
-	both.Duration("flush", 0, "how long records gather before they are sent (default: 75ms, and the peer's 100ms)")
+	both.Duration("flush", 0, "how long records gather before they are sent (default: 75ms to 250ms, and the peer's 100ms)")
 	ours.Int("sweepers", 1, "splitpoint's sweepers")
 	ours.String("spools", "", "make the recorders' spools in `DIR` (default $TMPDIR)")
 	ours.Int64("spool-bytes", 0, "the limit of each recorder's spool (default: the recorder's own)")

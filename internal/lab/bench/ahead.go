@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.W
 	}
 	p := &d.packer
 	*p = packer{tracks: l.tracks, queues: make([][sim.MaxReplicas]logQueue, len(l.tracks)), workers: l.Workers, start: start.UnixNano()}
-	p.interval, d.window = target.Pace()
+	p.interval, d.window = target.Pace(len(places), cmp.Or(l.Rate, peakRate))
 	if l.joins {
 		p.speedAt = l.speedAt
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/flow"
 )
 
 // retryAfter is the pause before a shipper repeats a call.
@@ -36,12 +37,11 @@ type clusterShipper struct {
 }
 
 // Pace implements PackedTarget. A node may get a log's records only once the earlier ones are saved, hence the window.
-func (c *Cluster) Pace() (interval time.Duration, window int) {
-	const recordersOwn = 75 * time.Millisecond
+func (c *Cluster) Pace(senders int, rate float64) (interval time.Duration, window int) {
 	if c.Recorders.FlushInterval > 0 {
 		return c.Recorders.FlushInterval, 1
 	}
-	return recordersOwn, 1
+	return flow.IntervalFor(senders, rate/float64(senders)), 1
 }
 
 // NewShipper implements PackedTarget.

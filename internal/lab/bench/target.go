@@ -69,8 +69,8 @@ func (t *Tally) expire(pos history.Pos, content []byte) {
 // PackedTarget is a Target that also takes shipments which are made ahead of their time.
 // Sending those costs next to nothing, so one machine can offer more than its recorders could.
 type PackedTarget interface {
-	// Pace says how far apart a sender's shipments are, and how many may be under way.
-	Pace() (interval time.Duration, window int)
+	// Pace says how far apart a sender's shipments are, and how many may be under way, given the records a second of all.
+	Pace(senders int, rate float64) (interval time.Duration, window int)
 	// NewShipper stands for one server of the product, which has these logs.
 	NewShipper(logs []PackedLog) (Shipper, error)
 }

@@ -28,7 +28,7 @@ type slowShipper struct {
 	logs  []*slowLog
 }
 
-func (s *slowTarget) Pace() (time.Duration, int) { return 100 * time.Millisecond, 1 }
+func (s *slowTarget) Pace(int, float64) (time.Duration, int) { return 100 * time.Millisecond, 1 }
 
 func (s *slowTarget) NewShipper(logs []PackedLog) (Shipper, error) {
 	shipper := &slowShipper{delay: s.delay}

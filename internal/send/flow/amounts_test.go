@@ -12,7 +12,8 @@ func (r *rig) backlog(bytes uint64, waited time.Duration) flow.Backlog {
 }
 
 func TestWhenTheNextRoundIsDue(t *testing.T) {
-	batch := func(r *rig) { r.BatchLeft(0, r.now) }
+	batch := func(r *rig) { r.BatchLeft(1, 0, r.now) }
+	large := func(r *rig) { r.BatchLeft(1000, 0, r.now) }
 	landed := func(age time.Duration) event { return func(r *rig) { r.BatchSaved(r.now.Add(-age)) } }
 	three := all(batch, pass(75*ms), batch, pass(75*ms), batch)
 	sliced := all(overload, func(r *rig) { r.Allow(r.backlog(6000, 6*second), r.now) }, batch)
@@ -25,6 +26,10 @@ func TestWhenTheNextRoundIsDue(t *testing.T) {
 		{"then an interval apart", batch, 0, 75 * ms},
 		{"or as the host chose", batch, 10 * ms, 10 * ms},
 		{"later among many recorders", all(heard(900, 0), batch), 0, 275 * ms},
+		{"later for a busy recorder in a large fleet", all(heard(400, 0), large), 0, 250 * ms},
+		{"but not in a small one", all(heard(16, 0), large), 0, 75 * ms},
+		{"nor for a quiet recorder", all(heard(400, 0), batch), 0, 75 * ms},
+		{"nor once it has fallen quiet", all(heard(400, 0), large, landed(0), pass(3*second), batch), 0, 75 * ms},
 		{"but within a second", all(heard(100_000, 0), batch), 0, second},
 		{"two may be unsaved", all(batch, pass(75*ms), batch), 0, 75 * ms},
 		{"three hold up the next", three, 0, 4 * second},

@@ -105,7 +105,7 @@ func median(nodes []*node, of func(*node, time.Time) time.Duration, now time.Tim
 // lateness is a node's lag once that tells against it, and otherwise zero. It needs f.mu.
 func (f *Flow) lateness(n *node, layout *Layout, overdue bool, now time.Time) time.Duration {
 	// In a large cluster some two nodes are always slow for a moment, and its recorders are in less of a hurry.
-	grace := 4 * (f.interval() - minInterval)
+	grace := 4 * (intervalInCrowd(f.recorders) - minInterval)
 	lag := n.lag(now)
 	someAnswer := now.Sub(f.answeredAt) < lag
 	switch {

@@ -2,12 +2,16 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	minInterval, maxInterval = 75 * time.Millisecond, time.Second
+	minInterval, busyInterval, maxInterval = 75 * time.Millisecond, 250 * time.Millisecond, time.Second
+
+	// rateMemory is about how far back a recorder looks to tell how busy it is.
+	rateMemory = time.Second
 
 	// roundsAhead is how many rounds may follow one that isn't saved yet. The next waits
 	// for it, but only for maxHold, since other logs may lie on other nodes.
@@ -24,20 +28,38 @@ type rounds struct {
 	unsaved []time.Time
 	sliced  bool          // a round under way has left part of a backlog, so the next waits for all that is under way
 	waited  time.Duration // by the last batch's records, on average
+	rate    float64       // records a second, as of the last batch
+	ratedAt time.Time
 }
 
-// Interval is how far apart a recorder's packs should be. A call costs a node as much as a
-// hundred records, and the more recorders a cluster has, the more nodes share each one's records.
+// IntervalFor is how far apart a recorder's packs should be, given its records a second and the cluster's recorders.
+//
+// Each log in a pack costs its name, its chain hash and some cache misses, however few records it brings. So
+// a busy recorder in a large fleet lets more gather: see journal/taking-packs-cheaply.md.
+func IntervalFor(recorders int, rate float64) time.Duration {
+	const smallFleet, largeFleet, quiet, busy = 16, 100, 100, 500
+	share := min(progress(float64(recorders), smallFleet, largeFleet), progress(rate, quiet, busy))
+	return max(minInterval+time.Duration(share*float64(busyInterval-minInterval)), intervalInCrowd(recorders))
+}
+
+// progress is how far a value has come between two others, from 0 to 1.
+func progress(value, from, to float64) float64 { return min(max((value-from)/(to-from), 0), 1) }
+
+// intervalInCrowd holds for quiet recorders too. A call costs a node as much as a hundred
+// records, and the more recorders a cluster has, the more nodes share each one's records.
+func intervalInCrowd(recorders int) time.Duration {
+	const few, perFurther = 400, 400 * time.Microsecond
+	return min(minInterval+perFurther*time.Duration(max(recorders-few, 0)), maxInterval)
+}
+
+// Interval is IntervalFor this recorder.
 func (f *Flow) Interval() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.interval()
 }
 
-func (f *Flow) interval() time.Duration {
-	const few, perFurther = 400, 400 * time.Microsecond
-	return min(minInterval+perFurther*time.Duration(max(f.recorders-few, 0)), maxInterval)
-}
+func (f *Flow) interval() time.Duration { return IntervalFor(f.recorders, f.rounds.rate) }
 
 // NextRound returns when the next round is due. The host may have chosen an interval; zero means Interval.
 func (f *Flow) NextRound(chosen time.Duration) time.Time {
@@ -50,11 +72,12 @@ func (f *Flow) NextRound(chosen time.Duration) time.Time {
 	return r.last.Add(interval)
 }
 
-// BatchLeft notes a batch, and how long its records had waited. BatchSaved knows it by this moment.
-func (f *Flow) BatchLeft(waited time.Duration, now time.Time) {
+// BatchLeft notes a batch of so many records, and how long they had waited. BatchSaved knows it by this moment.
+func (f *Flow) BatchLeft(records int, waited time.Duration, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := &f.rounds
+	r.rate, r.ratedAt = r.rate*math.Exp(-float64(now.Sub(r.ratedAt))/float64(rateMemory))+float64(records)/rateMemory.Seconds(), now
 	r.last, r.unsaved, r.waited = now, append(r.unsaved, now), waited
 }
 

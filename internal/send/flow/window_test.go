@@ -16,7 +16,7 @@ func TestAFloodGivesWayToQuietLogsOnASlowLink(t *testing.T) {
 		for range 20 {
 			left, took := now, time.Duration(f.StreamShare())*time.Second/bytesPerSecond
 			if quietLogs {
-				f.BatchLeft(0, left)
+				f.BatchLeft(1, 0, left)
 			}
 			now = now.Add(took)
 			f.StreamSaved(took, now)

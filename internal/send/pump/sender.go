@@ -122,7 +122,7 @@ func (s *sender) ship() {
 		return
 	}
 	leftAt := time.Now()
-	s.flow.BatchLeft(waited/time.Duration(len(b.runs)), leftAt)
+	s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
 	s.running.Go(func() {
 		b.chain()
 		err := s.link.Prepare(b.runs).Save(s.ctx, func(outcomes []uplink.Outcome) {
