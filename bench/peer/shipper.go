@@ -17,7 +17,9 @@ type shipper struct {
 	serial uint64 // of the last that was made
 }
 
-func (p *peer) Pace(int, float64) (interval time.Duration, window int) { return p.flushEvery, packsInFlight }
+func (p *peer) Pace(int, float64) (interval time.Duration, window int) {
+	return p.flushEvery, packsInFlight
+}
 
 func (p *peer) NewShipper(logs []bench.PackedLog) (bench.Shipper, error) {
 	s, err := p.addSender()
