@@ -10,12 +10,13 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
 
-var askAgain = flag.Uint64("ask-again", 24, "schedules of TestAnAnswerDuringACutIsGivenAgainAfterIt")
+var askAgain = flag.Uint64("ask-again", 24, "schedules of each test that asks during a cut and after it")
 
 // Replicas apply events, go wrong and move between three servers, of which one is cut off midway.
 func TestAnAnswerDuringACutIsGivenAgainAfterIt(t *testing.T) {
@@ -46,11 +47,14 @@ func TestAnAnswerDuringACutIsGivenAgainAfterIt(t *testing.T) {
 
 func (r *rig) outcomeOf(q verdict.Query) string {
 	q.Room, q.Reducer = "r", kv.Reducer{}
-	report := Must(verdict.Bisect(r.soon(), r.reader, q))
-	if c := report.Culprit; c != nil {
+	return outcomeIn(Must(verdict.Bisect(r.soon(), r.reader, q)))
+}
+
+func outcomeIn(answer *report.Report) string {
+	if c := answer.Culprit; c != nil {
 		return fmt.Sprint(c.Kind, " ", c.ID, " on ", c.Replica)
 	}
-	return string(report.Outcome)
+	return string(answer.Outcome)
 }
 
 func (r *rig) playThroughACut(dice *rand.Rand) (servers []*recorder.Recorder, story string) {
@@ -94,4 +98,40 @@ func (r *rig) playThroughACut(dice *rand.Rand) (servers []*recorder.Recorder, st
 		}
 	}
 	return servers, fmt.Sprint("members ", members, ", ", strings.Join(told, ", "))
+}
+
+// The answer of --live is on the replicas that it names. Those that the cut had hidden can't change it.
+func TestALiveAnswerDuringACutIsGivenAgainAfterIt(t *testing.T) {
+	for seed := range *askAgain {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				dice := rand.New(rand.NewPCG(seed, 1))
+				servers, story := r.playThroughACut(dice)
+				time.Sleep(time.Duration(dice.IntN(2)) * 15 * time.Second)
+				during := r.askLive()
+				r.heal()
+				r.flush(servers...)
+				time.Sleep(15 * time.Second)
+				var compared []string
+				if during.Live.Compared {
+					compared = during.Replicas
+				}
+				if after := r.askLive(compared...); during.Outcome != report.Refused && splitsOf(during) != splitsOf(after) {
+					r.Errorf("%v got %q, and then %q: %s", compared, splitsOf(during), splitsOf(after), story)
+				}
+				if all, room := r.askLive(), r.outcomeOf(verdict.Query{}); outcomeIn(all) != room {
+					r.Errorf("with all running it got %q, and the room %q: %s", outcomeIn(all), room, story)
+				}
+			})
+		})
+	}
+}
+
+func (r *rig) askLive(among ...string) *report.Report {
+	return Must(verdict.BisectLive(r.soon(), r.reader, verdict.Query{Room: "r", Replicas: among, Reducer: kv.Reducer{}}))
+}
+
+func splitsOf(answer *report.Report) string {
+	return outcomeIn(answer) + ", and lasting " + outcomeIn(&report.Report{Culprit: answer.Lasting})
 }

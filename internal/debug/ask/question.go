@@ -22,6 +22,7 @@ type Question struct {
 	Replicas     []string
 	Since, Until verdict.Bound
 	Hashes       []string // none, or two of the form [REPLICA=]HASH
+	Live         bool     // it is about the running replicas' newest states, if two have diverged
 	Around       time.Time
 	AsOf         time.Time // the hashes' places after it don't count
 	Incident     verdict.IncidentName
@@ -51,6 +52,8 @@ func (q Question) Check() error {
 		return WrongCallf("--as-of goes with --hash, in place of --around")
 	case paged && !q.Until.IsZero():
 		return WrongCallf("the range ends at the two hashes, so --until doesn't go with --hash")
+	case q.Live && (paged || !q.Until.IsZero() || !q.Incident.IsZero()):
+		return WrongCallf("--live asks about the running replicas' newest states, so --hash, --until and --incident don't go with it")
 	case !q.Incident.IsZero() && (paged || q.Quick):
 		return WrongCallf("--incident names its split, so --hash and --quick don't go with it")
 	}
@@ -62,6 +65,7 @@ func (q Question) Call() Call {
 	return Call{Verb: "bisect", Room: q.Room}.
 		name("replica", q.Replicas...).
 		flag("incident", q.Incident.String()).
+		toggle("live", q.Live).
 		flag("hash", q.Hashes...).
 		flag("around", verdict.Bound{Time: q.Around}.String()).
 		flag("as-of", verdict.Bound{Time: q.AsOf}.String()).
@@ -73,7 +77,8 @@ func (q Question) Call() Call {
 func ParseQuestion(params url.Values) (Question, error) {
 	q := Question{Room: params.Get("room"), Replicas: params["replica"], Hashes: params["hash"]}
 	err := errors.Join(
-		CheckParams(params, []string{"room", "incident", "around", "as-of", "since", "until"}, "replica", "hash"),
+		CheckParams(params, []string{"room", "live", "incident", "around", "as-of", "since", "until"}, "replica", "hash"),
+		ParseParam(params, "live", parseToggle, &q.Live),
 		ParseParam(params, "incident", verdict.ParseIncidentName, &q.Incident),
 		ParseParam(params, "around", ParseTime, &q.Around),
 		ParseParam(params, "as-of", ParseTime, &q.AsOf),
@@ -114,6 +119,14 @@ func ParseParam[T any](params url.Values, name string, parse func(string) (T, er
 	}
 	*into = value
 	return nil
+}
+
+func parseToggle(text string) (bool, error) {
+	on, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("want true or false")
+	}
+	return on, nil
 }
 
 var errNoTime = errors.New("want a time such as 2026-03-01T02:55:00Z")

@@ -4,7 +4,7 @@ package report
 type Narrowing struct {
 	// Compared has the positions of each compared log that lie in the range. To is less than From where none do.
 	Compared []Log `json:"compared"`
-	// States are the two of a page, each as REPLICA:POS. Only their lineages were compared.
+	// States are those of a page, each as REPLICA:POS. Only their lineages were compared.
 	States []string `json:"states,omitempty"`
 	// LeftOut has the room's other logs.
 	LeftOut []Log `json:"left_out,omitempty"`

@@ -31,6 +31,8 @@ type Report struct {
 	Range    *Range   `json:"range,omitempty"` // the bounds that were given, or an export's own
 	// Narrowed is nil if the question was about the whole room.
 	Narrowed *Narrowing `json:"narrowed,omitempty"`
+	// Live is set if the question was about the running replicas.
+	Live *Live `json:"live,omitempty"`
 
 	Culprit *Culprit `json:"culprit,omitempty"`
 	Lasting *Culprit `json:"lasting,omitempty"`
@@ -69,6 +71,8 @@ type Report struct {
 	Unlisted bool `json:"-"`
 	// Others has the replicas that lack nothing, if they can be compared by themselves. It is empty if they would agree, and a split is known.
 	Others []string `json:"-"`
+	// Running counts, in a refusal, the replicas asked about that are running.
+	Running int `json:"-"`
 
 	Logs   []Log    `json:"logs,omitempty"`
 	Probes []Probe  `json:"probes,omitempty"`
@@ -86,6 +90,14 @@ func (r *Report) Withdraw() {
 	r.Outcome, r.Culprit, r.Lasting, r.Incident = Refused, nil, nil, nil
 	r.Behind, r.Unheard, r.Begins, r.LastChecks, r.Silence = nil, nil, nil, nil, false
 }
+
+// HasDiverged reports whether the report names a split that isn't known to have healed.
+func (r *Report) HasDiverged() bool {
+	return r.Lasting != nil || r.Culprit != nil && r.Culprit.Healed != Healed
+}
+
+// IsOfRunningStates reports whether only the running replicas' newest states were compared.
+func (r *Report) IsOfRunningStates() bool { return r.Live != nil && r.Live.Compared }
 
 // LeadAlone returns a refusal's lead as the culprit of a report of its own. That is Quick, and keeps the Reason.
 func (r *Report) LeadAlone() *Report {

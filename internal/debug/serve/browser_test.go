@@ -123,6 +123,11 @@ func TestFromAnAlertsLinkToTheEventByKeyboard(t *testing.T) {
 	k.press("doc-42\t" + hashOfA + " \tb=" + hashOfB + "\r")
 	k.await("Replica b misapplied event a:4; compared only the lineages of a:10 and b:10, from the start, without c")
 	Equal(t, "the answer's address", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&hash="+hashOfA+"&hash=b%3D"+hashOfB+"&as-of=2026-03-01T02%3A54%3A50Z")
+
+	k.follow(`a[href="./ask"]`, "Ask about a room")
+	k.press("doc-42")
+	k.follow(`button[name="live"]`, "Replica b misapplied event a:4")
+	Equal(t, "the address of --live", browser.Run(t, k.tab, chromedp.Evaluate[string]("location.href")), s.root+"bisect?room=doc-42&live=true")
 }
 
 func TestABrowserSignsInOverTLSUntilItsCookieExpires(t *testing.T) {

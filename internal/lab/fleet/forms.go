@@ -24,7 +24,7 @@ var pageForms = []pageForm{
 
 // AddFormsFlag lets a flag choose the forms of a page.
 func AddFormsFlag(flags *pflag.FlagSet, forms *[]string) {
-	flags.StringSliceVar(forms, "forms", []string{"hashes", "bare"}, "ask about each page in these ways at once: with two hashes, bare, or live")
+	flags.StringSliceVar(forms, "forms", []string{"hashes", "live", "bare"}, "ask about each page in these ways at once: with two hashes, bare, or live")
 }
 
 func checkForms(names []string) error {

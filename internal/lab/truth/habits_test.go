@@ -85,6 +85,7 @@ func (t *trial) styleEachRecord() {
 // questions are the aspects that only rooms with habits have.
 var questions = map[string]aspect{
 	"by_hashes": enacted((*trial).examineByHashes),
+	"live":      enacted((*trial).examineLive),
 	"readers": enacted(func(t *trial, ctx context.Context) *failure {
 		return worse(t.askReaders(ctx, t.whole), t.askReaders(ctx, t.retained()))
 	}),

@@ -1,0 +1,23 @@
+package render
+
+import "fmt"
+
+// tellLive says which replicas were found running, and whether the verdict is on those.
+func (v *Verdict) tellLive(s *story) {
+	switch {
+	case v.Live.Compared:
+	case len(v.Live.States) < 2:
+		s.Lead = append(s.Lead, "Fewer than two replicas are running, so this is the room's own verdict.")
+	default:
+		s.Lead = append(s.Lead, "No two running replicas are known to have diverged, so this is the room's own verdict.")
+	}
+	var states []string
+	for _, state := range v.Live.States {
+		line := fmt.Sprintf("%s at position %d, %s", Name(state.Replica), state.Pos, moment(state.Time))
+		if state.SameAs != "" {
+			line += fmt.Sprintf(": left out, since %s has the same state", Name(state.SameAs))
+		}
+		states = append(states, line+".")
+	}
+	s.add("The running replicas", fold(states, "more replica")...)
+}

@@ -1,0 +1,63 @@
+package verdict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// glimpseAfter is how long a question waits for recorders or a late parent before it gets a glimpse. Most waits are over sooner.
+const glimpseAfter = 250 * time.Millisecond
+
+// glimpseIfKeptWaiting tells Query.Glimpse of the split that the saved records show, once the question has had to wait.
+// The function that it returns abandons that. Nothing is told afterwards.
+func glimpseIfKeptWaiting(ctx context.Context, src source.Source, q Query) (abandon func()) {
+	if q.Glimpse == nil {
+		return func() {}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var glimpsing sync.WaitGroup
+	glimpsing.Go(func() {
+		for source.Waited(ctx) < glimpseAfter {
+			if wait.For(ctx, glimpseAfter/4) != nil {
+				return
+			}
+		}
+		if c := glimpse(source.ForQuestion(ctx, nil), src, q); c != nil && ctx.Err() == nil {
+			q.Glimpse(c)
+		}
+	})
+	return func() { stop(); glimpsing.Wait() }
+}
+
+// glimpse judges the records in hand, and waits for nothing. It leaves out the replicas that aren't running, whose ends may be
+// what the question waits for, unless its range ends sooner. Whatever fails only leaves the reader without.
+func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
+	q.Progress, q.Lead, q.Probes = nil, nil, false
+	in := newInquiry(ctx, src, q)
+	defer in.replayer.Close()
+	in.asRead = true
+	head, _, err := in.readBookAndHead(nil)
+	if err == nil && !q.endsEarly() && len(runningAmong(head, q.Replicas)) >= 2 {
+		in.live = &liveQuestion{among: q.Replicas}
+		head, err = in.takeRunningStates(head)
+	}
+	if err == nil {
+		err = in.measure(head)
+	}
+	if err == nil {
+		err = in.judge()
+	}
+	if refused, is := errors.AsType[*refusal](err); is {
+		return cmp.Or(refused.lead, refused.suspect)
+	} else if err != nil {
+		return nil
+	}
+	return cmp.Or(in.report.Incident, in.report.Lasting, in.report.Culprit)
+}
