@@ -106,3 +106,27 @@ func TestAHashThatADriftExplainsWaitsForNoStranger(t *testing.T) {
 		})
 	})
 }
+
+func TestARefusalForAKilledRecordersLogComesAtOnce(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		killed := r.recorder("killed")
+		addOne(Must(r.recorder("home").Log("r", "a")), 1, 1)
+		addOne(Must(killed.Log("r", "b")), 1, 1)
+		time.Sleep(5 * time.Second)
+		crash(killed)
+		time.Sleep(2 * time.Second)
+		r.takesUnder(100*time.Millisecond, "the refusal", func() { Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed") })
+	})
+}
+
+func TestAnAnswerComesSoonAfterALateParent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		logs := loadAt(r.recorder("home"), 1, "a", "b")
+		time.Sleep(15 * time.Second)
+		addOne(logs[0], 2, 2)
+		addOne(logs[0], 3, 3)
+		applyFound(logs[1], 3, 1)
+		time.AfterFunc(30*time.Millisecond, func() { applyFound(logs[1], 2, 2) })
+		r.takesUnder(60*time.Millisecond, "the answer", func() { Equal(r.T, "the answer", r.answer(r.reader), "agree ") })
+	})
+}

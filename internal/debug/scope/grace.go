@@ -32,7 +32,7 @@ func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, ov
 	}
 	ctx, _ := l.Room.Source()
 	defer source.Await(ctx, "an event that seems skipped, and may only be late")()
-	for due := seen.Add(left - l.Idle); ; {
+	for began, due := time.Now(), seen.Add(left-l.Idle); ; {
 		last := !time.Now().Before(due)
 		room, err := l.Room.Fresh([]string{l.Replica})
 		if err != nil {
@@ -56,7 +56,7 @@ func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, ov
 		case now.Tail != source.Live:
 			return nil, nil, &source.MissingError{Missing: []source.Missing{Tail(now, 0)}}
 		}
-		if err := wait.For(ctx, min(Poll, time.Until(due))); err != nil {
+		if err := wait.For(ctx, min(NextPoll(began), time.Until(due))); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -15,11 +15,17 @@ import (
 const (
 	// mostTries bounds the tries of one read in a room that changes under each.
 	mostTries = 8
-	// Poll is how soon a reader looks again for what is on its way.
+	// Poll is the longest that a reader lets pass before it looks again for what is on its way.
 	Poll = 200 * time.Millisecond
 	// glimpse is how soon it looks at the head meanwhile, which costs far less than a try.
 	glimpse = 20 * time.Millisecond
 )
+
+// NextPoll is the pause before another look, in a wait that began at some time. Most of what
+// is on its way comes within a few round trips, so the wait doubles with each look until they are Poll apart.
+func NextPoll(began time.Time) time.Duration {
+	return min(max(time.Since(began), Poll/16), Poll)
+}
 
 // ErrPremature is how work says that records which are on their way may change its outcome. It must ask View.MayWait first.
 var ErrPremature = errors.New("records may be on their way")

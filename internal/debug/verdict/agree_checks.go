@@ -98,7 +98,7 @@ func (in *inquiry) awaitEvents(a awaitedEvents) (bool, error) {
 		return false, nil
 	}
 	defer source.Await(in.ctx, "the events before a check that shows a drift")()
-	for time.Since(in.asked) < scope.Grace {
+	for began := time.Now(); time.Since(in.asked) < scope.Grace; {
 		head, err := in.view.FreshHead(in.ctx, in.extent.replicas)
 		if err == nil {
 			err = in.measure(head)
@@ -113,7 +113,7 @@ func (in *inquiry) awaitEvents(a awaitedEvents) (bool, error) {
 				return err == nil, err
 			}
 		}
-		if err := wait.For(in.ctx, scope.Poll); err != nil {
+		if err := wait.For(in.ctx, scope.NextPoll(began)); err != nil {
 			return false, err
 		}
 	}

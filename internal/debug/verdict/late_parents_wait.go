@@ -155,7 +155,7 @@ func (x *lateParents) await(awaited map[*timeline.Log]*history.Cut, deadline tim
 		defer source.Await(x.ctx, "an event that seems skipped, and may only be late")()
 	}
 	tooLongForALead := source.IsForLead(x.ctx) && source.Waited(x.ctx)+time.Until(deadline) > holeGrace+scope.Poll
-	for len(awaited) > 0 {
+	for began := time.Now(); len(awaited) > 0; {
 		last := !time.Now().Before(deadline)
 		head, err := x.src.FreshHead(x.ctx, x.Room, slices.Sorted(maps.Keys(x.arrived)))
 		if err != nil {
@@ -186,7 +186,7 @@ func (x *lateParents) await(awaited map[*timeline.Log]*history.Cut, deadline tim
 		} else if tooLongForALead {
 			return errNoTimeForALead
 		}
-		if err := wait.For(x.ctx, min(scope.Poll, time.Until(deadline))); err != nil {
+		if err := wait.For(x.ctx, min(scope.NextPoll(began), time.Until(deadline))); err != nil {
 			return err
 		}
 	}

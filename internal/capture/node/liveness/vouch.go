@@ -189,7 +189,11 @@ func (r *Roll) poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 		patience = protocol.MaxLag // it must also save all that it has, which may take that long
 	}
 	for s.proofFor(request.Partition).vouched < poked && ctx.Err() == nil {
-		if waited := r.now() - poked; waited >= patience || (waited >= pokeAbsent && !s.connected()) {
+		// One that is cut off may be back at any moment, however long it has been silent. One that has hung up
+		// has had its time, for a reader at least: a refusal costs less than a seal.
+		now := r.now()
+		hadItsTime := now-poked >= pokeAbsent || request.Partition != nil && s.killed(now)
+		if now-poked >= patience || hadItsTime && !s.connected() {
 			break
 		}
 		r.await(ctx, s, pokeAbsent/6)
