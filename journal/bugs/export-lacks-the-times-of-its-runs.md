@@ -1,11 +1,11 @@
-# An export refuses for lack of its runs' times
+# An export refused for lack of its runs' times
 
-**Status: open.** Found by reading, and then shown by its test.
+**Found by.** Reading, and then shown by its test.
 
-**How it shows.** An export refuses where its cluster agrees: for a `--since` between a seal and the next run, and for logs that were imported over 10 s apart. By reading, it also needs six records to age a hole beside a silent recorder.
+**How it showed.** An export refused where its cluster agreed: for a `--since` between a seal and the next run, and for logs that were imported over 10 s apart. By reading, it also needed six records to age a hole beside a silent recorder.
 
-**Cause.** The file doesn't say when runs were opened and sealed, by the nodes' clocks.
+**Cause.** The file didn't say when runs were opened and sealed, by the nodes' clocks.
 
-**Not fixed.** That takes new fields in the file, whose format was frozen. None was tried.
+**Fix.** The manifest has each log's `opened`, `last_sealed` and `spans`. An older file lacks them, and refuses as before.
 
-**Test.** `TestAnExportKnowsWhenItsRunsWereOpenedAndSealed`, expected to fail.
+**Test.** `TestAnExportKnowsWhenItsRunsWereOpenedAndSealed`, which failed without the fix.

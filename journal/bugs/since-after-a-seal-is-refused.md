@@ -10,4 +10,4 @@
 
 **Test.** `TestASealBeforeTheRangeRefusesNothing`, and the tester's script.
 
-**Cost.** A seal from before `admin upgrade` has no time, and goes by when its recorder was written off. [Exports still refuse](export-lacks-the-times-of-its-runs.md).
+**Cost.** A seal from before `admin upgrade` has no time, and goes by when its recorder was written off. [Exports went on refusing](export-lacks-the-times-of-its-runs.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestALaterImportOutlastsNoMember`, and the tester's script.
 
-**Cost.** [Imports that overlap](overlapping-imports-refuse-a-whole-room.md) are still refused, and so is [an export](export-lacks-the-times-of-its-runs.md).
+**Cost.** [Imports that overlap](overlapping-imports-refuse-a-whole-room.md) are still refused. So was [an export](export-lacks-the-times-of-its-runs.md).

@@ -106,3 +106,26 @@ func TestALaggingPeerHidesNoOldSkip(t *testing.T) {
 		})
 	}
 }
+
+// As above, but b's last record is an event, by which the nodes can date its run.
+func TestAnyPeersRecordDatesASkippedEvent(t *testing.T) {
+	for _, peers := range [][2]string{{"a", "c"}, {"c", "a"}} {
+		withCluster(t, 3, func(r *rig) {
+			home, silent := r.recorder("home"), r.recorder("silent")
+			time.Sleep(5 * time.Second)
+			crash(silent)
+			logs := loadNew(home, peers[0], peers[1], "b")
+			prompt, lagging, b := logs[0], logs[1], logs[2]
+			addOne(prompt, 2, 2)
+			addOne(prompt, 3, 3)
+			applyFound(b, 3, 1)
+			time.Sleep(20 * time.Second)
+			addOne(lagging, 2, 2)
+			addOne(lagging, 3, 3)
+			applyFound(b, 4, 2)
+			Check(home.Close(r.soon()))
+			page := verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: []history.Place{{Replica: "a", Pos: 4}, {Replica: "b", Pos: 4}}}
+			Equal(r.T, "the page, where "+peers[1]+" lags", Must(verdict.Bisect(r.soon(), r.reader, page)).Outcome, report.Split)
+		})
+	}
+}

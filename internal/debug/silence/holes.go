@@ -56,14 +56,27 @@ func (h Hole) graceLiesBetween(forest *lineage.Forest, first, last *timeline.Ent
 	if apart < scope.Grace {
 		return false
 	}
-	if gain, known := first.Log.ClockGain(first.Pos, last.Pos); known && apart-gain >= scope.Grace {
-		event, err := forest.Entry(h.Held)
-		if err == nil && last.Log.GivenBetween(last).Through.Sub(event.Log.GivenBetween(event).Through) >= scope.Grace-scope.ClockSkew {
-			return true
-		}
+	gain, known := first.Log.ClockGain(first.Pos, last.Pos)
+	if known && apart-gain >= scope.Grace && h.wasAppliedBy(forest, last.Log.GivenBetween(last).Through.Add(scope.ClockSkew-scope.Grace)) {
+		return true
 	}
 	age, err := scope.ProvedAge(first, last.Pos)
 	return err == nil && age >= scope.Grace
+}
+
+// wasAppliedBy reports whether any replica had applied the event by some time of the nodes' clocks. The one that proves the skip may have lagged.
+func (h Hole) wasAppliedBy(forest *lineage.Forest, moment time.Time) bool {
+	isOldEnough := func(at history.Place) bool {
+		record, err := forest.Entry(at)
+		return err == nil && !record.Log.GivenBetween(record).Through.After(moment)
+	}
+	return isOldEnough(h.Held) || slices.ContainsFunc(forest.Lives, func(life *lineage.Life) bool {
+		if life.FollowsGap() { // nothing says which events it has
+			return false
+		}
+		pos, has, err := life.Locate(forest.Room.Origins.ID(h.Event), h.Held.Pos, false)
+		return err == nil && has && pos > life.Base && isOldEnough(life.Place(pos))
+	})
 }
 
 // lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.
