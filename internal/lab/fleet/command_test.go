@@ -72,7 +72,7 @@ func TestADayHasNoWrongAnswer(t *testing.T) {
 func TestAProgramThatAlwaysAgreesFailsTheDay(t *testing.T) {
 	t.Parallel()
 	grades, exit, text := liveASmallDay(t, agreeable, "--program", os.Args[0], "--sick", "0")
-	const questionsOfAPage = 3
+	const questionsOfAPage = 4                                              // in three forms, and once afterwards
 	if exit != 2 || grades[fleet.Wrong] != questionsOfAPage*pages+healthy { // it compares no log either
 		t.Errorf("exit code %d\n%s", exit, text)
 	}
