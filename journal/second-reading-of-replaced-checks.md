@@ -31,3 +31,9 @@ A second objection to an incomplete specimen can still hide behind the allowed o
 ## What no check had
 
 No test had two replicas open with a listed state under different rules of rounding. On real processes, that gave a false drift, and with three replicas it blamed the upgraded one.
+
+## A sabotage that hung on a race
+
+`TestBrokenSystemsAreCaught` shows that the checker of promise 5 sees an unheard run, by having the debugger hear all recorders. It did so in one pinned schedule, and only while a third server's opening took a certain time. A change to the hedging of openings moved that by 0.1 s, the broken debugger then gave a right answer, and the test failed with nothing wrong.
+
+It now has a schedule that builds the case: a replica stays for a second on a known server that is cut off, and comes back. The sabotage is caught in that one schedule, and the sound debugger refuses. The old seed stays among those that once failed.

@@ -13,13 +13,14 @@ import (
 
 // kind is a kind of fault. Its strike returns once the fault is over.
 type kind struct {
-	name     string
-	strike   func(*spell)
-	oneNode  bool   // it makes at most one node faulty
-	lossy    bool   // it takes data from that node
-	expires  bool   // it needs a short retention
-	numbered bool   // its target gives positions
-	once     string // a schedule has at most one fault with this word
+	name      string
+	strike    func(*spell)
+	oneNode   bool   // it makes at most one node faulty
+	lossy     bool   // it takes data from that node
+	expires   bool   // it needs a short retention
+	numbered  bool   // its target gives positions
+	automatic bool   // the target gives no positions
+	once      string // a schedule has at most one fault with this word
 
 	arrange func(*schedule, *rand.Rand) // if set, it makes the cluster that the fault needs
 }

@@ -43,7 +43,7 @@ var sabotages = map[string]sabotage{
 		editHead: func(_ *client.Client, _ string, log *source.Log) { log.Tail = cmp.Or(log.Tail, source.Live) },
 	},
 	"list no unheard run": {
-		breaks: promise5, hearsAll: true, first: passesThroughASilentServer,
+		breaks: promise5, hearsAll: true, first: staysOnASilentServer,
 	},
 	"wait for every node": {
 		breaks: liveness,

@@ -7,13 +7,42 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// passesThroughASilentServer is a schedule in which a replica moves to a server that is cut off, and on to a third.
-const passesThroughASilentServer = 100771005
+// staysOnASilentServer is a schedule in which a replica moves to a server that is cut off, and back. No race decides that.
+const staysOnASilentServer = 1 << 40
+
+var silentStay = kind{name: "stay on a silent server", automatic: true, strike: (*spell).stayOnASilentServer}
+
+func newSilentStaySchedule() *schedule {
+	stay := fault{kind: &silentStay, at: 3 * time.Second}
+	return &schedule{
+		seed: staysOnASilentServer, nodes: 3, retention: cluster.DefaultRetention, memory: 8 << 20,
+		serverNames: []string{"s0", "s1", "s2"}, generatedRooms: 1, faults: []fault{stay},
+	}
+}
+
+func (s *spell) stayOnASilentServer() {
+	s.awaitSaved()
+	first := s.targetServer()
+	silent := s.elsewhere(first)
+	visit := func() {
+		for _, next := range []*server{silent, first} {
+			s.locked(func() { s.target().move(next); s.room.advance(1) })
+			time.Sleep(time.Second)
+		}
+	}
+	visit() // so that the nodes know that server
+	s.awaitSaved()
+	mend := s.apart([]string{silent.name}, []string{anyone})
+	visit()
+	s.ask()
+	mend()
+}
 
 // hearsAll says that no recorder has been silent since a room's last opening.
 type hearsAll struct{ *client.Client }

@@ -94,7 +94,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		spell := &spell{world: w, fault: f, host: w.hosts[f.node], random: s.randomFor(fmt.Sprint("fault ", i))}
 		if f.aimed() {
 			spell.locked(func() { spell.room = w.addLiveRoom(fmt.Sprintf("live%d-%d", i, spell.random.IntN(1000))) })
-			spell.target().automatic = spell.target().automatic && !f.numbered
+			spell.target().automatic = f.automatic || spell.target().automatic && !f.numbered
 			w.clients.Go(func() { spell.room.keepAsking(troubled) })
 		}
 		faults.Go(func() {
