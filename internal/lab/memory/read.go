@@ -87,6 +87,22 @@ func (s *Source) Read(ctx context.Context, room string, ranges []source.Range) (
 	return spans, ctx.Err()
 }
 
+// Span returns the readable records around the first of a range, as far as they lie within another. It fails as Read does.
+func (s *Source) Span(room string, want, within source.Range) (history.Span, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	l, err := s.existing(room, want.Replica)
+	if err != nil {
+		return history.Span{}, err
+	}
+	if lacking := l.lacking(want); len(lacking) > 0 {
+		return history.Span{}, &source.MissingError{Missing: lacking}
+	}
+	span := l.spanWithin(want.From, within.From, within.To)
+	span.Replica = want.Replica
+	return span, nil
+}
+
 // Checkpoint implements source.Source.
 func (s *Source) Checkpoint(_ context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
 	s.mu.RLock()
@@ -179,8 +195,12 @@ func (l *log) lacking(want source.Range) []source.Missing {
 // spanAround returns the readable records next to pos within its multiple of size.
 func (l *log) spanAround(pos, size history.Pos) history.Span {
 	from := (pos-1)/size*size + 1
-	to := min(from+size-1, l.progress.Pos)
-	from = max(from, l.expired+1)
+	return l.spanWithin(pos, from, from+size-1)
+}
+
+// spanWithin returns the readable records next to pos within a range.
+func (l *log) spanWithin(pos, from, to history.Pos) history.Span {
+	from, to = max(from, l.expired+1), min(to, l.progress.Pos)
 	for _, m := range l.lostWithin(from, to) {
 		if m.To < pos {
 			from = max(from, m.To+1)
