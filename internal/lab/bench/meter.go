@@ -117,8 +117,10 @@ func pidsIn(folders []string) []int {
 }
 
 // UsageIn returns what the process that runs in a folder has used since it started, or zero if none does.
-// Its CPU includes that of its children, in which a sweeper runs the reducer.
-func UsageIn(folder string) Usage {
+func UsageIn(folder string) Usage { return usageOf(pidsIn([]string{folder})) }
+
+// FamilyUsageIn adds the CPU of its children, in which a sweeper runs the reducer. It looks at every process of the machine.
+func FamilyUsageIn(folder string) Usage {
 	pids := pidsIn([]string{folder})
 	usage := usageOf(pids)
 	if usage.Processes == 0 {

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/fleet"
 )
@@ -172,13 +171,12 @@ type usage struct {
 }
 
 func (r *run) readUsage() (u usage) {
-	of := func(processes []*launch.Process) (all []bench.Usage) {
-		for _, p := range processes {
-			all = append(all, bench.UsageIn(p.Dir))
-		}
-		return all
+	for _, node := range r.cluster.Nodes {
+		u.nodes = append(u.nodes, bench.UsageIn(node.Dir))
 	}
-	u.nodes, u.sweepers = of(r.cluster.Nodes), of(r.cluster.Sweepers)
+	for _, sweeper := range r.cluster.Sweepers {
+		u.sweepers = append(u.sweepers, bench.FamilyUsageIn(sweeper.Dir))
+	}
 	u.senders, u.questions = cpuOf(syscall.RUSAGE_SELF), cpuOf(syscall.RUSAGE_CHILDREN)
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
