@@ -34,7 +34,7 @@ unload and move, while on-call is paged. That takes 32 cores and 64 GB, so give 
 answer, a lost record or a crash fails the run. A cluster that falls behind doesn't.`,
 		Example: `  splitpoint bench day
   splitpoint bench day --scale 0.03 --duration 40s --profiles ./profiles
-  splitpoint bench day --scale 0.1 --payloads json --program ./splitpoint-old --json
+  splitpoint bench day --scale 0.1 --payloads json --program ./splitpoint-old --forms hashes,bare --json
   splitpoint bench day --scale 0.5 --surge 2 --duration 2m --storm 0 --node-down=false`,
 		Args: cobra.NoArgs,
 	}

@@ -35,7 +35,7 @@ killed, while faults of every kind are planted. Each answer, lead and post is he
 to what the replicas really did. A wrong one, or an error, fails the run.`,
 		Example: `  splitpoint bench fleet
   splitpoint bench fleet --seed 2 --pages 2000 --healthy 2000 --duration 10m --export-missed ./missed
-  splitpoint bench fleet --program ./splitpoint-old --json`,
+  splitpoint bench fleet --program ./splitpoint-old --forms hashes,bare --json`,
 		Args: cobra.NoArgs,
 	}
 	b, flags := &benchFleetCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
