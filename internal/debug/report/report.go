@@ -63,6 +63,8 @@ type Report struct {
 	Missing []Missing     `json:"missing,omitempty"`
 	// Lead is the split of the newest whole range that has one. It is real, and not known to be the earliest.
 	Lead *Culprit `json:"lead,omitempty"`
+	// LeadIsLive says that no range has it, and that it is what the running replicas differ by.
+	LeadIsLive bool `json:"-"`
 	// Suspect is the split that there is if a guess holds, which Detail names. It may be none.
 	Suspect *Culprit `json:"suspect,omitempty"`
 	// Whole is the range that gave Lead or, with no lead, the newest whole one.

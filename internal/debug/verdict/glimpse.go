@@ -46,7 +46,7 @@ func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
 	head, _, err := in.readBookAndHead(nil)
 	if err == nil && !q.endsEarly() && len(runningAmong(head, q.Replicas)) >= 2 {
 		in.live = &liveQuestion{among: q.Replicas}
-		head, err = in.takeRunningStates(head)
+		err = in.takeSavedStates(head)
 	}
 	if err == nil {
 		err = in.measure(head)

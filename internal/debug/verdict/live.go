@@ -75,14 +75,17 @@ func (in *inquiry) takeRunningStates(head source.Head) (_ source.Head, err error
 	if len(running) < 2 || slices.ContainsFunc(in.live.among, hasNoLog) { // the room's verdict says what is wrong with that name
 		return head, errNoRunningPair
 	}
-	if !in.asRead {
-		if head, err = in.view.FreshHead(source.WithChecks(in.ctx), running); err != nil {
-			return head, err
-		}
-		running = runningAmong(head, in.live.among)
+	if head, err = in.view.FreshHead(source.WithChecks(in.ctx), running); err != nil {
+		return head, err
 	}
+	return head, in.takeSavedStates(head)
+}
+
+// takeSavedStates makes the running replicas' last states in a head those of the query.
+func (in *inquiry) takeSavedStates(head source.Head) error {
+	running := runningAmong(head, in.live.among)
 	if len(running) < 2 {
-		return head, errNoRunningPair
+		return errNoRunningPair
 	}
 	in.live.found, in.States, in.Replicas = nil, nil, nil
 	for _, l := range head.Logs {
@@ -92,7 +95,7 @@ func (in *inquiry) takeRunningStates(head source.Head) (_ source.Head, err error
 	}
 	if len(running) > sideBySide {
 		if err := in.thinCrowds(head); err != nil {
-			return head, err
+			return err
 		}
 	}
 	for _, state := range in.live.found {
@@ -101,7 +104,7 @@ func (in *inquiry) takeRunningStates(head source.Head) (_ source.Head, err error
 		}
 	}
 	slices.Sort(in.Replicas)
-	return head, nil
+	return nil
 }
 
 // thinCrowds gives SameAs to all but mostAlike of each crowd of replicas that have one state, since the pass judges every
