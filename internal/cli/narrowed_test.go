@@ -31,8 +31,11 @@ func TestNoStepLeadsFromAKnownSplitToAgreement(t *testing.T) {
 	// The two replicas that are whole agree.
 	newShell(t, newCounters("a: x1-6 \n b: x1 x2! x3 x4~ x5-6 \n c: x1-6")).expect(`
 		bisect r => 3 A lead[^\n]*event x:2.*Next\n  # the whole range that proves the lead\n[^#]*# what is saved`)
-	// The only whole range ends before the incident.
+	// The only whole range ends before the incident, which its two replicas' last states prove.
 	newShell(t, newCounters("a: x1-6 \n b: x1-2 x3~ x4~ x5~ x6~ check \n c: x1-4 x5! x6")).expect(`
+		bisect r --incident x:5 => 1 ^room r: split: replica c misapplied event x:5; compared only the lineages of a:6 and c:6, from the start, without b`)
+	// After a resync they don't.
+	newShell(t, newCounters("a: x1-6 \n b: x1-2 x3~ x4~ x5~ x6~ check \n c: x1-4 x5! x6 from=a:6")).expect(`
 		bisect r --incident x:5 => 3 A lead[^\n]*event x:5.*Next\n  # the lead's event[^#]*# only the 2 replicas that are whole[^#]*# what is saved`)
 }
 
