@@ -10,7 +10,6 @@
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
-- [An export refuses for lack of its runs' times](export-lacks-the-times-of-its-runs.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
@@ -88,6 +87,7 @@
 - [`bisect` agreed after a replica had moved to a server that was cut off](agree-over-unheard-move.md)
 - [Agree though peers hold the replicas later events](agree-though-peers-hold-the-replicas-later-events.md)
 - [`bisect` agreed on a closed room that was loaded again on paused servers](agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server.md)
+- [After a crash, a later alert's command was refused](alert-after-a-crash-is-refused.md)
 - [`bisect` agreed over a split that waited in a host's queue](bisect-agrees-while-catch-up-says-the-queue-is-behind.md)
 - [A clean move behind a backlog was refused as `chain`](clean-handover-behind-a-backlog-breaks-the-chain.md)
 - [A clock that was set right between a crash and the restart misplaced a run](clock-set-right-between-restarts-misorders-runs.md)
@@ -133,6 +133,7 @@
 - [Records that expired beside a hole were reported as damage](expiry-on-a-spare-leaves-false-damage.md)
 - [Expiry turned sound short runs into lasting damage](expiry-turns-sound-short-runs-into-lasting-damage.md)
 - [An export dropped its whole copy in a short outage](export-drops-its-whole-copy-in-a-short-outage.md)
+- [An export refused for lack of its runs' times](export-lacks-the-times-of-its-runs.md)
 - [An export over a slow link stalls, or is refused](export-over-a-slow-link-is-refused.md)
 - [`bisect` agreed after a killed server's replica had failed over to one that was cut off](failover-to-a-cut-off-server-agrees.md)
 - [A fast clock on a sealed server turned its records into `chain`](fast-clock-on-a-sealed-server-breaks-the-chain.md)
@@ -729,7 +730,6 @@
 - [An alert's group listed nothing once a drift's key showed](an-alerts-group-lists-nothing-once-a-drifts-key-shows.md)
 - [A large post was retried whole after a 400](big-group-is-never-posted-after-a-400.md)
 - [A minute of 403 shattered one page into dozens](brief-4xx-shatters-one-page-into-many.md)
-- [Bundles hid a lead's rooms from a sweeper that couldn't reach it](bundles-hide-a-leads-rooms-from-a-half-cut-sweeper.md)
 - [A room that has just grown busy can wait four more seconds for its sweep](busy-room-is-taken-for-quiet.md)
 - [A crashing sweeper held up the healthy one's posts](crash-looping-sweeper-holds-up-the-healthy-ones-posts.md)
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
@@ -1170,6 +1170,7 @@
 ## Fixed, with no Go test named
 
 - [`agree` overtakes the opening of a move with no close](agree-overtakes-the-opening-of-a-move-with-no-close.md)
+- [Bundles hid a lead's rooms from a sweeper that couldn't reach it](bundles-hide-a-leads-rooms-from-a-half-cut-sweeper.md)
 - [A busy Node server got `agree` over a split that was 11 s old](busy-node-server-gets-agree-over-an-old-split.md)
 - [A case that is opened without its reducer says "this is no fix"](case-without-its-reducer-says-no-fix.md)
 - [The chart's steps to add nodes hung](charts-steps-to-add-nodes-hang.md)
