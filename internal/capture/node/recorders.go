@@ -49,6 +49,10 @@ func (n *Node) muster(ctx context.Context, from *wire.Session, request protocol.
 	return n.roll.Muster(ctx, from, request)
 }
 
+func (n *Node) readRegistry(ctx context.Context, _ *wire.Session, query protocol.RegistryQuery) ([]protocol.Row, error) {
+	return n.roll.ReadRegistry(ctx, n.cluster, query)
+}
+
 // startLiveness loads the roll, and keeps it and the list of silent logs until ctx ends.
 func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.rollFile = n.roll.Load(liveness.FileOptions{FS: fs, Dir: dir, Disk: n.wear, Index: n.store, HeardAllPeers: n.standing.heardAllPeers, Logger: n.log})
@@ -61,6 +65,7 @@ func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.workers.Go(func() {
 		select {
 		case <-n.Ready():
+			n.workers.Go(func() { n.roll.WatchRows(ctx, n.cluster) })
 			n.workers.Go(func() { n.silence.KeepSealing(ctx) })
 			n.silence.Watch(ctx)
 		case <-ctx.Done():

@@ -105,7 +105,11 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 	call.add(news...)
 	switch {
 	case len(call.awaited()) > 0:
-		return cmp.Or[error](ctx.Err(), &source.RecordersError{Err: call.silence(), Recorders: labels(call.awaited())})
+		var silent error = &source.RecordersError{Err: call.silence(), Recorders: labels(call.awaited())}
+		if !m.MaySave(unheard) && ctx.Err() == nil {
+			silent = c.passOver(ctx, room, call.awaited(), silent)
+		}
+		return cmp.Or(ctx.Err(), silent)
 	case m.MaySave(unheard): // a recorder may be known to those alone
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}

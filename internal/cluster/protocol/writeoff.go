@@ -23,6 +23,8 @@ type WriteOff struct {
 	Killed   bool     // a guess, which only older debuggers go by
 	Recorder Recorder // zero for several
 	Restored bool     `cbor:",omitempty"` // it is that of a Restore, and so of any recorder
+	// Accounted says that the nodes have a run for each Row of its registry, so it has lost none elsewhere.
+	Accounted bool `cbor:",omitempty"`
 }
 
 // MaxNameBytes limits a recorder's name. Any host's name fits.

@@ -27,7 +27,7 @@ func (l *Log) WrittenOff(room []*Log, writeOffs []protocol.WriteOff) (places []s
 		for _, w := range writeOffs {
 			// A first snapshot may be of a session of which a restore of all nodes has left nothing.
 			mayBeOlder := w.Restored && p.pos == 1 && l.opensWithRestore()
-			if p.from > w.Through && !mayBeOlder || p.until < w.From-clockSlack.Microseconds() {
+			if w.Accounted || p.from > w.Through && !mayBeOlder || p.until < w.From-clockSlack.Microseconds() {
 				continue
 			}
 			met, place.Restored = true, place.Restored || w.Restored

@@ -146,6 +146,9 @@ func (r *round) sendOpenings(unvouched uint64) {
 }
 
 func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opened) (retry bool) {
+	if answer.Outcome.Done() {
+		w.noteOnNodes()
+	}
 	switch later := answer.Outcome.Later; {
 	case later != 0 && !asked.Overtaken && w.overtakenBy(later, p.link.Clock):
 		w.overtaken = true

@@ -15,12 +15,14 @@ import (
 func (p *pump) fail(w *writer, err *Error) {
 	l := w.log
 	inGap := errors.Is(err, ErrInGap)
-	defer p.resume(w)
 	p.hasten()
-	switch {
-	case inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0:
+	if inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0 {
 		w.state, w.rejoin = misplaced, err.Pos
+		p.resumeOnceCovered(w)
 		return
+	}
+	defer p.resume(w)
+	switch {
 	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == Live):
 		l.mu.Lock()
 		l.setFlag(flagDropping, true)
@@ -95,7 +97,7 @@ func (p *pump) renew(w *writer, first history.Pos) {
 	l.mu.Lock()
 	*w = writer{
 		log: l, turn: w.turn, released: w.released,
-		claimant: claimant{tag: newTag(w.rounding()), epoch: w.epoch, began: w.began},
+		claimant: claimant{tag: w.renewedTag(), epoch: w.epoch, began: w.began},
 		cursor:   cursor{partition: w.partition, waiting: w.waiting},
 	}
 	l.first = first

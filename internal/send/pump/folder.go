@@ -6,8 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/splitpoint/internal/send/spool"
 	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // createSpool falls back on the temporary folder for a service that has no

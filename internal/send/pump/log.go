@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/send/registrar"
 	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 )
@@ -52,8 +53,10 @@ type Log struct {
 	saved       atomic.Uint64
 	savedTag    atomic.Uint64
 	savedNumber atomic.Uint64
-	doubted     atomic.Bool // see Doubt
-	writer      writer      // the pump's
+	doubted     atomic.Bool       // see Doubt
+	ticket      *registrar.Ticket // nil with no registry
+	hurried     sync.Once
+	writer      writer // the pump's
 
 	// Outer is the recorder.Log that holds this one. A dead recorder's log has none.
 	Outer any

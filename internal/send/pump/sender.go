@@ -4,11 +4,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/send/flow"
 	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
-	"golang.org/x/sync/semaphore"
 )
 
 // sender moves entries from outboxes to the nodes, as fast as the link's flow allows: those

@@ -7,8 +7,11 @@ import (
 )
 
 func (l *Log) warn(cause error) {
-	err := &Error{Room: l.id.Room, Replica: l.id.Replica, Err: cause}
-	if notify := l.recorder.options.OnWarning; notify != nil {
+	l.recorder.warn(&Error{Room: l.id.Room, Replica: l.id.Replica, Err: cause})
+}
+
+func (r *Recorder) warn(err error) {
+	if notify := r.options.OnWarning; notify != nil {
 		notify(err)
 	} else {
 		slog.Warn("splitpoint recorder", "warning", err)

@@ -3,6 +3,7 @@ package pump
 import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/registrar"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -35,8 +36,9 @@ type turn struct {
 	listed    bool    // it is on the pump's list for the next round
 	recovered bool    // its recorder is dead
 	lane      lane
-	standsIn  bool // see standIn
-	inherited bool // it is all sent, and only waits to be closed
+	cover     *registrar.Ticket // whose row stands for the run until the nodes have it, or nil
+	standsIn  bool              // see standIn
+	inherited bool              // it is all sent, and only waits to be closed
 }
 
 // line names the runs that take turns.

@@ -21,18 +21,19 @@ const (
 
 // attendance is a session's entry on the roll.
 type attendance struct {
-	enrolled bool
-	hearsay  bool // only the node's file tells of it
-	turn     protocol.Turn
-	turned   moment    // when that last changed
-	learnt   time.Time // the same by the steady clock, so that no leap makes an excuse older than a call
-	seat     protocol.Seat
-	lapse    protocol.Lapse // if it was written off at this turn
-	first    moment         // its first call in this life, or zero
-	last     moment         // its last that is known of, which may be before the start
-	hungUp   bool           // as in protocol.Enrolled
-	met      moment         // the last in this life at which it is known to have heard the node, or zero
-	closed   moment         // when its end closed the connection soon after that, or zero
+	enrolled  bool
+	hearsay   bool // only the node's file tells of it
+	turn      protocol.Turn
+	turned    moment    // when that last changed
+	learnt    time.Time // the same by the steady clock, so that no leap makes an excuse older than a call
+	seat      protocol.Seat
+	lapse     protocol.Lapse // if it was written off at this turn
+	accounted bool           // and this node has since seen, in this life, that each of its rows has a run
+	first     moment         // its first call in this life, or zero
+	last      moment         // its last that is known of, which may be before the start
+	hungUp    bool           // as in protocol.Enrolled
+	met       moment         // the last in this life at which it is known to have heard the node, or zero
+	closed    moment         // when its end closed the connection soon after that, or zero
 
 	origin  protocol.Session // as originOf gives it
 	cleared moment           // when its folder last came to hold fewer unsent spools
@@ -67,7 +68,7 @@ func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > 
 func (r *Roll) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
 		s.enrolled, s.turn, s.turned, s.learnt = true, turn, at, time.Now()
-		s.lapse = protocol.Lapse{}
+		s.lapse, s.accounted = protocol.Lapse{}, false
 		r.noteChange()
 	}
 }
@@ -95,6 +96,8 @@ func (r *Roll) note(s *session, request *protocol.VouchRequest) {
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
 	r.setHungUp(s, s.hungUp && !fresh)
+	r.noteRegistry(s, request.Registry)
+	request.Registry = s.seat.Registry
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
 	if len(request.Unsent) < len(s.unsent) {

@@ -51,6 +51,7 @@ func (r *Roll) enrol(roll []protocol.Enrolled, hearsay bool) {
 		if !s.enrolled {
 			s.seat = theirs.About.Seat
 		}
+		r.noteRegistry(s, theirs.About.Registry)
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
 		}

@@ -56,7 +56,7 @@ func (r *Roll) WriteOffs() []protocol.WriteOff {
 	byKilled := map[bool][]protocol.WriteOff{}
 	for id, s := range r.sessions {
 		if s.writtenOff() {
-			w := protocol.WriteOff{Lapse: s.lapse, Killed: s.hungUp, Recorder: protocol.Recorder{Session: id, Name: s.seat.Name}}
+			w := protocol.WriteOff{Lapse: s.lapse, Killed: s.hungUp, Accounted: s.accounted, Recorder: protocol.Recorder{Session: id, Name: s.seat.Name}}
 			byKilled[s.hungUp] = append(byKilled[s.hungUp], w)
 		}
 	}
@@ -75,7 +75,7 @@ func foldOldest(all []protocol.WriteOff) []protocol.WriteOff {
 	folded := &all[mostWriteOffs]
 	folded.Recorder = protocol.Recorder{}
 	for _, w := range all[mostWriteOffs:] {
-		folded.From = min(folded.From, w.From)
+		folded.From, folded.Accounted = min(folded.From, w.From), folded.Accounted && w.Accounted
 	}
 	return all[:mostWriteOffs+1]
 }

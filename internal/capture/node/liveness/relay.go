@@ -1,0 +1,148 @@
+package liveness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+const (
+	// A question goes to one recorder, and to another after a failure or a pause, which doubles: 1.6 s in all.
+	firstRelayPause, mostRelayed = 25 * time.Millisecond, 6
+	// offerLasts is how long a recorder's call waits for a question.
+	offerLasts = 20 * time.Second
+)
+
+var errNobodyReads = errors.New("no recorder has answered")
+
+// relay passes questions about a registry on to the recorders that can read it. It keeps no answer.
+type relay struct {
+	mu      sync.Mutex
+	offers  []*offer    // the oldest first
+	waiting []*question // for an offer; likewise
+	open    map[uint64]*question
+}
+
+// offer is a recorder's call that waits for one question. It makes the next once it has answered, so one that is stuck takes no second.
+type offer struct {
+	registry protocol.RegistryID
+	prefix   cluster.Prefix
+	taken    chan *question
+}
+
+type question struct {
+	protocol.RegistryQuery
+	serial  uint64
+	answers chan answer
+}
+
+// answer has only the rows within its recorder's prefix.
+type answer struct {
+	protocol.RegistryAnswer
+	prefix cluster.Prefix
+}
+
+func (o *offer) fits(q *question) bool {
+	return o.registry == q.Registry && (q.Room == "" || o.prefix.Covers(q.Room))
+}
+
+func (r *relay) register(server *wire.Server) {
+	protocol.OfferRegistry.Handle(server, r.offer)
+	protocol.TellRegistry.Handle(server, r.tell)
+}
+
+func (r *relay) read(ctx context.Context, query protocol.RegistryQuery) (none answer, _ error) {
+	q := &question{query, rand.Uint64() | 1, make(chan answer, mostRelayed)}
+	defer r.withdraw(q)
+	failure := errNobodyReads
+	for try := range mostRelayed {
+		r.pose(q)
+		select {
+		case told := <-q.answers:
+			if told.Failure == "" {
+				return told, nil
+			}
+			failure = fmt.Errorf("a recorder says %.200q", told.Failure)
+		case <-time.After(firstRelayPause << try):
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+	return none, failure
+}
+
+// pose gives a question to the newest offer that fits, whose recorder is the likeliest to be well, or else to the next.
+func (r *relay) pose(q *question) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open[q.serial] = q
+	for i, o := range slices.Backward(r.offers) {
+		if o.fits(q) {
+			r.offers = slices.Delete(r.offers, i, i+1)
+			o.taken <- q
+			return
+		}
+	}
+	if !slices.Contains(r.waiting, q) {
+		r.waiting = append(r.waiting, q)
+	}
+}
+
+func (r *relay) withdraw(q *question) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.open, q.serial)
+	r.waiting = slices.DeleteFunc(r.waiting, func(other *question) bool { return other == q })
+}
+
+func (r *relay) offer(ctx context.Context, from *wire.Session, registry protocol.RegistryID) (none protocol.RegistryQuestion, _ error) {
+	own := &offer{registry, from.Prefix, make(chan *question, 1)}
+	r.mu.Lock()
+	if i := slices.IndexFunc(r.waiting, own.fits); i >= 0 {
+		own.taken <- r.waiting[i]
+		r.waiting = slices.Delete(r.waiting, i, i+1)
+	} else {
+		r.offers = append(r.offers, own)
+	}
+	r.mu.Unlock()
+	select {
+	case q := <-own.taken:
+		return protocol.RegistryQuestion{Serial: q.serial, Room: q.Room}, nil
+	case <-time.After(offerLasts):
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.offers = slices.DeleteFunc(r.offers, func(o *offer) bool { return o == own }) // a question that it has just got goes to another
+	return none, ctx.Err()
+}
+
+func (r *relay) tell(_ context.Context, from *wire.Session, told protocol.RegistryAnswer) (none protocol.None, _ error) {
+	told.Rows = protocol.Within(from.Prefix, told.Rows, func(row protocol.Row) string { return row.Log.Room })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if q := r.open[told.Serial]; q != nil && len(q.answers) < cap(q.answers) {
+		q.answers <- answer{told, from.Prefix}
+	}
+	return none, nil
+}
+
+// offered lists the registries that some recorder is ready to read.
+func (r *relay) offered() []protocol.RegistryID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	registries := map[protocol.RegistryID]bool{}
+	for _, o := range r.offers {
+		registries[o.registry] = true
+	}
+	return slices.Collect(maps.Keys(registries))
+}

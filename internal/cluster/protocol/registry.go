@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+)
+
+// A recorder with a Seat.Registry promises that each run for which its host holds a state has a Row there, or its opening
+// on the nodes. A row goes only after that. So whoever reads a room's rows, and then its head, sees all such runs.
+// Only the product's servers can read the registry, so a node passes the question on to any one of their recorders.
+var (
+	// ReadRegistry returns rows, as some recorder has read them since the call began.
+	ReadRegistry = method[RegistryQuery, []Row](57, "read registry", readers, 256+history.MaxNameBytes).About(Unlogged, func(q RegistryQuery) []string { return []string{q.Room} })
+	// OfferRegistry waits for a question that the caller can answer. After a while it returns the zero one.
+	OfferRegistry = method[RegistryID, RegistryQuestion](58, "offer registry", cluster.RoleRecorder, 256).Roomless()
+	// TellRegistry answers it. Rows outside the caller's prefix are left out.
+	TellRegistry = method[RegistryAnswer, None](59, "tell registry", cluster.RoleRecorder, 16<<20).Roomless()
+)
+
+// RegistryLevel is the least at which a recorder names its registry.
+const RegistryLevel cluster.Level = 3
+
+// RegistryID stands for one generation of one registry. Zero is none.
+type RegistryID uint64
+
+// Row is a run that may have yet to reach the nodes.
+type Row struct {
+	Log        LogID
+	Recorder   Recorder
+	Spool      uint64 // its recorder's Seat.File, which outlasts a session
+	Tag, Epoch uint64 // as in the Claim that it will ask for
+}
+
+// RegistryQuery asks for a room's rows. A node itself asks for all, with no room.
+type RegistryQuery struct {
+	Registry RegistryID
+	Room     string
+}
+
+// RegistryQuestion is a query, as a node passes it on.
+type RegistryQuestion struct {
+	Serial uint64 // never zero
+	Room   string
+}
+
+// RegistryAnswer has the rows, or says why there are none.
+type RegistryAnswer struct {
+	Serial  uint64
+	Rows    []Row  `cbor:",omitempty"`
+	Failure string `cbor:",omitempty"`
+}

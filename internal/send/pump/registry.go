@@ -1,0 +1,78 @@
+package pump
+
+import (
+	"errors"
+
+	"example.com/splitpoint/internal/send/registrar"
+)
+
+// With a registry, the host gets a log only once its run has a row there, or its opening is on the nodes.
+
+// startRegistrar needs the link's Seat.
+func (p *pump) startRegistrar() {
+	r := p.recorder
+	if r.options.Registry != nil {
+		r.registrar = registrar.New(p.ctx, r.options.Registry, p.link, r.warn)
+		p.running.Go(r.registrar.Run)
+	}
+}
+
+// register gives a new run its ticket, if there is a registry.
+func (r *Recorder) register(l *Log) {
+	if r.registrar != nil {
+		l.ticket = r.registrar.NewTicket(l.id, l.writer.tag, l.writer.epoch)
+		l.writer.cover = l.ticket
+	}
+}
+
+// awaitRegistered closes a run that can't be, for which the host will then hold no state.
+func (r *Recorder) awaitRegistered(l *Log) error {
+	if l.ticket == nil {
+		return nil
+	}
+	l.hurried.Do(func() { r.loadWaits.Store(true); r.pump.wake() })
+	err := l.ticket.Await(r.options.RegistryTimeout)
+	if err == nil {
+		return nil
+	}
+	if closing := l.Close(); r.pump.ctx.Err() != nil {
+		return ErrClosed
+	} else if !errors.Is(closing, ErrClosed) { // the nodes may have refused it
+		return errors.Join(err, closing)
+	}
+	return err
+}
+
+// noteOnNodes says that enough nodes have the run's opening to save it, or that its room is erased.
+func (w *writer) noteOnNodes() {
+	w.cover.Release()
+	w.cover = nil
+}
+
+// renewedTag returns the tag of the run that takes over from this one, which its row may have named already.
+func (w *writer) renewedTag() uint64 {
+	if w.cover != nil {
+		return w.cover.Tag()
+	}
+	return newTag(w.rounding())
+}
+
+// resumeOnceCovered is for a run that is about to be closed, and to hand its records to a new one. Between the two only a row
+// tells of them, so it waits for one, however long the registry is down.
+func (p *pump) resumeOnceCovered(w *writer) {
+	r := p.recorder
+	if r.registrar == nil {
+		p.resume(w)
+		return
+	}
+	w.busy = true
+	ticket := r.registrar.NewTicket(w.log.id, newTag(w.rounding()), p.epochAfter(w.epoch))
+	p.running.Go(func() {
+		if ticket.Await(registrar.Forever) == nil {
+			p.post(func() {
+				w.cover = ticket
+				p.resume(w)
+			})
+		}
+	})
+}

@@ -1,0 +1,181 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/uplink"
+)
+
+const (
+	// callPatience bounds one call to the registry, and retryDelay is the pause after one that has failed.
+	callPatience, retryDelay = 2 * time.Second, 250 * time.Millisecond
+	// tidyInterval is how often the rows of dead recorders are looked for, and failed removals are tried again.
+	tidyInterval = time.Second
+	// mostRemoved bounds the rows of one call.
+	mostRemoved = 1024
+)
+
+// Errors that the host is told of.
+var (
+	ErrUnregistered    = errors.New("the run is neither in the registry nor saved on the nodes")
+	ErrOtherGeneration = errors.New("the registry isn't the one that this recorder began with, and is of no use to it until it is restarted")
+)
+
+// Registrar is safe for concurrent use.
+type Registrar struct {
+	ctx      context.Context // its life
+	registry Registry
+	link     *uplink.Link
+	warn     func(error)
+	id       atomic.Uint64 // a protocol.RegistryID, once a generation has been met
+	warned   atomic.Bool
+
+	mu      sync.Mutex
+	spent   []Row         // to be removed
+	pending int           // the rows that may be in the registry
+	news    chan struct{} // has a value once spent has grown
+}
+
+// New returns a registrar that lives as long as the context.
+func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(error)) *Registrar {
+	return &Registrar{ctx: ctx, registry: registry, link: link, warn: warn, news: make(chan struct{}, 1)}
+}
+
+// Run makes the promise, answers the nodes and removes rows, for the rest of its life.
+func (r *Registrar) Run() {
+	for r.id.Load() == 0 {
+		if _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
+			return
+		}
+	}
+	id := protocol.RegistryID(r.id.Load())
+	r.link.Promise(id)
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { r.link.OfferRegistry(r.ctx, id, r.read) })
+	for inherited := 0; r.ctx.Err() == nil; {
+		if h := r.link.Heritage.Load(); h != nil && len(h.Sent) > inherited && r.removeRowsOf(h.Sent[inherited:]) == nil {
+			inherited = len(h.Sent)
+		}
+		news := r.news
+		if r.removeSpent() != nil {
+			news = nil
+		}
+		select {
+		case <-news:
+		case <-time.After(tidyInterval):
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// anyRoom is listed to learn the generation.
+const anyRoom = "splitpoint"
+
+// meet fails unless a generation is the first that was met.
+func (r *Registrar) meet(generation string) error {
+	if generation == "" {
+		return errors.New("the registry has no generation")
+	}
+	id := uint64(idOf(generation))
+	if r.id.CompareAndSwap(0, id); r.id.Load() == id {
+		return nil
+	}
+	if r.warned.CompareAndSwap(false, true) {
+		r.warn(ErrOtherGeneration)
+	}
+	return ErrOtherGeneration
+}
+
+func (r *Registrar) list(ctx context.Context, room string) ([]Row, error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	generation, rows, err := r.registry.List(ctx, room)
+	if err != nil {
+		return nil, err
+	}
+	return rows, r.meet(generation)
+}
+
+// read is list for a node. A row that it can't read may be any run, so then it fails.
+func (r *Registrar) read(ctx context.Context, room string) ([]protocol.Row, error) {
+	rows, err := r.list(ctx, room)
+	decoded := make([]protocol.Row, len(rows))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		decoded[i], err = decode(rows[i])
+	}
+	return decoded, err
+}
+
+// removeRowsOf is for dead recorders' spools that are all sent.
+func (r *Registrar) removeRowsOf(spools []uint64) error {
+	rows, err := r.list(r.ctx, "")
+	if err != nil {
+		return err
+	}
+	return r.remove(slices.DeleteFunc(rows, func(row Row) bool {
+		decoded, err := decode(row)
+		return err != nil || !slices.Contains(spools, decoded.Spool)
+	}))
+}
+
+func (r *Registrar) remove(rows []Row) error {
+	for batch := range slices.Chunk(rows, mostRemoved) {
+		ctx, cancel := context.WithTimeout(r.ctx, callPatience)
+		err := r.registry.Remove(ctx, batch)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mostSpent bounds the memory of a registry that stays down. A row that is left behind changes no answer while the nodes have its run.
+const mostSpent = 1 << 15
+
+func (r *Registrar) spend(row Row) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.spent) == mostSpent {
+		r.pending--
+		return
+	}
+	r.spent = append(r.spent, row)
+	select {
+	case r.news <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Registrar) removeSpent() error {
+	r.mu.Lock()
+	rows := r.spent[:len(r.spent):len(r.spent)]
+	r.mu.Unlock()
+	if err := r.remove(rows); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spent, r.pending = r.spent[len(rows):], r.pending-len(rows)
+	return nil
+}
+
+// Linger gives the last rows a moment to be removed, once all runs are saved.
+func (r *Registrar) Linger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, retryDelay)
+	defer cancel()
+	isTidy := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.pending == 0
+	}
+	for !isTidy() && wait.For(ctx, time.Millisecond) == nil {
+	}
+}

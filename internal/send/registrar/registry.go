@@ -1,0 +1,59 @@
+// Package registrar keeps a recorder's promise to its registry: that each run for which the host holds a state has
+// a row there, or its opening on the nodes. It also reads the registry for the nodes, which have no way to.
+//
+// The promise is made to one generation of the registry, the first that the recorder meets. A row in any other doesn't count.
+package registrar
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// Registry and Row are described in package recorder.
+type (
+	Registry interface {
+		Add(ctx context.Context, row Row) (generation string, err error)
+		Remove(ctx context.Context, rows []Row) error
+		List(ctx context.Context, room string) (generation string, rows []Row, err error)
+	}
+	Row struct{ Room, ID, Replica, Server string }
+)
+
+// rowID is what a Row.ID holds, in hexadecimal.
+type rowID struct {
+	Version           uint8
+	Session           protocol.Session
+	Spool, Tag, Epoch uint64
+}
+
+const rowVersion = 1
+
+func encode(row protocol.Row) Row {
+	id, _ := binary.Append(nil, binary.BigEndian, rowID{rowVersion, row.Recorder.Session, row.Spool, row.Tag, row.Epoch}) // its size is fixed
+	return Row{Room: row.Log.Room, ID: hex.EncodeToString(id), Replica: row.Log.Replica, Server: row.Recorder.Name}
+}
+
+func decode(row Row) (protocol.Row, error) {
+	var id rowID
+	raw, err := hex.DecodeString(row.ID)
+	if err == nil {
+		_, err = binary.Decode(raw, binary.BigEndian, &id)
+	}
+	if err != nil || id.Version != rowVersion {
+		return protocol.Row{}, fmt.Errorf("the registry has a row that this recorder can't read: %.100q", row.ID)
+	}
+	return protocol.Row{
+		Log: protocol.LogID{Room: row.Room, Replica: row.Replica}, Recorder: protocol.Recorder{Session: id.Session, Name: row.Server},
+		Spool: id.Spool, Tag: id.Tag, Epoch: id.Epoch,
+	}, nil
+}
+
+func idOf(generation string) protocol.RegistryID {
+	return protocol.RegistryID(xxh3.HashString(generation) | 1)
+}

@@ -1,0 +1,51 @@
+package uplink
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// failedReadRest keeps a recorder that can't read its registry from taking the questions that others could answer.
+const failedReadRest = time.Second / 2
+
+// Promise has the vouches name the recorder's registry, from when the runs that it has inherited are sent: those may have no rows.
+func (l *Link) Promise(registry protocol.RegistryID) { l.registry.Store(uint64(registry)) }
+
+// promised returns the registry that a vouch names.
+func (l *Link) promised() protocol.RegistryID {
+	if l.Heritage.Load() == nil || l.to.Map().Level < protocol.RegistryLevel {
+		return 0
+	}
+	return protocol.RegistryID(l.registry.Load())
+}
+
+// OfferRegistry answers every node's questions about a registry, one at a time for each, until the context ends.
+func (l *Link) OfferRegistry(ctx context.Context, registry protocol.RegistryID, read func(ctx context.Context, room string) ([]protocol.Row, error)) {
+	l.withEachNode(ctx, func(ctx context.Context, node string) {
+		for ctx.Err() == nil {
+			if l.to.Map().Level < protocol.RegistryLevel || !l.answerOne(ctx, node, registry, read) {
+				_ = wait.For(ctx, failedReadRest)
+			}
+		}
+	})
+}
+
+// answerOne makes no Link.call, since its failure is no trouble for saving.
+func (l *Link) answerOne(ctx context.Context, node string, registry protocol.RegistryID, read func(context.Context, string) ([]protocol.Row, error)) (well bool) {
+	var question protocol.RegistryQuestion
+	body, err := l.to.Call(ctx, node, protocol.OfferRegistry.Method, protocol.Encode(registry))
+	if err != nil || protocol.Decode(body, &question) != nil {
+		return false
+	} else if question.Serial == 0 {
+		return true
+	}
+	answer := protocol.RegistryAnswer{Serial: question.Serial}
+	if answer.Rows, err = read(ctx, question.Room); err != nil {
+		answer.Rows, answer.Failure = nil, "can't read it: "+err.Error()
+	}
+	_, untold := l.to.Call(ctx, node, protocol.TellRegistry.Method, protocol.Encode(answer))
+	return err == nil && untold == nil
+}
