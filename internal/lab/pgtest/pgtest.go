@@ -1,0 +1,131 @@
+// Package pgtest runs real PostgreSQL servers for tests, on sockets in folders of their own.
+package pgtest
+
+import (
+	"database/sql"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+// Server is ended with its test.
+type Server struct {
+	t        *testing.T
+	programs string              // the folder
+	owner    *syscall.Credential // nil unless the test runs as root, which PostgreSQL refuses to be
+	dir      string
+	running  *exec.Cmd
+}
+
+// Start skips the test if PostgreSQL isn't installed.
+func Start(t *testing.T) *Server {
+	s := prepare(t)
+	s.run("initdb", "--no-sync", "--auth=trust", "--username=postgres", s.data())
+	s.Restart()
+	return s
+}
+
+func prepare(t *testing.T) *Server {
+	found := Must(filepath.Glob("/usr/lib/postgresql/*/bin/initdb")) // where Debian has it
+	if path, err := exec.LookPath("initdb"); err == nil {
+		found = append(found, path)
+	}
+	if len(found) == 0 {
+		t.Skip("PostgreSQL's initdb isn't installed")
+	}
+	s := &Server{t: t, programs: filepath.Dir(found[len(found)-1]), dir: Must(os.MkdirTemp("/tmp", "pg"))} // a socket's path must be short
+	if os.Geteuid() == 0 {
+		nobody := Must(user.Lookup("nobody"))
+		uid, gid := Must(strconv.Atoi(nobody.Uid)), Must(strconv.Atoi(nobody.Gid))
+		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+		Check(os.Chown(s.dir, uid, gid))
+	}
+	t.Cleanup(func() {
+		s.Crash()
+		Check(os.RemoveAll(s.dir))
+	})
+	return s
+}
+
+// Standby starts one that follows the server.
+func (s *Server) Standby() *Server {
+	standby := prepare(s.t)
+	standby.run("pg_basebackup", "--no-sync", "--checkpoint=fast", "--write-recovery-conf", "--dbname", s.URL(), "--pgdata", standby.data())
+	standby.Restart()
+	return standby
+}
+
+func (s *Server) data() string { return filepath.Join(s.dir, "data") }
+
+func (s *Server) command(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(filepath.Join(s.programs, program), args...)
+	cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Credential: s.owner}
+	return cmd
+}
+
+func (s *Server) run(program string, args ...string) {
+	if output, err := s.command(program, args...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%s: %v\n%s", program, err, output)
+	}
+}
+
+// URL is how to connect.
+func (s *Server) URL() string { return "postgres://postgres@/postgres?host=" + s.dir }
+
+// Open returns a pool that is closed with the test.
+func (s *Server) Open() *sql.DB {
+	db := Must(sql.Open("pgx", s.URL()))
+	s.t.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+// Restart starts a server that isn't running, and waits until it takes connections.
+func (s *Server) Restart() {
+	s.running = s.command("postgres", "-D", s.data(), "-k", s.dir, "-c", "listen_addresses=", "-c", "shared_buffers=16MB")
+	Check(s.running.Start())
+	db := s.Open()
+	defer db.Close()
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if err := db.Ping(); err == nil {
+			return
+		} else if time.Since(began) > 2*time.Minute {
+			s.t.Fatal("PostgreSQL doesn't start: ", err)
+		}
+	}
+}
+
+// Crash stops it with no checkpoint, so that it has to recover.
+func (s *Server) Crash() {
+	if s.running == nil {
+		return
+	}
+	s.Resume()
+	Check(s.running.Process.Signal(syscall.SIGQUIT))
+	_ = s.running.Wait() // its status says nothing
+	s.running = nil
+}
+
+// Pause freezes all its processes.
+func (s *Server) Pause() { s.signal(syscall.SIGSTOP) }
+
+// Resume wakes them.
+func (s *Server) Resume() { s.signal(syscall.SIGCONT) }
+
+// signal finds the children by their parent, since each leads a process group of its own.
+func (s *Server) signal(signal syscall.Signal) {
+	Check(s.running.Process.Signal(signal))
+	children, _ := exec.Command("pgrep", "-P", strconv.Itoa(s.running.Process.Pid)).Output() // it fails if there are none
+	for child := range strings.FieldsSeq(string(children)) {
+		_ = syscall.Kill(Must(strconv.Atoi(child)), signal) // it may have ended
+	}
+}
