@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -43,6 +44,9 @@ func (h *heldLines) tagAt(number uint64) uint64 {
 
 // takeOrHold holds a log's lines from its first that has no position.
 func (f *feeder) takeOrHold(line *lines.Line, number uint64) error {
+	if line.Opens || line.GivesUp {
+		return &lines.Error{Line: number, Cause: errors.New(`an "open" line is for live input`)}
+	}
 	h, name := &f.held, logName{line.Room, line.Replica}
 	if line.End && line.Room == "" && h.any.Load() {
 		for _, l := range h.logs {

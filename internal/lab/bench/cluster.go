@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
@@ -23,6 +24,9 @@ import (
 
 // Cluster is a running splitpoint cluster as a Target.
 type Cluster struct {
+	// ShippersRegistry, unless zero, is named by new shippers. They open all their logs before their first record, and so need no rows.
+	ShippersRegistry protocol.RegistryID
+
 	Recorders recorder.Options
 	Source    source.Source
 	Nodes     []*launch.Process // if the benchmark started them

@@ -28,6 +28,7 @@ type clusterShipper struct {
 	m       *cluster.Map
 	session protocol.Session
 	logs    []shippedLog
+	seat    protocol.Seat
 
 	unanswered   []atomic.Int32 // calls with records, for each node
 	begun, saved atomic.Int64   // shipments
@@ -53,6 +54,7 @@ func (c *Cluster) NewShipper(logs []PackedLog) (Shipper, error) {
 	s := &clusterShipper{client: wire.NewClient(cluster.NewView(c.config), wire.ClientOptions{}), m: m, unanswered: make([]atomic.Int32, len(m.Nodes))}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	rand.Read(s.session[:])
+	s.seat.Registry = c.ShippersRegistry
 	for _, log := range logs {
 		s.logs = append(s.logs, newShippedLog(log, m))
 	}
@@ -118,7 +120,7 @@ func coordinate[Request any](ctx context.Context, s *clusterShipper, left []Requ
 
 // vouch echoes each of a node's tokens, once the shipments that had begun by then are saved.
 func (s *clusterShipper) vouch(node *wire.Peer) {
-	request := protocol.VouchRequest{Session: s.session, Embedded: true, Inherited: true}
+	request := protocol.VouchRequest{Session: s.session, Seat: s.seat, Embedded: true, Inherited: true}
 	for s.ctx.Err() == nil {
 		reply, err := protocol.Vouch.Call(s.ctx, node, request)
 		if err != nil {

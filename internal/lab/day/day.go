@@ -96,6 +96,7 @@ func (r *run) open(ctx context.Context) (err error) {
 	}
 	r.say("loaded %.0f rooms on %d real recorders in %.1f s", r.plan.realRooms, r.plan.fleet.Servers, time.Since(start).Seconds())
 	if len(r.plan.backdrop.Rates) > 0 {
+		r.cluster.ShippersRegistry = r.fleet.RegistryID()
 		r.backdrop, err = bench.OpenBackdrop(ctx, r.plan.backdrop, r.cluster, r.narration)
 	}
 	r.figures.SetUpSeconds = time.Since(start).Seconds()

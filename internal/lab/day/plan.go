@@ -65,7 +65,7 @@ func (o *Options) plan() *plan {
 	questions := int(o.Pages * o.Duration.Seconds())
 	p.fleet = fleet.Options{
 		Seed: o.Seed, Shards: 1, Servers: realServers, Rates: withUnloaded(real), Rooms: len(real), Rate: p.realRecords,
-		Keys: values.Keys, Small: values.Small, Pages: questions, Healthy: questions, Forms: o.Forms,
+		Keys: values.Keys, Small: values.Small, Pages: questions, Healthy: questions, Forms: o.Forms, Registry: o.Registry,
 		Sick: lanes, SickFor: sickFor, Deploy: time.Duration(realShare * float64(o.Deploy)),
 		Session: meanGap(o.Loads * o.Scale / p.realRooms), StoreEvery: meanGap(o.Checks * o.Scale / checksOfAStore / p.realRooms),
 		WarmUp: o.WarmUp, Duration: o.Duration, Surge: o.Surge, Patience: o.Patience,

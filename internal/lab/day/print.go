@@ -17,6 +17,9 @@ import (
 // Print writes the figures as text: the answers, the phases, and last a summary that fits one screen.
 func (f *Figures) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if use := f.Answers.Load.Registry; use != nil {
+		fmt.Fprintf(w, "\nThe registry: %v\n", use)
+	}
 	f.Answers.PrintAnswers(w)
 	f.printPhases(w)
 	f.printWork(w)

@@ -54,6 +54,7 @@ type Load struct {
 	Starts     int                `json:"server_starts"` // the first ones included
 	Sicknesses map[ailment]int    `json:"sicknesses"`
 	Cores      map[string]float64 `json:"cores"` // of the processes on this machine, queries aside
+	Registry   *RegistryUse       `json:"registry,omitempty"`
 }
 
 // Row sums up the answers on one topic in one class of rooms. A post's time runs from its fault.

@@ -30,7 +30,7 @@ type Listing struct {
 func (f *Fleet) Results() (*Figures, []Outcome) {
 	d := f.day
 	d.onCall.wait()
-	figures := &Figures{Options: d.Options}
+	figures := &Figures{Options: d.Options, Load: Load{Registry: d.registry.use()}}
 	figures.addAnswers(d.onCall.answers)
 	var outcomes []Outcome
 	for _, a := range d.onCall.answers {

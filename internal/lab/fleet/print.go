@@ -29,6 +29,9 @@ func (f *Figures) Print(out io.Writer) error {
 	fmt.Fprintf(w, "  servers\t%d starts; %s\n", l.Starts, cmp.Or(list(l.Sicknesses, "%s: %d"), "none sick"))
 	fmt.Fprintf(w, "  a node down\t%.0f s\n", o.NodeDown*o.Duration.Seconds())
 	fmt.Fprintf(w, "  cores\t%s\n", list(l.Cores, "%s: %.2f"))
+	if l.Registry != nil {
+		fmt.Fprintf(w, "  registry\t%v\n", l.Registry)
+	}
 	fmt.Fprintf(w, "  leads checked\t%d\n", f.Leads)
 	if o.ReadBack {
 		fmt.Fprintf(w, "  read back\t%d records, %d faults\n", f.ReadBack.Records, f.ReadBack.Faults)

@@ -38,7 +38,7 @@ func Start(t *testing.T) *Server {
 func prepare(t *testing.T) *Server {
 	found := Must(filepath.Glob("/usr/lib/postgresql/*/bin/initdb")) // where Debian has it
 	if path, err := exec.LookPath("initdb"); err == nil {
-		found = append(found, path)
+		found = append(found, Must(filepath.EvalSymlinks(path)))
 	}
 	if len(found) == 0 {
 		t.Skip("PostgreSQL's initdb isn't installed")

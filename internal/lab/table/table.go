@@ -48,6 +48,13 @@ func (t *Table) Set(delay time.Duration, down bool) {
 	t.delay, t.down = delay, down
 }
 
+// Generation is the present one.
+func (t *Table) Generation() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.generation
+}
+
 // Len counts the rows.
 func (t *Table) Len() (rows int) {
 	t.mu.Lock()

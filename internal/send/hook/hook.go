@@ -54,5 +54,11 @@ func TagNextRun(r *recorder.Recorder, tag uint64) { inner(r).TagNextRun(tag) }
 // LimitEndedRuns is pump.Recorder's.
 func LimitEndedRuns(r *recorder.Recorder, most int) { inner(r).LimitEndedRuns(most) }
 
+// AwaitRegistered is pump.Log's.
+func AwaitRegistered(l *recorder.Log) error { return innerLog(l).AwaitRegistered() }
+
+// KeepRegistering is pump.Log's.
+func KeepRegistering(l *recorder.Log) { innerLog(l).KeepRegistering() }
+
 // SavedNumber is pump.Log's.
 func SavedNumber(l *recorder.Log) uint64 { return innerLog(l).SavedNumber() }

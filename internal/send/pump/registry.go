@@ -25,13 +25,29 @@ func (r *Recorder) register(l *Log) {
 	}
 }
 
-// awaitRegistered closes a run that can't be, for which the host will then hold no state.
-func (r *Recorder) awaitRegistered(l *Log) error {
+// AwaitRegistered is the wait that Recorder.Log leaves to a reader of lines, which must go on reading.
+func (l *Log) AwaitRegistered() error {
 	if l.ticket == nil {
 		return nil
 	}
+	r := l.recorder
 	l.hurried.Do(func() { r.loadWaits.Store(true); r.pump.wake() })
-	err := l.ticket.Await(r.options.RegistryTimeout)
+	return l.ticket.Await(r.options.RegistryTimeout)
+}
+
+// KeepRegistering is in place of that, for a run that has a state already.
+func (l *Log) KeepRegistering() {
+	if l.ticket != nil {
+		go func() { _ = l.ticket.Await(registrar.Forever) }() // it fails only once the recorder has stopped
+	}
+}
+
+// awaitRegistered closes a run that can't be, for which the host will then hold no state.
+func (r *Recorder) awaitRegistered(l *Log) error {
+	if r.options.Input != Host {
+		return nil
+	}
+	err := l.AwaitRegistered()
 	if err == nil {
 		return nil
 	}

@@ -84,7 +84,7 @@ func (r *Registrar) meet(generation string) error {
 	if generation == "" {
 		return errors.New("the registry has no generation")
 	}
-	id := uint64(idOf(generation))
+	id := uint64(IDOf(generation))
 	if r.id.CompareAndSwap(0, id); r.id.Load() == id {
 		return nil
 	}

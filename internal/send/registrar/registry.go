@@ -54,6 +54,7 @@ func decode(row Row) (protocol.Row, error) {
 	}, nil
 }
 
-func idOf(generation string) protocol.RegistryID {
+// IDOf is how the nodes know a generation.
+func IDOf(generation string) protocol.RegistryID {
 	return protocol.RegistryID(xxh3.HashString(generation) | 1)
 }

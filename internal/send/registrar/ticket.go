@@ -107,7 +107,7 @@ func (t *Ticket) add(ctx context.Context, headStart time.Duration) bool {
 	r.pending++
 	r.mu.Unlock()
 	defer t.noteWritten()
-	for {
+	for delay := retryDelay; ; delay = min(2*delay, callPatience) {
 		call, cancel := context.WithTimeout(ctx, callPatience)
 		generation, err := r.registry.Add(call, encode(t.row))
 		if cancel(); err == nil {
@@ -116,7 +116,7 @@ func (t *Ticket) add(ctx context.Context, headStart time.Duration) bool {
 		t.mu.Lock()
 		t.failure = err
 		t.mu.Unlock()
-		if err == nil || !t.pause(ctx, retryDelay) {
+		if err == nil || !t.pause(ctx, delay) {
 			return err == nil
 		}
 	}

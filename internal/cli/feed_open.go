@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/recorder"
+)
+
+// With a registry, a writer asks to open a log, and waits for the answer before it holds any state. Other logs' lines go on meanwhile.
+
+// Hundreds of recorders share the database, and each seldom needs it.
+const registryConnections, registryIdleTime = 2, 10 * time.Second
+
+// openRegistry makes no connection yet. Its error leaves out the URL, which may have a password.
+func openRegistry(url string) (*sql.DB, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, usagef("--registry takes a PostgreSQL URL, such as postgres://user@host/database")
+	}
+	db := stdlib.OpenDB(*config)
+	db.SetMaxOpenConns(registryConnections)
+	db.SetConnMaxIdleTime(registryIdleTime)
+	return db, nil
+}
+
+// registration is the feeder's part in a registry.
+type registration struct {
+	isOn    bool
+	warn    func(error) // is told once that the writer doesn't wait
+	warning sync.Once
+}
+
+var errNotOpened = errors.New(`a log has begun with no "open" line, so the registry may miss its run, and answers may be wrong while this recorder is silent`)
+
+// takeOpen opens a log, and answers once its run is registered.
+func (f *feeder) takeOpen(name logName, number uint64) error {
+	l := f.find(name)
+	l.announced, l.awaited = true, true
+	if err := f.use(name, l, nil, nil); err != nil {
+		return err
+	}
+	name, log := name.clone(), l.log
+	if log == nil {
+		f.acks.tellOpened(name, number, errors.New("the nodes have refused its log"))
+		return nil
+	}
+	go func() {
+		err := hook.AwaitRegistered(log)
+		if err != nil {
+			f.turn <- struct{}{}
+			if l.log == log {
+				_ = f.giveUp(name) // it fails only once the recorder has stopped
+			}
+			<-f.turn
+		}
+		f.acks.tellOpened(name, number, err)
+	}()
+	return nil
+}
+
+// giveUp closes a log that was only opened. Unlike an end line, that says nothing of other recorders' runs.
+func (f *feeder) giveUp(name logName) error {
+	if l := f.logs[name]; l != nil && l.awaited && !l.hasRecords() {
+		return f.close(name, l, (*recorder.Log).Close)
+	}
+	return nil
+}
+
+// noteUnopened is told of a log's first line. A writer that has restarted record begins with gaps and checks instead.
+func (r *registration) noteUnopened(line *lines.Line) {
+	if beginsAState := line.TakesPosition() && !line.Gap && line.Record.Kind != history.Check; r.isOn && beginsAState {
+		r.warning.Do(func() { r.warn(errNotOpened) })
+	}
+}
+
+// tellOpened answers the "open" line of some number.
+func (a *ackPrinter) tellOpened(name logName, number uint64, failure error) {
+	line := fmt.Appendf(appendLogName(nil, name), `,"line":%d,"opened":%t`, number, failure == nil)
+	if failure != nil {
+		line = canon.AppendText(append(line, `,"why":`...), failure.Error())
+	}
+	a.addNotice(append(line, "}\n"...))
+}
