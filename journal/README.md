@@ -157,3 +157,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Where a list of members was given](where-a-list-was-given.md) | Which of two lists is the later, and was a replica still a member at some record? |
 | [One owner for who has left, and one for silence](roster-and-silence.md) | Where does a rule about a missing run, or a replica that moved, belong? |
 | [A benchmark of the whole day](a-benchmark-of-the-whole-day.md) | How does the whole job fit one machine, and how much of it did 98968dba hold? |
+| [Registered runs](registered-runs.md) | How is a room answered while some other server is silent? |

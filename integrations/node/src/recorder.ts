@@ -2,7 +2,9 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { toError } from "./errors.js";
+import { isName } from "./limits.js";
 import { LineSplitter } from "./lines.js";
+import { Openings, type Opened } from "./openings.js";
 import { Outlet } from "./outlet.js";
 import { Tally } from "./tally.js";
 
@@ -60,6 +62,7 @@ export interface RecorderOptions {
 /** What the program prints. */
 type Notice =
   | Saved
+  | Opened
   | { line: number; from: object }
   | { question: number }
   | { taken: number }
@@ -105,6 +108,8 @@ export class Recorder implements Sink {
   readonly #maxWaitingBytes: number;
   readonly #awaitedPlaces = new Map<number, (from?: object) => void>();
   readonly #open = new Map<string, OpenLog>();
+  /** Is undefined with no registry. */
+  readonly #openings: Openings | undefined;
   /** In the order of their lines. */
   readonly #debts = new Set<Debt>();
   #program: { input: Outlet; kill: () => void; talks: boolean; questions: { number: number; lastHold: number }[] } | undefined;
@@ -137,6 +142,7 @@ export class Recorder implements Sink {
   constructor(source: string[] = [], options: RecorderOptions = {}) {
     this.#source = source;
     this.#options = options;
+    if (source.some((flag) => /^--registry(=|$)/.test(flag))) this.#openings = new Openings();
     this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
     this.#running = this.#run();
     process.on("exit", this.#handOver);
@@ -173,7 +179,28 @@ export class Recorder implements Sink {
     return true;
   }
 
+  /**
+   * With `--registry`, await it just before a replica holds any state, and don't load the room if it rejects.
+   * It ends any log of that name. Without that flag it does nothing.
+   */
+  async open(room: string, replica: string): Promise<void> {
+    if (!this.#openings || !isName(room) || !isName(replica)) return; // such a log isn't recorded, and says so
+    this.find({ room, replica })?.replace?.();
+    if (!this.write(JSON.stringify({ room, replica, open: true }), true)) throw new Error("the recorder is closed");
+    const line = this.#lines;
+    this.#flush();
+    try {
+      await this.#openings.await(nameOf({ room, replica }), line);
+    } catch (thrown) {
+      this.write(JSON.stringify({ room, replica, open: false }), true); // the program may yet come to the first line
+      throw thrown;
+    }
+  }
+
   enlist(log: OpenLog): void {
+    if (this.#openings?.begin(nameOf(log)) === false) {
+      this.report(new Error(`the log ${nameOf(log)} has begun without recorder.open, so answers may be wrong while this server is silent`));
+    }
     this.find(log)?.replace?.();
     this.#open.set(nameOf(log), log);
     this.#opening = true;
@@ -241,6 +268,7 @@ export class Recorder implements Sink {
       if (this.#dropped === 0) log.check(true);
     }
     this.#closing = true;
+    this.#openings?.failAll("the recorder is closed");
     if (this.#restart) this.#running = this.#run();
     // Any open log may have lost its last lines, and must not pass for complete.
     this.#closed = this.#dropped === 0;
@@ -352,6 +380,7 @@ export class Recorder implements Sink {
     try {
       const notice = JSON.parse(text) as Notice;
       if ("from" in notice) this.#awaitedPlaces.get(notice.line)?.(notice.from);
+      else if ("opened" in notice) this.#openings?.hear(notice);
       else if ("lost" in notice) this.#hearLoss(notice, new Error(notice.lost));
       else if ("check" in notice) this.find(notice)?.check();
       else if ("question" in notice) {
@@ -399,6 +428,7 @@ export class Recorder implements Sink {
     this.#held = [];
     this.#heldBytes = this.#lines = this.#lastHistoryLine = 0;
     for (const settle of this.#awaitedPlaces.values()) settle();
+    this.#openings?.failAll(error.message);
     for (const debt of this.#debts) {
       for (const line of debt.lines) this.#add(line);
       debt.line = this.#lines;

@@ -48,12 +48,15 @@ export class Splitpoint implements Extension {
     const { recorder, server, fetch, connect, onError } = this.#options;
     const unsent: Event[] = []; // loading can write an event, and so can the first to arrive
     let send = (event: Event): void => void unsent.push(event);
+    const name = `${server}-${randomUUID().slice(-12)}`;
+    const start = (await fetch(room)) ?? undefined;
+    await recorder.open(room, name); // last, so that no failure leaves its log open
     const replica = recordUnder(peerOrigin, document, {
       room,
-      name: `${server}-${randomUUID().slice(-12)}`,
+      name,
       recorder,
       onError,
-      start: (await fetch(room)) ?? undefined,
+      start,
       // Hocuspocus applies, with no origin, any document that a hook returns for the load.
       isClient: (origin) => origin instanceof Connection || (document.isLoading && !origin),
       send: (event) => {

@@ -43,6 +43,14 @@ test("a Hocuspocus hook that returns its document leaves no gap", async () => {
   assert.deepEqual([errors, lines.all.filter(({ payload }) => payload).length], [[], 1]);
 });
 
+test("a load whose run can't be registered fails, and records nothing", async () => {
+  const lines = new Lines();
+  lines.open = () => Promise.reject(new Error("unregistered"));
+  const splitpoint = new Splitpoint({ recorder: lines as unknown as Recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve() });
+  await assert.rejects(new Hocuspocus({ extensions: [splitpoint] }).openDirectConnection("notes"), /unregistered/);
+  assert.deepEqual(lines.all, []);
+});
+
 test("a load that a later hook fails closes its channel and its log", async () => {
   const [lines, close] = [new Lines(), mock.fn()];
   const recorder = lines as unknown as Recorder;

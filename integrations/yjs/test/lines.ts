@@ -20,6 +20,11 @@ export class Lines implements Sink {
     return true;
   }
 
+  /** As a recorder with no registry. */
+  open(): Promise<void> {
+    return Promise.resolve();
+  }
+
   of(replica: string): Line[] {
     return this.all.filter((line) => line.replica === replica);
   }

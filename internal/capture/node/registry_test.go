@@ -276,6 +276,39 @@ func TestAKillAfterARowCostsNothingOnceTheSpoolIsSent(t *testing.T) {
 	})
 }
 
+func TestARunThatCameWholeOutOfASpoolIsNotHeldByItsRegisteredHeir(t *testing.T) {
+	withProduct(t, func(p *product) {
+		options := recorder.Options{Name: "away", Registry: p.table, Spool: p.TempDir()}
+		home, killed := p.host("home"), p.hostWith(options)
+		snapshot := p.load(killed, "b", firstStored).snapshot()
+		crash(killed)
+		p.hostWith(options)
+		time.Sleep(15 * time.Second)
+		for _, replica := range p.members {
+			p.load(home, replica, snapshot).unload()
+		}
+		p.cutOnceSettled()
+		time.Sleep(15 * time.Second)
+		p.expectBare("the answer", "agree")
+	})
+}
+
+// A run that begins in a gap may be closed, and its records given to a new one. In between, only a row tells of them.
+func TestARunThatIsPlacedAnewWaitsForARow(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.record("r", 1, 10, "x")
+		p.record("r", 21, 30, "x")
+		second := p.host("second")
+		p.table.Set(0, true)
+		give(second, "r", 5, 30, "x")
+		time.Sleep(time.Minute)
+		Equal(p.T, "it is closed meanwhile", Must(p.reader.Logs(p.soon(), "r"))[0].Newest().Closed, false)
+		p.table.Set(0, false)
+		Check(second.Close(p.soon()))
+		Equal(p.T, "rows that were written, and are left", fmt.Sprint(p.table.Adds.Load(), p.table.Len()), "1 0")
+	})
+}
+
 func TestASealMakesAGapOfARow(t *testing.T) {
 	for _, past := range []string{"a closed room", "a reload", "a first load", "a move"} {
 		for _, down := range []bool{false, true} {

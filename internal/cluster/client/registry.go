@@ -76,10 +76,10 @@ func (v *view) holdersAmong(unheard []protocol.Enrolled) (holders []protocol.Ses
 	for _, log := range v.logs {
 		for _, run := range log.Runs {
 			switch {
-			case run.Closed || slices.Contains(holders, run.Session):
+			case run.Closed || run.Drained || slices.Contains(holders, run.Session):
 			case slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.Session == run.Session }):
 				holders = append(holders, run.Session)
-			case !run.Ended() && !run.Drained && !v.live[run.Session]:
+			case !run.Ended() && !v.live[run.Session]:
 				return nil, errMayHoldARun
 			}
 		}

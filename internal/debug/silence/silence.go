@@ -21,9 +21,9 @@
 // # Whose silence counts
 //
 // Nothing here knows of single recorders. Silence comes in by two values, each for one room: the Roll, and
-// source.Head.Heard, from which a source also works out each log's Unproved and Unvouched. So a recorder that can
-// hold no run of some room casts no suspicion on it once the source leaves it out of those two. What is Traced or
-// Lost stays.
+// source.Head.Heard, from which a source also works out each log's Unproved and Unvouched. A cluster's client leaves
+// a recorder out of the Roll if its registry shows that it holds no run of the room. Heard still goes by all recorders,
+// and only decides where the roll is called. What is Traced stays.
 package silence
 
 import (

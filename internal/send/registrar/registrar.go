@@ -48,7 +48,7 @@ func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(er
 	return &Registrar{ctx: ctx, registry: registry, link: link, warn: warn, news: make(chan struct{}, 1)}
 }
 
-// Run makes the promise, answers the nodes and removes rows, for the rest of its life.
+// Run learns the generation, answers the nodes and removes rows, for the rest of its life.
 func (r *Registrar) Run() {
 	for r.id.Load() == 0 {
 		if _, err := r.list(r.ctx, anyRoom); err != nil && wait.For(r.ctx, tidyInterval) != nil {
@@ -56,7 +56,6 @@ func (r *Registrar) Run() {
 		}
 	}
 	id := protocol.RegistryID(r.id.Load())
-	r.link.Promise(id)
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { r.link.OfferRegistry(r.ctx, id, r.read) })
@@ -79,13 +78,14 @@ func (r *Registrar) Run() {
 // anyRoom is listed to learn the generation.
 const anyRoom = "splitpoint"
 
-// meet fails unless a generation is the first that was met.
+// meet makes the promise to the first generation, and fails for any other.
 func (r *Registrar) meet(generation string) error {
 	if generation == "" {
 		return errors.New("the registry has no generation")
 	}
 	id := uint64(IDOf(generation))
 	if r.id.CompareAndSwap(0, id); r.id.Load() == id {
+		r.link.Promise(protocol.RegistryID(id))
 		return nil
 	}
 	if r.warned.CompareAndSwap(false, true) {

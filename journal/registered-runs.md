@@ -1,0 +1,52 @@
+# Registered runs
+
+## The problem
+
+Among 400 servers one is nearly always silent, and it may have loaded any room. On two days of `bench fleet` at 98968dba, in rooms that no sick server held, a bare `bisect` named the event for 67 of 151 pages, and 47 of 124 healthy rooms agreed. The refusals are right: in twin pasts the nodes hold the same, and the truths differ. So the missing fact has to be recorded where a cut-off server can still write it: in the product's database.
+
+## The design
+
+A registered recorder keeps one promise. **Before its host holds a state for a run, the run has a row in the registry, or its opening is saved on the nodes. The row goes only after that opening is saved.** Its vouches name the registry's generation, and the roll keeps that.
+
+If a roll call misses only such recorders, the reader reads the room's rows, and then its head. It passes over their silence unless a row's run is missing from that head, or the head has a run of theirs that is neither closed nor drained.
+
+**Proof.** Take a silent recorder's run that had a state when the roll was called. Either its row was there when the rows were read, or its opening had been saved before, and so is in the later head. If the head lacks it, the row is found. If the head has it and it is open, the recorder still counts. If it is closed or drained, all its records are saved. So nothing of that recorder's is missing, which is what a roll call proves. No clock or lease takes part, and any failure leaves the roll call as it was.
+
+It all happens behind `CallRoll` and `Muster` in the client. So no rule of a verdict has changed, traces still count, and exports, sweepers and `serve` need nothing of their own.
+
+| Part | Why |
+| --- | --- |
+| A recorder uses only the first generation that it meets. | With two databases alive, it could otherwise write to one while readers read the other. |
+| A node has some recorder read the rows. | Nodes and debuggers need no credentials for the product's database. |
+| The promise waits until inherited spools are sent. | Their runs may have no rows. |
+| A run that is placed anew waits for a row before the old one is closed. | In between, nothing else tells of it. |
+| A restore of all nodes turns it off, until that is confirmed. | It may have lost an opening whose row has gone. |
+| The nodes open a silent recorder's registered runs in its stead. | See below. |
+| After 25 ms, a reader tries the registry beside the muster, and waits only for the room's holders. | A muster waits for every sound recorder. The muster goes on, so a dead database adds nothing. |
+
+## What failed
+
+- **Reading rows only where a run is suspected.** The 17th schedule changed its answer: an unlisted newcomer had erred first, and no rule suspects one. The registry had its row, but nobody asked. A server that no node had heard was missed likewise. Now each node reads all rows every 2 s, and opens the runs of recorders that are overdue, written off or unknown. A reader's read does so at once.
+- **Making gaps of rows at the seal.** It needed the registry to be up just then, and three ways into a seal. Standing in made all that needless: the run is an ordinary silent log by then.
+- **Counting every unclosed run.** The first day of `bench fleet` refused 9 of 404 questions in rooms that no sick server held. Each had a run out of a killed server's spool, whose heir had since died. Such a run is whole.
+
+## What it doesn't cover
+
+- A database that loses a commit and keeps its generation, or nodes that lose both copies of an opening while its recorder is silent.
+- A host that loads a room after the error.
+- A split that no rule calls the roll for, in the 2 to 5 s before the nodes stand in for a newcomer's run. So it is with no registry, for as long as the cut lasts.
+- A row that was left behind, for an empty run that the nodes have since forgotten, becomes a silent log once its recorder is silent. That needs a seal.
+
+## Numbered runs
+
+[The other design](../experiments/numbered-runs) has the product count each room's runs. Over four days of `bench fleet` it got 712 of 712 guide pages with no hashes, 710 of 712 with two, and 595 of 595 healthy rooms. The whole command's p99 was 126 to 775 ms. It lost for these, each shown in a trial:
+
+| Trial | Numbered runs | The registry |
+| --- | --- | --- |
+| A kill just after the write | The room is refused for good. | Nothing, once the spool is sent. Otherwise a gap in that room, after a seal. |
+| The write fails | Nothing is recorded, and the room agrees. | The nodes take the run, or the load fails. |
+| A listed member errs on an older, unheard recorder | `agree`, and then a later culprit | Refused |
+| The table is made anew | A false `agree` | Refused |
+| One server reads a stale copy | `agree` and refusal alternate. | PostgreSQL's read fails there, and another recorder is asked. |
+| The counter begins at 1,000, or is turned off | Refused | There is no count. |
+| The database is dead, and nobody is silent | 1.26 s more | No more |
