@@ -28,7 +28,7 @@ It all happens behind `CallRoll` and `Muster` in the client. So no rule of a ver
 
 - **Reading rows only where a run is suspected.** The 17th schedule changed its answer: an unlisted newcomer had erred first, and no rule suspects one. The registry had its row, but nobody asked. A server that no node had heard was missed likewise. Now each node reads all rows every 2 s, and opens the runs of recorders that are overdue, written off or unknown. A reader's read does so at once.
 - **Making gaps of rows at the seal.** It needed the registry to be up just then, and three ways into a seal. Standing in made all that needless: the run is an ordinary silent log by then.
-- **Counting every unclosed run.** The first day of `bench fleet` refused 9 of 404 questions in rooms that no sick server held. Each had a run out of a killed server's spool, whose heir had since died. Such a run is whole.
+- **Counting every unclosed run.** The first day of `bench fleet` refused 9 of 377 questions in rooms that no sick server held. Each had a run out of a killed server's spool, whose heir had since died. Such a run is whole.
 
 ## What it doesn't cover
 
