@@ -17,7 +17,9 @@ import (
 	"example.com/splitpoint/registry/postgres"
 )
 
-func rowOf(room, id string) recorder.Row { return recorder.Row{Room: room, ID: id, Replica: "a", Server: "pod"} }
+func rowOf(room, id string) recorder.Row {
+	return recorder.Row{Room: room, ID: id, Replica: "a", Server: "pod"}
+}
 
 func generationOf(t *testing.T, r *postgres.Registry) string {
 	generation, _, err := r.List(t.Context(), "r")

@@ -15,7 +15,7 @@ import (
 
 	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
 
-	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/expect"
 )
 
 // Server is ended with its test.
@@ -36,23 +36,23 @@ func Start(t *testing.T) *Server {
 }
 
 func prepare(t *testing.T) *Server {
-	found := Must(filepath.Glob("/usr/lib/postgresql/*/bin/initdb")) // where Debian has it
+	found := expect.Must(filepath.Glob("/usr/lib/postgresql/*/bin/initdb")) // where Debian has it
 	if path, err := exec.LookPath("initdb"); err == nil {
-		found = append(found, Must(filepath.EvalSymlinks(path)))
+		found = append(found, expect.Must(filepath.EvalSymlinks(path)))
 	}
 	if len(found) == 0 {
 		t.Skip("PostgreSQL's initdb isn't installed")
 	}
-	s := &Server{t: t, programs: filepath.Dir(found[len(found)-1]), dir: Must(os.MkdirTemp("/tmp", "pg"))} // a socket's path must be short
+	s := &Server{t: t, programs: filepath.Dir(found[len(found)-1]), dir: expect.Must(os.MkdirTemp("/tmp", "pg"))} // a socket's path must be short
 	if os.Geteuid() == 0 {
-		nobody := Must(user.Lookup("nobody"))
-		uid, gid := Must(strconv.Atoi(nobody.Uid)), Must(strconv.Atoi(nobody.Gid))
+		nobody := expect.Must(user.Lookup("nobody"))
+		uid, gid := expect.Must(strconv.Atoi(nobody.Uid)), expect.Must(strconv.Atoi(nobody.Gid))
 		s.owner = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-		Check(os.Chown(s.dir, uid, gid))
+		expect.Check(os.Chown(s.dir, uid, gid))
 	}
 	t.Cleanup(func() {
 		s.Crash()
-		Check(os.RemoveAll(s.dir))
+		expect.Check(os.RemoveAll(s.dir))
 	})
 	return s
 }
@@ -84,7 +84,7 @@ func (s *Server) URL() string { return "postgres://postgres@/postgres?host=" + s
 
 // Open returns a pool that is closed with the test.
 func (s *Server) Open() *sql.DB {
-	db := Must(sql.Open("pgx", s.URL()))
+	db := expect.Must(sql.Open("pgx", s.URL()))
 	s.t.Cleanup(func() { _ = db.Close() })
 	return db
 }
@@ -92,7 +92,7 @@ func (s *Server) Open() *sql.DB {
 // Restart starts a server that isn't running, and waits until it takes connections.
 func (s *Server) Restart() {
 	s.running = s.command("postgres", "-D", s.data(), "-k", s.dir, "-c", "listen_addresses=", "-c", "shared_buffers=16MB")
-	Check(s.running.Start())
+	expect.Check(s.running.Start())
 	db := s.Open()
 	defer db.Close()
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
@@ -110,7 +110,7 @@ func (s *Server) Crash() {
 		return
 	}
 	s.Resume()
-	Check(s.running.Process.Signal(syscall.SIGQUIT))
+	expect.Check(s.running.Process.Signal(syscall.SIGQUIT))
 	_ = s.running.Wait() // its status says nothing
 	s.running = nil
 }
@@ -123,9 +123,9 @@ func (s *Server) Resume() { s.signal(syscall.SIGCONT) }
 
 // signal finds the children by their parent, since each leads a process group of its own.
 func (s *Server) signal(signal syscall.Signal) {
-	Check(s.running.Process.Signal(signal))
+	expect.Check(s.running.Process.Signal(signal))
 	children, _ := exec.Command("pgrep", "-P", strconv.Itoa(s.running.Process.Pid)).Output() // it fails if there are none
 	for child := range strings.FieldsSeq(string(children)) {
-		_ = syscall.Kill(Must(strconv.Atoi(child)), signal) // it may have ended
+		_ = syscall.Kill(expect.Must(strconv.Atoi(child)), signal) // it may have ended
 	}
 }
