@@ -10,8 +10,8 @@ import (
 // compare demands that any two lanes are equal at each of their matches on a key just if they began so.
 func (c *Collator) compare(id int32, leaf *Leaf) Alarm {
 	k, lanes := &c.keys[id], len(c.room.lanes)
-	if k.untied && !c.fillUnlisted(k, leaf) {
-		return Untied
+	if k.untied {
+		c.fillUnlisted(k, leaf)
 	}
 	var start, end [Lanes]uint64
 	damaged := false
@@ -59,9 +59,7 @@ func (c *Collator) matchesAreAsBegun(id int32, start *[Lanes]uint64) bool {
 }
 
 // fillUnlisted takes a lane that doesn't list a key to have held what it next finds, or else what another does. That is a claim.
-// It reports false if an earlier match may have taken a later use of the key.
-func (c *Collator) fillUnlisted(k *key, leaf *Leaf) bool {
-	c.sawUntied = true
+func (c *Collator) fillUnlisted(k *key, leaf *Leaf) {
 	var starts [Lanes]*entry
 	some, assumed := block.Absent, false
 	for lane := range c.room.lanes {
@@ -69,9 +67,6 @@ func (c *Collator) fillUnlisted(k *key, leaf *Leaf) bool {
 		first := slices.IndexFunc(strand, func(s entry) bool { return s.listed })
 		if assumed = assumed || first != 0; first >= 0 {
 			starts[lane], some = &strand[first], strand[first].before
-		}
-		if pos := c.recordOf(strand[0].event, lane).pos; first != 0 && c.room.mayHavePassed(lane, k.hash, pos) {
-			return false
 		}
 	}
 	for lane := range c.room.lanes {
@@ -90,7 +85,6 @@ func (c *Collator) fillUnlisted(k *key, leaf *Leaf) bool {
 		at := Place{0, c.recordOf(c.strands[k.from[0]].event, 0).pos}
 		leaf.Claims = append(leaf.Claims, Claim{at, strings.Clone(k.name), c.outline.Hash(some), true})
 	}
-	return true
 }
 
 // untiedMatchesAreEqual goes pair by pair, since an event is on a key only for those of which one lists it.

@@ -1,6 +1,10 @@
 package collate
 
-import "example.com/splitpoint/internal/format/block"
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/format/block"
+)
 
 // matcher has a batch's records by key.
 type matcher struct {
@@ -21,10 +25,14 @@ type entry struct {
 
 // settle compares and forgets the greatest set of events on which all lanes match, as the pass's does.
 func (c *Collator) settle(leaf *Leaf) Alarm {
-	c.listStrands()
+	c.measureStrands()
+	if !c.listStrands() {
+		return Untied
+	}
 	if alarm := c.block(); alarm != Calm {
 		return alarm
 	}
+	leaf.Equal = slices.Grow(leaf.Equal, len(c.keys))
 	for id := range c.keys {
 		if k := &c.keys[id]; k.from[0] < k.to[0] {
 			if alarm := c.compare(int32(id), leaf); alarm != Calm {
@@ -38,12 +46,13 @@ func (c *Collator) settle(leaf *Leaf) Alarm {
 	return c.carry(leaf)
 }
 
-func (c *Collator) listStrands() {
+// measureStrands gives each key an empty strand for each lane, with room for its entries.
+func (c *Collator) measureStrands() {
 	total := int32(0)
 	for i := range c.records {
 		r := &c.records[i]
 		e := &c.events[r.event]
-		r.slots = total
+		r.slots, c.sawUntied = total, c.sawUntied || e.untied
 		for _, id := range c.keysOf(e) {
 			k := &c.keys[id]
 			k.to[r.lane], total = k.to[r.lane]+1, total+1
@@ -58,6 +67,10 @@ func (c *Collator) listStrands() {
 			k.from[lane], k.to[lane], total = total, total, total+k.to[lane]
 		}
 	}
+}
+
+// listStrands reports false if a record lacks a key of its event, and an earlier match may have taken a later use of that.
+func (c *Collator) listStrands() bool {
 	for i := range c.records {
 		r := &c.records[i]
 		uses := c.usesOf(r)
@@ -66,11 +79,14 @@ func (c *Collator) listStrands() {
 			s := &c.strands[*at]
 			if s.event, s.listed = r.event, len(uses) > 0 && uses[0].key == id; s.listed {
 				s.before, s.after, uses = uses[0].before, uses[0].after, uses[1:]
+			} else if c.room.mayHavePassed(int(r.lane), c.keys[id].hash, r.pos) {
+				return false
 			}
 			c.slots[int(r.slots)+n] = *at
 			*at++
 		}
 	}
+	return true
 }
 
 // slotsOf returns where a lane's record of an event lies in the strand of each key.

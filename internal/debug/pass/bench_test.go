@@ -23,7 +23,7 @@ var (
 	documentsFlag = flag.Bool("documents", false, "that room has big values or state keys")
 )
 
-// BenchmarkUnswept times the pass alone, by rounds and then with sieves, and checks that both find the same.
+// BenchmarkUnswept times the pass alone, by rounds and then with collators, and checks that both find the same.
 func BenchmarkUnswept(b *testing.B) {
 	if *exportFlag == "" {
 		b.Skip("it needs -export")
@@ -36,13 +36,13 @@ func BenchmarkUnswept(b *testing.B) {
 	for name, err := range file.Rooms(b.Context()) {
 		expect.Check(err)
 		var found [][]string
-		for _, sieves := range []int{0, runtime.GOMAXPROCS(0)} {
-			b.Run(fmt.Sprint(name, "/sieves=", sieves), func(b *testing.B) {
+		for _, collators := range []int{0, runtime.GOMAXPROCS(0)} {
+			b.Run(fmt.Sprint(name, "/collators=", collators), func(b *testing.B) {
 				replayer, began, events := replay.New(r), cpuNanoseconds(), 0.0
 				for b.Loop() {
 					room := expect.Must(timeline.Open(b.Context(), file, name))
 					room.ReadTogether(room.Logs)
-					found = append(found, expect.Must(splitsIn(room, pass.Options{Replayer: replayer, Pace: pass.DefaultPace, Sieves: sieves})))
+					found = append(found, expect.Must(splitsIn(room, pass.Options{Replayer: replayer, Pace: pass.DefaultPace, Collators: collators})))
 					events += float64(room.Logs[0].End)
 				}
 				b.ReportMetric(float64(cpuNanoseconds()-began)/events, "cpu-ns/event")

@@ -299,6 +299,22 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 	return s, failed
 }
 
+// Lasting lists the records that showed up to some number of the witnessed splits whose damage some lanes still have.
+func (s *State) Lasting(most int) (shown []history.Place) {
+	for _, pair := range s.pairs {
+		for _, incident := range pair.Incidents {
+			for _, split := range incident.Splits {
+				if len(shown) == most {
+					return shown
+				} else if split.Witnessed && !incident.MayHaveHealed() {
+					shown = append(shown, split.Shown())
+				}
+			}
+		}
+	}
+	return shown
+}
+
 // Frontier lists, for each lane, the last record before the first event that waits for a match.
 func (s *State) Frontier() []history.Place {
 	places := s.Lanes()

@@ -63,7 +63,7 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 // lastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
 func (l *Log) lastBearingOn(keys []string, from, to history.Pos) history.Interval {
 	if l.Room.BearingOn == nil {
-		return history.Interval{From: from, To: to}
+		return l.lastNoted(keys, from, to)
 	}
 	return l.Room.BearingOn(l, keys, from, to)
 }

@@ -53,7 +53,7 @@ func (d *decision) followHeirs() error {
 	wider.borrowBook(d.inquiry)
 	d.inquiry.sat += wider.sat
 	if linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
-		wider.lasting = 0 // or the judge would make haste
+		wider.needsEverySplit = true
 		all, err := wider.findSurely()
 		if errors.Is(err, marks.ErrUnusable) {
 			wider.book = marks.New(d.src, d.Room)

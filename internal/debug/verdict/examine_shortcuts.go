@@ -59,7 +59,7 @@ func (in *inquiry) findByShortCuts() (*analysis, error) {
 	if settled, err := f.settled(); settled || err != nil {
 		return f, err
 	}
-	in.lasting = 0
+	in.needsEverySplit = true
 	return in.findByShortCuts()
 }
 

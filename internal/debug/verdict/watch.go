@@ -73,8 +73,8 @@ func (w *Watch) PassOptions(hints *pass.Hints, forest func() (*lineage.Forest, e
 	return w.in.passOptions(hints, forest)
 }
 
-// Sieves is how many of some cores a pass may sift on.
-func (w *Watch) Sieves(cores int) int { return w.in.extent.sieves(cores) }
+// Collators is how many of some cores a pass may collate on.
+func (w *Watch) Collators(cores int) int { return w.in.extent.collators(cores) }
 
 // Resume has a pass work from the book's newest state that fits, and from earlier ones while it finds that it has guessed wrong.
 // The work must rewind the book to the state that it is given, or with nil to the room's beginning. What is left then holds under this reducer.

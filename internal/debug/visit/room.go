@@ -57,7 +57,7 @@ type room struct {
 	dirty           bool       // it has read records since
 	replays         int64      // the same
 	redacted        bool       // content has been taken out since
-	sieves          int        // as in pass.Options, for this visit
+	collators       int        // as in pass.Options, for this visit
 	crowd           int        // steps that waited after the last visit with a forest
 	weight          uint64
 	opened, visited time.Time
@@ -124,8 +124,8 @@ func (r *room) visitOptions(hints *pass.Hints) pass.Options {
 	options.Patience, options.Growing = 2*r.book().Stride, true
 	suspect := func(at history.Place) { r.book().Suspect(at.Replica, at.Pos, at.Pos) }
 	options.Evidence = &pass.Evidence{Reducer: r.reducer, Exam: &r.book().Exam, Suspect: suspect}
-	options.Sieves = r.sieves
-	options.Leapt = func(first history.Place, times []int64) { r.book().Clock(first.Replica).NoteAll(first.Pos, times) }
+	options.Collators = r.collators
+	options.Jumped = func(first history.Place, times []int64) { r.book().Clock(first.Replica).NoteAll(first.Pos, times) }
 	return options
 }
 

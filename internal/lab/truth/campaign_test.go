@@ -143,8 +143,9 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 		sweepWith = otherBuild{sweepWith, pick[uint64](t.plan, 1, 3, 20)}
 	default:
 	}
-	sweeper, sent := visit.NewSweeper(src, src, sweepWith), map[string]int{}
-	sweeper.Pace = t.anyPace()
+	pace := t.anyPace()
+	sweeper, sent := visit.NewSweeper(inBlocks(src, pace), src, sweepWith), map[string]int{}
+	sweeper.Pace = pace
 	for round := 1; round <= rounds; round++ {
 		if err := t.grow(src, view, sent, round, rounds); err != nil {
 			return nil, err

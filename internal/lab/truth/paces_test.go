@@ -23,7 +23,7 @@ func (t *trial) askAtEveryPace(ctx context.Context, view truth.View, src *memory
 	want := expect.Must(verdict.Bisect(ctx, src, q))
 	compare := func(src source.Source, how circumstance, pace uint64) *failure {
 		q.Oracle, q.Pace = false, pace
-		got := expect.Must(verdict.Bisect(ctx, src, q))
+		got := expect.Must(verdict.Bisect(ctx, inBlocks(src, pace), q))
 		if answer(got) == answer(want) {
 			return nil
 		}

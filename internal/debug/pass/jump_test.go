@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	rooms     = flag.Uint64("rooms", 20, "how many rooms to leap in")
+	rooms     = flag.Uint64("rooms", 20, "how many rooms to jump in")
 	firstSeed = flag.Uint64("first", 0, "the seed of the first")
 )
 
@@ -47,7 +47,7 @@ type stored struct {
 	moved history.Pos
 }
 
-const blockRecords = 256
+const blockRecords = 64
 
 func (s stored) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
 	spans, err := s.Source.Read(ctx, room, ranges)
@@ -88,8 +88,8 @@ func generate(config sim.Config) stored {
 	return src
 }
 
-func splitsOf(ctx context.Context, src source.Source, sieves int) ([]string, error) {
-	return splitsIn(expect.Must(timeline.Open(ctx, src, "r")), pass.Options{Replayer: replay.New(kv.Reducer{}), Pace: 128, Sieves: sieves})
+func splitsOf(ctx context.Context, src source.Source, collators int) ([]string, error) {
+	return splitsIn(expect.Must(timeline.Open(ctx, src, "r")), pass.Options{Replayer: replay.New(kv.Reducer{}), Pace: 128, Collators: collators})
 }
 
 // splitsIn passes over a room, and lists its splits in a fixed order.
@@ -132,7 +132,7 @@ func anyBusyRoom(seed uint64) sim.Config {
 		c.Lives = []sim.Life{{Kind: sim.Restart, Checked: true, Event: 1900, Replica: random.IntN(c.Replicas)}}
 	}
 	if either() {
-		c.Partitions = []sim.Partition{{Event: 700, Lasts: time.Duration(300 / c.Rate * float64(time.Second)), Side: []int{0}}}
+		c.Partitions = []sim.Partition{{Event: 700, Lasts: time.Duration(500 / c.Rate * float64(time.Second)), Side: []int{0}}}
 	}
 	for i := range random.IntN(5) {
 		fault := sim.Fault{Kind: sim.Kinds[random.IntN(len(sim.Kinds))], Event: uint64(100 + 500*i + random.IntN(400)), Replicas: []int{random.IntN(c.Replicas)}}
@@ -144,7 +144,7 @@ func anyBusyRoom(seed uint64) sim.Config {
 	return c
 }
 
-func TestLeapsFindWhatRoundsDo(t *testing.T) {
+func TestJumpsFindWhatRoundsDo(t *testing.T) {
 	defer expectShortCuts(t)()
 	for seed := *firstSeed; seed < *firstSeed+*rooms; seed++ {
 		src := generate(anyBusyRoom(seed))
@@ -156,8 +156,8 @@ func TestLeapsFindWhatRoundsDo(t *testing.T) {
 func expectShortCuts(t *testing.T) func() {
 	a := &pass.Audited
 	counters := map[string]*atomic.Int64{
-		"damaged keys": &a.Damage, "events left to the judge": &a.Unsure, "thinned own hashes": &a.Owns, "unequal own hashes": &a.Mismatches,
-		"checks": &a.Checks, "repeats": &a.Repeats, "a partition": &a.Partitions,
+		"damaged keys": &a.Damage, "own hashes": &a.Owns, "unequal own hashes": &a.Mismatches,
+		"checks": &a.Checks, "claims": &a.Claims, "a partition": &a.Partitions,
 	}
 	for _, counter := range counters {
 		counter.Store(0)
@@ -172,7 +172,7 @@ func expectShortCuts(t *testing.T) func() {
 	}
 }
 
-func TestALeapNoticesThatItHasReadAnotherChain(t *testing.T) {
+func TestAJumpNoticesThatItHasReadAnotherChain(t *testing.T) {
 	for _, moved := range []history.Pos{1, 1000} {
 		src := generate(sim.Config{Events: 2500})
 		src.moved = moved
@@ -194,11 +194,11 @@ func (b *broken) Apply(reducer.Event, []history.Change) error {
 	return errors.New("no answer")
 }
 
-func TestEachSieveStopsAtTheReducersFirstFailure(t *testing.T) {
-	const sieves = 3
+func TestEachCollatorStopsAtTheReducersFirstFailure(t *testing.T) {
+	const collators = 3
 	r, room := new(broken), expect.Must(timeline.Open(t.Context(), generate(sim.Config{Events: 2500, Rate: 100}), "r"))
-	_, err := splitsIn(room, pass.Options{Replayer: replay.New(r), Pace: 128, Sieves: sieves})
-	if err == nil || r.calls.Load() > sieves+1 {
+	_, err := splitsIn(room, pass.Options{Replayer: replay.New(r), Pace: 128, Collators: collators})
+	if err == nil || r.calls.Load() > collators+1 {
 		t.Errorf("after %d calls: %v", r.calls.Load(), err)
 	}
 }
@@ -218,15 +218,15 @@ func (b *batching) ApplyAll(calls []*reducer.Call) {
 }
 
 func TestBatchesOfReplaysFindWhatSingleOnesDo(t *testing.T) {
-	for _, sieves := range []int{0, 3} {
+	for _, collators := range []int{0, 3} {
 		r := new(batching)
 		for seed := *firstSeed; seed < *firstSeed+*rooms/4; seed++ {
 			src := generate(anyBusyRoom(seed))
-			found := expect.Must(splitsIn(expect.Must(timeline.Open(t.Context(), src, "r")), pass.Options{Replayer: replay.New(r), Pace: 128, Sieves: sieves}))
+			found := expect.Must(splitsIn(expect.Must(timeline.Open(t.Context(), src, "r")), pass.Options{Replayer: replay.New(r), Pace: 128, Collators: collators}))
 			expect.Equal(t, fmt.Sprint("the splits of seed ", seed), found, expect.Must(splitsOf(t.Context(), src, 0)))
 		}
 		if r.calls.Load() <= 4*r.batches.Load() {
-			t.Errorf("%d sieves made %d calls in %d batches", sieves, r.calls.Load(), r.batches.Load())
+			t.Errorf("%d collators made %d calls in %d batches", collators, r.calls.Load(), r.batches.Load())
 		}
 	}
 }

@@ -1,0 +1,40 @@
+package timeline
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+)
+
+func TestASearchPassesOverOnlyWhatIsNotedToLackItsKeys(t *testing.T) {
+	l := &Log{Room: new(Room)}
+	note := func(from, to history.Pos, key string) {
+		keys := NewKeyFilter(100)
+		keys.Add(xxh3.HashString(key))
+		l.NoteKeys(history.Interval{From: from, To: to}, keys)
+	}
+	note(31, 40, "z")
+	note(11, 20, "x")
+	note(21, 30, "y")
+	note(15, 25, "w") // it overlaps
+	note(51, 60, "z")
+	for _, c := range []struct {
+		key      string
+		from, to history.Pos
+		want     history.Interval
+	}{
+		{"x", 1, 40, history.Interval{From: 11, To: 20}},
+		{"y", 23, 27, history.Interval{From: 23, To: 27}},
+		{"w", 1, 40, history.Interval{From: 1, To: 10}},
+		{"w", 11, 40, history.Interval{}},
+		{"x", 1, 60, history.Interval{From: 41, To: 50}},
+		{"x", 1, 70, history.Interval{From: 61, To: 70}},
+		{"x", 25, 35, history.Interval{}},
+	} {
+		expect.Equal(t, fmt.Sprint(c), l.lastBearingOn([]string{c.key}, c.from, c.to), c.want)
+	}
+}
