@@ -115,16 +115,21 @@ func (r *Record) ReadContent(content []byte) error {
 	r.Kind, r.Stamped, r.ID = Kind(flags&kindMask), flags&hasTime == 0, in.id()
 	r.Parents, r.Changes, r.Extra = r.Parents[:0], r.Changes[:0], nil
 	for n := in.Count(); n > 0 && !in.Failed(); n-- {
-		r.Parents = append(r.Parents, in.id())
+		r.Parents = append(r.Parents, ID{})
+		parent := &r.Parents[len(r.Parents)-1]
+		parent.Origin, parent.Seq = in.View(), in.Uint()
 	}
 	r.Payload = in.text()
 	for n := in.Count(); n > 0 && !in.Failed(); n-- {
-		c := Change{Key: in.View(), Before: in.text()}
-		c.After = c.Before
+		r.Changes = append(r.Changes, Change{})
+		c := &r.Changes[len(r.Changes)-1] // filled in place, since a copy would wait for its narrow stores
+		c.Key = in.View()
+		before := in.text()
+		after := before
 		if size := in.Uint(); size > 0 {
-			c.After = orNil(in.Take(int(min(size-1, math.MaxInt))))
+			after = orNil(in.Take(int(min(size-1, math.MaxInt))))
 		}
-		r.Changes = append(r.Changes, c)
+		c.Before, c.After = before, after
 	}
 	if len(time) == timeBytes {
 		r.Time = int64(binary.LittleEndian.Uint64(time))

@@ -81,7 +81,7 @@ func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 	var head [modelHeadBytes]byte
 	binary.LittleEndian.PutUint16(head[:], p.number)
 	for i, content := range r.Contents {
-		model, known := dr.models.find(d, r.Bodies[i])
+		model, known := dr.models.find(d, &r.Bodies[i])
 		binary.LittleEndian.PutUint16(head[2:], model)
 		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
 		if bytes += len(content); known {

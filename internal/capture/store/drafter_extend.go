@@ -54,16 +54,19 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 			sink += r.noted.Load()
 		}
 	}
-	for _, body := range in.Bodies() {
-		sink += dr.models.bucket(body).filled.Load()
+	bodies := in.Bodies()
+	for i := range bodies {
+		sink += dr.models.bucket(&bodies[i]).filled.Load()
 	}
 	in.sink, in.sizes = sink, in.sizes[:0]
+	record := 0
 	for i := range runs {
 		size := 0
-		for n, body := range runs[i].Bodies {
-			if size += recordHeadBytes; dr.models.slot(body) == nil {
-				size += len(runs[i].Contents[n])
+		for _, content := range runs[i].Contents {
+			if size += recordHeadBytes; !in.IsRepeat(record) {
+				size += len(content)
 			}
+			record++
 		}
 		in.sizes = append(in.sizes, size)
 	}

@@ -24,32 +24,26 @@ type modelBucket struct {
 // and the model's number XORed into it.
 type modelSlot [2]atomic.Uint64
 
-func (m models) bucket(body history.BodyHash) *modelBucket {
+func (m models) bucket(body *history.BodyHash) *modelBucket {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
-// slot returns the one that seems to be a body's, or nil.
-func (m models) slot(body history.BodyHash) *modelSlot {
-	bucket := m.bucket(body)
-	for i := range bucket.slots {
-		if bucket.slots[i][0].Load() == binary.LittleEndian.Uint64(body[:]) {
-			return &bucket.slots[i]
+// find returns the number of a draft's model with this body, or else numbers a new one.
+func (m models) find(d *draft, body *history.BodyHash) (model uint16, known bool) {
+	bucket, low, high := m.bucket(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])
+	at := uint64(len(bucket.slots))
+	for i := range uint64(len(bucket.slots)) { // it has no branch to guess
+		if bucket.slots[i][0].Load() == low {
+			at = i
 		}
 	}
-	return nil
-}
-
-// find returns the number of a draft's model with this body, or else numbers a new one.
-func (m models) find(d *draft, body history.BodyHash) (model uint16, known bool) {
-	slot, low, high := m.slot(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])
-	if slot == nil {
-		bucket := m.bucket(body)
-		slot = &bucket.slots[bucket.filled.Add(1)%uint64(len(bucket.slots))]
-	} else if owner := slot[1].Load() ^ high; owner>>16 == d.serial {
+	if at == uint64(len(bucket.slots)) {
+		at = bucket.filled.Add(1) % uint64(len(bucket.slots))
+	} else if owner := bucket.slots[at][1].Load() ^ high; owner>>16 == d.serial {
 		return uint16(owner), true
 	}
 	model, d.models = d.models, d.models+1
-	slot[0].Store(low)
-	slot[1].Store(high ^ (d.serial<<16 | uint64(model)))
+	bucket.slots[at][0].Store(low)
+	bucket.slots[at][1].Store(high ^ (d.serial<<16 | uint64(model)))
 	return model, false
 }

@@ -17,9 +17,11 @@ func (e *encoder) putValue(r *history.Record, value *slotted, text []byte, as ro
 	value.set(text)
 	e.sizes.text += len(text)
 	template, done := e.templateText, uint32(0)
-	for i, s := range value.all() {
+	slots := value.all()
+	for i := range slots {
+		s := &slots[i]
 		fixed := text[done:s.from]
-		template, done = append(field.Text(template, fixed), e.fill(r, as, i, s, fixed, value.textOf(s))), s.to
+		template, done = append(field.Text(template, fixed), e.fill(r, as, i, s, fixed, text[s.from:s.to])), s.to
 	}
 	template = append(field.Text(template, text[done:]), fillEnd)
 
@@ -38,10 +40,11 @@ func (e *encoder) putValue(r *history.Record, value *slotted, text []byte, as ro
 }
 
 // fill finds the cheapest filler for a text's slot at index, and stores what that needs.
-func (e *encoder) fill(r *history.Record, as role, index int, s slot, fixed, text []byte) byte {
+func (e *encoder) fill(r *history.Record, as role, index int, s *slot, fixed, text []byte) byte {
 	if as == asAfter && len(text) >= minCopyBytes {
-		for i, other := range e.payload.all() {
-			if other.to-other.from == s.to-s.from && bytes.Equal(e.payload.textOf(other), text) {
+		others, payload := e.payload.all(), e.payload.text
+		for i := range others {
+			if from, to := others[i].from, others[i].to; int(to-from) == len(text) && payload[from] == text[0] && bytes.Equal(payload[from:to], text) {
 				return fillPayload | byte(i)
 			}
 		}
@@ -57,12 +60,12 @@ func (e *encoder) fill(r *history.Record, as role, index int, s slot, fixed, tex
 		}
 	}
 	if as == asAfter && index < len(e.before.all()) {
-		old := e.before.slots[index]
+		old := &e.before.slots[index]
 		if s.isNumber && old.isNumber {
 			e.putInt(numbersColumn, s.number-old.number)
 			return fillBeforeMoved | byte(index)
 		}
-		if bytes.Equal(e.before.textOf(old), text) {
+		if bytes.Equal(e.before.text[old.from:old.to], text) {
 			return fillBefore | byte(index)
 		}
 	}

@@ -139,7 +139,8 @@ func (o *Outline) readValue(e *OutlineEvent, as role, before Text, key *OutlineK
 		case filler == fillBeforeMoved && as == asAfter:
 			n := o.columns[numbersColumn].Int()
 			if old := o.slot(before, index); len(old) > 0 {
-				n += numberAt(old, 0).number
+				before, _ := numberAt(old, 0)
+				n += before
 			}
 			text = strconv.AppendInt(text, n, 10)
 		default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 )
 
 // A payload or a value is stored as a template and what fills its slots. The
@@ -70,18 +71,18 @@ func (s *slotted) textOf(at slot) []byte { return s.text[at.from:at.to] }
 func (s *slotted) findSlots() (count int) {
 	text := s.text
 	for i := 0; i < len(text); {
-		var found slot
-		switch c := text[i]; {
+		from, to, number := i, 0, int64(0)
+		c := text[i]
+		switch {
 		case c == '"':
-			end := stringEnd(text, i+1)
-			found, i = slot{from: uint32(i + 1), to: uint32(end)}, end+1
-			if i < len(text) && text[i] == ':' { // a member's name
+			from, to = i+1, stringEnd(text, i+1)
+			if i = to + 1; i < len(text) && text[i] == ':' { // a member's name
 				i++
 				continue
 			}
 		case c-'0' <= 9 || c == '-' && i+1 < len(text) && text[i+1]-'1' <= 8:
-			found = numberAt(text, i)
-			i = int(found.to)
+			number, to = numberAt(text, i)
+			i = to
 		default:
 			i++
 			continue
@@ -90,7 +91,8 @@ func (s *slotted) findSlots() (count int) {
 			s.slots[0] = slot{to: uint32(len(text))}
 			return 1
 		}
-		s.slots[count] = found
+		found := &s.slots[count] // filled in place, since a copy would wait for its narrow stores
+		found.from, found.to, found.isNumber, found.number = uint32(from), uint32(to), c != '"', number
 		count++
 	}
 	return count
@@ -98,6 +100,15 @@ func (s *slotted) findSlots() (count int) {
 
 // stringEnd finds the next quote that follows no backslash, or the text's end.
 func stringEnd(text []byte, i int) int {
+	// Most strings are names, which end within a word.
+	const ones, word = 0x0101010101010101, 8
+	if i+word <= len(text) {
+		others := binary.LittleEndian.Uint64(text[i:]) ^ '"'*ones
+		quotes := (others - ones) &^ others & (0x80 * ones) // its lowest bit is in the first quote
+		if end := i + bits.TrailingZeros64(quotes)/8; quotes != 0 && text[end-1] != '\\' {
+			return end
+		}
+	}
 	for {
 		n := bytes.IndexByte(text[i:], '"')
 		if n < 0 {
@@ -111,7 +122,7 @@ func stringEnd(text []byte, i int) int {
 }
 
 // numberAt reads as many digits as strconv would print back the same.
-func numberAt(text []byte, from int) slot {
+func numberAt(text []byte, from int) (number int64, end int) {
 	i, n := from, int64(0)
 	if text[i] == '-' {
 		i++
@@ -125,7 +136,7 @@ func numberAt(text []byte, from int) slot {
 	if text[from] == '-' {
 		n = -n
 	}
-	return slot{from: uint32(from), to: uint32(i), isNumber: true, number: n}
+	return n, i
 }
 
 // recentNumbers holds the last number that followed each kind of fixed text.

@@ -29,6 +29,7 @@ type Decoder struct {
 	bodies   []history.BodyHash
 	prints   []uint64
 	record   history.Record
+	chainer  history.Chainer
 }
 
 // Decode returns a pack's runs, having checked every record and chain.
@@ -49,6 +50,9 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 
 // Bodies returns the Bodies of all the last pack's runs.
 func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
+
+// IsRepeat reports whether the memo knew the body of the last pack's record with some number.
+func (d *Decoder) IsRepeat(record int) bool { return d.prints[record] == recalled }
 
 // envelope is what lies outside a pack's compressor.
 type envelope struct {
@@ -249,7 +253,7 @@ func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 		if len(time) > 0 {
 			r.Times[i] = int64(binary.LittleEndian.Uint64(time))
 		}
-		r.Chain = r.Chain.Link(pos, hash, time)
+		r.Chain = d.chainer.Link(r.Chain, pos, hash, time)
 		r.Chains[i], r.Bodies[i] = r.Chain, hash
 		if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
 			if checkpoints[0].Chain != r.Chain {

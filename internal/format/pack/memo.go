@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"sync/atomic"
+	"unsafe"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/bulk"
@@ -49,7 +50,7 @@ func (m *Memo) recall(prints []uint64, contents [][]byte, hashes []history.BodyH
 		fingerprint := uint64(1)
 		if m != nil {
 			body, _ := history.SplitContent(content)
-			fingerprint |= maphash.Bytes(m.seed, body)
+			fingerprint |= maphash.Comparable(m.seed, unsafe.String(unsafe.SliceData(body), len(body))) // Bytes takes only 128 at a time
 		}
 		prints = append(prints, fingerprint)
 	}
