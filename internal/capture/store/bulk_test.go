@@ -111,13 +111,13 @@ func TestABusyRoomLeavesItsIdleLogsBehind(t *testing.T) {
 func TestALargePackWaitsForMemoryToExpandIn(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		s := openOn(t, vfs.NewMem())
-		Check(s.admission.expanding.Acquire(t.Context(), pack.MaxBytes))
+		Check(s.ingest.expanding.Acquire(t.Context(), pack.MaxBytes))
 		var large sync.WaitGroup
 		large.Go(func() { Must(s.Append(t.Context(), noisy(0, largePack))) })
 		time.Sleep(time.Second)
 		Must(s.Append(t.Context(), noisy(1, 100)))
 		taken := s.Stats().Records
-		s.admission.expanding.Release(pack.MaxBytes)
+		s.ingest.expanding.Release(pack.MaxBytes)
 		large.Wait()
 		Equal(t, "records before and after", []int64{taken, s.Stats().Records}, []int64{1, 2})
 	})

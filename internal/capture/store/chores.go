@@ -12,8 +12,8 @@ func (s *Store) startChores() {
 	s.every(regroupEvery, s.journal.saveRoomsIfDue)
 	s.every(time.Second, s.space.Measure)
 	s.every(regroupEvery, s.payIfPinched)
-	s.every(loadInterval, s.admission.measureLoad)
-	s.every(time.Second, func() { s.admission.holes.check(s.rooms) })
+	s.every(loadInterval, s.ingest.measureLoad)
+	s.every(time.Second, func() { s.ingest.holes.check(s.rooms) })
 	s.every(evictEvery, s.journal.evict)
 	s.every(evictEvery, s.trimFeed)
 	s.every(expireEvery, func() {

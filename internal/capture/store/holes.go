@@ -24,7 +24,7 @@ type holes struct {
 }
 
 // Holes counts the runs so far that showed, by where they began, that a pack had been missed.
-func (s *Store) Holes() int64 { return s.admission.holes.made.Load() }
+func (s *Store) Holes() int64 { return s.ingest.holes.made.Load() }
 
 // check counts those in memory, unless too few have been made to matter.
 func (h *holes) check(rooms *roomTable) {

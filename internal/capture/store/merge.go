@@ -167,7 +167,7 @@ var errOutlived = errors.New("the period is past retention")
 // awaitIdle doesn't wait while an erasure is waiting for the merge, nor past retention: both must reach its unfinished file.
 func (m *merge) awaitIdle() error {
 	s := m.store
-	busy := func() bool { return s.admission.saturated.Load() || !s.options.Idle() }
+	busy := func() bool { return s.ingest.saturated.Load() || !s.options.Idle() }
 	for busy() && s.merger.waiting.Load() == 0 && s.Err() == nil {
 		if past, _ := s.deadlines(); m.period <= past {
 			return errOutlived

@@ -20,4 +20,4 @@ func (m *milestones) note(room string, from, to history.Pos) {
 }
 
 // Busy lists rooms that may be getting many records. Any room that does is among them.
-func (s *Store) Busy() []string { return s.admission.milestones.List() }
+func (s *Store) Busy() []string { return s.ingest.milestones.List() }

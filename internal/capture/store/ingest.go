@@ -1,0 +1,186 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store/health"
+	"example.com/splitpoint/internal/capture/store/index"
+	"example.com/splitpoint/internal/capture/store/wal"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// The most that a node's memory holds:
+//
+//   - Drafts, which become blocks early above 448 MB: 512 MB.
+//   - Packs that await an answer, each counting for at most 4 MB: 64 MB, or 4,096 packs.
+//   - The same again, for packs that take over 250 ms to arrive, which so hold up only each other: 64 MB.
+//   - Packs of over 8 MB once expanded, while they are checked: 144 MB.
+//   - The index's cache and write buffers: about 200 MB, and up to 384 MB more while writes fail.
+//   - Tables of recent bodies and of logs' ends: 112 MB.
+//   - Rooms that are being written to: about 5 KB each, with four replicas, and their `members` lines, of up
+//     to 100 MiB.
+//   - Holes, where it has missed packs that repair has yet to bring: two million, or about 1 GB.
+//   - The names of changed rooms that have left memory, for peers and sweepers: 128 MB.
+//   - Records that are decoded to continue, compare or expire logs: 32 MB and a block for each of nine logs
+//     at once.
+//
+// Go's collector holds a node's heap under 1,500 MiB, or a quarter above what is in use if that is more,
+// unless `GOGC` is set.
+
+// ingest is the way of a pack into the store, in three steps: log it, check it, and draft its runs (ingest_draft.go).
+//
+// It is checked after its commit, so that it waits for the disk compressed and
+// is drafted while still in the cache. A restart checks it again.
+type ingest struct {
+	commits *commitLog
+	space   *health.Space
+	rooms   *roomTable
+	drafter *drafter
+	backlog *backlog
+	feed    *feed
+	clock   *clock
+	health  *health.Latch
+	erased  func(room string) bool
+	cutter  *cutter
+	hides   func(claim []byte, first history.Pos) bool
+	save    func(*room, ...func(index.Batch)) error // puts a locked room in the index
+
+	memo      *pack.Memo
+	cores     wait.Turn           // one for each pack that is being checked and drafted
+	expanding *semaphore.Weighted // the bytes of large packs
+
+	holes      holes
+	milestones milestones
+	records    atomic.Int64 // since the store was opened
+	worked     atomic.Int64 // the time that turns have taken since measureLoad
+	saturated  atomic.Bool
+}
+
+// loadInterval is how often measureLoad is called.
+const loadInterval = time.Second
+
+// measureLoad notes how much of all cores' time packs have taken.
+func (g *ingest) measureLoad() {
+	worked, all := g.worked.Swap(0), int64(cap(g.cores))*int64(loadInterval)
+	g.saturated.Store(worked > all/2)
+}
+
+// awaitMemory can't be cancelled, since it is for packs that are logged already. Blocks are made until the last call has ended.
+func (g *ingest) awaitMemory() error {
+	roomy := func() bool { return g.backlog.bytes.Load() < g.backlog.limit }
+	if roomy() {
+		return nil
+	}
+	return g.backlog.await(context.Background(), g.health.Context(), roomy)
+}
+
+// largePack is in expanded bytes.
+const largePack = 8 << 20
+
+// logged is an entry of the write-ahead log that holds records.
+type logged struct {
+	packs    [][]byte // several, if it is a bundle
+	pin      uint64
+	replayed bool // at a start
+}
+
+// logging is such an entry on its way to the disk.
+type logging struct {
+	logged
+	ticket wal.Ticket
+	unbook func()
+}
+
+// log has a pack join the next commit. Unless it fails, finish must follow.
+func (g *ingest) log(b []byte) (logging, error) {
+	if g.holes.riddled.Load() {
+		return logging{}, ErrRiddled
+	}
+	// A later version's pack would stop every start, since only a later release may have logged one.
+	packs, expanded, err := pack.Unbundle(b)
+	if err != nil {
+		return logging{}, err
+	}
+	unbook, err := g.space.Book(int64(len(b) + expanded))
+	if err != nil {
+		return logging{}, err
+	}
+	kind := byte(packEntry)
+	if pack.IsBundle(b) {
+		kind = bundleEntry
+	}
+	pin := g.backlog.pin(g.commits.next)
+	return logging{logged{packs: packs, pin: pin}, g.commits.wal.Begin(kind, b), unbook}, nil
+}
+
+// finish waits for the commit, and then takes the entry in.
+func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
+	defer entry.unbook()
+	if err := entry.ticket.Wait(); err != nil {
+		return nil, g.health.Fail(err)
+	}
+	refused, invalid, err := g.takeIn(entry.logged, show)
+	if err != nil {
+		return nil, g.health.Fail(err)
+	}
+	g.backlog.unpin(entry.pin)
+	return refused, invalid
+}
+
+// takeIn checks and drafts the packs of a durable entry. One that is invalid doesn't keep the others out,
+// and a refusal's index counts through them all.
+func (g *ingest) takeIn(entry logged, show Onlooker) (refused []Refusal, invalid, err error) {
+	before := 0
+	for _, packed := range entry.packs {
+		refusals, flaw, err := g.checkAndDraft(packed, entry, show)
+		if err != nil {
+			return nil, nil, err
+		}
+		invalid = cmp.Or(invalid, flaw)
+		for _, r := range refusals {
+			r.Index += before
+			refused = append(refused, r)
+		}
+		before += pack.CountRuns(packed)
+	}
+	return refused, invalid, nil
+}
+
+// checkAndDraft makes the runs of one of those readable.
+func (g *ingest) checkAndDraft(packed []byte, of logged, show Onlooker) (refused []Refusal, invalid, err error) {
+	// A small pack may hold a large record, and each core could expand one at once.
+	expanded, _ := pack.Measure(packed) // Decode meets the same error
+	if expanded > largePack {
+		_ = g.expanding.Acquire(context.Background(), int64(expanded)) // it can't be cancelled
+		defer g.expanding.Release(int64(expanded))
+	}
+	// A commit wakes hundreds of calls. Those that wait here take no memory, and
+	// aren't ahead of a reader in the scheduler's queue.
+	defer g.cores.Take()()
+	defer func(began time.Time) { g.worked.Add(int64(time.Since(began))) }(time.Now())
+	acknowledged := of.replayed // so a full disk keeps it in memory
+	if err := g.awaitMemory(); err != nil && (!acknowledged || g.health.Fatal() != nil) {
+		return nil, nil, err
+	}
+	in := intakes.Get().(*intake)
+	if expanded <= largePack {
+		defer intakes.Put(in)
+	}
+	in.Memo = g.memo
+	runs, invalid := in.Decode(packed)
+	if invalid != nil {
+		return nil, invalid, nil
+	}
+	refused, err = g.draft(in, runs, of.pin, of.replayed)
+	if show != nil && err == nil {
+		show(runs, refused)
+	}
+	return refused, nil, err
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// draft adds a checked pack's runs to their rooms' drafts.
+func (g *ingest) draft(in *intake, runs []pack.Run, pin uint64, replayed bool) (refused []Refusal, _ error) {
+	var records, bytes int
+	for i := range runs {
+		records += len(runs[i].Contents)
+		for _, content := range runs[i].Contents {
+			bytes += len(content)
+		}
+	}
+	g.records.Add(int64(records))
+	g.backlog.clock.Add(int64(bytes + records*recordCost))
+	now := g.clock.uptime()
+	for _, i := range g.drafter.extendTips(in, runs, pin, now) {
+		if (replayed && in.tips[i].passes(&runs[i])) || g.drafter.extendAlone(in.tips[i], &runs[i], pin, now) {
+			continue
+		}
+		refusal, err := g.draftInRoom(&runs[i], in.logs[i], pin, replayed)
+		if err != nil {
+			return nil, err
+		}
+		if refusal.Err != nil {
+			refusal.Index = i
+			refused = append(refused, refusal)
+		}
+	}
+	return refused, nil
+}
+
+// draftInRoom is the long way, for a run that doesn't simply continue a tip.
+func (g *ingest) draftInRoom(arrived *pack.Run, log uint64, pin uint64, replayed bool) (Refusal, error) {
+	if g.erased(arrived.Room) {
+		return Refusal{Err: source.ErrErased}, nil
+	}
+	r, err := g.rooms.lock(arrived.Room)
+	if err != nil {
+		return Refusal{}, err
+	}
+	defer r.mu.Unlock()
+	last, refusal := g.take(r, arrived, pin)
+	exposed := g.isExposed(r, arrived)
+	if last != nil && !exposed && !last.draft.sealed && last.to%windowPositions != 0 {
+		g.drafter.tips.set(log, last)
+	} else if last == nil && replayed {
+		g.drafter.tips.notePassed(r, arrived, log)
+	}
+	if len(r.runs) < crowd {
+		g.drafter.tips.check(r)
+	}
+	later := r.successor(arrived.Replica, arrived.Epoch)
+	if refusal != nil || (later == nil && !exposed) {
+		return Refusal{Err: refusal}, nil
+	}
+	warning := Refusal{Err: ErrSucceeded, Exposed: exposed, OnlyClaimed: later == nil}
+	if later != nil {
+		warning.For = g.clock.uptime() - later.heldBy
+	}
+	expiring := func(o run) bool { return o.replica == arrived.Replica && o.epoch > arrived.Epoch && o.held.Expired > 0 }
+	if exposed || g.cutter.of(r.name) != nil || slices.ContainsFunc(r.runs, expiring) {
+		warning.Behind, warning.Positions = RunID{r.name, strings.Clone(arrived.Replica), arrived.Epoch}, Stretch{From: arrived.First, To: arrived.Last()}
+	}
+	return warning, nil
+}
+
+// isExposed is Refusal.Exposed.
+func (g *ingest) isExposed(r *room, arrived *pack.Run) bool {
+	for i, _ := r.find(arrived.Replica, arrived.Epoch); i < len(r.runs) && r.runs[i].replica == arrived.Replica; i++ {
+		if later := &r.runs[i]; later.epoch > arrived.Epoch && g.hides(later.claim, arrived.First) {
+			return true
+		}
+	}
+	return false
+}
+
+// take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
+// It returns the piece that it added to last.
+func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ error) {
+	if len(r.runs) == 0 { // so that Rooms lists it
+		defer func() { _ = g.health.Fail(g.save(r)) }()
+	}
+	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
+	if run.held.contradicts(&whole, arrived.Chains) {
+		return nil, ErrConflict
+	}
+	if held := run.held.last(); held == nil {
+		run.heldBy = g.clock.uptime()
+	} else if whole.after() > held.To {
+		g.holes.made.Add(1)
+	}
+	var buffer [2]Stretch
+	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {
+		for from := lacked.From; from <= lacked.To; {
+			windowEnd := history.Pos(windowOf(from)+1) * windowPositions
+			part := arrived
+			if to := min(lacked.To, windowEnd); from > whole.From || to < whole.To {
+				sliced := arrived.Slice(from, to)
+				part = &sliced
+			}
+			last = g.drafter.draftFor(r, part).pieceFor(run.replica, part)
+			g.drafter.addToPiece(last, part, pin)
+			run.held.add(extentOfRun(part))
+			if from = part.Last() + 1; from > windowEnd {
+				g.drafter.sealPassed(r)
+			}
+		}
+		run.grew = growth{lacked.To, g.clock.uptime()}
+		g.feed.note(r)
+		g.milestones.note(r.name, lacked.From, lacked.To)
+	}
+	return last, nil
+}
