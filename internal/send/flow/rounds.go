@@ -37,7 +37,7 @@ type rounds struct {
 // Each log in a pack costs its name, its chain hash and some cache misses, however few records it brings. So
 // a busy recorder in a large fleet lets more gather: see journal/taking-packs-cheaply.md.
 func IntervalFor(recorders int, rate float64) time.Duration {
-	const smallFleet, largeFleet, quiet, busy = 16, 100, 100, 500
+	const smallFleet, largeFleet, quiet, busy = 16, 100, 250, 500
 	share := min(progress(float64(recorders), smallFleet, largeFleet), progress(rate, quiet, busy))
 	return max(minInterval+time.Duration(share*float64(busyInterval-minInterval)), intervalInCrowd(recorders))
 }
