@@ -32,7 +32,8 @@ func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
 			withProduct(t, func(p *product) {
 				r, dice := p.rig, rand.New(rand.NewPCG(seed, 1))
 				servers, touched, story := p.wander(dice)
-				switch dice.IntN(8) { // how the registry is when the questions are asked
+				fault := dice.IntN(8) // of the registry, when the questions are asked
+				switch story += fmt.Sprint(", fault ", fault); fault {
 				case 0:
 					p.table.Set(0, true)
 					touched = true
@@ -86,22 +87,31 @@ func (r *rig) hasRoom() bool {
 func (p *product) wander(dice *rand.Rand) (servers []*recorder.Recorder, touched bool, story string) {
 	const events = 8
 	p.cut("s0", "*")
-	partly := dice.IntN(4) == 0
-	p.table.Set([]time.Duration{0, 0, 5 * time.Millisecond, 300 * time.Millisecond}[dice.IntN(4)], false)
+	var told []string
+	partly, s1IsOld := dice.IntN(4) == 0, false
+	delay := []time.Duration{0, 0, 5 * time.Millisecond, 300 * time.Millisecond}[dice.IntN(4)]
+	p.table.Set(delay, false)
+	told = append(told, fmt.Sprint("the registry takes ", delay))
 	for i := range 5 {
 		options := recorder.Options{Name: fmt.Sprint("s", i), Registry: p.table, RegistryTimeout: time.Minute, OnWarning: func(error) {}}
-		if isOld := partly && i > 0 && dice.IntN(2) == 0; isOld {
-			options.Registry, touched = nil, touched || i == 1
+		if isOld := partly && 0 < i && i < 4 && dice.IntN(2) == 0; isOld { // s4 stays, to read it
+			options.Registry, touched, s1IsOld = nil, touched || i == 1, s1IsOld || i == 1
 		}
-		servers = append(servers, p.hostWith(options))
+		servers, told = append(servers, p.hostWith(options)), append(told, fmt.Sprint("s", i, " is registered: ", options.Registry != nil))
 	}
 	p.members = []string{"a", "b", "c"}[:3*dice.IntN(2)]
-	var told []string
 	stays, on, snapshots := map[string]*tenure{}, map[*tenure]int{}, []stored{firstStored}
 	lowest, silent := dice.IntN(3), 1
 	anySnapshot := func() stored { return snapshots[max(len(snapshots)-1-dice.IntN(2)*dice.IntN(4), 0)] }
+	// Nothing finds a replica that no list names on a silent server with no registry, so such a one goes to s0 instead.
+	findable := func(name string, server int) int {
+		if server == 1 && silent == 2 && s1IsOld && !slices.Contains(p.members, name) {
+			return 0
+		}
+		return server
+	}
 	place := func(name string) {
-		server, snapshot := lowest+dice.IntN(len(servers)-lowest), anySnapshot()
+		server, snapshot := findable(name, lowest+dice.IntN(len(servers)-lowest)), anySnapshot()
 		for s, there := range on {
 			if s.Replica() == name && there == server {
 				Check(s.Close())
@@ -131,7 +141,7 @@ func (p *product) wander(dice *rand.Rand) (servers []*recorder.Recorder, touched
 	}
 	names := []string{"a", "b", "c", "d", "e"}
 	hide := func() { // a short run on a silent server, which goes wrong and leaves no trace
-		s := p.load(servers[dice.IntN(silent)], "f", firstStored)
+		s := p.load(servers[findable("f", dice.IntN(silent))], "f", firstStored)
 		s.apply(2, 77)
 		s.unload()
 		touched, told = true, append(told, "f errs unheard")
