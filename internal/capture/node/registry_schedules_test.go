@@ -31,6 +31,7 @@ func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
 			t.Parallel()
 			withProduct(t, func(p *product) {
 				r, dice := p.rig, rand.New(rand.NewPCG(seed, 1))
+				midway := source.Bound{Time: time.Now().Add(16 * time.Second)}
 				servers, touched, story := p.wander(dice)
 				fault := dice.IntN(8) // of the registry, when the questions are asked
 				switch story += fmt.Sprint(", fault ", fault); fault {
@@ -48,14 +49,15 @@ func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
 				down := r.names()[dice.IntN(3):][:dice.IntN(2)]
 				r.kill(down...)
 				at := source.Bound{Replica: "a", Pos: 3}
-				queries := []verdict.Query{{}, {Replicas: []string{"a", "b"}}, {Until: at}, {Since: at}, {}}
+				queries := []verdict.Query{{}, {Replicas: []string{"a", "b"}}, {Until: at}, {Since: at}, {Since: midway}, {}}
 				var during []string
-				for _, q := range queries[:4] {
+				for _, q := range queries[:5] {
 					during = append(during, p.ask(r.reader, q))
 				}
 				if during = append(during, "refused"); during[0] != "error" && r.hasRoom() {
-					during[4] = p.ask(r.exported(), queries[4])
+					during[5] = p.ask(r.exported(), queries[5])
 				}
+				named := r.recordAt(at)
 				r.heal()
 				p.table.Set(0, false)
 				if r.start(down...); p.unclosed != nil {
@@ -67,6 +69,7 @@ func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
 					switch after := p.ask(r.reader, q); {
 					case during[i] == after:
 						r.Logf("same %v: %s", touched, after)
+					case q.Since == at && touched && named != "" && r.recordAt(at) != named: // an earlier run has moved the positions, so it is another question
 					case during[i] != "refused" && during[i] != "error":
 						r.Errorf("changed: question %d got %q, and then %q: %s", i, during[i], after, story)
 					case !touched:
@@ -76,6 +79,15 @@ func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// recordAt tells the record at a position from others, and is empty if there is none.
+func (r *rig) recordAt(at source.Bound) string {
+	spans, err := r.reader.Read(r.soon(), "r", []source.Range{{Replica: at.Replica, From: at.Pos, To: at.Pos}})
+	if err != nil || len(spans) == 0 || len(spans[0].Records) == 0 {
+		return ""
+	}
+	return string(spans[0].Records[0].AppendContent(nil))
 }
 
 func (r *rig) hasRoom() bool {
