@@ -107,11 +107,12 @@ func (r *Roll) ownerOf(row protocol.Row) ownerState {
 	r.lockForReader()
 	defer r.mu.Unlock()
 	now, state, isKnown := r.now(), hasSavedAll, false
+	isLate := r.lastWall.Sub(protocol.TimeOf(row.Epoch)) > echoWithin // which shows a cut sooner than the vouches do
 	for _, s := range r.sessions {
 		if !s.enrolled || s.seat.File != row.Spool {
 			continue
 		}
-		if isKnown = true; s.writtenOff() || s.awaited() && r.overdue(s, cluster.PartitionOf(row.Log.Room), now) {
+		if isKnown = true; s.writtenOff() || s.awaited() && (isLate || r.overdue(s, cluster.PartitionOf(row.Log.Room), now)) {
 			return isUnheard
 		} else if s.awaited() {
 			state = isHeard
