@@ -120,7 +120,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder(c.Map().Level), Since: protocol.NoRuns}
 	}
 	var reply protocol.DeclareReply
-	if !slices.ContainsFunc(claims, func(c protocol.LogClaim) bool { return !mayShare(&c) }) {
+	if !slices.ContainsFunc(claims, func(c protocol.LogClaim) bool { return !c.IsPlain() }) {
 		if reply.Logs, err = c.declarations.carry(ctx, claims); reply.Logs != nil || err != nil {
 			return reply, err
 		}

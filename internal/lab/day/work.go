@@ -35,7 +35,7 @@ var kinds = []struct {
 	prefixes []string
 }{
 	{"packs", []string{"recorder/append", "recorder/wire"}},
-	{openingWork, []string{"recorder/open", "recorder/declare", "recorder/compare", "node/put claims", "node/tails", "node/fetch"}},
+	{openingWork, []string{"recorder/open", "recorder/declare", "recorder/riders", "recorder/compare", "node/put claims", "node/tails", "node/fetch"}},
 	{"vouches", []string{"recorder/vouch", "node/hurry", "node/heard", "node/roll", "node/sightings", "node/silent logs", "in liveness"}},
 	{framesWork, []string{"node/wire"}},
 	{"repair", []string{"node/", "in repair"}},

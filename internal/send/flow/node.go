@@ -152,6 +152,15 @@ func (f *Flow) Ready(name string, now time.Time) bool {
 	return n.condition(now) == Prompt && n.takesPacks(now)
 }
 
+// TakesRiders reports whether a node gets packs at all, and answers them, however slowly.
+func (f *Flow) TakesRiders(name string, now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n := f.node(name)
+	isSpared := now.Sub(n.behindAt) < minBehind || now.Before(n.restsUntil)
+	return n.takesPacks(now) && !isSpared
+}
+
 // AnswerDue reports whether a prompt node has yet to answer a pack.
 func (f *Flow) AnswerDue(now time.Time) bool {
 	f.mu.Lock()

@@ -118,14 +118,22 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
+	if r.rideToOpen(w, n, &opening) {
+		return true
+	}
+	w.noteAsked(n)
+	unvouched := bit(w.recovered)
+	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
+}
+
+// noteAsked notes what the nodes may have heard by an opening.
+func (w *writer) noteAsked(n *news) {
 	if len(n.relistings) == 0 { // only a declaration can carry them
 		w.told.roster = n.roster
 	}
 	if !w.asked { // a node may keep the first try's session, which only a declaration outranks
 		w.asked, w.told.life = true, w.life()
 	}
-	unvouched := bit(w.recovered)
-	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
 }
 
 func (r *round) sendOpenings(unvouched uint64) {
@@ -164,7 +172,7 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	case answer.Unended && w.mayWait():
 		w.waits++
 		return true
-	case !w.begin(asked, answer):
+	case !w.begin(w.keepBase(asked, answer)):
 		return true
 	}
 	p.resume(w)
@@ -215,7 +223,7 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if !w.recovered {
 		w.log.recorder.doubts.inherit(w.log)
 	}
-	w.state = w.state.placed()
+	w.state, w.riding = w.state.placed(), riding{}
 	if w.told.based {
 		w.rememberBase()
 	}

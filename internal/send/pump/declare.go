@@ -29,7 +29,8 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	if len(c.Members) > 0 {
 		c.AddRelistings(n.relistings)
 	}
-	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
+	d := declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}
+	return r.rideToTell(w, n, &d) || r.declarations.add(r.pump, w, d, r.sendDeclarations)
 }
 
 func (r *round) sendDeclarations() {
@@ -53,6 +54,7 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 	if !w.state.unplaced() {
 		w.rememberBase()
 	}
+	w.stranded = false
 	w.told, w.end, w.closed = asked.told, max(w.end, asked.Claim.End), asked.Claim.Closed
 	switch c := &asked.Claim; {
 	case c.Drained && c.Session == p.session:

@@ -13,12 +13,13 @@ type round struct {
 	reader       *reader
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[declaration]
+	passengers   passengers
 }
 
 // round starts the next step of each ready log. Those for which there is no room stay first in line.
 func (p *pump) round() {
 	r, ready := round{pump: p, now: time.Now(), reader: newReader()}, p.ready
-	p.ready = p.spare
+	p.ready, p.ridersDue = p.spare, time.Time{}
 	for _, w := range ready {
 		w.listed = false
 		if !r.step(w) {
@@ -26,7 +27,7 @@ func (p *pump) round() {
 		}
 	}
 	p.spare = emptied(ready)
-	r.sender.ship()
+	r.sender.ship(r.startRide())
 	r.sendOpenings(0)
 	r.sendOpenings(1)
 	r.sendDeclarations()

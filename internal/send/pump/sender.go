@@ -110,23 +110,24 @@ func (s *sender) offer(o outbox, bytes uint64, r *reader, now time.Time) uptake 
 	c.waiting = backlog.After(c.unread-from, now)
 	s.flow.Batched(s.batch.bytes - had)
 	if s.flow.EndsBatch(s.batch.bytes) {
-		s.ship()
+		s.ship(nil)
 	}
 	return taken
 }
 
-// ship sends the batch that is being filled.
-func (s *sender) ship() {
+// ship sends the batch that is being filled, and a ride unless that is nil.
+func (s *sender) ship(ride *uplink.Ride) {
 	b, waited := s.batch, s.waited
 	s.batch, s.waited = nil, 0
 	if b == nil || len(b.runs) == 0 {
+		ride.Leave()
 		return
 	}
 	leftAt := time.Now()
 	s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
 	s.running.Go(func() {
 		b.chain()
-		err := s.link.Prepare(b.runs).Save(s.ctx, func(outcomes []uplink.Outcome) {
+		err := s.link.Prepare(b.runs).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
 			s.post(func() { s.land(b, outcomes) })
 		})
 		if err == nil {

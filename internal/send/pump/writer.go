@@ -15,6 +15,7 @@ type writer struct {
 	turn
 	claimant
 	placing
+	riding
 
 	told     told
 	closed   bool        // the nodes have heard of its close
@@ -146,7 +147,13 @@ func (w *writer) life() uint32 {
 func (w *writer) unsure() bool { return w.adrift || w.log.doubted.Load() }
 
 // owes reports whether the nodes have yet to hear some of the news.
-func (w *writer) owes(n *news) bool { return w.telling(n) != w.told }
+func (w *writer) owes(n *news) bool {
+	t := w.telling(n)
+	if t.restored != w.told.restored && w.log.recorder.pump.link.Level() >= protocol.RestoresNotedLevel {
+		t.restored = w.told.restored // that can wait for its next declaration
+	}
+	return t != w.told
+}
 
 // release notes that the entries before an offset are done with, and so are the numbers up to one.
 func (w *writer) release(offset, number uint64) {
