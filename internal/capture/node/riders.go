@@ -114,21 +114,19 @@ func (n *Node) lacksRun(c *protocol.LogClaim) bool {
 	return err == nil && holdings.FindLog(held, c.Log.Replica).Run(c.Claim.Epoch) == nil
 }
 
-// heldAsHome returns a log, if the node is one of its homes and has all that it has ever had to know of it.
-func (n *Node) heldAsHome(log protocol.LogID) (_ protocol.Log, counts bool) {
+// speaksAsHome reports whether the node is one of a room's homes, and a holding has all that it has ever had to know.
+func (n *Node) speaksAsHome(room string, s protocol.Standing) bool {
 	m := n.view.Map()
-	held, err := n.rooms.Holding(log.Room, &log.Replica)
-	s := held.Standing
-	counts = err == nil && s.Ready && s.Settled && s.Map == m.Version && m.IsHome(cluster.PartitionOf(log.Room), n.name)
-	return holdings.FindLog(held, log.Replica), counts
+	return s.Ready && s.Settled && s.Map == m.Version && m.IsHome(cluster.PartitionOf(room), n.name)
 }
 
 func (n *Node) look(ctx context.Context, c *protocol.LogClaim) protocol.RiderReply {
-	held, counts := n.heldAsHome(c.Log)
-	if !counts {
+	held, since, err := n.rooms.HoldingToOpen(c.Log)
+	if err != nil || !n.speaksAsHome(c.Log.Room, held.Standing) {
 		return protocol.RiderReply{}
 	}
-	return succession.Look(ctx, c.Log.Room, held, c.Claim.Epoch, func(run *succession.Run) (tail protocol.Tail, err error) {
+	opening := &protocol.Opening{Log: c.Log, Epoch: c.Claim.Epoch, Follows: since}
+	return succession.Look(ctx, holdings.FindLog(held, c.Log.Replica), opening, func(run *succession.Run) (tail protocol.Tail, err error) {
 		tail.Since, tail.At, err = n.store.Tail(holdings.RunID(c.Log, run.Epoch), run.Last.From, run.Last.To, riderTailBytes)
 		return tail, err
 	})
@@ -136,7 +134,9 @@ func (n *Node) look(ctx context.Context, c *protocol.LogClaim) protocol.RiderRep
 
 // entered answers for a claim that is saved here.
 func (n *Node) entered(c *protocol.LogClaim) protocol.RiderReply {
-	held, counts := n.heldAsHome(c.Log)
-	own := held.Run(c.Claim.Epoch)
-	return protocol.RiderReply{Done: counts && own != nil && own.Claim.Tag == c.Claim.Tag, Others: succession.DigestOthers(held, c.Claim.Epoch)}
+	held, err := n.rooms.HoldingSince(c.Log.Room, &c.Log.Replica, c.Since)
+	log := holdings.FindLog(held, c.Log.Replica)
+	own := log.Run(c.Claim.Epoch)
+	stands := own != nil && own.Claim.Tag == c.Claim.Tag
+	return protocol.RiderReply{Done: err == nil && stands && n.speaksAsHome(c.Log.Room, held.Standing), Others: succession.DigestOthers(log, c.Claim.Epoch)}
 }

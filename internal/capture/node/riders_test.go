@@ -306,3 +306,42 @@ func TestARestoreThatNoDeclarationNamesIsNotedAsItExpires(t *testing.T) {
 		}
 	})
 }
+
+// reopen gives a log so many runs of one event.
+func (r *rig) reopen(rec *recorder.Recorder, from, to int, letter string) {
+	for n := from; n <= to; n++ {
+		stayFor(rec, n, n, letter)
+		r.flush(rec)
+	}
+}
+
+func TestAnOpeningLooksOnlyAtTheLastOfManyRuns(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.reopen(rec, 1, 40, "x")
+		Equal(r.T, "the coordinated calls", r.coordinatedCalls(), 0)
+		look := Must(r.ride(r.reader.Wire().Peer("n0"), protocol.Look, "r", protocol.Claim{Epoch: protocol.EpochAt(time.Now().Add(time.Second))}))
+		Equal(r.T, "the look", []any{look.Done, look.Since}, []any{true, r.claimsOn("n0", "r")[39].Epoch})
+		r.expectSound("x1-40 closed")
+
+		r.outlive()
+		r.reopen(rec, 41, 42, "y")
+		r.expect("r", "expired1-40 y41-42 closed")
+		Equal(r.T, "the runs that are left", len(r.claimsOn("n0", "r")), 3)
+	})
+}
+
+func TestRunsThatGoOnFromAMovedOneAreMovedAlike(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec, late := r.recorder("recorder"), r.recorder("late")
+		r.reopen(rec, 1, 20, "x")
+		r.cut("late", "*")
+		stayFor(late, 21, 25, "y")
+		time.Sleep(time.Second)
+		r.reopen(rec, 26, 30, "x")
+		r.heal()
+		r.flush(late)
+		r.reopen(rec, 31, 35, "y")
+		r.expectSound("x1-20 y21-25 x26-30 y31-35 closed")
+	})
+}

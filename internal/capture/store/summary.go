@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 
 	"example.com/splitpoint/history"
@@ -55,6 +56,27 @@ func (s *Store) Log(name, replica string) (Room, error) { return s.LogSince(name
 
 // LogSince is Log without the runs before an epoch, which cost nothing either.
 func (s *Store) LogSince(name, replica string, epoch uint64) (Room, error) {
+	return s.partOf(name, func(r *room) Room { return r.log(replica, epoch) })
+}
+
+// longLog is the number of runs above which LogToOpen leaves out the earlier ones.
+const longLog = 16
+
+// LogToOpen is Log, or for a log of many runs LogSince its newest, whose epoch it then returns too. That
+// one must have records. So that spent runs are still found, it is the whole log once half of those have expired.
+func (s *Store) LogToOpen(name, replica string) (log Room, since uint64, err error) {
+	log, err = s.partOf(name, func(r *room) Room {
+		if runs := r.runsSince(replica, 0); len(runs) > longLog {
+			if newest := &runs[len(runs)-1]; newest.held.last() != nil && runs[len(runs)/2].held.Expired == 0 {
+				since = newest.epoch
+			}
+		}
+		return r.log(replica, since)
+	})
+	return log, since, err
+}
+
+func (s *Store) partOf(name string, part func(*room) Room) (Room, error) {
 	if err := s.calls.enter(); err != nil {
 		return Room{}, err
 	}
@@ -62,31 +84,36 @@ func (s *Store) LogSince(name, replica string, epoch uint64) (Room, error) {
 	if s.options.Erased(name) {
 		return Room{}, nil
 	}
-	return s.logOf(name, replica, epoch)
+	return s.readPart(name, part)
 }
 
-func (s *Store) logOf(name, replica string, since uint64) (_ Room, err error) {
+func (s *Store) logOf(name, replica string, since uint64) (Room, error) {
+	return s.readPart(name, func(r *room) Room { return r.log(replica, since) })
+}
+
+func (s *Store) readPart(name string, part func(*room) Room) (_ Room, err error) {
 	r := s.rooms.resident(name, false)
 	if r == nil {
 		r = new(room)
 		if r.runs, err = loadRuns(s.index, name); err != nil || len(r.runs) < crowd {
-			return r.log(replica, since), err
+			return part(r), err
 		}
 		if r, err = s.rooms.lock(name); err != nil { // its other logs are likely to be asked for too
 			return Room{}, err
 		}
 	}
 	defer r.mu.Unlock()
-	return r.log(replica, since), nil
+	return part(r), nil
 }
 
 func (r *room) log(replica string, since uint64) Room {
-	first, _ := r.find(replica, since)
-	end := first
-	for end < len(r.runs) && r.runs[end].replica == replica {
-		end++
-	}
-	return new(RoomMemory).summarize(r.runs[first:end])
+	return new(RoomMemory).summarize(r.runsSince(replica, since))
+}
+
+func (r *room) runsSince(replica string, epoch uint64) []run {
+	first, _ := r.find(replica, epoch)
+	runs := r.runs[first:]
+	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].replica != replica })]
 }
 
 func (s *Store) summary(name string) (Room, error) { return s.summaryIn(new(RoomMemory), name) }

@@ -61,8 +61,8 @@ type RiderReply struct {
 	Done bool
 	// Unended says of a Look that it isn't, since an earlier run has yet to close.
 	Unended bool
-	// Others digests the log's other runs, for Look and Enter.
-	Others uint64
+	// Others digests the log's other runs, for Look and Enter. Of a long log, Look takes only those Since an epoch, which Enter's claim gives back.
+	Others, Since uint64
 	// Opened is Look's, unless the log is new.
 	Opened *Opened
 }

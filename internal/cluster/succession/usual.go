@@ -14,20 +14,23 @@ import (
 
 // Look is one home's answer to protocol.Look, from what it alone holds of a log. It is Done only in the usual case, where that home
 // has the last record, and no other node's facts could change the answer but a run that this one lacks. Tail tells a run's.
-func Look(ctx context.Context, room string, held protocol.Log, epoch uint64, tail func(run *Run) (protocol.Tail, error)) (reply protocol.RiderReply) {
-	reply.Others = DigestOthers(held, epoch)
+//
+// If the opening Follows a run, the log is held only from there on, as for ResolveSince. A run that counts its positions
+// and has records lies past all before it, so it is enough to go on from.
+func Look(ctx context.Context, held protocol.Log, o *protocol.Opening, tail func(run *Run) (protocol.Tail, error)) (reply protocol.RiderReply) {
+	reply.Since, reply.Others = o.Follows, DigestOthers(held, o.Epoch)
 	if len(held.Runs) == 0 {
 		reply.Done = true
 		return reply
 	}
-	if held.Runs[len(held.Runs)-1].Claim.Epoch >= epoch {
+	if held.Runs[len(held.Runs)-1].Claim.Epoch >= o.Epoch {
 		return reply
 	}
-	l := Resolve([]Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}})[0]
+	l := ResolveSince([]Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}}, o.Follows)[0]
 	if reply.Unended = slices.ContainsFunc(l.Open, (*Run).written); reply.Unended {
 		return reply
 	}
-	if len(l.Pieces) == 0 || slices.ContainsFunc(l.Runs, func(r *Run) bool { return !r.isFinal() }) || l.Settle(ctx, NoReads{}, room) != nil {
+	if len(l.Pieces) == 0 || slices.ContainsFunc(l.Runs, func(r *Run) bool { return !r.isFinal() }) || l.Settle(ctx, NoReads{}, o.Log.Room) != nil {
 		return reply
 	}
 	if spent := l.Spent(); spent.Oldest > l.oldest || spent.Before > 0 { // only a coordinator may say so
@@ -38,7 +41,7 @@ func Look(ctx context.Context, room string, held protocol.Log, epoch uint64, tai
 	if last.Tail, err = tail(last); err != nil {
 		return reply
 	}
-	opened, _, err := l.Begin(ctx, NoReads{}, &protocol.Opening{Log: protocol.LogID{Room: room, Replica: held.Replica}, Epoch: epoch}, false, 1)
+	opened, _, err := l.Begin(ctx, NoReads{}, o, false, 1)
 	if reply.Done = err == nil; reply.Done {
 		reply.Opened = &opened
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/send/spool"
 )
@@ -58,7 +59,9 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
 	// A node that expires the run can't work out where it began, if that record lies elsewhere.
 	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
-	lapped = lapped || (!w.wrote && w.atEnd) // so that the next opening needn't look further back
+	// The next opening then needn't look further back.
+	mayBeLookedAt := !w.wrote && w.base.Pos > 0 && !w.told.numbered && w.log.recorder.pump.link.Level() >= protocol.RiderLevel
+	lapped = lapped || (!w.wrote && w.atEnd) || mayBeLookedAt
 	w.jumps, w.large = false, false
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {

@@ -26,8 +26,8 @@ type riding struct {
 }
 
 type sighting struct {
-	opened protocol.Opened
-	others uint64 // as in protocol.RiderReply
+	opened        protocol.Opened
+	others, since uint64 // as in protocol.RiderReply
 	// entered, unless nil, is the opening that has been sent with that base, which some node may so have.
 	entered *protocol.Opening
 }
@@ -97,7 +97,7 @@ func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 		r.board(w, protocol.Look, protocol.LogClaim{Log: o.Log, Claim: protocol.Claim{Epoch: o.Epoch}}, func(reply protocol.RiderReply) { p.looked(w, reply) })
 		return true
 	}
-	c.Claim.Base, c.Claim.After = w.sighted.opened.Base, w.sighted.opened.After
+	c.Claim.Base, c.Claim.After, c.Since = w.sighted.opened.Base, w.sighted.opened.After, w.sighted.since
 	w.noteAsked(n)
 	w.sighted.entered = o
 	r.board(w, protocol.Enter, c, func(reply protocol.RiderReply) { p.entered(w, reply) })
@@ -107,7 +107,7 @@ func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 func (p *pump) looked(w *writer, reply protocol.RiderReply) {
 	switch {
 	case reply.Done:
-		w.sighted = &sighting{others: reply.Others}
+		w.sighted = &sighting{others: reply.Others, since: reply.Since}
 		if reply.Opened != nil {
 			w.sighted.opened = *reply.Opened
 		}

@@ -52,6 +52,18 @@ func (r *Rooms) HoldingSince(room string, only *string, epoch uint64) (protocol.
 	return holding, err
 }
 
+// HoldingToOpen is HoldingSince the epoch that it returns, as store.LogToOpen chooses.
+func (r *Rooms) HoldingToOpen(log protocol.LogID) (_ protocol.Holding, since uint64, _ error) {
+	standing := r.standing(cluster.PartitionOf(log.Room))
+	stored, since, err := r.store.LogToOpen(log.Room, log.Replica)
+	if err != nil {
+		return protocol.Holding{}, 0, err
+	}
+	holding, err := Describe(r.store, log.Room, stored, nil)
+	holding.Standing = standing
+	return holding, since, err
+}
+
 func Describe(s *store.Store, room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
 	for _, log := range stored.Logs {
 		if only != nil && log.Replica != *only {
