@@ -88,7 +88,8 @@ func (n *Node) runErrands(ctx context.Context, riders []protocol.Rider) (reply p
 	var claims []protocol.LogClaim
 	for i := range riders {
 		r := &riders[i]
-		if replies[i].Done = r.Errand == protocol.Tell || r.Errand == protocol.Enter && n.lacksRun(&r.LogClaim); replies[i].Done {
+		if r.Errand == protocol.Tell || r.Errand == protocol.Enter && n.lacksRun(&r.LogClaim) {
+			replies[i] = protocol.RiderReply{Saved: true, Done: true}
 			claims = append(claims, r.LogClaim)
 		}
 	}
@@ -138,5 +139,5 @@ func (n *Node) entered(c *protocol.LogClaim) protocol.RiderReply {
 	log := holdings.FindLog(held, c.Log.Replica)
 	own := log.Run(c.Claim.Epoch)
 	stands := own != nil && own.Claim.Tag == c.Claim.Tag
-	return protocol.RiderReply{Done: err == nil && stands && n.speaksAsHome(c.Log.Room, held.Standing), Others: succession.DigestOthers(log, c.Claim.Epoch)}
+	return protocol.RiderReply{Saved: true, Done: err == nil && stands && n.speaksAsHome(c.Log.Room, held.Standing), Others: succession.DigestOthers(log, c.Claim.Epoch)}
 }

@@ -345,3 +345,22 @@ func TestRunsThatGoOnFromAMovedOneAreMovedAlike(t *testing.T) {
 		r.expectSound("x1-20 y21-25 x26-30 y31-35 closed")
 	})
 }
+
+// A spare asks the homes about a late tail only if it knows that the log has a later run.
+func TestSparesHearOfTheRunsThatRide(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		spares := r.order("r")[3:]
+		r.countAndClose(10, "x")
+		time.Sleep(100 * time.Millisecond)
+		Equal(r.T, "the coordinated calls", r.coordinatedCalls(), 0)
+		r.cut("next", spares...)
+		next := r.recorder("next")
+		step(next, 11, 20, "y")
+		r.flush(next)
+		for _, spare := range spares {
+			claims := r.claimsOn(spare, "r")
+			Equal(r.T, "the runs that a spare knows", len(claims), 2)
+			Equal(r.T, "the first is closed there", claims[0].Closed, true)
+		}
+	})
+}

@@ -17,7 +17,8 @@ import (
 // An errand is tried once. Whatever isn't done by then is left to Open and Declare. The rules:
 //
 //  1. Look and Enter count only on most of the homes, in two domains, each Ready and Settled under the recorder's map, and
-//     all with one digest. Any claim is on half of the homes or more, so no run is unknown to them. Spares get no riders.
+//     all with one digest. Any claim is on half of the homes or more, so no run is unknown to them.
+//     Claims go to the spares too, and those that lack an Enter must be too few to save a late tail unawares.
 //  2. Only the recorder chooses a Base, and keeps it once it has sent it. A home refuses to Enter an epoch that it knows.
 //  3. No record is sent before its run's Base is saved, and no close before its records are.
 //  4. A rider's claim is checked, saved and acknowledged as any other is.
@@ -54,10 +55,12 @@ type RidersReply struct {
 	Pack         []byte       // the encoded AppendReply, if there was a pack
 }
 
-// RiderReply is one home's answer to one rider.
+// RiderReply is one node's answer to one rider.
 type RiderReply struct {
 	_ struct{} `cbor:",toarray"`
-	// Done says that the errand is, as far as this home goes.
+	// Saved says that the rider's claim is, on this node.
+	Saved bool
+	// Done says that the errand is, as far as this node goes.
 	Done bool
 	// Unended says of a Look that it isn't, since an earlier run has yet to close.
 	Unended bool

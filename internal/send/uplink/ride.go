@@ -22,13 +22,15 @@ type Ride struct {
 	answers chan rideAnswer  // with room for all
 }
 
-// riderPoll is the homes' answers to one rider.
+// riderPoll is the nodes' answers to one rider.
 type riderPoll struct {
+	errand  protocol.Errand
+	asked   []cluster.Node // or would be, if they took riders
 	awaited int
-	heard   []homeReply
+	heard   []nodeReply
 }
 
-type homeReply struct {
+type nodeReply struct {
 	protocol.RiderReply
 	node cluster.Node
 	// incarnations are those that the answer named.
@@ -46,10 +48,15 @@ func (l *Link) NewRide(riders []protocol.Rider) *Ride {
 	m, now := l.to.Map(), time.Now()
 	r := &Ride{link: l, m: m, riders: riders, polls: make([]riderPoll, len(riders)), seats: map[string][]int{}, answers: make(chan rideAnswer, len(m.Nodes))}
 	for i := range riders {
-		for _, home := range m.Homes(cluster.PartitionOf(riders[i].LogClaim.Log.Room)) {
-			if l.Flow.TakesRiders(home.Name, now) {
-				r.seats[home.Name] = append(r.seats[home.Name], i)
-				r.polls[i].awaited++
+		p := &r.polls[i]
+		p.errand, p.asked = riders[i].Errand, protocol.Candidates(m, cluster.PartitionOf(riders[i].LogClaim.Log.Room))
+		if p.errand == protocol.Look {
+			p.asked = p.asked[:m.HomeCount()]
+		}
+		for _, node := range p.asked {
+			if l.Flow.TakesRiders(node.Name, now) {
+				r.seats[node.Name] = append(r.seats[node.Name], i)
+				p.awaited++
 			}
 		}
 	}
@@ -135,10 +142,10 @@ func (r *Ride) count(a rideAnswer, replies []protocol.RiderReply) (decided int) 
 			continue
 		}
 		if p.awaited--; a.reply.Riders != nil {
-			p.heard = append(p.heard, homeReply{a.reply.Riders[k], node, a.reply.Incarnations})
+			p.heard = append(p.heard, nodeReply{a.reply.Riders[k], node, a.reply.Incarnations})
 			replies[i].Unended = replies[i].Unended || a.reply.Riders[k].Unended
 		}
-		if agreed, isEnough := p.agreement(r.m, r.riders[i].Errand); isEnough {
+		if agreed, isEnough := p.agreement(r.m); isEnough {
 			replies[i], p.awaited = agreed, 0
 		}
 		if p.awaited == 0 {
@@ -148,24 +155,34 @@ func (r *Ride) count(a rideAnswer, replies []protocol.RiderReply) (decided int) 
 	return decided
 }
 
-// agreement reports whether enough homes have done the errand, and said the same as the last that was heard.
-func (p *riderPoll) agreement(m *cluster.Map, errand protocol.Errand) (last protocol.RiderReply, isEnough bool) {
-	if len(p.heard) == 0 {
-		return last, false
-	}
-	last = p.heard[len(p.heard)-1].RiderReply
-	var holders cluster.Holders
-	homes := 0
-	for _, h := range p.heard {
-		if h.Done && reflect.DeepEqual(h.RiderReply, last) && !p.hasLostDisk(h) {
-			holders.Add(m.Domain(h.node))
-			homes++
+// agreement returns the reply that enough nodes have given for the errand to be done.
+func (p *riderPoll) agreement(m *cluster.Map) (_ protocol.RiderReply, isEnough bool) {
+	heard := slices.DeleteFunc(slices.Clone(p.heard), p.hasLostDisk)
+	if p.errand == protocol.Enter {
+		unaware := slices.DeleteFunc(slices.Clone(p.asked), func(n cluster.Node) bool {
+			return slices.ContainsFunc(heard, func(h nodeReply) bool { return h.node.Name == n.Name && h.Saved })
+		})
+		if m.MaySave(unaware) {
+			return protocol.RiderReply{}, false
 		}
 	}
-	return last, holders.Save(m) && (errand == protocol.Tell || homes >= m.Majority())
+	for _, one := range heard {
+		var holders cluster.Holders
+		alike := 0 // all of them homes, but for Tell
+		for _, other := range heard {
+			if other.Done && reflect.DeepEqual(one.RiderReply, other.RiderReply) {
+				holders.Add(m.Domain(other.node))
+				alike++
+			}
+		}
+		if holders.Save(m) && (p.errand == protocol.Tell || alike >= m.Majority()) {
+			return one.RiderReply, true
+		}
+	}
+	return protocol.RiderReply{}, false
 }
 
-// hasLostDisk reports whether another answer names a later incarnation of a home's node.
-func (p *riderPoll) hasLostDisk(h homeReply) bool {
-	return slices.ContainsFunc(p.heard, func(other homeReply) bool { return other.incarnations.Outdate(h.node.Name, h.incarnations) })
+// hasLostDisk reports whether another answer names a later incarnation of a reply's node.
+func (p *riderPoll) hasLostDisk(h nodeReply) bool {
+	return slices.ContainsFunc(p.heard, func(other nodeReply) bool { return other.incarnations.Outdate(h.node.Name, h.incarnations) })
 }
