@@ -47,6 +47,8 @@
 //     some logs are slow, echo it with their partitions as Behind, and again
 //     when they have caught up.
 //
+// In the usual case a run with automatic positions does 2, 3 and 8 with no coordinator: see Rider.
+//
 // What a dead recorder left in its spool is sent under its own epochs, after an
 // Open that finds how far each run has got. No session vouches for it.
 //
