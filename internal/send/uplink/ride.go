@@ -111,7 +111,7 @@ func (r *Ride) Await(ctx context.Context) []protocol.RiderReply {
 			left++
 		}
 	}
-	impatient := time.NewTimer(mostQueueing)
+	impatient := time.NewTimer(longestRide)
 	defer impatient.Stop()
 	for isFirst := true; left > 0; {
 		select {
@@ -119,7 +119,7 @@ func (r *Ride) Await(ctx context.Context) []protocol.RiderReply {
 			left -= r.count(a, replies)
 			if isFirst && a.reply.Riders != nil { // it shows how long an answer takes just now
 				isFirst = false
-				impatient.Reset(min(flow.MinHedge+ridePatience*time.Since(began), mostQueueing))
+				impatient.Reset(min(flow.MinHedge+ridePatience*time.Since(began), longestRide))
 			}
 		case <-impatient.C:
 			return replies
@@ -130,8 +130,12 @@ func (r *Ride) Await(ctx context.Context) []protocol.RiderReply {
 	return replies
 }
 
-// ridePatience is how many times as long as the quickest node the others may take, before a coordinator gets the errand.
-const ridePatience = 4
+const (
+	// ridePatience is how many times as long as the quickest node the others may take, before a coordinator gets the errand.
+	ridePatience = 4
+	// longestRide outlasts most queues. While no node answers, a coordinator would be no quicker, and would add to their work.
+	longestRide = 30 * time.Second
+)
 
 // count takes in an answer, and returns how many riders it decides.
 func (r *Ride) count(a rideAnswer, replies []protocol.RiderReply) (decided int) {
