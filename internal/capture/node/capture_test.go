@@ -35,7 +35,7 @@ func TestALogIsContinuedAndCompared(t *testing.T) {
 						r.Errorf("position %d again: got %v, want %v", pos, err, want)
 					}
 				}
-				for pos, want := range map[history.Pos]history.Pos{15: 0, 16: 16, 47: 32, 49: 48, 63: 48, 70: 64} {
+				for pos, want := range map[history.Pos]history.Pos{15: 0, 16: 16, 40: 32, 47: 41, 49: 48, 59: 48, 63: 60, 70: 64} { // a later run begins with one
 					if got := Must(r.reader.Checkpoint(r.soon(), "r", "a", pos)).Pos; got != want {
 						r.Errorf("the checkpoint before %d is at %d, want %d", pos, got, want)
 					}

@@ -87,3 +87,16 @@ func TestManyOpeningsPassACoordinatorThatIsCutOffFromItsPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		reads := func() int { return int(r.work(protocol.Checkpoint.Method).Calls + r.work(protocol.Read.Method).Calls) }
+		for n := 1; n <= 12; n++ {
+			r.record("r", n, n, "x")
+		}
+		Equal(r.T, "the reads of the openings", reads(), 0)
+		r.record("r", 1, 13, "x")
+		Equal(r.T, "the reads of the comparison", reads(), 1)
+		r.expectSound("x1-13 closed")
+	})
+}

@@ -17,27 +17,40 @@ import (
 // those that are the same, unless it is to write them, so two domains must hold each for a whole retention more.
 // Where they meet damage, it fails for as long as that may pass.
 func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest, mayPass func(protocol.LogID) bool) (protocol.CompareReply, error) {
-	reply, renewals, err := c.compare(ctx, request, mayPass)
+	v, log, err := c.lookAtLog(ctx, request.Log)
+	if err != nil {
+		return protocol.CompareReply{}, err
+	}
+	reply, renewals, err := c.compare(ctx, v, log, request, mayPass)
 	if err != nil || len(renewals) == 0 {
 		return reply, err
 	}
 	if err := c.PutClaims(ctx, renewals); err != nil {
 		return protocol.CompareReply{}, err
 	}
-	reply, _, err = c.compare(ctx, request, mayPass) // some may have expired meanwhile
+	if v, log, err = c.lookAtLog(ctx, request.Log); err != nil {
+		return protocol.CompareReply{}, err
+	}
+	if slices.ContainsFunc(log.Runs, func(r *succession.Run) bool { return r.ExpiredAnywhere() > 0 }) { // perhaps meanwhile
+		reply, _, err = c.compare(ctx, v, log, request, mayPass)
+	}
 	return reply, err
 }
 
-// compare also returns the renewals that its reply still needs.
-func (c *Client) compare(ctx context.Context, request protocol.CompareRequest, mayPass func(protocol.LogID) bool) (_ protocol.CompareReply, renewals []protocol.LogClaim, _ error) {
-	v, err := c.look(ctx, request.Log.Room, whole)
+func (c *Client) lookAtLog(ctx context.Context, id protocol.LogID) (*view, *succession.Log, error) {
+	v, err := c.look(ctx, id.Room, whole)
 	if err != nil {
-		return protocol.CompareReply{}, nil, err
+		return nil, nil, err
 	}
-	log := succession.Find(v.logs, request.Log.Replica)
+	log := succession.Find(v.logs, id.Replica)
 	if log == nil {
-		return protocol.CompareReply{}, nil, fmt.Errorf("no log of replica %q", request.Log.Replica)
+		return nil, nil, fmt.Errorf("no log of replica %q", id.Replica)
 	}
+	return v, log, nil
+}
+
+// compare also returns the renewals that its reply still needs.
+func (c *Client) compare(ctx context.Context, v *view, log *succession.Log, request protocol.CompareRequest, mayPass func(protocol.LogID) bool) (_ protocol.CompareReply, renewals []protocol.LogClaim, _ error) {
 	reply, err := log.Compare(ctx, roomStore{c, v.room}, request, v.level == everyone)
 	if err != nil || request.Filling {
 		return reply, nil, err

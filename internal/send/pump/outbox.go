@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/send/spool"
 )
@@ -57,11 +56,8 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 		w.checkpointed = now
 	}
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
-	// A node that expires the run can't work out where it began, if that record lies elsewhere.
-	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
-	// The next opening then needn't look further back.
-	mayBeLookedAt := !w.wrote && w.base.Pos > 0 && !w.told.numbered && w.log.recorder.pump.link.Level() >= protocol.RiderLevel
-	lapped = lapped || (!w.wrote && w.atEnd) || mayBeLookedAt
+	// The next opening then needn't look further back, nor a node that expires the run, if the record before it lies elsewhere.
+	lapped = lapped || (!w.wrote && w.base.Pos > 0)
 	w.jumps, w.large = false, false
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
