@@ -88,8 +88,9 @@ func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 	c := protocol.LogClaim{Log: o.Log, Claim: o.Claim(r.session)}
 	// Should we die with the claim on one node, the next recorder must ask for the same epoch, or that claim would stay open for good.
 	isFirstTry := !w.asked && w.herald == nil && !o.Based && w.log.recall(wordEpoch) == w.epoch
-	// A queue of runs is opened sooner by their Follows, and only a declaration can carry relistings.
-	if !isFirstTry || w.next != nil || len(n.relistings) > 0 || !r.mayRide(w, n, &c) {
+	// A coordinator is quicker for a host that waits for its registry, and by their Follows for a queue of runs.
+	isAwaited := w.cover != nil || w.next != nil
+	if !isFirstTry || isAwaited || len(n.relistings) > 0 || !r.mayRide(w, n, &c) { // only a declaration can carry relistings
 		return false
 	}
 	p := r.pump
