@@ -801,6 +801,7 @@
 - [A busy room agreed over a spoiled reload](busy-room-agrees-over-a-spoiled-reload.md)
 - [A busy room agreed over the check that showed a drift](busy-room-agrees-over-the-check-that-shows-a-drift.md)
 - [An innocent cascade is called `misapplied` after a drift](cascade-after-a-drift-is-called-misapplied.md)
+- [A healed drift was named again as a lasting split](check-after-a-cold-drift-is-named-as-a-second-split.md)
 - [A check counts again a drift that has healed and expired](check-after-an-expired-healed-drift-pages-equal-replicas.md)
 - [A check that shows 13 drifted keys is forgotten](check-that-shows-13-drifted-keys-is-forgotten.md)
 - [Two checks at one cut differ, and `bisect` agrees](checks-at-one-cut-differ-and-bisect-agrees.md)

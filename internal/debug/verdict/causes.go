@@ -94,6 +94,11 @@ func (c *causes) trace(found *finding) *finding {
 	if found.Kind == judge.Skip {
 		return c.skipBeforeTheMerge(found)
 	}
+	if len(found.Keys) == 0 {
+		if i := slices.IndexFunc(c.all, func(cold *finding) bool { return c.showsAgain(found, cold) }); i >= 0 {
+			return c.all[i]
+		}
+	}
 	life := c.extent.At(found.blamed)
 	if found.Kind != judge.Drift || life == nil || life.Source == nil {
 		return nil

@@ -61,6 +61,16 @@ func (found *finding) isCold() bool { return found.Kind == judge.Drift && len(fo
 // sideIsGuessed reports whether a drift may as well be on the other lineage: no hash and no vote has chosen between them.
 func (found *finding) sideIsGuessed() bool { return found.isCold() && found.Shared }
 
+// showsAgain reports whether a cold drift is all that its lineage's next hash found changed. The pass takes
+// any other drift out of a hash's change, but has no earlier value of a cold key to do that by.
+func (f *findings) showsAgain(keyless, cold *finding) bool {
+	if !cold.isCold() || keyless.Kind != judge.Drift || len(keyless.Keys) > 0 || keyless.Change != cold.Change {
+		return false
+	}
+	noHashBetween := cold.Since[cold.Side] == keyless.Since[keyless.Side]
+	return noHashBetween && f.leadsTo(cold.blamed, keyless.blamed)
+}
+
 // coldDrift returns a difference whose key has no earlier record as it is, unless the two lineages began alike.
 // Then it is a drift of the one that a later hash convicts, or else of the one with fewer on its side.
 func (c *collector) coldDrift(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {

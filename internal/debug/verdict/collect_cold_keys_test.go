@@ -204,3 +204,38 @@ func TestAColdDriftThatNoHashPrecedesHasTheRecordsOfAnExpiredOne(t *testing.T) {
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
+
+// No earlier record gives the key, so the pass can't take the event's find out of what the check's hash shows.
+// The logs end at any cuts, with events in flight, and replica c has never logged a check.
+func TestACheckThatShowsAColdDriftAgainIsNoSecondSplit(t *testing.T) {
+	t.Parallel()
+	for _, resyncs := range []bool{true, false} {
+		for delivered := range 1 << 6 {
+			p, a, b := newPlay()
+			c := p.cast("c")
+			run(1, "cold=1", a, b, c)
+			beginCapture(a, b, c)
+			for _, each := range p.actors {
+				each.log("restore", "hash")
+			}
+			b.secretly("cold=9")
+			run(1, "cold+1", a, b, c)
+			a.log("check", "hash")
+			b.log("check", "hash")
+			want := "drift on b [cold] between [1 2]"
+			if resyncs {
+				b.restores(a, "", "hash", true)
+				want += " healed"
+			}
+			run(1, "cold+1", a, b, c)
+			inFlight := []deed{a.make("x=1"), b.make("y=1"), c.make("z=1")}
+			for i := range 6 {
+				if maker := i / 2; delivered>>i&1 == 1 {
+					p.actors[(maker+1+i%2)%3].apply(inFlight[maker])
+				}
+			}
+			got := gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}))
+			Equal(t, fmt.Sprintf("resync %v, deliveries %06b", resyncs, delivered), got, want)
+		}
+	}
+}

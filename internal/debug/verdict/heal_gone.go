@@ -19,7 +19,8 @@ import (
 
 // mayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
 func (h *healer) mayLiveOn(found *finding) bool {
-	if slices.ContainsFunc(found.effects, h.mayLiveOn) || h.mayGoOnUnseen(found) || h.sideMayStay(found) {
+	addsDoubt := func(effect *finding) bool { return !h.showsAgain(effect, found) && h.mayLiveOn(effect) }
+	if slices.ContainsFunc(found.effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) {
 		return true
 	}
 	if h.causeMayLast(found) {
