@@ -27,7 +27,7 @@ Single runs on 32 cores of AMD EPYC, with real fsyncs, and `bench day --scale S 
 | 1; 22 | 667 of 1,253 | 112; 122 s | 14 s, nearly all refused | 94% | Few were | No |
 | 0.7; 32 | 643 of 877 | 76; 96 s | 17 s, mostly refused | 89% | Few were | No |
 
-No log that was read back lacked a record. At scale 1 the real recorders never saved all, so their rooms weren't read. Two leads at 0.7 were graded wrong: see [Open leads](open-leads.md).
+No log that was read back lacked a record. At scale 1 the real recorders never saved all, so their rooms weren't read. Two leads at 0.7 were graded wrong, [most likely by the judge's fault](second-reading-of-replaced-checks.md#positions-behind-a-backlog), and another answer [was wrong](bugs/check-after-a-cold-drift-is-named-as-a-second-split.md).
 
 | The nodes' cores | Scale 0.5 | Scale 1, collapsed | The real tenth of scale 1, alone |
 | --- | --- | --- | --- |

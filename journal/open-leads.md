@@ -20,8 +20,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore.
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
-- In an overloaded `bench day` on 98968dba, a drift that a resync had healed was named once more as `lasting`, with `healed: null`, from the check that lay between the two (1 of 954 answers). The room's export doesn't show it, so the sweeper's marks may.
-- In another, two refusals' leads had the right event and replica at other positions (2 of 3,243). By reading, a healthy recorder that is a minute late holds back an earlier run, which moves automatic positions, and the fleet's judge allows that only for a sick one. Those answers weren't kept, and a smaller overload didn't repeat it.
 
 ## Logs and nodes
 

@@ -37,3 +37,22 @@ No test had two replicas open with a listed state under different rules of round
 `TestBrokenSystemsAreCaught` shows that the checker of promise 5 sees an unheard run, by having the debugger hear all recorders. It did so in one pinned schedule, and only while a third server's opening took a certain time. A change to the hedging of openings moved that by 0.1 s, the broken debugger then gave a right answer, and the test failed with nothing wrong.
 
 It now has a schedule that builds the case: a replica stays for a second on a known server that is cut off, and comes back. The sabotage is caught in that one schedule, and the sound debugger refuses. The old seed stays among those that once failed.
+
+## The benchmarks' read-backs, and what went with bundles
+
+Another model that wrote none of these read them.
+
+| Check | Reading |
+| --- | --- |
+| The fleet's read-back, by each run's acknowledged count | The count is right, but the check was too easy, as before. Beside a lost spool it held only a log's length to a range, and skipped its contents. So a lost run's unacknowledged records could stand in for a saved one of any run. It now wants each acknowledged record by its digest, and none that wasn't given. That costs 4 bytes a record. It still doesn't check their order, and takes the count from the recorder. |
+| The load's `readRoom` | Stricter: it no longer counts records past the head's end. |
+| The stay on a silent server | As strict. The sabotage must still be caught as a breach of promise 5, and the old seed still runs against the sound debugger. |
+| The tests that went with bundles | Each tested leads, lodging or the making of bundles, which are gone. What stays has tests: a credential's prefix in each section, a broken chain, damaged bundles, an upgrade under `--bundles`, and all 40 records of each stored node. That last test no longer asserts that two nodes hold lodged sections, which a fixture that is never rewritten doesn't need. No test now rots a stored lodged section. |
+
+## Positions behind a backlog
+
+In an overloaded `bench day`, the fleet's judge called two leads wrong, which had the right event at other positions. They weren't kept. Automatic positions count only what the nodes know, and the judge allowed for that only beside a sick server.
+
+To repeat it, servers were cut off without the judge's knowledge, so that they were healthy to it and late. Twelve answers in one run then had other positions. In 11, an earlier run of that replica had unsaved records. In the other, only a close was unsaved, and the refusal named the gap that stood for it. So the product was right in all.
+
+The judge now allows a position to be lower by at most the records that the replica's earlier runs had yet to save when the question was asked. It may be higher by one for each such run, or for each gap of one position that the report names. With no backlog and no gap it must be exact, as before. Posts get no such allowance.

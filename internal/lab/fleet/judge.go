@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/report"
 )
@@ -30,6 +31,7 @@ const (
 type judge struct {
 	*truth
 	period
+	backlogs map[string]backlog // at the period's start
 }
 
 // answer grades a report, and says why unless it is right or an honest refusal.
@@ -40,6 +42,7 @@ func (j judge) answer(q question, r *report.Report) (Grade, error) {
 	case (r.Outcome == report.Split) != (r.Culprit != nil):
 		return Wrong, fmt.Errorf("its outcome, %q, doesn't fit its culprit", r.Outcome)
 	}
+	j.backlogs = withGaps(j.backlogs, r.Missing)
 	switch r.Outcome {
 	case report.Refused:
 		return j.refusal(r)
@@ -170,7 +173,7 @@ func (j judge) names(c *report.Culprit) error {
 		flaw = "the event only came late"
 	case slices.ContainsFunc(c.Keys, func(key string) bool { return key != f.Key }):
 		flaw = "the fault is on another key"
-	case !j.touched(j.period) && !f.hasPositions(c): // a run that the nodes lack moves the positions after it
+	case !j.touched(j.period) && !f.hasPositions(c, j.backlogs): // a run that the nodes lack moves the positions after it
 		flaw = "the fault is at other positions"
 	default:
 		return nil
@@ -202,13 +205,15 @@ func (f *fault) mayBlame(replica string) bool {
 	}
 }
 
-func (f *fault) hasPositions(c *report.Culprit) bool {
+func (f *fault) hasPositions(c *report.Culprit, backlogs map[string]backlog) bool {
 	if f.Kind == report.Drift {
 		inVictimsLog := c.Between != nil && c.Replica != ""
-		return !inVictimsLog || c.Between[0] <= f.DriftedAfter && f.DriftedAfter < c.Between[1]
+		b := backlogs[c.Replica]
+		return !inVictimsLog || c.Between[0] <= b.latest(f.DriftedAfter) && b.earliest(f.DriftedAfter) < c.Between[1]
 	}
 	for replica, pos := range c.Positions {
-		if !slices.Contains(f.Applied[replica], pos) {
+		b := backlogs[replica]
+		if !slices.ContainsFunc(f.Applied[replica], func(given history.Pos) bool { return b.earliest(given) <= pos && pos <= b.latest(given) }) {
 			return false
 		}
 	}

@@ -74,7 +74,7 @@ func (r *run) cutOffAt(n int) { r.Chart.begin(sickness{Flushed: second(n), Began
 
 func (s *scene) expect(t *testing.T, want Grade) {
 	t.Helper()
-	if got, why := (judge{s.truth, period{second(60), second(61)}}).answer(s.asked, &s.report); got != want {
+	if got, why := (judge{s.truth, period{second(60), second(61)}, s.backlogs()}).answer(s.asked, &s.report); got != want {
 		t.Errorf("the grade is %s (%v), want %s", got, why, want)
 	}
 }

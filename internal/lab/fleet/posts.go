@@ -235,7 +235,7 @@ func (f *finding) grade(topic Topic, p post, t sharedTruth) *answer {
 	if f.Kind == report.Drift {
 		f.Between = &[2]history.Pos{0, f.Pos}
 	}
-	grade, why := judge{t.truth, a.period}.post(&f.Culprit)
+	grade, why := judge{truth: t.truth, period: a.period}.post(&f.Culprit)
 	a.settle(t.truth, grade, why)
 	return a
 }

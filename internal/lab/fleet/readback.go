@@ -13,8 +13,8 @@ import (
 	"example.com/splitpoint/internal/lab/bench"
 )
 
-// readBack reads all the rooms, which checks their hash chains, and holds each log's length and
-// contents to what it was given. No room may take a step, and the servers must have saved all.
+// readBack reads all the rooms, which checks their hash chains, and holds each log's records
+// to what it was given. No room may take a step, and the servers must have saved all.
 func (d *day) readBack(ctx context.Context) bench.ReadBack {
 	var truths []*truth
 	for _, known := range d.truths.Range {
@@ -22,31 +22,32 @@ func (d *day) readBack(ctx context.Context) bench.ReadBack {
 	}
 	return bench.ReadRooms(ctx, len(truths), func(i int) (bench.ReadBack, error) {
 		t := truths[i]
-		counts, digests, err := readRoom(ctx, d.cluster.Source, t.Room)
+		logs, err := readRoom(ctx, d.cluster.Source, t.Room)
 		if err != nil {
 			return bench.ReadBack{}, fmt.Errorf("room %s: %w", t.Room, err)
 		}
-		result := t.compare(counts)
-		result.Add(t.compareContents(counts, digests))
-		return result, nil
+		return t.compare(logs), nil
 	})
 }
 
+// digest stands for a record. It is short, since one is kept of each.
+type digest uint32
+
 // eventDigest is the same for an event as it is given and as it is read, whatever the order of its changes.
-func eventDigest(id history.ID, payload []byte, changes []history.Change) uint64 {
+func eventDigest(id history.ID, payload []byte, changes []history.Change) digest {
 	seed := xxh3.HashSeed(payload, xxh3.HashStringSeed(id.Origin, id.Seq))
 	sum := seed
 	for _, c := range changes {
 		sum += xxh3.HashSeed(c.After, xxh3.HashSeed(c.Before, xxh3.HashStringSeed(c.Key, seed)))
 	}
-	return sum
+	return digest(sum)
 }
 
-func stateDigest(kind history.Kind, state history.StateHash) uint64 {
-	return state.Hi ^ state.Lo + uint64(kind)
+func stateDigest(kind history.Kind, state history.StateHash) digest {
+	return digest(state.Hi ^ state.Lo + uint64(kind))
 }
 
-func recordDigest(r *history.Record) uint64 {
+func recordDigest(r *history.Record) digest {
 	if r.Kind == history.Event {
 		return eventDigest(r.ID, r.Payload, r.Changes)
 	}
@@ -54,14 +55,14 @@ func recordDigest(r *history.Record) uint64 {
 }
 
 // readRoom reads each of a room's logs but for its gaps, one of which follows each run whose spool was lost.
-func readRoom(ctx context.Context, src source.Source, room string) (counts, digests map[string]uint64, _ error) {
+func readRoom(ctx context.Context, src source.Source, room string) (map[string][]digest, error) {
 	head, err := src.Head(ctx, room)
 	if errors.Is(err, source.ErrNoRoom) {
-		return nil, nil, nil // right for a room that was never loaded
+		return nil, nil // right for a room that was never loaded
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	unread, counts, digests := map[string]history.Positions{}, map[string]uint64{}, map[string]uint64{}
+	unread, digests := map[string]history.Positions{}, map[string][]digest{}
 	for _, log := range head.Logs {
 		held := history.Between(1, log.End)
 		for _, m := range log.Missing {
@@ -69,13 +70,13 @@ func readRoom(ctx context.Context, src source.Source, room string) (counts, dige
 				held = held.Without(history.Between(m.From, m.To))
 			}
 		}
-		unread[log.Replica], counts[log.Replica] = held, held.Size()
+		unread[log.Replica] = held
 	}
-	return counts, digests, readAll(ctx, src, room, unread, digests)
+	return digests, readAll(ctx, src, room, unread, digests)
 }
 
 // readAll asks for the replicas together, since they share blocks.
-func readAll(ctx context.Context, src source.Source, room string, unread map[string]history.Positions, digests map[string]uint64) error {
+func readAll(ctx context.Context, src source.Source, room string, unread map[string]history.Positions, digests map[string][]digest) error {
 	const page = 16 << 10
 	for {
 		var ranges []source.Range
@@ -94,7 +95,7 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 		for _, span := range spans {
 			for i := range span.Records {
 				if r := &span.Records[i]; unread[span.Replica].Has(r.Pos) {
-					digests[span.Replica] += recordDigest(r)
+					digests[span.Replica] = append(digests[span.Replica], recordDigest(r))
 				}
 			}
 			unread[span.Replica] = unread[span.Replica].Without(history.Between(span.First(), span.Last()))
@@ -105,41 +106,39 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 	}
 }
 
-// compare holds each log to the records that its runs were given. A server
+// compare holds each log to the very records that its runs were given. A server
 // whose spool is lost may have taken along those that weren't acknowledged.
-func (t *truth) compare(counts map[string]uint64) (result bench.ReadBack) {
+func (t *truth) compare(logs map[string][]digest) (result bench.ReadBack) {
 	now := time.Now()
-	given, owed := map[string]uint64{}, map[string]uint64{}
+	given, owed := map[string][]digest{}, map[string][]digest{}
 	for _, r := range t.Runs {
-		given[r.Replica] += r.records
+		saved := r.digests
 		if r.records > 0 && r.held(period{now, now}) {
-			owed[r.Replica] += r.saved()
-		} else {
-			owed[r.Replica] += r.records
+			saved = saved[:min(r.saved(), r.records)]
 		}
+		given[r.Replica], owed[r.Replica] = append(given[r.Replica], r.digests...), append(owed[r.Replica], saved...)
 	}
 	for replica := range given {
-		got := counts[replica]
-		result.Records += got
-		if got < owed[replica] || got > given[replica] {
+		got := logs[replica]
+		result.Records += uint64(len(got))
+		if lost, strange := surplus(owed[replica], got), surplus(got, given[replica]); lost+strange > 0 {
 			result.Faults++
-			result.Example = fmt.Sprintf("replica %s of room %s was given %d records and must have %d, but has %d", replica, t.Room, given[replica], owed[replica], got)
+			result.Example = fmt.Sprintf("replica %s of room %s lacks %d of its %d saved records, and has %d that it wasn't given", replica, t.Room, lost, len(owed[replica]), strange)
 		}
 	}
 	return result
 }
 
-// compareContents holds each log that has as many records as it was given to their digests.
-func (t *truth) compareContents(counts, digests map[string]uint64) (result bench.ReadBack) {
-	given, want := map[string]uint64{}, map[string]uint64{}
-	for _, r := range t.Runs {
-		given[r.Replica] += r.records
-		want[r.Replica] += r.digest
+// surplus counts the records of some that have no match of their own among others.
+func surplus(some, others []digest) (n int) {
+	unmatched := make(map[digest]int, len(others))
+	for _, d := range others {
+		unmatched[d]++
 	}
-	for replica := range given {
-		if counts[replica] == given[replica] && digests[replica] != want[replica] {
-			result.Add(bench.ReadBack{Faults: 1, Example: fmt.Sprintf("replica %s of room %s has other records than it was given", replica, t.Room)})
+	for _, d := range some {
+		if unmatched[d]--; unmatched[d] < 0 {
+			n++
 		}
 	}
-	return result
+	return n
 }

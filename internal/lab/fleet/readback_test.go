@@ -14,14 +14,25 @@ func TestALogMayLackOnlyWhatALostSpoolHadNotSaved(t *testing.T) {
 	lost.begin(sickness{Ailment: isGone, Flushed: then, Began: then})
 	restarted.begin(sickness{Ailment: isKilled, Flushed: then, Began: then, Ended: then})
 	room := &truth{Room: "r", Runs: []*run{
-		{Replica: "a", Opened: then, Chart: restarted, records: 10, saved: func() uint64 { return 8 }},
-		{Replica: "a", Opened: then, Chart: lost, records: 10, saved: func() uint64 { return 7 }},
-		{Replica: "a", Opened: then, Chart: new(chart), records: 10},
+		{Replica: "a", Opened: then, Chart: restarted, records: 2, digests: []digest{1, 2}, saved: func() uint64 { return 1 }},
+		{Replica: "a", Opened: then, Chart: lost, records: 4, digests: []digest{3, 4, 5, 6}, saved: func() uint64 { return 2 }},
+		{Replica: "a", Opened: then, Chart: new(chart), records: 2, digests: []digest{5, 7}},
 	}}
-	for length, sound := range map[uint64]bool{26: false, 27: true, 30: true, 31: false} {
-		figures := Figures{ReadBack: room.compare(map[string]uint64{"a": length})}
-		if err := figures.Err(); (err == nil) != sound {
-			t.Errorf("with %d records: %v", length, err)
+	for name, c := range map[string]struct {
+		log   []digest
+		sound bool
+	}{
+		"all":                                {[]digest{1, 2, 3, 4, 5, 6, 5, 7}, true},
+		"only the saved":                     {[]digest{1, 2, 3, 4, 5, 7}, true},
+		"a saved one is lost":                {[]digest{1, 2, 3, 5, 7}, false},
+		"unsaved ones make up for the count": {[]digest{1, 2, 3, 4, 5, 6, 5}, false},
+		"a spool that came back lost one":    {[]digest{1, 3, 4, 5, 6, 5, 7}, false},
+		"a short log has a strange one":      {[]digest{1, 2, 3, 4, 9, 5, 7}, false},
+		"one came twice":                     {[]digest{1, 2, 3, 4, 4, 5, 7}, false},
+	} {
+		figures := Figures{ReadBack: room.compare(map[string][]digest{"a": c.log})}
+		if err := figures.Err(); (err == nil) != c.sound {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 	Equal(t, "faults with no log", room.compare(nil).Faults, 1)
@@ -29,11 +40,11 @@ func TestALogMayLackOnlyWhatALostSpoolHadNotSaved(t *testing.T) {
 
 func TestALogOfTheRightLengthMustHaveTheRightContents(t *testing.T) {
 	id, a, b := history.ID{Origin: "ana", Seq: 1}, history.Change{Key: "a", After: []byte("1")}, history.Change{Key: "b", Before: []byte("2")}
-	room := &truth{Room: "r", Runs: []*run{{Replica: "x", records: 1, digest: eventDigest(id, []byte("{}"), []history.Change{b, a})}}}
+	room := &truth{Room: "r", Runs: []*run{{Replica: "x", records: 1, Chart: new(chart), digests: []digest{eventDigest(id, []byte("{}"), []history.Change{b, a})}}}}
 	faults := func(change func(*history.Record)) int {
 		read := history.Record{Kind: history.Event, ID: id, Payload: []byte("{}"), Changes: []history.Change{a, b}}
 		change(&read)
-		return room.compareContents(map[string]uint64{"x": 1}, map[string]uint64{"x": recordDigest(&read)}).Faults
+		return room.compare(map[string][]digest{"x": {recordDigest(&read)}}).Faults
 	}
 	Equal(t, "faults as given", faults(func(*history.Record) {}), 0)
 	Equal(t, "with another event", faults(func(r *history.Record) { r.ID.Seq++ }), 1)

@@ -41,7 +41,7 @@ type run struct {
 	Chart   *chart    `json:"server"`
 
 	records uint64        // that its log was given
-	digest  uint64        // the sum of theirs
+	digests []digest      // theirs, in order
 	saved   func() uint64 // counts those that are acknowledged, once it has a log
 }
 
