@@ -19,7 +19,7 @@ A log in a pack costs its names, a chain hash and five cache misses, however few
 | 75 ms | 870,000*, 819,000*, 967,000 | 11.4*, 11.4*, 10.1 | 23*, 9.5*, 1.4 s | 2.1*, 2.0*, 1.9 GB |
 | 250 ms | all, three times | 9.3, 9.7, 9.7 | 1.2, 1.4, 1.1 s | 1.8 GB |
 
-\* The host took one or two cores away. So the clean pair shows a gain of only 4%, though that decides whether the nodes keep up. **The goal of 500 ms is missed at this load**, where the nodes are nearly full. The cause wasn't traced.
+\* The host took one or two cores away. So the clean pair shows a gain of only 4%, though that decides whether the nodes keep up. **The goal of 500 ms is missed at this load**, where the nodes are nearly full. The cause wasn't traced. With room to spare it holds: `bench load --senders 100 --rooms 2000 --rate 55000 --sweepers 0`, through real recorders, had a p99 of 265 ms, and 467 ms at most.
 
 In those runs the nodes spent 40% on checking and drafting packs, 28% on blocks, 6% on the recorders' sockets, 5% on the index's compactions, 5% for the sweeper, 4% on openings and 3% on the collector.
 
