@@ -49,3 +49,18 @@ test("a change that no event made to such an object is still a drift", async () 
   });
   assert.equal(verdict, "split drift q");
 });
+
+test("replays that can't see the sharing don't count against the reducer", async () => {
+  const room = newRoom("trial");
+  const steps: Step[] = [["new", "a"], ["link", "a", "b"], ...Array<Step>(4).fill(["add and read", "a", "b"]), ["new", "c"]];
+  for (const replica of ["p", "q"]) {
+    const state: Record<string, Box> = {};
+    const log = new Log(room.recorder, { room: "trial", replica, state: () => state });
+    for (const [i, payload] of steps.entries()) log.apply({ id: `x:${i + 1}`, payload }, linked);
+    log.apply<Step>({ id: "x:8", payload: ["add", "c"] }, (event, state) => {
+      for (let times = replica === "q" ? 2 : 1; times > 0; times--) linked(event, state);
+    });
+  }
+  await room.recorder.close();
+  assert.equal(room.verdict("linked.js"), "split misapplied q x:8");
+});
