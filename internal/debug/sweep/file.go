@@ -92,7 +92,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept visit.Swept
 	culprits, complete := listing.Splits, reach == wholly
 	s.mu.Lock()
 	f := s.files[room]
-	if len(culprits)+len(listing.Withdrawn) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
+	if len(culprits)+len(listing.Withdrawn)+len(listing.Mended) > 0 || listing.Suspect != nil || listing.Unexplained != "" {
 		f = s.open(room)
 	}
 	var listed, found []Finding
@@ -129,7 +129,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept visit.Swept
 	}
 	f.lock()
 	defer f.unlock()
-	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn) == 0 && listing.Unexplained == "" && !unread {
+	if len(found)+len(f.ledger.entries) == 0 && len(listed)+len(listing.Withdrawn)+len(listing.Mended) == 0 && listing.Unexplained == "" && !unread {
 		return nil
 	}
 	left := leavers{delisted: delistedOf(room, listing), madeWay: len(found) >= verdict.ListedSplits}
@@ -152,7 +152,9 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, swept visit.Swept
 	}
 	f.Splits, f.suspects, f.unread = found[:proved:proved], found[proved:], false
 	if reach != partly {
-		f.delisted = left.delisted
+		// Only one listing tells of a mended split, so that waits here until the nodes have it.
+		waiting := slices.DeleteFunc(slices.Clone(f.delisted), func(was Finding) bool { return !was.mended })
+		f.delisted = append(waiting[max(len(waiting)-verdict.ListedSplits, 0):], left.delisted...)
 	}
 	s.queue(f)
 	s.publish(f)

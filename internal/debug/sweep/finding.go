@@ -67,6 +67,7 @@ type Finding struct {
 	since     history.Pos            // drift: where its window begins
 	keyless   map[string]history.Pos // as in entry
 	withdrawn bool                   // later records have shown that it was no split
+	mended    bool                   // it is delisted since it has healed past its records
 	delisted  bool                   // it is withdrawn, or has healed since it made way for others
 }
 
@@ -74,8 +75,9 @@ func (f Finding) isDelisted() bool { return f.delisted }
 
 // delistedOf returns the findings that a proof has ended outside the list.
 func delistedOf(room string, listing verdict.Listing) (delisted []Finding) {
-	for i, c := range slices.Concat(listing.Withdrawn, listing.Crowded) {
+	for i, c := range slices.Concat(listing.Withdrawn, listing.Crowded, listing.Mended) {
 		f := findingOf(room, c)
+		f.mended = slices.Contains(listing.Mended, c)
 		if f.delisted, f.withdrawn = true, i < len(listing.Withdrawn); f.withdrawn || f.Healed == report.Healed {
 			delisted = append(delisted, f)
 		}

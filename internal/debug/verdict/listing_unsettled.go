@@ -34,6 +34,9 @@ func (r *lister) followUp(last Listing) {
 		switch {
 		case was.Healed == report.Unhealed && r.extent.hasLost(was) && r.outlastsItsRecords(was, behind):
 			l.Unsettled = append(l.Unsettled, unsettledOf(was))
+		case was.Healed == report.Unhealed && r.extent.hasLost(was) && !isBlind() && r.endsEqualAfter(was):
+			mended := outlineOf(was)
+			mended.Healed, l.Mended = report.Healed, append(l.Mended, mended)
 		case was.Healed == report.Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(r.all, concerning(was)) && r.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
@@ -56,6 +59,17 @@ func (r *lister) followUp(last Listing) {
 		l.Unexplained = cmp.Or(l.Unexplained, fmt.Sprintf(
 			"a split (%s) can no longer be proved, and nothing shows that it has healed: a check on each replica at the same events settles it", l.Unsettled[0].Kind))
 	}
+}
+
+// endsEqualAfter reports whether all of an expired split's replicas are still in use, and nothing differs where they last matched.
+func (r *lister) endsEqualAfter(was *report.Culprit) bool {
+	for replica := range was.Positions {
+		if !slices.ContainsFunc(r.inUse, func(e *end) bool { return e.life.Log.Replica == replica && e.pos > e.life.Log.Expired }) {
+			return false
+		}
+	}
+	differs := slices.ContainsFunc(r.all, func(found *finding) bool { return !r.damage.seemsHealed(found) })
+	return len(r.inUse) > 1 && (!differs && r.requireMatches() == nil || r.checkedEqualAfter(was))
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.

@@ -151,7 +151,9 @@ func TestAnExpiredDriftOfLiveReplicasKeepsItsRoomListedUntilItHeals(t *testing.T
 				listing := w.listedAfter(t, "", "")
 				Equal(t, "it is listed as a split, and as differing", []bool{len(listing.Splits) > 0, listing.Unexplained != ""}, []bool{replica == "a", replica == "b"})
 			}
-			Equal(t, "after "+mend, w.listedAfter(t, "check", mend).Unexplained, "")
+			listing := w.listedAfter(t, "check", mend)
+			Equal(t, "after "+mend, listing.Unexplained, "")
+			Equal(t, "splits that it has mended", len(listing.Mended), 1)
 		})
 	}
 }
