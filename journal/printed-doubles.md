@@ -41,6 +41,23 @@ Generated rooms of three replicas and 40 events in different orders, half with a
 
 All the refused rooms have a fault. With hashes in place of states in checks and restores, 7 of 120 rooms were refused, 5 of them healthy, and none was wrong. At first one room in 120 got a false `order`: an old record, replayed after a new one, rounded what that had left. So a replay whose inputs hold an exact decimal isn't rounded.
 
+## One rounding for a room
+
+That trial's reducer only copied numbers. With one that adds exact decimals, comparing two rules case by case gave [wrong answers](bugs/two-roundings-hide-the-first-split.md) three times over. So the gate now names no split from the stored records of a room that has an older run, and a number which that would have rounded near the split or near an excused difference. A query asks again, with each record rounded as 98968dba would have. The judge's excuses stay, to keep sweepers quiet in healthy rooms, and for the first release.
+
+`TestRoomsOfTwoRoundingsGetNoWrongAnswer` has two or three replicas, half with a fault, a quarter with hashes for states, and a quarter in different orders.
+
+| Step | Rooms | Wrong | Refused |
+| --- | --- | --- | --- |
+| Case by case | 1,000 | Dozens, by a generator that had a flaw in its hashes | 282 |
+| Read again under one rounding | 1,000 | About 25 | 182 |
+| And convict nobody there on a replay alone | 3,000 | 3 | 628 |
+| And nowhere on a replay that misses only the last digits | 4,000 | 0 | 847 |
+
+I had guessed that 98968dba's answer would be right. It isn't: it replays rounded inputs, and blames sound replicas. The last three were wrong with today's recorder alone, since one exact decimal of 17 digits in 50 looks like a printed double. Three in five refusals are of rooms with hashes for states.
+
+Rounding every mixed room from the start, in sweepers too, was not built. Their marks would have to be made anew whenever a room's first older run came or its last one expired.
+
 ## What is left
 
 - `9007199254740993.0` was stored as `9007199254740992`, and is now the whole number that an id may be. As with the first release, that pair is refused, and a resend conflicts. A reducer that answers in that form no longer reproduces the old record.

@@ -17,7 +17,6 @@
 - [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
-- [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
@@ -1090,6 +1089,12 @@
 - [Another process's look into a spool with no file passed for its owner](a-look-into-a-nameless-spool-passes-for-its-owner.md)
 - [A first-release spool that came after empty runs gave a false `content` split](old-spool-after-empty-runs-is-a-false-content-split.md)
 - [Older nodes rejected a decimal that a new recorder sent again](older-nodes-reject-a-resent-decimal.md)
+- [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
+- [Two roundings hid the first split](two-roundings-hide-the-first-split.md)
+- [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
+- [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
+- [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
+- [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [An upgrade beside a dead node stopped the cluster](upgrade-beside-a-dead-node-stops-the-cluster.md)
 - [The spool of a log that the first release had sealed was acknowledged and left out](upgrade-drops-spool-of-sealed-log.md)
 - [An upgrade from the first release passed for a restore of all nodes](upgrade-passes-for-a-restore-of-all.md)

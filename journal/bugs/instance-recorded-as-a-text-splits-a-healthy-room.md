@@ -12,4 +12,4 @@
 
 **Cost.** The reducer's process gets a watched prototype behind those of texts and numbers. An `instanceof` of such an instance can't be seen, so the manual's rule stands there: treat a value and its JSON alike. Doubting every such event would refuse the order splits of any application with such ids.
 
-**Its `valueOf`.** No replay can see that either, but the recorder has the instance. It marks an event `(with conversions)` if `String` or `Number` gives something else for the instance than for its JSON, and such a replay can only confirm a record. An id whose text is its JSON isn't marked. "nor does one that lacks the valueOf of an instance that is recorded as a text" failed without the mark.
+**Its `valueOf`.** No replay can see that either, but the recorder has the instance. It marks an event `(with conversions)` if that [converts](unconverted-instance-casts-doubt.md) an instance for which `String` or `Number` gives something else than for its JSON, and such a replay can only confirm a record. An id whose text is its JSON isn't marked. "nor does one that lacks the valueOf of an instance that is recorded as a text" failed without the mark.

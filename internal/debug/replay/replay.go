@@ -31,7 +31,9 @@ type Value struct {
 	Confined bool
 	// Threw says that the value is Unsure or Rejected because the reducer broke off. A Rejected one is then as it was before.
 	Threw bool
-	whole *wholeState
+	// Guessed says, with Threw, that the reducer gave an answer which can only confirm a record.
+	Guessed bool
+	whole   *wholeState
 }
 
 // Status says how far a Value can be trusted.
@@ -142,6 +144,21 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 		}
 	}
 	return Right, after, nil
+}
+
+// MissesOnlyLastDigits reports whether a replay gives a record's outcome but for errors that the rounding of its inputs may explain.
+func (r *Replayer) MissesOnlyLastDigits(e *timeline.Entry) (bool, error) {
+	const longDecimal = len("12345678901234.5")
+	mayBeRounded := func(value []byte) bool {
+		return slices.ContainsFunc(numeral.FindAll(value, -1), func(n []byte) bool { return len(n) >= longDecimal && bytes.Contains(n, []byte(".")) })
+	}
+	if !mayBeRounded(e.Payload) && !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return mayBeRounded(c.Before) }) {
+		return false, nil
+	}
+	verdict, after, err := r.Check(e)
+	return verdict == Wrong && slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool {
+		return v.Status != Rejected && equalButForRounding(v.Seen, c.After)
+	}), err
 }
 
 // Verify is Check without the values. It replays a record that reproduces only once.
@@ -261,7 +278,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	}
 	if reach.threw {
 		if counts, err := r.throwCounts(e, before, after, reach.beyond); !counts {
-			return slices.Repeat([]Value{{Status: Unsure, Threw: true}}, len(before)), err
+			return slices.Repeat([]Value{{Status: Unsure, Threw: true, Guessed: reach.beyond}}, len(before)), err
 		}
 	}
 	if slices.EqualFunc(after, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.After) }) {

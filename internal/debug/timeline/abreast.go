@@ -113,7 +113,7 @@ func (a *Abreast) Read(s *Strip, i int, from, to history.Pos) bool {
 		return false
 	}
 	blocks, stored := l.Room.src.(block.Source)
-	if !stored {
+	if !stored || RoundsAsBefore(l.Room.ctx) {
 		return s.readCached(l, from, to)
 	}
 	// It goes one record further, so that the last anchor lies in whatever is read next.

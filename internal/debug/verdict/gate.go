@@ -37,6 +37,7 @@ type gate struct {
 type premise func(*gate, *finding) (*refusal, error)
 
 var premises = []premise{
+	(*gate).comparedUnderOneRounding,
 	(*gate).lackedItAtTheStart,
 	(*gate).beganEmpty,
 	(*gate).sourceBeganEmpty,
@@ -54,7 +55,6 @@ var premises = []premise{
 	(*gate).noUncapturedStateGaveIt,
 	(*gate).noSourceIsOnItsWay,
 	(*gate).beganOutsideTheLogs,
-	(*gate).startsWereRoundedAlike,
 	(*gate).sourcesHaveCome,
 	(*gate).holeAroseInTheLoad,
 	(*gate).onlyOwnHashesDiffer,
@@ -80,6 +80,7 @@ var premises = []premise{
 	(*gate).witnessIsPlaced,
 	(*gate).noVoterDrifted,
 	(*gate).reducerAccepts,
+	(*gate).replayHadAllDigits,
 	(*gate).idWasSpent,
 	(*gate).earlierEventsWereReplayed,
 }

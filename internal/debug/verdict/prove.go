@@ -27,7 +27,7 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *report.Culp
 	}
 	in := newInquiry(ctx, src, q)
 	return in.conclude(func() error {
-		room, err := timeline.Open(ctx, src, q.Room)
+		room, err := openAsJudged(ctx, src, q.Room, culprit)
 		if err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func Recall(ctx context.Context, src source.Source, q Query, culprit *report.Cul
 	}
 	in := newInquiry(ctx, src, q)
 	return in.conclude(func() error {
-		room, err := timeline.Open(ctx, src, q.Room)
+		room, err := openAsJudged(ctx, src, q.Room, culprit)
 		if err != nil {
 			return err
 		}

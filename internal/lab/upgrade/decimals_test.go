@@ -30,9 +30,9 @@ func totals(room, replica, total string, swapped bool) (lines []string) {
 	return lines
 }
 
-func (s site) record(r release, code int, lines []string) {
+func (s site) record(r release, code int, lines []string, flags ...string) {
 	s.Helper()
-	cmd := s.command(r, "splitpoint", "record", "--complete")
+	cmd := s.command(r, "splitpoint", append([]string{"record", "--complete"}, flags...)...)
 	cmd.Stdin = strings.NewReader(strings.Join(lines, ""))
 	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != code {
 		s.Fatalf("record exits %d, want %d:\n%s", cmd.ProcessState.ExitCode(), code, out)
@@ -69,11 +69,7 @@ func openWith(t *testing.T, totalOfB string) (site, release) {
 func TestSnapshotsThatDifferOnlyByAnOlderRoundingAreNoSplit(t *testing.T) {
 	t.Parallel()
 	s, now := openWith(t, exactTotal)
-	if ShowsOpenBugs() {
-		OpenBug(t, "older-rounding-of-an-opening-snapshot-is-refused")
-		s.run(now, 0, "bisect", "r")
-	}
-	Equal(t, "it is refused as earlier", strings.Contains(s.run(now, 3, "bisect", "r"), "(earlier)"), true)
+	s.run(now, 0, "bisect", "r")
 	s, now = openWith(t, "12345678901235.567")
 	s.run(now, 1, "bisect", "r")
 }
@@ -114,4 +110,12 @@ func TestDecimalsThatAnOlderRecorderRoundedAreNoSplit(t *testing.T) {
 		s.run(now, c.code, "bisect", name, "--local", name, "--exhaustive")
 	}
 	s.run(now, 0, "replay", "old", "a")
+}
+
+func TestAnOlderRunHidesNoLastDigitBetweenNewerOnes(t *testing.T) {
+	t.Parallel()
+	s, old, now := site{t, t.TempDir()}, build(t, levelTwo), build(t, "")
+	s.record(old, 0, totals("r", "a", exactTotal, false), "--local", "d")
+	s.record(now, 0, append(totals("r", "b", exactTotal, false), totals("r", "c", "12345678901234.565", false)...), "--local", "d")
+	s.run(now, 3, "bisect", "r", "--local", "d")
 }
