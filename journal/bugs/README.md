@@ -782,6 +782,7 @@
 
 ## Fixed, tested in `internal/debug/verdict`
 
+- [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [A cascade over a damaged key hid a second fault](a-cascade-hides-a-second-fault.md)
 - [A cold key's drift was said to last on a side that was only guessed](a-cold-drift-lasts-on-a-guessed-side.md)
 - [A narrowed answer passed for the whole room's](a-narrowed-answer-passes-for-the-whole.md)
@@ -1091,10 +1092,6 @@
 - [Older nodes rejected a decimal that a new recorder sent again](older-nodes-reject-a-resent-decimal.md)
 - [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
 - [Two roundings hid the first split](two-roundings-hide-the-first-split.md)
-- [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
-- [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
-- [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
-- [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [An upgrade beside a dead node stopped the cluster](upgrade-beside-a-dead-node-stops-the-cluster.md)
 - [The spool of a log that the first release had sealed was acknowledged and left out](upgrade-drops-spool-of-sealed-log.md)
 - [An upgrade from the first release passed for a restore of all nodes](upgrade-passes-for-a-restore-of-all.md)
@@ -1175,6 +1172,9 @@
 
 ## Fixed, with no Go test named
 
+- [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
+- [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
+- [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
 - [`agree` overtakes the opening of a move with no close](agree-overtakes-the-opening-of-a-move-with-no-close.md)
 - [Bundles hid a lead's rooms from a sweeper that couldn't reach it](bundles-hide-a-leads-rooms-from-a-half-cut-sweeper.md)
 - [A busy Node server got `agree` over a split that was 11 s old](busy-node-server-gets-agree-over-an-old-split.md)

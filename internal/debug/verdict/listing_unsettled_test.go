@@ -28,9 +28,11 @@ func (w *world) listedAfter(t *testing.T, a, b string) verdict.Listing {
 		}
 	}
 	s := w.sweeper(w)
-	Must(s.Sweep(t.Context(), room))
+	first := Must(s.Sweep(t.Context(), room))
 	time.Sleep(time.Minute)
-	return sweep(t, s).Listing
+	listing := sweep(t, s).Listing
+	listing.Mended = append(listing.Mended, first.Mended...) // which only one listing tells
+	return listing
 }
 
 func TestASkipThatAGapPutsInDoubtKeepsItsRoomListedUntilChecksAreEqual(t *testing.T) {

@@ -116,6 +116,6 @@ func TestAnOlderRunHidesNoLastDigitBetweenNewerOnes(t *testing.T) {
 	t.Parallel()
 	s, old, now := site{t, t.TempDir()}, build(t, levelTwo), build(t, "")
 	s.record(old, 0, totals("r", "a", exactTotal, false), "--local", "d")
-	s.record(now, 0, append(totals("r", "b", exactTotal, false), totals("r", "c", "12345678901234.565", false)...), "--local", "d")
+	s.record(now, 0, append(totals("r", "b", exactTotal, false), totals("r", "c", roundedTotal, false)...), "--local", "d")
 	s.run(now, 3, "bisect", "r", "--local", "d")
 }
