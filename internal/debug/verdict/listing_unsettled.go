@@ -61,15 +61,13 @@ func (r *lister) followUp(last Listing) {
 	}
 }
 
-// endsEqualAfter reports whether all of an expired split's replicas are still in use, and nothing differs where they last matched.
+// endsEqualAfter reports whether nothing differs where the lineages in use last matched, and no replica can hold another state unseen.
 func (r *lister) endsEqualAfter(was *report.Culprit) bool {
-	for replica := range was.Positions {
-		if !slices.ContainsFunc(r.inUse, func(e *end) bool { return e.life.Log.Replica == replica && e.pos > e.life.Log.Expired }) {
-			return false
-		}
+	if len(r.inUse) == 0 || r.healer.hasUnrecordedReplica() {
+		return false
 	}
-	differs := slices.ContainsFunc(r.all, func(found *finding) bool { return !r.damage.seemsHealed(found) })
-	return len(r.inUse) > 1 && (!differs && r.requireMatches() == nil || r.checkedEqualAfter(was))
+	equal := !slices.ContainsFunc(r.all, r.partsUsers) && r.requireMatches() == nil || r.checkedEqualAfter(was)
+	return equal && r.allAreHeard()
 }
 
 // followCrowded returns a split that the judge still finds, with its healing as of now.
@@ -130,13 +128,9 @@ func (a *analysis) stillSuspects(was *report.Culprit) bool {
 
 // outlastsItsRecords reports whether nothing shows an expired split to have healed, and each of its sides is still in use.
 func (a *analysis) outlastsItsRecords(was *report.Culprit, behind bool) bool {
-	isBetweenUsers := func(s sighting) bool {
-		x, y := a.heirInUse(s.incident, 0), a.heirInUse(s.incident, 1)
-		return !s.incident.Healed() && x != nil && y != nil && x != y
-	}
 	lasts := func(found *finding) bool {
 		mayBeIt := concerning(was)(found) || found.Kind == judge.Earlier // which is all that a new pass, or one past a load, sees of it
-		return mayBeIt && !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, isBetweenUsers)
+		return mayBeIt && a.partsUsers(found)
 	}
 	if a.extent.isDeserted() {
 		return false
@@ -144,6 +138,14 @@ func (a *analysis) outlastsItsRecords(was *report.Culprit, behind bool) bool {
 	// That a pass finds no difference says nothing until it has brought the lineages in use to a match.
 	mayDiffer := behind || slices.ContainsFunc(a.all, lasts) || a.requireMatches() != nil
 	return mayDiffer && !a.checkedEqualAfter(was)
+}
+
+// partsUsers reports whether a finding may still have two lineages in use apart.
+func (a *analysis) partsUsers(found *finding) bool {
+	return !a.damage.seemsHealed(found) && slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		x, y := a.heirInUse(s.incident, 0), a.heirInUse(s.incident, 1)
+		return !s.incident.Healed() && x != nil && y != nil && x != y
+	})
 }
 
 // heirInUse is holderInUse, or else that side's replica: neither a gap nor a load from nowhere shows that it has left.
