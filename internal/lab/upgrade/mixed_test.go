@@ -59,7 +59,8 @@ func mixedRoom(seed int) (lines [2][]string, planted string) {
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
 	toss := func() bool { return random.IntN(2) == 0 }
 	large, checks, restarts, opensFull, sets := toss(), toss(), toss(), toss(), toss()
-	hashes, swaps, drifts := toss() && toss(), toss() && toss(), toss() && toss()
+	rarely := func() bool { first := toss(); return first && toss() }
+	hashes, swaps, drifts := rarely(), rarely(), rarely()
 	fault := seed % 2 * (2 + random.IntN(8))
 	if planted = "agree"; fault > 0 && drifts {
 		planted = "split at <nil>"
