@@ -160,3 +160,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A benchmark of the whole day](a-benchmark-of-the-whole-day.md) | How does the whole job fit one machine, and how much of it did 98968dba hold? |
 | [Registered runs](registered-runs.md) | How is a room answered while some other server is silent? |
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |
+| [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |

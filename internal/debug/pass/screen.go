@@ -22,13 +22,13 @@ const (
 // applied the same events to it hold the same value, and the reducer gives each
 // record that isn't the same on all lanes.
 func (p *Pass) screen(t *table) error {
-	entries := 0
+	entries, clearsNone := 0, p.opt.Cleared == nil && !p.Hasty()
 	for i, l := range p.lanes {
 		for j, id := range t.rows[i].events {
 			if !t.rows[i].closed[j] {
 				continue
 			}
-			if entries += len(l.Steps[j].Uses) + 1; id >= 0 && (p.opt.Cleared == nil || t.events[id].differs && !p.lead.judge.Clears(l.Steps[j].At)) {
+			if entries += len(l.Steps[j].Uses) + 1; id >= 0 && (clearsNone || t.events[id].differs && !p.lead.judge.Clears(l.Steps[j].At)) {
 				t.events[id].uncleared = true
 			}
 		}

@@ -13,8 +13,8 @@ import (
 const (
 	// reviewRounds is how many rounds' worth of events lie between two looks at a pass.
 	reviewRounds = 16
-	// watchedSplits bounds those that are followed.
-	watchedSplits = 1 << 10
+	// mostHastySplits is how many a pass may have found, and still make haste. To show that the answer stands takes reads for each.
+	mostHastySplits = 1 << 10
 )
 
 // lookout decides when a query's pass makes haste.
@@ -48,8 +48,11 @@ func (l *lookout) review(passed *passResult) error {
 	if l.due = l.p.Read() + stride; l.due+stride > l.total { // too little is left to gain from a change
 		return nil
 	}
-	lasting := l.p.Lasting(watchedSplits)
-	lasted := slices.DeleteFunc(l.lasting, func(at history.Place) bool { return len(lasting) < watchedSplits && !slices.Contains(lasting, at) })
+	lasting := l.p.Lasting(mostHastySplits)
+	if len(lasting)+len(l.p.Closed) >= mostHastySplits {
+		lasting = nil
+	}
+	lasted := slices.DeleteFunc(l.lasting, func(at history.Place) bool { return !slices.Contains(lasting, at) })
 	switch {
 	case l.careful != nil && len(lasted) == 0:
 		return l.goBack(passed)
