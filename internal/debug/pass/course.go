@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/debug/collate"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/block"
 )
 
@@ -107,6 +108,9 @@ func (l *lane) steady() bool {
 func (p *Pass) plot() *course {
 	ctx, src := p.forest.Room.Source()
 	blocks, stored := src.(block.Source)
+	if !stored || timeline.RoundsAsBefore(ctx) { // only the cache rounds records so
+		return nil
+	}
 	least := leastCourse * p.unit()
 	if p.opt.Cleared != nil {
 		least = leastResumed * p.unit()
@@ -116,7 +120,7 @@ func (p *Pass) plot() *course {
 	for i, l := range p.lanes {
 		track := collate.Track{Log: l.life.Log, Base: l.life.Base, Stop: p.lastPlain(l)}
 		sharesALog := slices.ContainsFunc(plan.Tracks, func(t collate.Track) bool { return t.Log == track.Log })
-		if !stored || sharesALog || track.Stop < l.At.Pos+history.Pos(least) {
+		if sharesALog || track.Stop < l.At.Pos+history.Pos(least) {
 			return nil
 		}
 		plan.Tracks, plan.From[i], c.lives = append(plan.Tracks, track), l.At.Pos, append(c.lives, l.life)
