@@ -56,3 +56,7 @@ In an overloaded `bench day`, the fleet's judge called two leads wrong, which ha
 To repeat it, servers were cut off without the judge's knowledge, so that they were healthy to it and late. Twelve answers in one run then had other positions. In 11, an earlier run of that replica had unsaved records. In the other, only a close was unsaved, and the refusal named the gap that stood for it. So the product was right in all.
 
 The judge now allows a position to be lower by at most the records that the replica's earlier runs had yet to save when the question was asked. It may be higher by one for each such run, or for each gap of one position that the report names. With no backlog and no gap it must be exact, as before. Posts get no such allowance.
+
+## A kept incident beside a gap
+
+`TestAKeptIncidentHidesNoRefusalWhileItsRecordsAreRetained` wanted `--incident` refused for a member that was never captured. An incident is now proved in the whole range around it, so its successor wants the room refused, and the incident's answer narrowed with that very gap, which no kept case could give. It was written by a reader who hadn't made that change.

@@ -60,7 +60,7 @@ func TestOnlyTheKeptCaseHasTheContentOfARoomThatHasWhollyExpired(t *testing.T) {
 	wantText(t, output("bisect", "--local", caseFile), headline)
 }
 
-func TestAKeptIncidentHidesNoRefusalWhileItsRecordsAreRetained(t *testing.T) {
+func TestAKeptIncidentHidesNoGapWhileItsRecordsAreRetained(t *testing.T) {
 	t.Parallel()
 	const room = "fresh"
 	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 1})
@@ -71,7 +71,12 @@ func TestAKeptIncidentHidesNoRefusalWhileItsRecordsAreRetained(t *testing.T) {
 	})
 	run(t, 0, `{"room":"fresh","replica":"c","members":["a","b","c","uncaptured"]}`+"\n"+events(room, "c", 1), "record", "--complete", "--cluster", c.File)
 
-	answer := browse(t, "--cluster", c.File)("api/v1/bisect?room=fresh&incident=a:5")
-	wantText(t, answer, `"reason":"gap"`)
-	wantText(t, answer, `"replica":"uncaptured"`)
+	get := browse(t, "--cluster", c.File)
+	const missing = `"missing":[{"replica":"uncaptured","from":1,"to":null}]`
+	wantText(t, get("api/v1/bisect?room=fresh"), `"reason":"gap"`)
+	wantText(t, get("api/v1/bisect?room=fresh"), missing)
+
+	// The incident is proved from the records, in the whole range around it. What was kept knows nothing of the gap.
+	wantText(t, get("api/v1/bisect?room=fresh&incident=a:5"), `"outcome":"split","narrowed":`)
+	wantText(t, get("api/v1/bisect?room=fresh&incident=a:5"), missing)
 }
