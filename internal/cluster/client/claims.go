@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,13 +94,17 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 func (c *Client) PutClaims(ctx context.Context, claims []protocol.LogClaim) error {
 	for batch := range slices.Chunk(claims, protocol.MaxBatch) {
 		results, err := c.putClaims(ctx, batch, stored, stored)
-		if err != nil {
+		if err = cmp.Or(err, checkSaved(results)); err != nil {
 			return err
 		}
-		for _, r := range results {
-			if !r.Done() {
-				return fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
-			}
+	}
+	return nil
+}
+
+func checkSaved(results []claimed) error {
+	for _, r := range results {
+		if !r.Done() {
+			return fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
 		}
 	}
 	return nil

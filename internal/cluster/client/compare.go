@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,16 +26,31 @@ func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest, m
 	if err != nil || len(renewals) == 0 {
 		return reply, err
 	}
-	if err := c.PutClaims(ctx, renewals); err != nil {
+	if isAllKept, err := c.renew(ctx, renewals); err != nil {
 		return protocol.CompareReply{}, err
+	} else if isAllKept {
+		return reply, nil
 	}
 	if v, log, err = c.lookAtLog(ctx, request.Log); err != nil {
 		return protocol.CompareReply{}, err
 	}
-	if slices.ContainsFunc(log.Runs, func(r *succession.Run) bool { return r.ExpiredAnywhere() > 0 }) { // perhaps meanwhile
-		reply, _, err = c.compare(ctx, v, log, request, mayPass)
-	}
+	reply, _, err = c.compare(ctx, v, log, request, mayPass) // some may have expired meanwhile
 	return reply, err
+}
+
+// renew saves one log's renewals, and reports whether the answers show that none of its records had expired by then.
+func (c *Client) renew(ctx context.Context, renewals []protocol.LogClaim) (isAllKept bool, _ error) {
+	last := renewals[max(len(renewals)-protocol.MaxBatch, 0):]
+	if err := c.PutClaims(ctx, renewals[:len(renewals)-len(last)]); err != nil {
+		return false, err
+	}
+	last[0].Since = 0 // so that its answers have the whole log
+	results, err := c.putClaims(ctx, last, whole, stored)
+	if err = cmp.Or(err, checkSaved(results)); err != nil {
+		return false, err
+	}
+	v := results[0].view
+	return v.level >= whole && !slices.ContainsFunc(v.logs[0].Runs, func(r *succession.Run) bool { return r.ExpiredAnywhere() > 0 }), nil
 }
 
 func (c *Client) lookAtLog(ctx context.Context, id protocol.LogID) (*view, *succession.Log, error) {
