@@ -22,6 +22,17 @@ splitpoint bench day --rate 3000 --rooms 3000 --servers 60 --loads 30 --checks 0
 | Riders | 5,100 | 0.11 | 0.01 | 0.52 ms | 240 ms |
 | Claims saved at the trim | 5,100 | 0.08 | 0.01 | 0.29 ms | 230 ms |
 
+On 32 quiet cores, with `splitpoint bench day --scale 0.5 --duration 24s --warm-up 6s --storm 0 --node-down=false`, two runs each, in turn. Both sides have the shared polls. 98968dba took 1.9 ms in a like run.
+
+| | Calls a second | An opening and a close | Real recorders' acknowledgements: median | p99, by quarter | Longest |
+| --- | --- | --- | --- | --- | --- |
+| Coordinators | 19,300; 18,700 | 1.24 ms; 0.94 ms | 73–104 ms | 274–298 ms, and one of 811 | 1.2 s |
+| Riders, and claims saved at the trim | 15,500; 15,200 | 0.39 ms; 0.44 ms | 112–146 ms | 293–428 ms, and one of 1,194 | 1.4 s |
+
+The median rises since each coordinated call had brought a round forward. The quarter that misses is the same on both sides. Nearly every quarter now has a wait of about a second, where most had under half of one. That is likely a move, whose run waits for a close and then takes its three rounds.
+
+`bench fleet` with 60,000 rooms, 400 servers and 50,000 records a second now reaches the end of its day. It was stopped after 190 s, while it waited for the last incidents to end.
+
 ## Coordinators
 
 **No needless hedge.** A recorder asks a second coordinator only once it has waited eight times as long as packs do at the quickest other node. With 100 ms of queue on every node, an opening takes one call where it took three. It changes nothing below overload. In a prototype's deploy of 400 recorders it took the p99 from 25 s and rising to 2.9 s, together with a variant that gave any prompt node a second. That variant lets a paused node add more than 100 ms to a wait, and was dropped.
@@ -59,3 +70,18 @@ So the recorder looks, and then claims the run with the base that most homes gav
 ## Claims saved at the trim
 
 Each claim wrote all of its room's runs to the index, and a load brings eight. Now only a room's first does, and the write-ahead log has the others until its next trim. A prototype saw no gain in the total, while polls still hid it. With riders it was a quarter of what was left.
+
+## Tried, and left out
+
+One run each of `bench day --scale 0.012 --loads 1000 --storm 15000 --duration 20s`, on three shared cores. The two were applied together, since they show in different lines.
+
+| Change | Gain | Why it is out |
+| --- | --- | --- |
+| A sweeper doesn't save a room of under 2,048 events for having opened it, and asks for no checkpoint of a short log | 9% fewer calls, and 0.20 cores for the sweeper's calls in place of 0.23. That is within the host's noise. | Sweeping by a stream would leave such rooms unvisited. |
+| Kept incidents go through the write-ahead log, with no flush of the index | The index takes 0.01 cores in a storm in place of 0.04, and is 8% smaller | By reasoning, a case that is dropped would stay in the log's spare files. To shed those takes a flush of all drafts, which would cost more each hour than storms gain. |
+
+## Not built
+
+**Tokens in packs' replies, and echoes in packs.** At half the day, vouch calls take about 0.03 of the nodes' 6.3 cores. Another 0.19 is the watch for silent logs, which goes over changed rooms and is the thing to mend. A quiet recorder would also still need its open call, by which a node pokes it. The envelope of riders can carry both: a token in each `RidersReply`, and the echo with the next round.
+
+**Openings by number** still go to a coordinator, and cost by the log's runs. A run by number needn't lie past the earlier ones, so the last one doesn't stand for all.
