@@ -323,6 +323,7 @@
 - [An undone seal is never listed again](undone-seal-is-never-listed-or-sealed-again.md)
 - [A repeat in a run that no node knew was called a `drift`](unheard-repeat-is-called-drift.md)
 - [An unlisted newcomer on a silent server hides an earlier split](unlisted-newcomer-hides-an-earlier-split.md)
+- [An unnamed replica's gap hid an earlier bad load](unnamed-replicas-gap-hides-an-earlier-bad-load.md)
 - [A dead recorder whose spool couldn't be read got every closed room refused](unreadable-spool-refuses-every-closed-room.md)
 - [`--until` in the middle of a closed room was refused for a dead recorder](until-in-the-past-is-refused-for-a-silent-recorder.md)
 - [An `--until` inside a silence agreed in a room with no list of members](until-inside-a-silence-agrees-in-an-unlisted-room.md)

@@ -346,3 +346,28 @@ func TestASealedServerWithNoRowBearsOnNoOtherRoom(t *testing.T) {
 		p.expectBare("the answer", twins.without)
 	})
 }
+
+// It takes no registry, but was found with one. b's second load is an earlier drift, unless c made that snapshot in its gap.
+func TestAnUnnamedReplicasGapHidesNoEarlierBadLoad(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.members = nil
+		home, away := p.hostWith(recorder.Options{Name: "home"}), p.hostWith(recorder.Options{Name: "away"})
+		a, b, c := p.load(home, "a", firstStored), p.load(home, "b", firstStored), &tenure{Log: p.open(away, "c")}
+		p.cutOnceSettled()
+		c.restore(firstStored)
+		a.apply(2, 400)
+		b.apply(2, 0)
+		c.apply(2, 0)
+		snapshot := c.unload()
+		time.Sleep(2 * time.Second)
+		p.load(home, "c", snapshot).unload()
+		b.unload()
+		time.Sleep(2 * time.Second)
+		p.load(home, "b", stored{events: 1, count: 7001}).apply(2, 0)
+		time.Sleep(15 * time.Second)
+		named := verdict.Query{Replicas: []string{"a", "b"}}
+		Equal(p.T, "during the cut", p.ask(p.reader, named), "refused")
+		p.bringBack(away)
+		Equal(p.T, "after it", p.ask(p.reader, named), "drift <nil> on b")
+	})
+}

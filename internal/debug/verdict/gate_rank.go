@@ -32,7 +32,7 @@ func (g *gate) doubtRank(first *finding) (*refusal, error) {
 // doubtUnsourcedLoads refuses if a snapshot in mid-log has no source, differs from another lineage, and precedes the split.
 // Its replica may have changed it as it loaded it, which is an earlier drift.
 func (g *gate) doubtUnsourcedLoads(first *finding) (*refusal, error) {
-	if !g.extent.Intact() || !g.Since.IsZero() {
+	if !g.extent.Intact() && !g.lacksOnlyOthersRecords() || !g.Since.IsZero() {
 		return nil, nil
 	}
 	for _, found := range g.all {
@@ -56,6 +56,15 @@ func (g *gate) doubtUnsourcedLoads(first *finding) (*refusal, error) {
 		}
 	}
 	return nil, nil
+}
+
+// lacksOnlyOthersRecords reports whether nothing has expired, and all gaps are in replicas that the question leaves out.
+// Those refuse nothing by themselves, though one may hold a snapshot's source.
+func (g *gate) lacksOnlyOthersRecords() bool {
+	x := g.extent
+	return !x.scope.IsPage && !slices.ContainsFunc(x.Room.Logs, func(l *timeline.Log) bool {
+		return l.Expired > 0 || len(l.Missing) > 0 && slices.Contains(x.replicas, l.Replica)
+	})
 }
 
 func (g *gate) doubtIgnoredAncestors(first *finding) (*refusal, error) {
