@@ -24,9 +24,43 @@ It all happens behind `CallRoll` and `Muster` in the client. So no rule of a ver
 | The nodes open a silent recorder's registered runs in its stead. | See below. |
 | After 25 ms, a reader tries the registry beside the muster, and waits only for the room's holders. | A muster waits for every sound recorder. The muster goes on, so a dead database adds nothing. |
 
+## Measured
+
+Single runs, on four cores that other work shared. The registry is a table in memory whose calls take 2 ms. The counts are for rooms that follow the guide, and that no sick server held. No answer was wrong, in any room.
+
+| `bench fleet --registry --keys 4` | Seed 9702, 100 servers, 80 s | Seed 9703, 400 servers, 60 s |
+| --- | --- | --- |
+| Pages with two hashes | 132 of 134; two name no replica | 73 of 73 |
+| With `--live` | 134 of 134 | 73 of 73 |
+| With neither | 134 of 134 | 73 of 73 |
+| Healthy rooms that agree | 158 of 158 | 75 of 75 |
+| p50 and p99 to `agree` at a live end, ms | 251; 697 | 323; 1,573 |
+| A load's wait, p50 and p99, ms | 24; 80 | 28; 118 |
+
+The first had `--rooms 500 --rate 500 --pages 220 --healthy 220`, and the second `--rooms 1000 --rate 400 --deploy 15m --pages 100 --healthy 100`. **The p99 to `agree` misses its 500 ms**, and wasn't traced or run on a quiet machine. What the read beside the muster gains by itself wasn't measured. `bench day --registry --scale 0.01 --duration 20s` got all 27 pages and 10 healthy rooms, with a p99 to `agree` of 221 ms.
+
+### Which to try first
+
+`bench fleet --registry --seed 9704 --servers 20 --rooms 400 --rate 400 --keys 4 --pages 0 --healthy 0 --sick 0 --node-down 0 --warm-up 3s --duration 12s --session 15s`, for 2,600 runs:
+
+| The nodes' head start | A load's wait, p50 and p99, ms | Runs that get a row |
+| --- | --- | --- |
+| None | 3; 23 | All |
+| 5 ms | 8; 13 | 98% |
+| **25 ms** | 22; 31 | 30% |
+
+The registry is the quicker by 18 ms, which is little beside loading a snapshot. But at 400 runs a second it would cost the product's database 800 writes a second. So the nodes go first, unless they are known to be out of reach.
+
+### Schedules
+
+`TestARegisteredAnswerIsGivenAgainAfterTheCuts` asks six questions during two cuts and after them. Of seeds 20000 to 22999, 1,867 were run, and one changed an answer: [a bug](bugs/unnamed-replicas-gap-hides-an-earlier-bad-load.md) that takes no registry. After its fix, that seed and the 1,160 from 30000 on changed none.
+
+The test was corrected twice. It hid unlisted newcomers on silent servers with no registry, which nothing finds, and it sometimes left no recorder to read the registry. And it compared `--since` a position that a late run had moved, so it now asks since a time too.
+
 ## What failed
 
 - **Reading rows only where a run is suspected.** The 17th schedule changed its answer: an unlisted newcomer had erred first, and no rule suspects one. The registry had its row, but nobody asked. A server that no node had heard was missed likewise. Now each node reads all rows every 2 s, and opens the runs of recorders that are overdue, written off or unknown. A reader's read does so at once.
+- **Standing in only for overdue recorders.** A cut takes 2.5 s to show, and in two schedules the registry failed before the next look. A row that is half a second old now counts too.
 - **Making gaps of rows at the seal.** It needed the registry to be up just then, and three ways into a seal. Standing in made all that needless: the run is an ordinary silent log by then.
 - **Counting every unclosed run.** The first day of `bench fleet` refused 9 of 377 questions in rooms that no sick server held. Each had a run out of a killed server's spool, whose heir had since died. Such a run is whole.
 
@@ -34,7 +68,7 @@ It all happens behind `CallRoll` and `Muster` in the client. So no rule of a ver
 
 - A database that loses a commit and keeps its generation, or nodes that lose both copies of an opening while its recorder is silent.
 - A host that loads a room after the error.
-- A split that no rule calls the roll for, in the 2 to 5 s before the nodes stand in for a newcomer's run. So it is with no registry, for as long as the cut lasts.
+- A split that no rule calls the roll for, or an unreadable registry, in the 3 s before the nodes stand in for an unlisted newcomer's run. On a server with no registry, such a newcomer is missed for as long as the cut lasts.
 - A row that was left behind, for an empty run that the nodes have since forgotten, becomes a silent log once its recorder is silent. That needs a seal.
 
 ## Numbered runs
