@@ -77,7 +77,7 @@ One run each of `bench day --scale 0.012 --loads 1000 --storm 15000 --duration 2
 
 | Change | Gain | Why it is out |
 | --- | --- | --- |
-| A sweeper doesn't save a room of under 2,048 events for having opened it, and asks for no checkpoint of a short log | 9% fewer calls, and 0.20 cores for the sweeper's calls in place of 0.23. That is within the host's noise. | Sweeping by a stream would leave such rooms unvisited. |
+| A sweeper doesn't save a room of under 2,048 events for having opened it, and asks for no checkpoint of a short log | 9% fewer calls, and 0.20 cores for the sweeper's calls in place of 0.23. That is within the host's noise. | So small a gain needs more runs, and the answers weren't compared. |
 | Kept incidents go through the write-ahead log, with no flush of the index | The index takes 0.01 cores in a storm in place of 0.04, and is 8% smaller | By reasoning, a case that is dropped would stay in the log's spare files. To shed those takes a flush of all drafts, which would cost more each hour than storms gain. |
 
 ## Not built

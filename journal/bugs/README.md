@@ -731,6 +731,7 @@
 - [A large post was retried whole after a 400](big-group-is-never-posted-after-a-400.md)
 - [A minute of 403 shattered one page into dozens](brief-4xx-shatters-one-page-into-many.md)
 - [A room that has just grown busy can wait four more seconds for its sweep](busy-room-is-taken-for-quiet.md)
+- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashing sweeper held up the healthy one's posts](crash-looping-sweeper-holds-up-the-healthy-ones-posts.md)
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
 - [One drift is posted again each time a healthy replica joins](drift-is-posted-again-as-replicas-join.md)
