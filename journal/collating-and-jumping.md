@@ -22,7 +22,15 @@ rounds and compare the whole states, and `--exhaustive` never jumps.
 
 ## What each part gains
 
-Exports of `bench room`, three replicas, on four cores of a busy machine. Each figure is one run, and times moved by half between
+All of it together, on a new room with faults, 20M events on three replicas, from an export, on 16 cores of a quiet AMD EPYC. Three runs
+each, in turn. Both name the same culprit. A room of 400M wasn't run.
+
+| | Seconds | CPU-s | Replays | GB read | GB of memory |
+| --- | --- | --- | --- | --- | --- |
+| Sieve (2f709c79) | 11.4 to 12.5 | 108 to 117 | 20.9M | 2.8 | 1.6 |
+| Jumps (86a1017b) | 7.4 to 7.5 | 59 to 61 | 4.1M to 4.3M | 1.2 | 1.0 |
+
+Step by step, on exports of `bench room`, three replicas, on four cores of a busy machine. Each figure is one run, and times moved by half between
 runs, so trust the counts.
 
 | Room | | Seconds | CPU-s | Replays | MB read |
@@ -55,7 +63,9 @@ with it, 5 of them on one core: one alarm sends a whole partition to rounds.
   replays the same events and reads them once. Bisection still gives the lead.
 - **The audit found** an event whose keys depend on the state, and which was still waiting when a later use of such a key was matched.
   That is now an alarm.
-- **No gain:** a hot key or a fast room, in which some key never matches, and a fault inside a long partition. They go by rounds, as they did.
+- **No gain:** a hot key or a fast room, in which some key never matches, and a fault inside a long partition. They go by rounds, as they did,
+  after some collating in vain. In single runs the hot key took 13.9 CPU-s against 11.4, and the long partition over 78 against 58, when
+  workers still kept a partition's memory. Neither was timed again.
 - **`--with all` still takes about 95 µs a record.** It hardly jumps, since its lives are short. Six stages each read most of the room
   again, which doesn't fit the cache once it is decoded: `readStart`, `recollect`, `Life.index`, `Reached`, `recorded` and `ValuesFound`.
 - **An `agree` on logs with no opening restore** still decodes them all for their preludes: 0.85 µs an event. The leaves have the keys that it needs.
