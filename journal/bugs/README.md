@@ -94,6 +94,7 @@
 - [Logs that closed during an outage kept their host's memory](closed-logs-bloat-the-host-during-an-outage.md)
 - [A closed room that had shrunk is refused](closed-room-that-had-shrunk-is-refused.md)
 - [After all nodes' folders were copied, `bisect` agreed over a cut-off recorder's split](copying-all-nodes-folders-drops-the-roll-and-bisect-agrees.md)
+- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashed server's recorder has no name](crashed-servers-recorder-has-no-name.md)
 - [While a server was cut off, splits that it couldn't explain weren't posted in reopened rooms](cut-off-server-stops-the-posts-of-unrelated-splits.md)
 - [Damage in a spent run was never cleared](damage-in-a-spent-run-is-never-cleared.md)
@@ -731,7 +732,6 @@
 - [A large post was retried whole after a 400](big-group-is-never-posted-after-a-400.md)
 - [A minute of 403 shattered one page into dozens](brief-4xx-shatters-one-page-into-many.md)
 - [A room that has just grown busy can wait four more seconds for its sweep](busy-room-is-taken-for-quiet.md)
-- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashing sweeper held up the healthy one's posts](crash-looping-sweeper-holds-up-the-healthy-ones-posts.md)
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
 - [One drift is posted again each time a healthy replica joins](drift-is-posted-again-as-replicas-join.md)
@@ -784,7 +784,6 @@
 
 ## Fixed, tested in `internal/debug/verdict`
 
-- [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [A cascade over a damaged key hid a second fault](a-cascade-hides-a-second-fault.md)
 - [A cold key's drift was said to last on a side that was only guessed](a-cold-drift-lasts-on-a-guessed-side.md)
 - [A narrowed answer passed for the whole room's](a-narrowed-answer-passes-for-the-whole.md)
@@ -877,6 +876,7 @@
 - [A parent that is one second late pages on-call, if the replica's recorder stalls meanwhile](late-parent-pages-when-its-recorder-stalls.md)
 - [A parent that comes late, shortly before a close, is posted as skipped](late-parent-then-a-close-posts-a-false-skip.md)
 - [A late rejection put values of the state in alerts](late-rejection-puts-state-values-in-alerts.md)
+- [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [A later event was named where a whole snapshot had expired](later-culprit-where-a-whole-snapshot-has-expired.md)
 - [A later skip or drift is named where a whole snapshot has expired](later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired.md)
 - [A listed skip left the list when its room was loaded](listed-skip-leaves-the-list-when-its-room-is-loaded.md)
@@ -1174,9 +1174,6 @@
 
 ## Fixed, with no Go test named
 
-- [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
-- [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
-- [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
 - [`agree` overtakes the opening of a move with no close](agree-overtakes-the-opening-of-a-move-with-no-close.md)
 - [Bundles hid a lead's rooms from a sweeper that couldn't reach it](bundles-hide-a-leads-rooms-from-a-half-cut-sweeper.md)
 - [A busy Node server got `agree` over a split that was 11 s old](busy-node-server-gets-agree-over-an-old-split.md)
@@ -1208,6 +1205,7 @@
 - [A failed restart of `record` wiped the tally](failed-restart-of-record-wipes-the-tally.md)
 - [After 1,001 holes, each later load of a room was a gap](filled-holes-cost-a-node-room-every-later-load.md)
 - [The module admitted Go releases with faults in their TLS server](go-release-with-tls-faults.md)
+- [Guesses counted against the reducer](guesses-count-against-the-reducer.md)
 - [Half a line lets its own room agree](half-a-line-lets-its-own-room-agree.md)
 - [A post said healed while a member was out of sight](healed-while-a-member-is-out-of-sight.md)
 - [Which of two like migrations had healed depended on where cuts meet](healing-of-like-loads-hangs-on-where-cuts-meet.md)
@@ -1266,12 +1264,14 @@
 - [A ShareDB document whose root is a list got a healthy server named](sharedb-list-blames-a-healthy-server.md)
 - [ShareDB's wiring ended events in the wrong place](sharedb-rollback-leaves-a-second-gap.md)
 - [A Node snapshot missed a rejected event that came before its rejected parent](snapshot-misses-a-rejected-child.md)
+- [A snapshot spent a deferred event](snapshot-spends-a-deferred-event.md)
 - [A reducer that goes by the order of fields got the healthy replica blamed](sorted-fields-blame-the-healthy-replica.md)
 - [After a drift and a hash-only check, `state --key` reads the whole lineage](state-of-one-key-reads-the-whole-log-after-a-drift.md)
 - [A stored instance or Date got an order split refused](stored-instance-or-date-refuses-an-order-split.md)
 - [Three rooms with drifts each got two answers](two-answers-to-one-room-of-drifts.md)
 - [A wrong rejection passed for right once another event had had its effect](two-late-rejections-agree-over-a-fault.md)
 - [Two rejected ids still split a healthy room](two-rejected-ids-still-split-a-healthy-room.md)
+- [An instance that was never converted cast doubt](unconverted-instance-casts-doubt.md)
 - [An event that never ended dropped every check, with no gap](unended-event-drops-every-check-with-no-gap.md)
 - [A bound before a failover names a parent that was in flight at a seal](until-before-a-failover-names-a-parent-in-flight.md)
 - [During an upgrade, `bisect` agreed once an old recorder was paused](upgrade-agrees-over-a-paused-old-recorder.md)
