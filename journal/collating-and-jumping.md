@@ -64,8 +64,10 @@ with it, 5 of them on one core: one alarm sends a whole partition to rounds.
 - **The audit found** an event whose keys depend on the state, and which was still waiting when a later use of such a key was matched.
   That is now an alarm.
 - **No gain:** a hot key or a fast room, in which some key never matches, and a fault inside a long partition. They go by rounds, as they did,
-  after some collating in vain. In single runs the hot key took 13.9 CPU-s against 11.4, and the long partition over 78 against 58, when
-  workers still kept a partition's memory. Neither was timed again.
+  after some collating in vain. The hot key took 11.8 CPU-s against 11.4.
+- **A loss:** `--shape long-partition` with 1M events took 49 s and 111 CPU-s against 35 and 58, in single runs, with the same answer and
+  as many replays. It read 1,023 MB against 471. An earlier profile had 4 CPU-s of collating, and 28 of rounds reading records again that
+  the cache had dropped. Why they now read more wasn't traced.
 - **`--with all` still takes about 95 µs a record.** It hardly jumps, since its lives are short. Six stages each read most of the room
   again, which doesn't fit the cache once it is decoded: `readStart`, `recollect`, `Life.index`, `Reached`, `recorded` and `ValuesFound`.
 - **An `agree` on logs with no opening restore** still decodes them all for their preludes: 0.85 µs an event. The leaves have the keys that it needs.
