@@ -60,3 +60,14 @@ The judge now allows a position to be lower by at most the records that the repl
 ## A kept incident beside a gap
 
 `TestAKeptIncidentHidesNoRefusalWhileItsRecordsAreRetained` wanted `--incident` refused for a member that was never captured. An incident is now proved in the whole range around it, so its successor wants the room refused, and the incident's answer narrowed with that very gap, which no kept case could give. It was written by a reader who hadn't made that change.
+
+## With the beat, `--live` and bundles
+
+Read by one who had made none of these changes.
+
+| Check | Reading |
+| --- | --- |
+| `TestOnlySweepersGiveWayAndOnlyWhileOpeningsQueue` | It allows a sweeper the 24 ms of its beat, and other callers nothing. It still demands a longer wait while openings queue. |
+| `TestNoStepLeadsFromAKnownSplitToAgreement` | The first room now gets its split, which is more. The old demand stays on a room where it can't. |
+| `TestTheLodgedSectionsOfTheFirstVersion` | It still demands all 40 records from each stored folder. The count of followers went with bundles. |
+| The audit of jumps, and `TestJumpsFindWhatRoundsDo` | It still repeats each jump by rounds and compares whole states. It now leaves out ties from before the first waiting event. That is weaker, and rests on the argument that nothing asks about them, which no test checks. |
