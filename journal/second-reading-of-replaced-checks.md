@@ -71,3 +71,7 @@ Read by one who had made none of these changes.
 | `TestNoStepLeadsFromAKnownSplitToAgreement` | The first room now gets its split, which is more. The old demand stays on a room where it can't. |
 | `TestTheLodgedSectionsOfTheFirstVersion` | It still demands all 40 records from each stored folder. The count of followers went with bundles. |
 | The audit of jumps, and `TestJumpsFindWhatRoundsDo` | It still repeats each jump by rounds and compares whole states. It now leaves out ties from before the first waiting event. That is weaker, and rests on the argument that nothing asks about them, which no test checks. |
+| The fleet's check of positions | It is looser, and rightly: automatic positions count only what the nodes hold. The slack is the earlier runs' measured backlog, or a gap that the report names, and is nothing otherwise. |
+| `TestARegisteredAnswerIsGivenAgainAfterTheCuts` | It leaves out an unlisted newcomer on a silent server with no registry, which is a stated limit, and a `--since` whose position has come to mean another record. It asks since a time in its place. |
+
+`allKnown`, which compares twin pasts, failed one run in ten on several threads, on 98968dba too. It went by the order of a read's spans, which is free, and now goes by replica and position. That change has had no second reader.
