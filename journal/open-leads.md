@@ -84,3 +84,6 @@ None of these was traced.
 - In Node, a restore with only a cut, from a peer that holds rejections, is refused as `earlier`.
 - Expired rooms' alerts vanished within their ten minutes, after repeated restarts of everything.
 - Just after a move, `state`, `diff` and `cat --until` briefly exit 3 if a recorder is cut from one node.
+- With a retention of 15 to 20 s, `bisect` agreed with only a note once the faulty replica's log had wholly expired, and some splits expired before they were listed. Both happen on 98968dba too.
+- The script of an export that expiry overtakes showed once on a saturated machine, where the file held 101 records and refused as `expired`. It passed three later runs.
+- The generated room `a_fault_in_a_whole_state`, seed 102, is refused needlessly, on 98968dba too.

@@ -9,6 +9,7 @@
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
+- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
@@ -17,6 +18,7 @@
 - [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
+- [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
@@ -94,7 +96,6 @@
 - [Logs that closed during an outage kept their host's memory](closed-logs-bloat-the-host-during-an-outage.md)
 - [A closed room that had shrunk is refused](closed-room-that-had-shrunk-is-refused.md)
 - [After all nodes' folders were copied, `bisect` agreed over a cut-off recorder's split](copying-all-nodes-folders-drops-the-roll-and-bisect-agrees.md)
-- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashed server's recorder has no name](crashed-servers-recorder-has-no-name.md)
 - [While a server was cut off, splits that it couldn't explain weren't posted in reopened rooms](cut-off-server-stops-the-posts-of-unrelated-splits.md)
 - [Damage in a spent run was never cleared](damage-in-a-spent-run-is-never-cleared.md)
@@ -1107,7 +1108,6 @@
 - [A failed fsync of the spool was forgotten](failed-spool-sync-is-forgotten.md)
 - [A disk that froze during recovery stopped the saving of every log](frozen-disk-during-recovery-stalls-all.md)
 - [Every change of a log's members stayed in shared memory](members-lines-fill-shared-memory.md)
-- [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [One unreadable sector kept a whole spool from being sent](one-unreadable-sector-strands-the-whole-spool.md)
 - [One bad bit in a queue's label dropped its whole run](rotten-spool-head-drops-a-whole-run.md)
 - [One bad bit in a spool's words was sent as fact](rotten-spool-word-blames-a-healthy-replica.md)

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne` in `internal/capture/node`.
 
 **Cost.** Each such run still takes about 3.5 ms, which grows with [the log's runs](reopening-a-log-often-lags-for-minutes.md). A server that makes runs faster than that still falls behind, and the one above keeps up by a small margin.
+
+Its script still showed beside other heavy work, so it stays among the known issues.

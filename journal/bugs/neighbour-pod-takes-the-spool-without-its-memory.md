@@ -12,4 +12,4 @@
 
 **Cost:** Deleting a killed recorder's file no longer discards what its memory holds.
 
-**What failed on the way:** Nothing.
+**Status: open in part.** The find's script still shows now and then: once in 70 runs on 98968dba, and once in 78 since. The neighbour then finds a stretch missing from the file and saves a gap there, which the segment's records can't fill afterwards. By reading, the kill came in the middle of a pass of the mirror, which writes blocks in the order of memory, and not of their streams. No fix was built. A stranger that can't see a segment could stop at the first hole in place of making a gap.
