@@ -43,6 +43,23 @@ No log that was read back lacked a record. At scale 1 the real recorders never s
 
 At 0.5 a record costs the nodes 13.5 µs, and an opening with its close 1.9 ms. Two nodes at 75% of four cores, and so nine cores with all three up, leave about 7 µs. In a collapse the packed senders, which open nothing, get nearly all that is saved, and the real recorders wait minutes.
 
+## With whole records, at 3b715260
+
+`bench day --scale 0.8 --forms hashes,bare`, seeds 7701 to 7703, with no registry. Three runs of each in turn, on 32 quiet cores. By then openings rode in packs, and a busy fleet's rounds lasted 250 ms.
+
+| | 98968dba | 3b715260 |
+| --- | --- | --- |
+| Runs held | 0 of 3 | 1 of 3 |
+| Logs lost; wrong answers | 0; 1, untraced | 0; 0 of 10,958 |
+| Saved of 1,005 thousand a second | 890 to 901 | 951 to 981 |
+| Acknowledgements' p99 | 33 to 79 s | 5.2 to 16.7 s |
+| A page's p99 | 17 to 24 s | 13 to 14 s |
+| Pages right: two hashes; bare | 2 to 66%; 0 to 22% | 94 to 100%; 17 to 28% |
+| The nodes, µs a record | 11.3 to 11.4 | 9.7 to 10.2 |
+| Splits listed before the run ended | 13 to 43% | 9 to 21% |
+
+Packs took 3.7 cores, blocks 2.9, Go's runtime 0.85, the sweeper's calls 0.7, openings 0.55, the index 0.35, vouches 0.27 and repair 0.25. A node took 2.3 to 2.5 GB, and the killed one 14 to 29 s to be ready. The sweeper was 89 s behind.
+
 ## Does the whole day fit the machine?
 
 At scale 1, set-up to read-back took 218 to 267 s, with a cluster that collapsed. The senders offered the whole rate from 8 to 11 of their cores, of which 2.5 went into joining late packs. With seed 22 they woke within 31 ms at the 99th percentile. On a noisy host they woke 144 ms late, and the summary said so.
