@@ -42,7 +42,7 @@ func TestAnOlderIndexHasThisVersionBeforeTheFirstCommit(t *testing.T) {
 
 func TestWhatALaterReleaseLoggedStopsTheStart(t *testing.T) {
 	later := packtest.Pack(packtest.NewLog("r", "a", 1, 10).Run(1, 1, 10))
-	later[0]++
+	later[0] = 4
 	errClaim := errors.New("a later claim")
 	for want, write := range map[error]func(*Store) error{
 		pack.ErrVersion: func(s *Store) error { return s.log.wal.Append(packEntry, later) },

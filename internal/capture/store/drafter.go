@@ -11,21 +11,23 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/bulk"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // drafter makes drafts, fills them and seals them. It owns their memory, and does no I/O.
 type drafter struct {
 	backlog *backlog
 	feed    *feed
+	cutter  *cutter
 	tips    tips
 	models  models
 	chunks  chunkPool
 	serial  atomic.Uint64 // of the last draft
 }
 
-func newDrafter(b *backlog, f *feed, memory int64) *drafter {
+func newDrafter(b *backlog, f *feed, c *cutter, memory int64) *drafter {
 	return &drafter{
-		backlog: b, feed: f, tips: newTips(memory / 64),
+		backlog: b, feed: f, cutter: c, tips: newTips(memory / 64),
 		models: bulk.Table[modelBucket](memory / 32), chunks: chunkPool{slabBytes: memory / 64},
 	}
 }
@@ -84,7 +86,7 @@ func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 		model, known := dr.models.find(d, &r.Bodies[i])
 		binary.LittleEndian.PutUint16(head[2:], model)
 		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
-		if bytes += len(content); known {
+		if bytes += short.Size(content); known {
 			d.tape.write(head[:recordHeadBytes], &dr.chunks)
 			continue
 		}

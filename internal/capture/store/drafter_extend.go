@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // Adding a run to its tip visits five cache lines, none of which is likely to be
@@ -125,13 +127,17 @@ func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64, now time.Duration
 	r := p.room
 	if r.disturbed && len(r.runs) < crowd {
 		dr.tips.check(r)
-	} else if r.disturbed && p.isTip && !p.ahead && !r.endsWith(p) { // one that is ahead has been checked since
+	} else if r.disturbed && p.isTip && !p.ahead && !r.confirm(p) { // one that is ahead has been checked since
 		dr.tips.unset(p)
 	}
-	if !p.isTip || run.First != p.to+1 || run.Last() > p.to|(milestonePositions-1) || run.Prev != p.chain || run.Epoch != p.epoch ||
-		run.Gap > 0 || len(run.Restores) > 0 {
+	continues := p.isTip && run.First == p.to+1 && run.Gap == 0 && run.Epoch == p.epoch && run.Follows(p.chain)
+	if !continues || run.Last() > p.to|(milestonePositions-1) || len(run.Restores) > 0 {
 		return false
 	}
+	if run.Rests() && (run.First-run.Since > history.Pos(p.sound) || dr.cutter.of(run.Room) != nil) {
+		return false
+	}
+	run.Prev, p.sound = p.chain, min(p.sound+uint16(len(run.Contents)), short.Reach)
 	r.used, r.ahead, p.ahead = true, true, true
 	r.aheadBy = max(r.aheadBy, now)
 	dr.addToPiece(p, run, pin)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ type ingest struct {
 	feed    *feed
 	clock   *clock
 	health  *health.Latch
+	logger  *slog.Logger
 	erased  func(room string) bool
 	cutter  *cutter
 	hides   func(claim []byte, first history.Pos) bool
@@ -56,6 +58,7 @@ type ingest struct {
 	cores     wait.Turn           // one for each pack that is being checked and drafted
 	expanding *semaphore.Weighted // the bytes of large packs
 
+	senders    senders
 	holes      holes
 	milestones milestones
 	records    atomic.Int64 // since the store was opened
@@ -89,6 +92,9 @@ type logged struct {
 	packs    [][]byte // several, if it is a bundle
 	pin      uint64
 	replayed bool // at a start
+	place    placeInLine
+	// unfounded, unless nil, is given those runs of each pack.
+	unfounded func(packed []byte)
 }
 
 // logging is such an entry on its way to the disk.
@@ -117,12 +123,13 @@ func (g *ingest) log(b []byte) (logging, error) {
 		kind = bundleEntry
 	}
 	pin := g.backlog.pin(g.commits.next)
-	return logging{logged{packs: packs, pin: pin}, g.commits.wal.Begin(kind, b), unbook}, nil
+	return logging{logged{packs: packs, pin: pin, place: g.senders.join(b)}, g.commits.wal.Begin(kind, b), unbook}, nil
 }
 
 // finish waits for the commit, and then takes the entry in.
 func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
 	defer entry.unbook()
+	defer g.senders.leave(entry.place)
 	if err := entry.ticket.Wait(); err != nil {
 		return nil, g.health.Fail(err)
 	}
@@ -137,6 +144,7 @@ func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
 // takeIn checks and drafts the packs of a durable entry. One that is invalid doesn't keep the others out,
 // and a refusal's index counts through them all.
 func (g *ingest) takeIn(entry logged, show Onlooker) (refused []Refusal, invalid, err error) {
+	entry.place.wait()
 	before := 0
 	for _, packed := range entry.packs {
 		refusals, flaw, err := g.checkAndDraft(packed, entry, show)
@@ -175,10 +183,15 @@ func (g *ingest) checkAndDraft(packed []byte, of logged, show Onlooker) (refused
 	}
 	in.Memo = g.memo
 	runs, invalid := in.Decode(packed)
-	if invalid != nil {
+	if invalid != nil && pack.IsShort(packed) {
+		return g.refuseSpoilt(packed, invalid), nil, nil
+	} else if invalid != nil {
 		return nil, invalid, nil
 	}
 	refused, err = g.draft(in, runs, of.pin, of.replayed)
+	if of.unfounded != nil {
+		setAside(runs, refused, of.unfounded)
+	}
 	if show != nil && err == nil {
 		show(runs, refused)
 	}

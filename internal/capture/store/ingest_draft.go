@@ -82,13 +82,20 @@ func (g *ingest) isExposed(r *room, arrived *pack.Run) bool {
 	return false
 }
 
-// take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
+// take adds what is new in a decoded run to a locked room, or fails with ErrConflict or ErrUnfounded.
 // It returns the piece that it added to last.
 func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ error) {
+	if _, found := r.find(arrived.Replica, arrived.Epoch); !found && arrived.Rests() {
+		return nil, ErrUnfounded
+	}
 	if len(r.runs) == 0 { // so that Rooms lists it
 		defer func() { _ = g.health.Fail(g.save(r)) }()
 	}
-	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
+	run := r.run(arrived.Replica, arrived.Epoch)
+	if !run.held.lendPrev(arrived) {
+		return nil, ErrConflict
+	}
+	whole := extentOfRun(arrived)
 	if run.held.contradicts(&whole, arrived.Chains) {
 		return nil, ErrConflict
 	}
@@ -101,21 +108,20 @@ func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ er
 	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {
 		for from := lacked.From; from <= lacked.To; {
 			windowEnd := history.Pos(windowOf(from)+1) * windowPositions
-			part := arrived
-			if to := min(lacked.To, windowEnd); from > whole.From || to < whole.To {
-				sliced := arrived.Slice(from, to)
-				part = &sliced
+			part, ok := run.held.cut(arrived, from, min(lacked.To, windowEnd))
+			if !ok || arrived.Short && !g.bears(r, run, arrived.Footing(from), from) {
+				return last, ErrUnfounded
 			}
-			last = g.drafter.draftFor(r, part).pieceFor(run.replica, part)
-			g.drafter.addToPiece(last, part, pin)
-			run.held.add(extentOfRun(part))
+			last = g.drafter.draftFor(r, &part).pieceFor(run.replica, &part)
+			g.drafter.addToPiece(last, &part, pin)
+			run.held.add(extentOfRun(&part))
+			run.grew = growth{part.Last(), g.clock.uptime()}
+			g.feed.note(r)
+			g.milestones.note(r.name, from, part.Last())
 			if from = part.Last() + 1; from > windowEnd {
 				g.drafter.sealPassed(r)
 			}
 		}
-		run.grew = growth{lacked.To, g.clock.uptime()}
-		g.feed.note(r)
-		g.milestones.note(r.name, lacked.From, lacked.To)
 	}
 	return last, nil
 }

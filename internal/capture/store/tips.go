@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // A log's tip is the piece that holds its last record. At the usual load a run
@@ -95,14 +96,18 @@ func (r *room) catchUp() {
 	}
 }
 
-// endsWith reports whether a piece holds the last record of a log's latest run.
-func (r *room) endsWith(p *piece) bool {
+// confirm reports whether a piece holds the last record of a log's latest run. If so, it brings its sound up to date.
+func (r *room) confirm(p *piece) bool {
 	i, found := r.find(p.replica, p.epoch)
 	if r.gone || !found || r.successor(p.replica, p.epoch) != nil {
 		return false
 	}
-	last := r.runs[i].held.last()
-	return last != nil && last.To == p.to
+	held := &r.runs[i].held
+	if last := held.last(); last == nil || last.To != p.to {
+		return false
+	}
+	p.sound = uint16(min(p.to+1-held.soundSince(p.to), short.Reach))
+	return true
 }
 
 // check unsets a locked room's tips that no longer are such, after any
@@ -111,7 +116,7 @@ func (t *tips) check(r *room) {
 	r.disturbed = false
 	for _, d := range r.drafts {
 		for _, p := range d.pieces {
-			if p.isTip && !r.endsWith(p) {
+			if p.isTip && !r.confirm(p) {
 				t.unset(p)
 			}
 		}

@@ -32,7 +32,9 @@
 //     further candidates while fewer than two homes answer. Send a node a span
 //     only if each earlier record of the run is saved, or that node has
 //     acknowledged it. So a hole on a node is always of saved records, which
-//     repair fills in. Repeats are harmless, and need not be cut alike.
+//     repair fills in. Repeats are harmless, and need not be cut alike. From ShortLevel on
+//     a span may be short. If it is Unfounded on a node that is needed to save it, send
+//     that node the span whole, and let no later record rest on it or an earlier one.
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
 //     nothing. The new map has arrived with it: send again. Nor does one
 //     count once another answer has named a later incarnation of its node.
@@ -56,7 +58,8 @@
 //
 //  1. Acknowledge only what is fsynced, and read the map's version and the
 //     Incarnations afterwards. After a start, first hear from a peer.
-//  2. Refuse a span only if it contradicts what is held of its own run.
+//  2. Refuse a span only if it contradicts what is held of its own run. Take a short
+//     one only if all that it rests on is soundly held and unexpired: else it is Unfounded.
 //  3. Open saves its claim on half of the homes or more, and sees to it that the Tail is
 //     in two domains. The claim names the runs that are Spent.
 //  4. After a start, call a partition Ready only once its peers' copies have

@@ -32,14 +32,15 @@ type Decoder struct {
 	chainer  history.Chainer
 }
 
-// Decode returns a pack's runs, having checked every record and chain.
+// Decode returns a pack's runs, having checked every record, and their chains or else their sum.
 func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 	runs, err := d.open(pack)
 	if err != nil {
 		return nil, err
 	}
-	seal := history.ChainHash(pack[1:])
-	if err = d.check(seal, d.Memo); err != nil && d.Memo != nil {
+	if seal := history.ChainHash(pack[1:]); IsShort(pack) {
+		err = d.checkShort(pack)
+	} else if err = d.check(seal, d.Memo); err != nil && d.Memo != nil {
 		err = d.check(seal, nil) // the memo may have taken one body for another
 	}
 	if err != nil {
@@ -52,26 +53,31 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
 
 // IsRepeat reports whether the memo knew the body of the last pack's record with some number.
-func (d *Decoder) IsRepeat(record int) bool { return d.prints[record] == recalled }
+func (d *Decoder) IsRepeat(record int) bool {
+	return record < len(d.prints) && d.prints[record] == recalled
+}
 
 // envelope is what lies outside a pack's compressor.
 type envelope struct {
-	runs  int
-	prevs []byte
-	codec byte
-	body  []byte
+	runs   int
+	hashes []byte // one for each
+	links  []byte // in a short pack
+	codec  byte
+	body   []byte
 }
 
 func readEnvelope(pack []byte) (e envelope, err error) {
 	in := field.NewReader(pack[:max(len(pack)-checksumBytes, 0)])
-	if v := in.Byte(); v > version {
-		return e, fmt.Errorf("%w: %w: %d, where this program reads 1 to %d", ErrMalformed, ErrVersion, v, version)
+	if v := in.Byte(); v > shortVersion {
+		return e, fmt.Errorf("%w: %w: %d, where this program reads 1 to %d", ErrMalformed, ErrVersion, v, shortVersion)
 	} else if v == 0 {
 		return e, ErrMalformed
 	}
 	in.Hash()
 	e.runs = in.Count()
-	e.prevs = in.Take(e.runs * len(history.ChainHash{}))
+	if e.hashes = in.Take(e.runs * len(history.ChainHash{})); IsShort(pack) {
+		e.links = in.Bytes()
+	}
 	if e.codec, e.body = in.Byte(), in.Rest(); in.Failed() || e.runs > MaxRecords {
 		return e, ErrMalformed
 	}
@@ -150,26 +156,32 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	if _, err := e.size(); err != nil {
 		return nil, err
 	}
-	count, prevs := e.runs, field.NewReader(e.prevs)
 	body, err := d.expand(e.codec, e.body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	d.contents, d.times = d.contents[:0], d.times[:0]
-	d.runs = slices.Grow(d.runs[:0], count)[:count]
-	contents := field.NewReader(body)
-	heads := field.NewReader(contents.Bytes())
-	var stamp int64
-	for i := range d.runs {
-		d.runs[i].Prev, d.runs[i].Checkpoints = prevs.Hash(), nil
-		if !d.readRun(&d.runs[i], &heads, &contents, &stamp) {
-			return nil, ErrMalformed
-		}
+	d.runs = slices.Grow(d.runs[:0], e.runs)[:e.runs]
+	read := d.readWhole
+	if IsShort(pack) {
+		read = d.readShort
 	}
-	if !heads.Done() || !contents.Done() {
+	if !read(e, body) {
 		return nil, ErrMalformed
 	}
 	return d.runs, nil
+}
+
+func (d *Decoder) readWhole(e envelope, body []byte) bool {
+	prevs, contents := field.NewReader(e.hashes), field.NewReader(body)
+	heads := field.NewReader(contents.Bytes())
+	var stamp int64
+	for i := range d.runs {
+		if d.runs[i] = (Run{Prev: prevs.Hash()}); !d.readRun(&d.runs[i], &heads, &contents, &stamp) {
+			return false
+		}
+	}
+	return heads.Done() && contents.Done()
 }
 
 func (d *Decoder) expand(codec byte, body []byte) (_ []byte, err error) {
@@ -188,8 +200,7 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 	r.Room, r.Replica = heads.View(), heads.View()
 	r.Epoch, r.First, r.Gap = heads.Uint(), history.Pos(heads.Uint()), heads.Uint()
 	records, checkpoints, start := heads.Count(), heads.Count(), len(d.contents)
-	if records == 0 || start+records > MaxRecords || r.Gap >= uint64(r.First) || r.First > history.Pos(history.MaxPos+1-records) ||
-		len(r.Room) > history.MaxNameBytes || len(r.Replica) > history.MaxNameBytes {
+	if !r.isInRange(records, start) {
 		return false
 	}
 	for range records {
@@ -198,9 +209,20 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 		d.times = append(d.times, *stamp*int64(time.Millisecond))
 	}
 	r.Contents, r.Times = slices.Clip(d.contents[start:]), slices.Clip(d.times[start:])
-	for next := r.First; len(r.Checkpoints) < checkpoints; {
+	return r.readCheckpoints(heads, uint64(checkpoints))
+}
+
+// isInRange checks the head of a run that has so many records, and comes after so many others in its pack.
+func (r *Run) isInRange(records, others int) bool {
+	hasPositions := r.Gap < uint64(r.First) && r.First <= history.Pos(history.MaxPos+1-records)
+	hasNames := len(r.Room) <= history.MaxNameBytes && len(r.Replica) <= history.MaxNameBytes
+	return records > 0 && others+records <= MaxRecords && hasPositions && hasNames
+}
+
+func (r *Run) readCheckpoints(in *field.Reader, count uint64) bool {
+	for next := r.First; uint64(len(r.Checkpoints)) < count; {
 		var c history.Checkpoint
-		if c.UnmarshalBinary(heads.Bytes()) != nil || c.Pos < next || c.Pos > r.Last() {
+		if c.UnmarshalBinary(in.Bytes()) != nil || c.Pos < next || c.Pos > r.Last() {
 			return false
 		}
 		r.Checkpoints, next = append(r.Checkpoints, c), c.Pos+1
@@ -231,7 +253,7 @@ func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 }
 
 func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
-	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
+	if r.startsAstray() {
 		return ErrChain
 	}
 	r.Chain, r.Restores = r.Prev, nil
@@ -241,12 +263,10 @@ func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 		body, time := history.SplitContent(content)
 		hash := r.Bodies[i]
 		if prints[i] != recalled {
-			if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
-				return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
+			if !d.takesWhole(r, pos, content) {
+				return r.malformedAt(pos)
 			}
-			if hash = history.HashBody(body); d.record.Kind == history.Restore {
-				r.Restores = append(r.Restores, pos)
-			} else {
+			if hash = history.HashBody(body); d.record.Kind != history.Restore {
 				memo.note(prints[i], hash)
 			}
 		}
@@ -263,4 +283,24 @@ func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 		}
 	}
 	return nil
+}
+
+// startsAstray reports whether a run begins its log, but not its log's chain.
+func (r *Run) startsAstray() bool {
+	return uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica)
+}
+
+// takesWhole reads a run's content into d.record, and notes a restore. It reports false if that is malformed.
+func (d *Decoder) takesWhole(r *Run, pos history.Pos, content []byte) bool {
+	if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
+		return false
+	}
+	if d.record.Kind == history.Restore {
+		r.Restores = append(r.Restores, pos)
+	}
+	return true
+}
+
+func (r *Run) malformedAt(pos history.Pos) error {
+	return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
 }

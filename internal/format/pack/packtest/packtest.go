@@ -29,6 +29,23 @@ type Log struct {
 
 // NewLog makes a log. Those of one seed hold the same events, with values that differ here and there.
 func NewLog(room, replica string, seed uint64, length int) *Log {
+	return newLog(room, replica, seed, length, func(*history.Record) {})
+}
+
+// NewKeyedLog is NewLog, but that most values before are what their keys were left with, so its short records rest on each other.
+func NewKeyedLog(room, replica string, seed uint64, length int) *Log {
+	left := map[string][]byte{}
+	return newLog(room, replica, seed, length, func(r *history.Record) {
+		c := &r.Changes[0]
+		if c.Before == nil {
+			c.Before = left[c.Key]
+		}
+		c.After = fmt.Appendf(nil, `{"last":%s,"text":"what the key %s has"}`, r.Payload, c.Key)
+		left[c.Key] = c.After
+	})
+}
+
+func newLog(room, replica string, seed uint64, length int, edit func(*history.Record)) *Log {
 	l := &Log{Room: room, Replica: replica, Records: make([]history.Record, length+1)}
 	l.After = append(l.After, history.Checkpoint{Chain: history.ChainStart(room, replica)})
 	random, seqs := rand.New(rand.NewPCG(seed, 0)), map[string]uint64{}
@@ -47,7 +64,7 @@ func NewLog(room, replica string, seed uint64, length int) *Log {
 		if pos%7 == 0 {
 			r.Changes[0].Before = fmt.Appendf(nil, "%q", replica)
 		}
-		if pos%500 == 0 {
+		if edit(r); pos%500 == 0 {
 			*r = history.Record{Pos: r.Pos, Time: r.Time, Kind: history.Restore, Extra: &history.Extra{Cut: progress.Cut.Bytes(), State: progress.State}}
 			seqs[origin]--
 		}
@@ -98,6 +115,31 @@ func Pack(runs ...pack.Run) []byte {
 		b.Add(&runs[i])
 	}
 	return b.Finish(nil)
+}
+
+// Sender shortens logs' runs, as a recorder does. The zero value is ready.
+type Sender struct{ bases map[*Log]*pack.Basis }
+
+// Shorten returns a log's next run, in short.
+func (s *Sender) Shorten(l *Log, epoch uint64, from, to history.Pos) pack.Run {
+	if s.bases[l] == nil {
+		if s.bases == nil {
+			s.bases = map[*Log]*pack.Basis{}
+		}
+		s.bases[l] = new(pack.Basis)
+	}
+	run := l.Run(epoch, from, to)
+	run.Link(new(history.Chainer), run.Prev)
+	return new(pack.Shortener).Shorten(&run, s.bases[l], Start, time.Hour)
+}
+
+// PackShort packs short runs.
+func PackShort(runs ...pack.Run) []byte {
+	var b pack.ShortBuilder
+	for i := range runs {
+		b.Add(&runs[i])
+	}
+	return b.Finish(nil, 1)
 }
 
 // Bundle puts packs in a bundle, as a recorder of 98968dba does, but with blank tags.

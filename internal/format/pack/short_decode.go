@@ -1,0 +1,111 @@
+package pack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/short"
+)
+
+// maxStatedBytes bounds what a short pack's records say that they take when whole. Each may overstate that: see short.Size.
+const maxStatedBytes = 2*MaxBytes + 256*MaxRecords
+
+// printSeed is secret, so that nobody can choose two bodies with one fingerprint.
+var printSeed = rand.Uint64()
+
+// shortReader reads a short pack's runs, one after another.
+type shortReader struct {
+	columns                 [shortColumns]field.Reader
+	chains, links, contents field.Reader
+	epoch                   uint64
+	time                    int64
+}
+
+// readShort fills in d.runs, but for what checkShort does.
+func (d *Decoder) readShort(e envelope, body []byte) bool {
+	in := shortReader{chains: field.NewReader(e.hashes), links: field.NewReader(e.links), contents: field.NewReader(body)}
+	for i := range in.columns {
+		in.columns[i] = field.NewReader(in.contents.Bytes())
+	}
+	for i := range d.runs {
+		if !d.readShortRun(&d.runs[i], &in) {
+			return false
+		}
+	}
+	return in.contents.Done() && in.links.Done() && !slices.ContainsFunc(in.columns[:], func(c field.Reader) bool { return !c.Done() })
+}
+
+func (d *Decoder) readShortRun(r *Run, in *shortReader) bool {
+	names, numbers, sizes, times := &in.columns[namesColumn], &in.columns[numbersColumn], &in.columns[sizesColumn], &in.columns[timesColumn]
+	in.epoch += uint64(numbers.Int())
+	*r = Run{Short: true, Room: names.View(), Replica: names.View(), Epoch: in.epoch, First: history.Pos(numbers.Uint()), Chain: in.chains.Hash()}
+	back, word, checkpoints := numbers.Uint(), numbers.Uint(), uint64(0)
+	if word&withGap != 0 {
+		r.Gap = numbers.Uint()
+	}
+	if word&withCheckpoints != 0 {
+		checkpoints = numbers.Uint()
+	}
+	records, start := int(min(word>>flagBits, MaxRecords+1)), len(d.contents)
+	reachesTooFar := back > uint64(r.First-short.Earliest(r.First)) || back > 0 && r.Gap > 0
+	if reachesTooFar || records > len(sizes.Rest()) || !r.isInRange(records, start) {
+		return false
+	}
+	if r.Since = r.First - history.Pos(back); r.Rests() {
+		copy(r.Prev[:], in.links.Take(linkBytes))
+	} else {
+		r.Prev = in.links.Hash()
+	}
+	for range records {
+		d.contents = append(d.contents, in.contents.Take(int(min(sizes.Uint(), MaxBytes))))
+		if step := times.Int(); step&1 == 0 {
+			in.time += step >> 1 * millisecond
+		} else {
+			in.time += times.Int()
+		}
+		d.times = append(d.times, in.time)
+	}
+	r.Contents, r.Times = slices.Clip(d.contents[start:]), slices.Clip(d.times[start:])
+	for pos := short.Earliest(r.First) + short.Reach - 1; r.isMark(pos); pos += short.Reach {
+		r.marks = append(r.marks, in.links.Hash())
+	}
+	return r.readCheckpoints(&in.columns[checkpointsColumn], checkpoints)
+}
+
+// checkShort checks the form and the sum of the runs from readShort, and fingerprints their bodies.
+func (d *Decoder) checkShort(pack []byte) error {
+	count := len(d.contents)
+	d.bodies, d.prints = slices.Grow(d.bodies[:0], count)[:count], d.prints[:0]
+	sum, start, stated := binary.LittleEndian.Uint64(pack[1:]), 0, 0
+	for i := range d.runs {
+		r := &d.runs[i]
+		end := start + len(r.Contents)
+		r.Bodies, start = d.bodies[start:end:end], end
+		if r.startsAstray() {
+			return ErrChain
+		}
+		for n, content := range r.Contents {
+			if !(short.Is(content) && short.Check(content)) && !d.takesWhole(r, r.First+history.Pos(n), content) {
+				return r.malformedAt(r.First + history.Pos(n))
+			}
+			body, _ := history.SplitContent(content)
+			r.Bodies[n], r.sum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.sum, body, r.Times[n])
+			stated += short.Size(content)
+		}
+		r.sum = sumLinks(r.sum, r)
+		sum ^= r.sum
+	}
+	if stated > maxStatedBytes {
+		return fmt.Errorf("%w: its records would take %d bytes", ErrMalformed, stated)
+	}
+	if sum != 0 {
+		return fmt.Errorf("%w: its records don't match their sum", ErrMalformed)
+	}
+	return nil
+}
