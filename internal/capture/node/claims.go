@@ -7,12 +7,13 @@ import (
 	"example.com/splitpoint/internal/base/trail"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
+func (n *Node) putClaims(ctx context.Context, from *wire.Session, claims []protocol.LogClaim) (held []protocol.Holding, err error) {
 	if err := calls.CheckBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
@@ -33,7 +34,16 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 		}
 	}
 	n.roll.NoteOpenings(claims) // before the turn, which isn't for waiting on the roll
-	defer n.claiming.Enter(len(claims))()
+	// A coordinator cancels the call once enough nodes have answered, and this one would then lack the claims until a repair.
+	err = n.schedule.Writing(schedule.Opening).For(len(claims)).Do(context.WithoutCancel(ctx), func() (err error) {
+		held, err = n.takeClaims(claims)
+		return err
+	})
+	return held, err
+}
+
+// takeClaims saves claims, and returns what the node then holds of their logs.
+func (n *Node) takeClaims(claims []protocol.LogClaim) ([]protocol.Holding, error) {
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {
 		return nil, err

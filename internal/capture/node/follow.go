@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -25,7 +26,7 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 	if err := calls.CheckBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err
 	}
-	return n.readers.Following.Do(ctx, func() error {
+	return n.schedule.Reading(schedule.Sweep).Do(ctx, func() error {
 		var memory store.RoomMemory
 		for i := 0; i < len(requests) && len(reply.Body) < calls.ReplyBytes && ctx.Err() == nil; i++ {
 			reply.Room()

@@ -7,13 +7,26 @@ import (
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/node/liveness"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
+func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
+	gate := n.schedule.Reading(classOf(from))
+	if classOf(from) == schedule.Opening { // only its polls name replicas. Repair's calls have had their turns
+		gate = gate.For(len(request.Replicas))
+	}
+	err = gate.Do(ctx, func() (err error) {
+		reply, err = n.findHead(ctx, request)
+		return err
+	})
+	return reply, err
+}
+
+func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
 	if err := calls.CheckBatch(len(request.Rooms), protocol.MaxBatch); err != nil {
 		return reply, err
 	}
@@ -23,7 +36,6 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		reply.WriteOffs, reply.Arrivals = n.writeOffs(), n.arrivals(request.Rooms[0])
 		reply.Unmet = n.standing.unmet(n.view.Map())
 	}
-	defer n.screening.Enter(len(request.Replicas))()
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
 	budget := calls.ReplyBytes
 	for i, room := range request.Rooms {

@@ -5,7 +5,7 @@ import (
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/readers"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -17,7 +17,7 @@ func (n *Node) tails(ctx context.Context, from *wire.Session, parts []protocol.P
 	tails := make([]protocol.Tail, len(parts))
 	for i, p := range parts { // each takes a turn of its own, so that a question waits for only one
 		turn, release := context.WithCancel(ctx)
-		err := n.readers.Admit(turn, from.Context(), readers.Service, func(budget int) (_ int, err error) {
+		err := n.readers.Admit(turn, from.Context(), schedule.Opening, func(budget int) (_ int, err error) {
 			tails[i].Since, tails[i].At, err = n.store.Tail(holdings.RunID(p.Log, p.Epoch), p.From, p.To, budget)
 			return 0, err
 		})

@@ -21,7 +21,7 @@ func (s *Store) startChores() {
 			s.options.Logger.Error("can't delete the marks that are past retention", "error", err)
 		}
 	})
-	if s.options.Idle != nil {
+	if s.options.MergeTurn != nil {
 		s.every(mergeEvery, func() {
 			if err := s.mergeCold(); err != nil && s.calls.closing.Err() == nil {
 				s.options.Logger.Warn("merging failed, and will be tried again", "error", err)

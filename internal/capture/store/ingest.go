@@ -58,12 +58,13 @@ type ingest struct {
 	cores     wait.Turn           // one for each pack that is being checked and drafted
 	expanding *semaphore.Weighted // the bytes of large packs
 
-	senders    senders
-	holes      holes
-	milestones milestones
-	records    atomic.Int64 // since the store was opened
-	worked     atomic.Int64 // the time that turns have taken since measureLoad
-	saturated  atomic.Bool
+	senders      senders
+	holes        holes
+	milestones   milestones
+	records      atomic.Int64 // since the store was opened
+	worked       atomic.Int64 // the time that turns have taken since measureLoad
+	saturated    atomic.Bool
+	queued, took lately // see Store.Waits
 }
 
 // loadInterval is how often measureLoad is called.
@@ -95,6 +96,7 @@ type logged struct {
 	place    placeInLine
 	// unfounded, unless nil, is given those runs of each pack.
 	unfounded func(packed []byte)
+	durable   time.Time // since when, unless it is replayed
 }
 
 // logging is such an entry on its way to the disk.
@@ -102,6 +104,7 @@ type logging struct {
 	logged
 	ticket wal.Ticket
 	unbook func()
+	began  time.Time
 }
 
 // log has a pack join the next commit. Unless it fails, finish must follow.
@@ -123,16 +126,18 @@ func (g *ingest) log(b []byte) (logging, error) {
 		kind = bundleEntry
 	}
 	pin := g.backlog.pin(g.commits.next)
-	return logging{logged{packs: packs, pin: pin, place: g.senders.join(b)}, g.commits.wal.Begin(kind, b), unbook}, nil
+	return logging{logged{packs: packs, pin: pin, place: g.senders.join(b)}, g.commits.wal.Begin(kind, b), unbook, time.Now()}, nil
 }
 
 // finish waits for the commit, and then takes the entry in.
 func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
 	defer entry.unbook()
 	defer g.senders.leave(entry.place)
+	defer g.took.note(entry.began, packsOfPackTime)
 	if err := entry.ticket.Wait(); err != nil {
 		return nil, g.health.Fail(err)
 	}
+	entry.durable = entry.ticket.Durable()
 	refused, invalid, err := g.takeIn(entry.logged, show)
 	if err != nil {
 		return nil, g.health.Fail(err)
@@ -151,7 +156,7 @@ func (g *ingest) takeIn(entry logged, show Onlooker) (refused []Refusal, invalid
 		if err != nil {
 			return nil, nil, err
 		}
-		invalid = cmp.Or(invalid, flaw)
+		invalid, entry.durable = cmp.Or(invalid, flaw), time.Time{} // a bundle's later packs have waited for no other work
 		for _, r := range refusals {
 			r.Index += before
 			refused = append(refused, r)
@@ -176,6 +181,9 @@ func (g *ingest) checkAndDraft(packed []byte, of logged, show Onlooker) (refused
 	acknowledged := of.replayed // so a full disk keeps it in memory
 	if err := g.awaitMemory(); err != nil && (!acknowledged || g.health.Fatal() != nil) {
 		return nil, nil, err
+	}
+	if !of.durable.IsZero() {
+		g.queued.note(of.durable, packsOfQueue)
 	}
 	in := intakes.Get().(*intake)
 	if expanded <= largePack {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -140,13 +141,14 @@ func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
 // join reads some rooms' blocks, and returns each room's new ones. It takes a quarter of the cores at most.
 func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 	s := m.store
-	if err := m.awaitIdle(); err != nil {
-		return nil, err
-	}
 	if !s.hasRoomToMerge(m.unread) {
 		return nil, ErrFull
 	}
-	stored, err := m.readBlocks(rooms)
+	var stored [][]storedBlock
+	err := m.inTurn(func() (err error) {
+		stored, err = m.readBlocks(rooms)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -164,19 +166,24 @@ func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 
 var errOutlived = errors.New("the period is past retention")
 
-// awaitIdle doesn't wait while an erasure is waiting for the merge, nor past retention: both must reach its unfinished file.
-func (m *merge) awaitIdle() error {
+// inTurn runs a step. It doesn't wait while an erasure is waiting for the merge, nor past retention: both must reach its unfinished file.
+func (m *merge) inTurn(step func() error) error {
 	s := m.store
-	busy := func() bool { return s.ingest.saturated.Load() || !s.options.Idle() }
-	for busy() && s.merger.waiting.Load() == 0 && s.Err() == nil {
-		if past, _ := s.deadlines(); m.period <= past {
+	for {
+		if err := cmp.Or(s.Err(), s.calls.closing.Err()); err != nil {
+			return err
+		} else if s.merger.waiting.Load() > 0 {
+			return step()
+		}
+		ctx, cancel := context.WithTimeout(s.calls.closing, regroupEvery)
+		began := false
+		err := s.options.MergeTurn(ctx, func() error { began = true; return step() })
+		if cancel(); began {
+			return err
+		} else if past, _ := s.deadlines(); m.period <= past {
 			return errOutlived
 		}
-		if err := wait.For(s.calls.closing, regroupEvery); err != nil {
-			return err
-		}
 	}
-	return cmp.Or(s.Err(), s.calls.closing.Err())
 }
 
 // publish makes a file one of the shelf's, and points the index at it.

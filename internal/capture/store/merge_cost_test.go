@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,7 +69,7 @@ func BenchmarkNewIndex(b *testing.B) {
 	}
 	Check(s.Close())
 	Check(os.CopyFS(merged, os.DirFS(unmerged)))
-	s = Must(Open(Options{Dir: merged, Idle: func() bool { return true }}))
+	s = Must(Open(Options{Dir: merged, MergeTurn: func(_ context.Context, step func() error) error { return step() }}))
 	began := cpuTime()
 	for s.Stats().UnmergedBytes > 0 {
 		time.Sleep(100 * time.Millisecond)

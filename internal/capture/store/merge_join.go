@@ -42,24 +42,28 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 	}
 	slices.SortStableFunc(used, func(a, b usedBlock) int { return a.Arrived.Compare(b.Arrived) })
 	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
-		if err := m.awaitIdle(); err != nil {
-			return nil, err
-		}
 		group := used[:fitInOne(used)]
 		used = used[len(group):]
-		if len(group) > 1 {
-			b, err := joinBlocks(room, group)
-			if err == nil {
-				joined = append(joined, b)
-				continue
-			}
-			s.options.Logger.Error("blocks can't be joined, and are kept as they are", "room", room, "error", err)
-		}
-		for _, b := range group {
-			joined = append(joined, b.unchanged())
+		if err := m.inTurn(func() error { joined = append(joined, s.joinGroup(room, group)...); return nil }); err != nil {
+			return nil, err
 		}
 	}
 	return joined, nil
+}
+
+// joinGroup returns one block for all of them, if it can.
+func (s *Store) joinGroup(room string, group []usedBlock) (joined []joinedBlock) {
+	if len(group) > 1 {
+		b, err := joinBlocks(room, group)
+		if err == nil {
+			return []joinedBlock{b}
+		}
+		s.options.Logger.Error("blocks can't be joined, and are kept as they are", "room", room, "error", err)
+	}
+	for _, b := range group {
+		joined = append(joined, b.unchanged())
+	}
+	return joined
 }
 
 // findUses returns those of a room's blocks that the index points at.

@@ -69,7 +69,7 @@ func (m *merge) listSources(files []blockFile) (rooms []roomBlocks, _ error) {
 // listBlocks visits every block of a file, or fails.
 func (m *merge) listBlocks(f blockFile, visit func(room string, at location)) error {
 	s := m.store
-	if err := m.awaitIdle(); err != nil {
+	if err := m.inTurn(func() error { return nil }); err != nil {
 		return err
 	}
 	if labelled, whole := s.shelf.labels(f.id); whole && f.series != 0 {
@@ -79,8 +79,7 @@ func (m *merge) listBlocks(f blockFile, visit func(room string, at location)) er
 		return nil
 	}
 	bad, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
-		visit(block.RoomOf(b.Data[1:]), at)
-		return m.awaitIdle()
+		return m.inTurn(func() error { visit(block.RoomOf(b.Data[1:]), at); return nil })
 	})
 	if err == nil && bad > 0 {
 		return unsoundSource{f.id}

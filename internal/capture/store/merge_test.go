@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"math/rand/v2"
 	"sync/atomic"
@@ -27,6 +28,14 @@ var coldLogs = []*packtest.Log{
 	packtest.NewLog("q", "a", 2, 120), packtest.NewLog(secretRoom, "a", 3, 240),
 }
 
+func (m *merging) turn(ctx context.Context, step func() error) error {
+	if !m.idle.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return step()
+}
+
 // merging is a store that merges while it is told that it is idle.
 type merging struct {
 	*Store
@@ -36,7 +45,7 @@ type merging struct {
 func openMerging(t *testing.T, fs disk.FS, level uint8) *merging {
 	m := new(merging)
 	m.Store = Must(Open(Options{
-		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, Idle: m.idle.Load,
+		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, MergeTurn: m.turn,
 		Erased: func(room string) bool { return room == secretRoom && m.erased.Load() },
 	}))
 	t.Cleanup(func() { _ = m.Close() })

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"context"
 	"math"
 	"os"
 	"path/filepath"
@@ -56,7 +57,7 @@ func TestEachReleasesFolderIsMergedWhereItLies(t *testing.T) {
 			Check(os.CopyFS(dir, os.DirFS(folder)))
 			// Of so long a stop some hours count, which ends a period and lets nothing expire.
 			later := func() time.Time { return time.Now().AddDate(100, 0, 0) }
-			s := Must(store.Open(store.Options{Dir: dir, Now: later, Idle: func() bool { return true }}))
+			s := Must(store.Open(store.Options{Dir: dir, Now: later, MergeTurn: func(_ context.Context, step func() error) error { return step() }}))
 			defer s.Close()
 			before := countVerified(s, "doc")
 			Check(s.Raise(1))

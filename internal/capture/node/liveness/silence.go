@@ -13,7 +13,7 @@ import (
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -55,7 +55,7 @@ type SilenceOptions struct {
 	Rooms         Rooms
 	RefusesWrites func() bool // whether the store does
 	Nodes         *client.Client
-	Gate          leisure.Gate
+	Gate          schedule.Gate
 	Logger        *slog.Logger
 }
 
@@ -133,11 +133,11 @@ func (s *Silence) reviewRooms(ctx context.Context, m *cluster.Map, all bool) err
 		if cursor = next; err != nil {
 			return err
 		}
-		if err := leisure.InSteps(ctx, s.Gate, rooms, review); err != nil {
+		if err := schedule.InSteps(ctx, s.Gate, rooms, review); err != nil {
 			return err
 		}
 	}
-	return leisure.InSteps(ctx, s.Gate, s.takeClaimed(), review)
+	return schedule.InSteps(ctx, s.Gate, s.takeClaimed(), review)
 }
 
 // review notes who holds a room's logs open, and which of its runs are sealed.
@@ -207,7 +207,7 @@ func (s *Silence) reviewStale(ctx context.Context, m *cluster.Map, silences map[
 			}
 		}
 	}
-	if err := leisure.InSteps(ctx, s.Gate, slices.Collect(maps.Keys(stale)), func(room string) error { return s.review(m, room) }); err != nil {
+	if err := schedule.InSteps(ctx, s.Gate, slices.Collect(maps.Keys(stale)), func(room string) error { return s.review(m, room) }); err != nil {
 		return err
 	}
 	for session, h := range s.holders {

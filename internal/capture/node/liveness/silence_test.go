@@ -5,7 +5,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -33,7 +33,7 @@ func TestASilentRoomIsReadAgainOnlyOnceItChanges(t *testing.T) {
 		log.Runs, silences[session] = append(log.Runs, protocol.Run{Claim: protocol.Claim{Epoch: uint64(i + 1), Session: session, Tag: uint64(i + 1), End: 1}}), time.Hour
 	}
 	rooms := &stillRooms{held: protocol.Holding{Logs: []protocol.Log{log}}}
-	s, m := NewSilence(SilenceOptions{Name: "n", Rooms: rooms, Gate: leisure.NewGate(new(leisure.Pressure), time.Second)}), &cluster.Map{Copies: 1, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}
+	s, m := NewSilence(SilenceOptions{Name: "n", Rooms: rooms, Gate: schedule.New(func() schedule.Load { return schedule.Load{} }).Reading(schedule.Repair)}), &cluster.Map{Copies: 1, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}
 	Check(s.review(m, "r"))
 	for range 10 {
 		Check(s.reviewStale(t.Context(), m, silences, false))

@@ -15,7 +15,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -35,17 +35,14 @@ const (
 	mostStreams = 16
 	// longPart is a number of positions that is worth sharing among the lanes.
 	longPart = 1 << 16
-
-	// Imports give way later. Their own syncs slow the packs, of a node that recorders have just done without.
-	briskWhileImporting = 250 * time.Millisecond
 )
 
 // copier fetches blocks from peers and stores them as they are.
 type copier struct {
-	store     *store.Store
-	importing leisure.Gate
-	lanes     [lanes]*wire.Client
-	streams   *semaphore.Weighted
+	store    *store.Store
+	schedule *schedule.Scheduler
+	lanes    [lanes]*wire.Client
+	streams  *semaphore.Weighted
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
 	comparing, copying [Groups]turn
 	silentHomes        sync.Map // when each last let a floor wait in vain
@@ -53,8 +50,8 @@ type copier struct {
 	bytes atomic.Uint64
 }
 
-func newCopier(s *store.Store, importing leisure.Gate, view *cluster.View, dial wire.Dialer) *copier {
-	c := &copier{store: s, importing: importing, streams: semaphore.NewWeighted(mostStreams)}
+func newCopier(s *store.Store, turns *schedule.Scheduler, view *cluster.View, dial wire.Dialer) *copier {
+	c := &copier{store: s, schedule: turns, streams: semaphore.NewWeighted(mostStreams)}
 	for i := range c.lanes {
 		c.lanes[i] = wire.NewClient(view, wire.ClientOptions{Dial: dial})
 	}
@@ -82,7 +79,7 @@ func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part,
 				return err
 			}
 			defer c.streams.Release(1)
-			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), protocol.CopyRequest{Parts: share, MaxAge: maxAge})
+			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), protocol.CopyRequest{Parts: share, CatchesUp: true, MaxAge: maxAge})
 			return err
 		})
 	}
@@ -120,7 +117,7 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, request protocol.Cop
 	saver.SetLimit(1)
 	for count := leastPartsPerRead; len(parts) > 0; {
 		asked := parts[:min(len(parts), count)]
-		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent, MaxAge: request.MaxAge})
+		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent, CatchesUp: request.CatchesUp, MaxAge: request.MaxAge})
 		if err != nil {
 			return nil, errors.Join(saver.Wait(), err)
 		}
@@ -139,7 +136,7 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, request protocol.Cop
 			if urgent {
 				return c.store.Import(blocks)
 			}
-			return c.importing.Do(ctx, func() error { return c.store.Import(blocks) })
+			return c.schedule.Writing(classOf(request.CatchesUp)).Do(ctx, func() error { return c.store.Import(blocks) })
 		})
 	}
 	return gone, saver.Wait()

@@ -3,10 +3,9 @@ package repair
 import (
 	"context"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -82,7 +81,7 @@ func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, er
 	if r.urgent {
 		return r.copier.refill(ctx, r.peer.Name(), parts, 0)
 	}
-	return r.copier.copy(ctx, r.peer, protocol.CopyRequest{Parts: parts, Urgent: time.Since(r.began) > longestLeisure})
+	return r.copier.copy(ctx, r.peer, protocol.CopyRequest{Parts: parts, CatchesUp: r.catchesUp()})
 }
 
 func roomsOf(parts []protocol.Part) (rooms []string) {
@@ -97,7 +96,7 @@ func (r *round) recheck(ctx context.Context, g int) error {
 	if len(r.parts[g]) == 0 {
 		return nil
 	}
-	return r.tending.Do(ctx, func() (err error) {
+	return r.schedule.Reading(classOf(r.catchesUp())).Do(ctx, func() (err error) {
 		r.parts[g], err = r.copier.stillLacking(r.parts[g])
 		return err
 	})
@@ -127,7 +126,7 @@ func askInPages[T any](ctx context.Context, r *round, method protocol.Method[[]s
 		} else if len(answers) == 0 || len(answers) > len(asked) {
 			return protocol.ErrMalformed
 		}
-		err = leisure.InSteps(ctx, r.tending, answers, func(answer T) error {
+		err = schedule.InSteps(ctx, r.schedule.Writing(classOf(r.catchesUp())), answers, func(answer T) error {
 			room := rooms[0]
 			rooms = rooms[1:]
 			return take(room, answer)

@@ -10,7 +10,7 @@ import (
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -111,7 +111,7 @@ func (s *survey) handOff(ctx context.Context, m *cluster.Map, strays strays) err
 		if err != nil {
 			return err
 		}
-		err = leisure.InSteps(ctx, s.tending, rooms, func(room string) error {
+		err = schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(room string) error {
 			before := strays[room]
 			strays[room] = *receipts[room]
 			gone, err := s.letGo(m, room, before, strays[room])
@@ -133,7 +133,7 @@ func (s *survey) handOff(ctx context.Context, m *cluster.Map, strays strays) err
 func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
 	self, _ := m.Node(s.name)
 	receipts, byHome := map[string]*receipt{}, map[string][]string{}
-	err := leisure.InSteps(ctx, s.tending, rooms, func(room string) error {
+	err := schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(room string) error {
 		stored, err := s.store.Room(room)
 		held := recordsOf(room, stored)
 		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}

@@ -28,7 +28,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/diskid"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
@@ -62,20 +62,19 @@ type Options struct {
 	Wear     Wear
 	Unproven func() bool // whether the data may be another cluster's, which stops repair both ways
 
-	Pressure *leisure.Pressure
-	Tending  leisure.Gate // for passes over the node's own rooms
+	Schedule *schedule.Scheduler
 	Logger   *slog.Logger
 }
 
 // local is the node's own store and its way to the peers.
 type local struct {
-	name    string
-	store   *store.Store
-	rooms   *holdings.Rooms
-	tending leisure.Gate
-	view    *cluster.View
-	cluster *client.Client
-	log     *slog.Logger
+	name     string
+	store    *store.Store
+	rooms    *holdings.Rooms
+	schedule *schedule.Scheduler
+	view     *cluster.View
+	cluster  *client.Client
+	log      *slog.Logger
 }
 
 // Repairer repairs one node, and answers the peers that repair from it.
@@ -86,7 +85,6 @@ type Repairer struct {
 	unproven   func() bool
 	copyRoll   func(context.Context, *wire.Peer) error
 	saveClaims func([]protocol.LogClaim) error
-	pressure   *leisure.Pressure
 	memory     int64
 
 	copyKeepsakes func(context.Context, *wire.Peer) error
@@ -95,6 +93,7 @@ type Repairer struct {
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince   atomic.Int64
 	notingPatrols wait.Turn
+	losses        atomic.Int64 // counts the times that a peer has stopped answering
 
 	copier *copier
 	damage *damage
@@ -105,16 +104,15 @@ type Repairer struct {
 // New starts nothing. The caller runs Follow, Scrub and Survey.
 func New(o Options) *Repairer {
 	view := o.Nodes.Wire().View()
-	l := local{name: view.Config().Name, store: o.Store, rooms: o.Rooms, tending: o.Tending, view: view, cluster: o.Nodes, log: o.Logger}
+	l := local{name: view.Config().Name, store: o.Store, rooms: o.Rooms, schedule: o.Schedule, view: view, cluster: o.Nodes, log: o.Logger}
 	r := &Repairer{
 		local: l, standing: o.Standing, wear: o.Wear, unproven: o.Unproven, copyRoll: o.CopyRoll, saveClaims: o.SaveClaims,
-		pressure: o.Pressure, memory: o.Memory, started: o.Started, copyKeepsakes: o.CopyKeepsakes, notingPatrols: wait.NewTurn(),
+		memory: o.Memory, started: o.Started, copyKeepsakes: o.CopyKeepsakes, notingPatrols: wait.NewTurn(),
 	}
-	// Importing and serving have a gate each, so that a disk that hangs on writes holds up no peer.
-	r.copier = newCopier(o.Store, leisure.NewGate(o.Pressure, briskWhileImporting), view, o.Dial)
+	r.copier = newCopier(o.Store, o.Schedule, view, o.Dial)
 	r.server = &server{
 		store: o.Store, rooms: o.Rooms, view: view, standing: o.Standing, unproven: o.Unproven, memory: o.Memory,
-		serving: leisure.NewGate(o.Pressure, leisure.Brisk),
+		schedule: o.Schedule,
 	}
 	r.damage = &damage{store: o.Store, rooms: o.Rooms}
 	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}}
@@ -156,6 +154,14 @@ func (r *Repairer) Report(status *protocol.NodeStatus) {
 
 // Close closes the connections of refills. All else must have returned.
 func (r *Repairer) Close() error { return r.copier.close() }
+
+// classOf returns that of a round's work, on both its nodes.
+func classOf(catchesUp bool) schedule.Class {
+	if catchesUp {
+		return schedule.CatchUp
+	}
+	return schedule.Repair
+}
 
 func isCandidate(m *cluster.Map, room, name string) bool {
 	return slices.ContainsFunc(protocol.Candidates(m, cluster.PartitionOf(room)), func(n cluster.Node) bool { return n.Name == name })

@@ -11,7 +11,6 @@ import (
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/diskid"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
@@ -24,9 +23,8 @@ const (
 	maxRoundPause = time.Minute
 	// restPerRoom keeps comparing to a small share of one core, however many rooms change.
 	restPerRoom = time.Millisecond
-	// A round gives way to capture for this long at most. Where recorders keep sending two
-	// copies, the third must not fall ever further behind.
-	longestLeisure = 30 * time.Second
+	// A round that has taken this long catches up. Where recorders keep sending two copies, the third must not fall ever further behind.
+	overdue = 30 * time.Second
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 )
@@ -51,9 +49,10 @@ type follower struct {
 	listedAll bool // it has begun with all rooms in this life, and not only gone on from a stored place
 	patrol    patrol
 	// outOfTouch says that the node may have missed marks, as well as records.
-	outOfTouch bool
-	unheard    atomic.Bool // the peer has failed to witness since the round began
-	hasRoll    atomic.Bool
+	outOfTouch   bool
+	unheard      atomic.Bool // the peer has failed to witness since the round began
+	hasRoll      atomic.Bool
+	lossesMended int64 // of Repairer.losses, before its last round that was finished
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -65,7 +64,9 @@ type round struct {
 	cursor protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
-	began  time.Time
+	// followsLoss says that a peer has stopped answering since the last round that was finished.
+	followsLoss bool
+	began       time.Time
 	// allMarks says that it takes the marks of all the rooms that it lists.
 	allMarks bool
 
@@ -94,6 +95,7 @@ func (f *follower) follow(ctx context.Context) {
 	witnessing.Go(func() { f.keepWitnessed(ctx) })
 	for failures := 0; ctx.Err() == nil; {
 		f.unheard.Store(false)
+		losses := f.losses.Load()
 		r, began := f.nextRound(), time.Since(f.started)
 		err := r.run(ctx)
 		for g := 0; g < Groups && (f.outOfTouch || r.allMarks); g++ {
@@ -104,7 +106,7 @@ func (f *follower) follow(ctx context.Context) {
 			if f.Cursor == (protocol.Cursor{}) {
 				f.patrol.finishLap()
 			}
-			f.Cursor = r.cursor
+			f.Cursor, f.lossesMended = r.cursor, losses
 			err = f.patrolIfDue(ctx, r.m)
 		}
 		if f.outOfTouch = err != nil; err == nil {
@@ -154,13 +156,17 @@ func (f *follower) newRound(m *cluster.Map, from protocol.Cursor) *round {
 	urgent := !f.standing.IsReady() || !f.standing.IsSettled(m)
 	return &round{
 		follower: f, m: m, term: f.standing.Term(m), cursor: from, began: time.Now(), holes: f.store.Holes(),
-		urgent: urgent,
+		urgent: urgent, followsLoss: f.losses.Load() > f.lossesMended,
 	}
 }
+
+// catchesUp reports whether the round's work ranks above sweeping.
+func (r *round) catchesUp() bool { return r.urgent || r.followsLoss || time.Since(r.began) > overdue }
 
 func (f *follower) failed(err error, first bool) {
 	if first && !errors.Is(err, errNewTerm) {
 		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
+		f.losses.Add(1)
 		f.WantRounds(0) // what it shared with only one other node now has one copy
 	}
 	// A node with no room for what it missed can still answer for what it has.
@@ -222,7 +228,7 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
-		_ = wait.For(ctx, inFlight+min(2*r.pressure.Felt(), leisure.LongestRest))
+		_ = wait.For(ctx, inFlight+2*min(r.schedule.Load().PackTime, time.Second))
 		for g := range Groups {
 			if err := r.recheck(ctx, g); err != nil {
 				return err

@@ -8,7 +8,7 @@ import (
 	"example.com/splitpoint/internal/capture/node/diskid"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -16,7 +16,7 @@ import (
 	"example.com/splitpoint/internal/format/block"
 )
 
-// A reply to Copy is one step of leisure, and ends once it has passed either of these.
+// A reply to Copy is one step, and ends once it has passed either of these.
 const (
 	copyBytes = 2 << 20
 	copyTime  = 20 * time.Millisecond
@@ -33,7 +33,7 @@ type server struct {
 	standing Standing
 	unproven func() bool
 	memory   int64
-	serving  leisure.Gate
+	schedule *schedule.Scheduler
 }
 
 func (s *server) inventory(ctx context.Context, from *wire.Session, request protocol.InventoryRequest) (reply protocol.InventoryReply, err error) {
@@ -50,7 +50,7 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	var memory store.RoomMemory
 	budget, cut := s.memory/memoryPerPageByte, false
-	err = leisure.InSteps(ctx, s.serving, slices.Compact(rooms), func(name string) error {
+	err = schedule.InSteps(ctx, s.schedule.Reading(classOf(request.CatchesUp)), slices.Compact(rooms), func(name string) error {
 		if cut || !isCandidate(m, name, from.Name) {
 			return nil
 		} else if cut = budget < 0; cut {
@@ -96,7 +96,7 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 	if request.Urgent {
 		err = step()
 	} else {
-		err = s.serving.Do(ctx, step)
+		err = s.schedule.Reading(classOf(request.CatchesUp)).Do(ctx, step)
 	}
 	return reply, err
 }
@@ -135,7 +135,7 @@ func (s *server) check(ctx context.Context, _ *wire.Session, parts []protocol.Pa
 
 func (s *server) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
 	budget := calls.ReplyBytes
-	err = leisure.InSteps(ctx, s.serving, rooms, func(room string) error {
+	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.CatchUp), rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}
@@ -156,7 +156,7 @@ func (s *server) floors(ctx context.Context, _ *wire.Session, rooms []string) (r
 // listMarks answers for as many of the rooms, from the first on, as fit in a reply.
 func (s *server) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
 	budget := calls.ReplyBytes
-	err = leisure.InSteps(ctx, s.serving, rooms, func(room string) error {
+	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.CatchUp), rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}

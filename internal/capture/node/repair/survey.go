@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
@@ -83,7 +83,7 @@ func (s *survey) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Cu
 		if cursor = next; err != nil {
 			return cursor, err
 		}
-		err = leisure.InSteps(ctx, s.tending, rooms, func(name string) error {
+		err = schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(name string) error {
 			_, known := strays[name]
 			suspect := !known && !m.IsHome(cluster.PartitionOf(name), s.name)
 			if !suspect && !full {

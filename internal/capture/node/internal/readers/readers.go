@@ -1,24 +1,20 @@
-// Package readers decides when a node reads records for a caller, and how many. However many callers come:
+// Package readers decides in which class a node reads records for a caller, and how many. However many callers come:
 //
-//   - Capture goes first. Bulk reads have half the cores, and rest when packs get slow.
-//   - A question never queues behind bulk reads, since it has places of its own. An export
-//     says that it is bulk, and any other reader counts as that while it is past its allowance,
-//     which both the bytes of its replies and the time that they take use up.
+//   - A question never queues behind a scan. An export says that it is bulk, and a question counts as that
+//     while it is past its allowance, which both the bytes of its replies and the time that they take use up.
 //   - Replies get shorter as those that wait to leave fill their memory. Once that is full, a
 //     connection gets one reply at a time. So a reader on a thin link waits only for itself.
 package readers
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/splitpoint/internal/capture/node/internal/calls"
-	"example.com/splitpoint/internal/capture/node/internal/leisure"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
 )
 
 const (
@@ -31,32 +27,11 @@ const (
 	memoryBytes, shares = 128 << 20, 8
 	// A reply ends with the block that passes its size, which is between leastReplyBytes and calls.ReplyBytes.
 	leastReplyBytes, bulkReplyBytes = 256 << 10, 2 << 20
-
-	// briskForBulk is how long a pack may take before bulk reads give way.
-	briskForBulk = 250 * time.Millisecond
-	// briskForSweepers lets them give way last. They take under a tenth of
-	// what their records cost to capture, and have a deadline of their own.
-	briskForSweepers = 2 * time.Second
-)
-
-// Kind is what a read is for.
-type Kind int
-
-// The kinds of read.
-const (
-	Question Kind = iota // it counts as Bulk past its connection's allowance
-	Sweep                // past its connection's allowance it passes the gate for Following
-	Service              // a node's, which capture may be waiting for, and which has no allowance to pass
-	Bulk
 )
 
 // Admission is one node's. It is safe for concurrent use.
 type Admission struct {
-	// Following is the gate for sweepers' reads of the newest records.
-	Following leisure.Gate
-
-	prompt *semaphore.Weighted
-	bulk   leisure.Gate
+	schedule *schedule.Scheduler
 
 	mu       sync.Mutex
 	held     int // of memoryBytes
@@ -71,20 +46,17 @@ type account struct {
 	idle    chan struct{} // closed when the last of those has left
 }
 
-// New returns an admission that gives way to the packs that pressure measures.
-func New(pressure *leisure.Pressure) *Admission {
-	return &Admission{
-		Following: leisure.NewGate(pressure, briskForSweepers), bulk: leisure.NewGate(pressure, briskForBulk),
-		prompt: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), 4))), accounts: map[context.Context]*account{},
-	}
+// New returns an admission that takes its turns from a scheduler.
+func New(s *schedule.Scheduler) *Admission {
+	return &Admission{schedule: s, accounts: map[context.Context]*account{}}
 }
 
 // Admit calls read when its turn has come, with the size at which to end its reply. Read returns the size that it came to.
 // That memory is held until ctx ends, as a call's does once its reply has left. A connection is known by its context.
-func (a *Admission) Admit(ctx, connection context.Context, kind Kind, read func(budget int) (int, error)) error {
+func (a *Admission) Admit(ctx, connection context.Context, class schedule.Class, read func(budget int) (int, error)) error {
 	from := a.accountOf(connection)
-	takeTurn, longest := a.turnOf(from, kind), calls.ReplyBytes
-	if kind == Bulk {
+	takeTurn, longest := a.turnOf(from, class), calls.ReplyBytes
+	if class == schedule.Bulk {
 		longest = bulkReplyBytes
 	}
 	for {
@@ -110,21 +82,17 @@ func (a *Admission) Admit(ctx, connection context.Context, kind Kind, read func(
 }
 
 // Search calls search when its turn has come. It is for work whose reply is small.
-func (a *Admission) Search(ctx, connection context.Context, kind Kind, search func() error) error {
-	return a.turnOf(a.accountOf(connection), kind)(ctx, search)
+func (a *Admission) Search(ctx, connection context.Context, class schedule.Class, search func() error) error {
+	return a.turnOf(a.accountOf(connection), class)(ctx, search)
 }
 
 // turnOf returns how a connection's next step gets its turn, which charges the time that it takes.
-func (a *Admission) turnOf(from *account, kind Kind) func(context.Context, func() error) error {
-	takeTurn, isPast := a.promptly, from.allowance.Tokens() <= 0
-	switch {
-	case kind == Bulk, kind == Question && isPast:
-		takeTurn = a.bulk.Do
-	case kind == Sweep && isPast:
-		takeTurn = a.Following.Do
+func (a *Admission) turnOf(from *account, class schedule.Class) func(context.Context, func() error) error {
+	if class == schedule.Page && from.allowance.Tokens() <= 0 {
+		class = schedule.Bulk
 	}
 	return func(ctx context.Context, step func() error) error {
-		return takeTurn(ctx, func() error {
+		return a.schedule.Reading(class).Do(ctx, func() error {
 			began := time.Now()
 			defer func() { from.spend(int(min(time.Since(began), allowanceTime) * allowanceBytes / allowanceTime)) }()
 			return step()
@@ -137,14 +105,6 @@ func (from *account) spend(bytes int) {
 	if from.allowance.Tokens() > -allowancePerSecond {
 		from.allowance.ReserveN(time.Now(), min(bytes, allowanceBytes))
 	}
-}
-
-func (a *Admission) promptly(ctx context.Context, step func() error) error {
-	if err := a.prompt.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer a.prompt.Release(1)
-	return step()
 }
 
 func (a *Admission) accountOf(connection context.Context) *account {

@@ -1,0 +1,65 @@
+package schedule
+
+import (
+	"math"
+	"time"
+)
+
+// Class is a kind of work. The most urgent comes first.
+type Class uint8
+
+// The classes. Packs, riders, vouches and the making of blocks have none, since they never wait for a turn.
+const (
+	Opening Class = iota // what a coordinator needs to open or close logs
+	Page                 // someone's question
+	CatchUp              // repair that a node needs to vote, that follows a loss, or that is overdue
+	Sweep
+	Bulk   // exports, and the rest of a question that has become a scan
+	Repair // third copies, and passes over the node's own rooms
+	Merge
+	classes
+)
+
+func (c Class) String() string { return rules[c].name }
+
+// Load is how capture is doing. It is zero while no packs come.
+type Load struct {
+	// Queue is how long packs that are on the disk wait for a core, or for memory.
+	Queue time.Duration
+	// PackTime is how long they take in all, which shows a shortage of the disk's time too.
+	PackTime time.Duration
+	// OpeningsQueue says that more logs wait to be opened than a coordinator takes at once. The rooms
+	// of a fleet that starts are all new, and their first sweeps would take most of the node just then.
+	OpeningsQueue bool
+}
+
+type rule struct {
+	name string
+	// Up to this Load the class may take what it likes. One goroutine
+	// works off the packs until they wait for 20 ms, so twice that is no sign of a shortage.
+	queue, packTime time.Duration
+	// floor is the share of the cores' time that it gets at any load.
+	floor float64
+	// isAwaited says that a host or a person waits for it, so that it has places of its own.
+	isAwaited bool
+}
+
+func (r *rule) tolerates(l Load) bool {
+	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !l.OpeningsQueue)
+}
+
+const (
+	ms    = time.Millisecond
+	never = math.MaxInt64
+)
+
+// The floors below Page leave capture two thirds of the node, even if all are taken. See journal/one-scheduler.md.
+var rules = [classes]rule{
+	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
+	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.25, isAwaited: true},
+	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.20},
+	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.06},
+	Bulk:    {name: "bulk", queue: 60 * ms, packTime: 250 * ms, floor: 0.02},
+	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.04},
+	Merge:   {name: "merge", queue: 40 * ms, packTime: 100 * ms, floor: 0.01},
+}
