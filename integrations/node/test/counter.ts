@@ -1,13 +1,13 @@
 // The tests' reducer. Run as a program, it serves itself.
 import { fileURLToPath } from "node:url";
-import { serveReducer, type Reducer } from "../src/index.js";
+import { serveReducer, type Key, type Reducer } from "../src/index.js";
 
 export interface Counter {
   count: number;
   text?: string;
 }
 
-export const add: Reducer<{ key: string; n: number }, Counter> = ({ payload }, state) => {
+export const add: Reducer<{ key: Key; n: number }, Counter> = ({ payload }, state) => {
   const counter = state.get(payload.key);
   if (counter) counter.count += payload.n;
   else state.set(payload.key, { count: payload.n });

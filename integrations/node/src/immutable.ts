@@ -1,0 +1,111 @@
+import { Changes } from "./changes.js";
+import { toJSON } from "./json.js";
+import { Layout } from "./layout.js";
+import { Log, type LogOptions } from "./log.js";
+import type { Recorder } from "./recorder.js";
+import { rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
+import { View, type Event, type TrackedState } from "./state.js";
+
+export interface ImmutableLogOptions<Tree> extends Omit<LogOptions, "state" | "ownHash"> {
+  /** Gives the state that the replica holds. It isn't called during `reduce`. */
+  state: () => Tree;
+  /** As for a `Log`, but is given the state. */
+  ownHash?: (state: Tree) => string | undefined;
+  /**
+   * The paths at which the state is cut into keys, such as `["cards.*", "columns"]`. A last `*` makes each member of an
+   * object a key. Each path must always lead to an object or a list. All else is one key, which every event has.
+   */
+  keys: readonly string[];
+}
+
+/** The replica's tree, or during an event the one that is being recorded. */
+class TreeView<Tree> extends View {
+  during: { tree: Tree } | undefined;
+
+  constructor(
+    readonly layout: Layout,
+    readonly held: () => Tree,
+  ) {
+    super();
+  }
+
+  get tree(): Tree {
+    return this.during ? this.during.tree : this.held();
+  }
+
+  get(key: string): unknown {
+    return this.layout.get(this.tree, key);
+  }
+
+  entries(): [string, unknown][] {
+    return this.layout.entries(this.tree);
+  }
+}
+
+/** A log for a state that each event replaces, as under Redux or Immer. */
+export class ImmutableLog<Tree> extends Log {
+  readonly #view: TreeView<Tree>;
+  readonly #changes: Changes;
+
+  /** It throws if `keys` is malformed. */
+  constructor(recorder: Recorder, options: ImmutableLogOptions<Tree>) {
+    const view = new TreeView(new Layout(options.keys), options.state);
+    super(recorder, { ...options, state: () => view, ownHash: () => options.ownHash?.(view.tree) });
+    this.#view = view;
+    this.#changes = new Changes(view.layout);
+  }
+
+  /**
+   * Gives `reducer(state, event.payload)`, and records the event. It throws only what that does.
+   * The reducer is first tried on copies of a few keys, so it must have no side effects.
+   */
+  reduce<Action>(state: Tree, event: Event<Action>, reducer: ImmutableReducer<Tree, Action>): Tree {
+    const view = this.#view;
+    const [outer, during] = [view.during, { tree: state }];
+    let next = state;
+    view.during = during;
+    try {
+      this.track(event, (tracked) => {
+        const outcome = orGap(tracked, () => this.#readKeys(tracked, reducer as ImmutableReducer<unknown, unknown>, event.payload));
+        try {
+          next = reducer(state, event.payload);
+        } catch (thrown) {
+          orGap(tracked, () => this.#readAll(tracked, state));
+          throw thrown;
+        }
+        orGap(tracked, () => (outcome && this.#changes.areAllIn(outcome, state, next)) || this.#readAll(tracked, next));
+        during.tree = next;
+      });
+    } finally {
+      view.during = outer;
+    }
+    return next;
+  }
+
+  /** It comes before the real run, in which a faulty reducer may change those values in place. */
+  #readKeys(tracked: TrackedState<unknown>, reducer: ImmutableReducer<unknown, unknown>, payload: unknown): Outcome | undefined {
+    const supply = { has: (key: string) => this.#view.get(key) !== undefined, read: (key: string) => tracked.getJSON(key) };
+    const outcome = rehearse(this.#view.layout, supply, reducer, toJSON(payload));
+    if (!outcome) this.#readAll(tracked, this.#view.tree);
+    return outcome;
+  }
+
+  /** Reads all keys that the state had, and those that the next one adds. */
+  #readAll(tracked: TrackedState<unknown>, next: Tree): true {
+    if (!tracked.hasAllKeys) for (const [key] of this.#view.entries()) tracked.get(key);
+    for (const [key] of this.#view.layout.entries(next)) tracked.noteAbsent(key);
+    return (tracked.hasAllKeys = true);
+  }
+}
+
+function orGap<Result>(tracked: TrackedState<unknown>, step: () => Result): Result | undefined {
+  try {
+    return step();
+  } catch (thrown) {
+    tracked.fail(thrown);
+    return undefined;
+  }
+}
+
+/** Gives the state that has these values by key, as `splitpoint state` and `rebuild` print them. */
+export const stateFromKeys = (keys: readonly string[], values: Record<string, unknown>): unknown => new Layout(keys).treeOf(values);

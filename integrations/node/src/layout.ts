@@ -1,0 +1,134 @@
+/** An object of a state's tree. */
+export type Branch = Record<string, unknown>;
+
+/** The key of all that no path covers. */
+export const restKey = "(rest)";
+
+/** A place in the tree that `keys` names. */
+export interface Part {
+  /** The fields that lead to it. */
+  path: string[];
+  /** Each of its members is a key. Otherwise it is one key itself. */
+  isCollection: boolean;
+  /** Its key, or how its members' keys begin. */
+  name: string;
+}
+
+/** The fields that lead to parts. */
+type Trunk = Map<string, Trunk | Part>;
+
+const isObject = (value: unknown): value is Branch => typeof value === "object" && value !== null;
+
+/** Each realm has an `Object.prototype` of its own. */
+export function isBranch(value: unknown): value is Branch {
+  const prototype = isObject(value) && (Object.getPrototypeOf(value) as object | null);
+  return prototype !== false && (prototype === null || Object.getPrototypeOf(prototype) === null);
+}
+
+export const own = (branch: Branch, name: string): unknown => (Object.hasOwn(branch, name) ? (branch[name] ?? undefined) : undefined);
+
+/** The name may be `__proto__`. It returns false if the branch is frozen. */
+export function put(branch: Branch, name: string, value: unknown): boolean {
+  if (name === "__proto__" || !Object.isExtensible(branch)) return Reflect.defineProperty(branch, name, { value, writable: true, enumerable: true, configurable: true });
+  branch[name] = value; // which is far quicker
+  return true;
+}
+
+/** Says how a tree is cut into keys. */
+export class Layout {
+  readonly parts: Part[];
+  readonly #trunk: Trunk | Part;
+
+  /** It throws for paths that are malformed, or that overlap. */
+  constructor(keys: readonly string[]) {
+    this.parts = keys.map(parsePath);
+    const above = new Map<string, Trunk | Part>(); // holds the root, which may be a part too
+    for (const part of this.parts) plant(above, ["", ...part.path], part);
+    this.#trunk = above.get("") ?? new Map();
+  }
+
+  /** Gives what a tree holds at a part. It throws if the tree has another shape, of which a record would say nothing. */
+  at(tree: unknown, part: Part): Branch {
+    let found = tree;
+    for (const field of part.path) found = isBranch(found) ? own(found, field) : undefined;
+    if (part.isCollection ? isBranch(found) : isObject(found)) return found as Branch;
+    throw new Error(`the state must always have ${part.isCollection ? "a plain object" : "an object or a list"} at ${JSON.stringify(part.path.join("."))}, as keys names that`);
+  }
+
+  /** Gives the part that a key lies in, or nothing for the rest. */
+  partOf(key: string): Part | undefined {
+    return this.parts.find(({ name, isCollection }) => (isCollection ? key.startsWith(name) : key === name));
+  }
+
+  get(tree: unknown, key: string): unknown {
+    const part = this.partOf(key);
+    if (!part) return key === restKey ? this.rest(tree) : undefined;
+    const found = this.at(tree, part);
+    return part.isCollection ? own(found, key.slice(part.name.length)) : found;
+  }
+
+  entries(tree: unknown): [string, unknown][] {
+    const entries = this.parts.flatMap((part): [string, unknown][] => {
+      const found = this.at(tree, part);
+      return part.isCollection ? Object.entries(found).map(([name, value]) => [part.name + name, value]) : [[part.name, found]];
+    });
+    const rest = this.rest(tree);
+    return rest === undefined ? entries : [...entries, [restKey, rest]];
+  }
+
+  /** Gives the tree without its parts, or nothing if that is empty. */
+  rest(tree: unknown): unknown {
+    return prune(tree, this.#trunk);
+  }
+
+  /** Puts a tree together. It changes `rest`. */
+  join(rest: unknown, partAt: (part: Part) => unknown): unknown {
+    return graft(rest, this.#trunk, partAt);
+  }
+
+  /** Gives the tree that has these keys. */
+  treeOf(values: Branch): unknown {
+    const collections = new Map(this.parts.filter((part) => part.isCollection).map((part): [Part | undefined, Branch] => [part, {}]));
+    for (const [key, value] of Object.entries(values)) {
+      const part = this.partOf(key);
+      const collection = collections.get(part);
+      if (part && collection && value !== null) put(collection, key.slice(part.name.length), value);
+    }
+    return this.join(structuredClone(own(values, restKey)), (part) => collections.get(part) ?? own(values, part.name));
+  }
+}
+
+function parsePath(text: string): Part {
+  const fields = text.split(".");
+  const isCollection = fields.at(-1) === "*";
+  const path = isCollection ? fields.slice(0, -1) : fields;
+  if (text === restKey || path.some((field) => field === "" || field === "*")) throw new Error(`the path ${JSON.stringify(text)} must be fields joined by dots, of which only the last may be *`);
+  return { path, isCollection, name: isCollection ? text.slice(0, -1) : text };
+}
+
+function plant(trunk: Trunk, [field = "", ...below]: string[], part: Part): void {
+  const next = trunk.get(field) ?? (below.length > 0 ? new Map<string, Trunk | Part>() : part);
+  trunk.set(field, next);
+  if (next instanceof Map && below.length > 0) plant(next, below, part);
+  else if (next !== part) throw new Error(`the path ${JSON.stringify(part.name + (part.isCollection ? "*" : ""))} overlaps another`);
+}
+
+function prune(value: unknown, trunk: Trunk | Part | undefined): unknown {
+  if (!trunk) return value;
+  if (!(trunk instanceof Map)) return undefined;
+  if (trunk.size === 0 || !isBranch(value)) return value;
+  let rest: Branch | undefined;
+  for (const field of Object.keys(value)) {
+    const left = prune(value[field], trunk.get(field));
+    if (left !== undefined) put((rest ??= {}), field, left);
+  }
+  return rest;
+}
+
+function graft(rest: unknown, trunk: Trunk | Part, partAt: (part: Part) => unknown): unknown {
+  if (!(trunk instanceof Map)) return partAt(trunk);
+  if (trunk.size === 0) return rest;
+  const branch = isBranch(rest) ? rest : {};
+  for (const [field, below] of trunk) put(branch, field, graft(own(branch, field), below, partAt));
+  return branch;
+}

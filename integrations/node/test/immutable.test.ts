@@ -1,0 +1,205 @@
+// Real Redux Toolkit and Immer.
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { PassThrough, Readable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { configureStore, createEntityAdapter, createSlice, type UnknownAction } from "@reduxjs/toolkit";
+import { produce } from "immer";
+import { ImmutableLog, Recorder, serveImmutableReducer, stateFromKeys, type ImmutableReducer } from "../src/index.js";
+import { actions, keys, newRoot, spreading, toolkit, type Reduce, type Root } from "./board.js";
+import { folder, newRoom, program, startCluster } from "./rig.js";
+
+interface Line {
+  id: string;
+  payload: unknown;
+  reducer?: string;
+  before: Record<string, unknown>;
+  after: Record<string, unknown>;
+  restore?: { state: Record<string, unknown> };
+}
+
+/** A log whose lines are kept here. */
+function spied<Tree>(state: Tree, paths: string[], reducer: ImmutableReducer<Tree, never>) {
+  const [lines, errors] = [[] as Line[], [] as string[]];
+  const nothing = () => undefined;
+  const recorder = { write: (line: string) => lines.push(JSON.parse(line) as Line), enlist: nothing, canSpare: () => true, report: ({ message }: Error) => errors.push(message), lossListeners: new Set() };
+  const log = new ImmutableLog(recorder as unknown as Recorder, { room: "r", replica: "a", keys: paths, state: () => state });
+  const play = (payload: unknown): Line => {
+    state = log.reduce(state, { id: `x:${lines.length}`, payload: payload as never }, reducer);
+    return lines.at(-1) as Line;
+  };
+  return { lines, errors, play, state: () => state };
+}
+
+const keysOf = ({ reducer, before }: Line): string => reducer ?? Object.keys(before).sort().join(" ");
+
+function seeded(seed: number): (below: number) => number {
+  return (below) => Math.floor(((seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647) * below);
+}
+
+function anyAction(random: (below: number) => number): UnknownAction {
+  const [id, title] = [`c${random(24)}`, `t${random(100)}`];
+  const { add, vote, rename, remove, finish, inherit, move, sweep, count, say } = actions;
+  const all = [add({ id, title }), vote(id), rename({ id, title }), remove(id), finish(id), finish(id), inherit(id), move(id), sweep(), count(), say(title), { type: "other" }];
+  return all[random(all.length)] as UnknownAction;
+}
+
+async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: string[], lines: Pick<Line, "payload" | "before" | "reducer">[]) {
+  const output = new PassThrough();
+  const requests = lines.map(({ payload, before, reducer: build }) => JSON.stringify({ payload, before, build }) + "\n");
+  const [answers] = await Promise.all([text(output), serveImmutableReducer(reducer, paths, Readable.from(requests), output)]);
+  return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true });
+}
+
+test("an event's record has the keys that it needed, and no others", () => {
+  for (const reducer of [toolkit, spreading]) {
+    const { play, errors } = spied(newRoot(1000), keys, reducer);
+    const wanted: [UnknownAction, string][] = [
+      [actions.vote("c3"), "(rest) board.cards.c3"],
+      [actions.vote("none"), "(rest) board.cards.none"],
+      [actions.finish("c4"), "(rest) board.cards.c3 board.cards.c4"],
+      [actions.add({ id: "new", title: "t" }), "(rest) board.cards.new board.columns"],
+      [actions.remove("c7"), "(rest) board.cards.c7"],
+      [actions.say("hello"), "(rest) chat"],
+      [actions.inherit("c4"), "(with all keys)"],
+      [actions.sweep(), "(with all keys)"],
+      [actions.count(), "(with all keys)"],
+    ];
+    assert.deepEqual([wanted.map(([action]) => keysOf(play(action))), errors], [wanted.map(([, listed]) => listed), []]);
+  }
+});
+
+test("an entity adapter's events have only their entities", () => {
+  const adapter = createEntityAdapter<{ id: number; n: number }>();
+  // eslint-disable-next-line @typescript-eslint/unbound-method -- they are made to be case reducers
+  const { addOne, updateOne, removeOne } = adapter;
+  const slice = createSlice({ name: "s", initialState: adapter.addMany(adapter.getInitialState(), [1, 2, 3].map((id) => ({ id, n: 0 }))), reducers: { addOne, updateOne, removeOne } });
+  const { play } = spied(slice.getInitialState(), ["entities.*", "ids"], slice.reducer);
+  const events = [slice.actions.addOne({ id: 4, n: 0 }), slice.actions.updateOne({ id: 2, changes: { n: 7 } }), slice.actions.removeOne(3)];
+  assert.deepEqual(events.map(play).map(keysOf), ["entities.4 ids", "entities.2", "entities.3 ids"]);
+});
+
+test("the records add up to the very state, and each replays to its outcome", async () => {
+  for (let seed = 1; seed <= 20; seed++) {
+    const [random, reducer] = [seeded(seed * 7919), seed % 2 === 0 ? toolkit : spreading];
+    const { lines, errors, play, state } = spied(newRoot(20), keys, reducer);
+    const values = { ...lines[0]?.restore?.state };
+    for (let unrecorded = newRoot(20); lines.length < 60; ) {
+      const action = anyAction(random);
+      const { before, after } = play(action);
+      unrecorded = reducer(unrecorded, action);
+      for (const key of Object.keys(before)) assert.deepEqual(before[key], values[key] ?? null, `seed ${seed}`);
+      Object.assign(values, after);
+      assert.deepEqual([state(), stateFromKeys(keys, values), errors], [unrecorded, unrecorded, []], `seed ${seed}`);
+    }
+    assert.deepEqual(await replay(reducer, keys, lines.slice(1)), lines.slice(1).map(({ after }) => ({ after, beyond: false })), `seed ${seed}`);
+  }
+});
+
+type Counts = Record<string, { n: number }>;
+
+test("a reducer that throws, clears, keeps a copy, or changes a value in place is recorded as it ran", () => {
+  const cases: [ImmutableReducer<{ m: Counts; past?: Counts }, unknown>, unknown][] = [
+    [() => assert.fail("no"), { "m.a": { n: 1 }, "m.b": { n: 2 } }],
+    [() => ({ m: {} }), { "m.a": null, "m.b": null }],
+    [({ m }) => ({ m, past: m }), { "m.a": { n: 1 }, "m.b": { n: 2 }, "(rest)": { past: { a: { n: 1 }, b: { n: 2 } } } }],
+    [(state) => (state.m.a && state.m.a.n++, state), { "m.a": { n: 2 } }],
+    [(state) => (Object.values(state.m).forEach((count) => count.n++), state), { "m.a": { n: 2 }, "m.b": { n: 3 } }],
+    [({ m }) => ({ m: { ...m, ["__proto__"]: { n: 0 } } }), { "m.__proto__": { n: 0 } }],
+    [({ m }) => ({ m: { b: { n: 0 }, ...m } }), { "m.b": { n: 2 } }],
+  ];
+  for (const [reducer, wanted] of cases) {
+    const { lines, errors, play } = spied({ m: { a: { n: 1 }, b: { n: 2 } } }, ["m.*"], reducer);
+    if (String(reducer).includes("fail")) assert.throws(() => play(null), /no/);
+    else play(null);
+    const { before, after } = lines.at(-1) as Line;
+    const everPresent = Object.entries(after).filter(([key, value]) => (value ?? before[key]) !== null);
+    assert.deepEqual([Object.fromEntries(everPresent), errors], [wanted, []], String(reducer));
+    for (const key of Object.keys(before)) assert.deepEqual(before[key], lines[0]?.restore?.state[key] ?? null, String(reducer));
+  }
+});
+
+test("a state of another shape, or a value that isn't JSON, is applied and leaves a gap", () => {
+  for (const [m, why] of [[null, /plain object at "m"/], [new Map(), /plain object at "m"/], [{ a: new Set() }, /"m.a" isn't JSON/]] as const) {
+    const { errors, play, state } = spied<{ m: unknown }>({ m: {} }, ["m.*"], () => ({ m }));
+    assert.deepEqual([play(null), state().m], [{ room: "r", replica: "a", gap: true }, m]);
+    assert.match(errors.join(), why);
+  }
+  for (const paths of [["a.*.b"], ["a..b"], ["a", "a.b"], ["a.b", "a.*"], ["*", "a"], ["a", "a"]]) assert.throws(() => spied({}, paths, (state) => state), /the path/);
+});
+
+test("a replay that rests on what no record has is only a guess", async () => {
+  const { play } = spied(newRoot(5), keys, toolkit);
+  const [newest, inherit] = [play(actions.newest()), play(actions.inherit("c4"))];
+  const withPeersKey = { ...inherit, before: { ...inherit.before, "board.cards.c3": { votes: 5 } } };
+  const answers = await replay(toolkit, keys, [newest, inherit, withPeersKey, { ...inherit, payload: actions.vote("c1") }, { ...inherit, payload: actions.sweep() }]);
+  assert.deepEqual(answers.map(({ beyond }) => beyond), [true, false, true, true, true]);
+});
+
+test("own hashes are recorded, and show state that the keys lack", async () => {
+  const room = newRoom("own hashes");
+  for (const [replica, hidden] of Object.entries({ a: "", b: "!" })) {
+    let state = newRoot(3);
+    const ownHash = ({ chat }: Root) => `${chat.length}${hidden.repeat(chat.length)}`;
+    const log = new ImmutableLog(room.recorder, { room: "own hashes", replica, keys, state: () => state, ownHash });
+    state = log.reduce(state, { id: "x:1", payload: actions.say("hello") }, toolkit);
+  }
+  await room.recorder.close();
+  assert.deepEqual(room.run("cat", "b").stdout.match(/(?<="own_hash":")[^"]*/g), ["0", "1!", "1!"]);
+  assert.equal(room.verdict("board.js", "--hash", "a=1", "--hash", "b=1!"), "split drift");
+});
+
+test("on a cluster, healthy Redux stores agree, and each planted fault is named", async (t) => {
+  const { source } = await startCluster(t, join(folder, "cluster"));
+  const errors: Error[] = [];
+  const recorder = new Recorder([...source, "--spool", join(folder, "spool")], { program, onError: (error) => errors.push(error) });
+  const open = (room: string, replica: string, reduce = toolkit) => {
+    const reducer = (state = newRoot(200), action: UnknownAction): Root => {
+      const { meta, ...payload } = action as UnknownAction & { meta?: { id: string } };
+      return meta ? log.reduce(state, { ...meta, payload }, reduce) : state;
+    };
+    const store = configureStore({ reducer, middleware: (standard) => standard({ immutableCheck: false, serializableCheck: false }) });
+    const log: ImmutableLog<Root> = new ImmutableLog(recorder, { room, replica, keys, state: () => store.getState() });
+    return (id: string, action: UnknownAction) => store.dispatch({ ...action, meta: { id } });
+  };
+  const doubling: Reduce = (state, action) => produce(toolkit(state, action), ({ board: { cards } }) => {
+    if (action.payload === "c150" && cards.c150) cards.c150.votes *= 2;
+  });
+  const rooms = { healthy: toolkit, misapplied: doubling, order: toolkit, enumerated: toolkit };
+  for (const [room, third] of Object.entries(rooms)) {
+    const stores = [open(room, "a"), open(room, "b", spreading), open(room, "c", third)];
+    const random = seeded(99_991);
+    for (let seq = 1; seq <= 100; seq++) {
+      // Two users act at once, and each server has them in its own order.
+      const pair: [string, UnknownAction][] = [[`ann:${seq}`, anyAction(random)], [`bob:${seq}`, actions.vote(`c${100 + seq - 1}`)]];
+      if (seq === 70 && room === "order") pair[0] = ["ann:70", actions.rename({ id: "c169", title: "hers" })];
+      if (seq === 70 && room === "order") pair[1] = ["bob:70", actions.rename({ id: "c169", title: "his" })];
+      if (seq === 70 && room === "enumerated") pair.splice(0, 2, ["ann:70", actions.count()], ["bob:70", actions.add({ id: "late", title: "t" })]);
+      for (const [n, dispatch] of stores.entries()) for (const [id, action] of n === 1 ? pair.toReversed() : pair) dispatch(id, action);
+    }
+  }
+  await recorder.close();
+  const verdicts = Object.keys(rooms).map((room) => {
+    const { stdout } = spawnSync(program, ["bisect", room, "--json", "--reducer-cmd", "node board.js", ...source], { cwd: new URL(".", import.meta.url), encoding: "utf8" });
+    const { outcome, culprit } = JSON.parse(stdout) as { outcome: string; culprit?: Record<string, string> };
+    return [outcome, culprit?.kind, culprit?.replica, [culprit?.id, culprit?.with].sort()].flat().filter(Boolean).join(" ");
+  });
+  assert.deepEqual([verdicts, errors], [["agree", "split misapplied c bob:51", "split order ann:70 bob:70", "split order ann:70 bob:70"], []]);
+});
+
+test("the guide's example runs as it is written", () => {
+  const [app, modules] = [join(folder, "guide"), join(folder, "guide/node_modules")];
+  const inPackage = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
+  mkdirSync(modules, { recursive: true });
+  symlinkSync(inPackage(""), join(modules, "splitpoint-node"));
+  symlinkSync(inPackage("node_modules/@reduxjs"), join(modules, "@reduxjs"));
+  const guide = readFileSync(inPackage("../../docs/redux.md"), "utf8");
+  for (const [, name = "", code = ""] of guide.matchAll(/```js\n\/\/ (\S+)\n(.*?)```/gs)) writeFileSync(join(app, name), code);
+  const env = { PATH: `${folder}:${process.env.PATH ?? ""}`, SPLITPOINT_LOCAL: join(app, "capture") };
+  const { stdout, stderr } = spawnSync("sh", ["-ec", /```sh\n(.*?)```/s.exec(guide)?.[1] ?? ""], { cwd: app, env, encoding: "utf8" });
+  assert.match(stdout, /^room board-1: agree/, stderr);
+});
