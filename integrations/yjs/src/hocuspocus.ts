@@ -1,9 +1,13 @@
 import { randomUUID } from "node:crypto";
-import { Connection, type beforeUnloadDocumentPayload, type Extension, type onLoadDocumentPayload, type onStoreDocumentPayload } from "@hocuspocus/server";
+import * as hocuspocus from "@hocuspocus/server";
+import type { beforeUnloadDocumentPayload, Extension, onLoadDocumentPayload, onStoreDocumentPayload } from "@hocuspocus/server";
 import type * as Y from "yjs";
 import type { Recorder } from "splitpoint-node";
+import { sharePresence, type PresenceChannel } from "./presence.js";
 import type { Event, Replica, ReplicaOptions, Snapshot } from "./replica.js";
 import { recordUnder } from "./yjs.js";
+
+export type { PresenceChannel };
 
 /** A room's way to the other servers that have it loaded. */
 export interface Channel {
@@ -24,10 +28,21 @@ export interface SplitpointOptions extends Pick<ReplicaOptions, "onError"> {
    * and have sent since the snapshot was stored. Older events and repeats do no harm.
    */
   connect?: (room: string, receive: (event: Event) => void) => Channel;
+  /**
+   * Carries cursors and other awareness between servers. `receive` should get what the others send from the time that
+   * this resolves. Its own messages do no harm, and a lost one is made up for when clients renew theirs.
+   */
+  presence?: (room: string, receive: (message: string) => void) => PresenceChannel | Promise<PresenceChannel>;
 }
 
+/** Hocuspocus 4 made each origin an object with a `source`. */
+const hasSources = "isTransactionOrigin" in hocuspocus;
+
+const isFromClient = (origin: unknown): boolean =>
+  hasSources ? hocuspocus.isTransactionOrigin(origin) && origin.source === "connection" : origin instanceof hocuspocus.Connection;
+
 /** Hocuspocus schedules a store for an update of any other origin, and never unloads a document while one is due. */
-const peerOrigin = "__hocuspocus__redis__origin__";
+const peerOrigin = hasSources ? { source: "redis" } : "__hocuspocus__redis__origin__";
 
 /** A Hocuspocus extension that loads, records and stores each document. */
 export class Splitpoint implements Extension {
@@ -41,11 +56,11 @@ export class Splitpoint implements Extension {
   }
 
   async onLoadDocument({ document, documentName: room, instance }: onLoadDocumentPayload): Promise<void> {
-    // Hocuspocus never destroys a document whose load a hook has failed.
+    // Hocuspocus 3 never destroys a document whose load a hook has failed.
     instance.loadingDocuments.get(room)?.catch(() => {
       document.destroy();
     });
-    const { recorder, server, fetch, connect, onError } = this.#options;
+    const { recorder, server, fetch, connect, presence, onError } = this.#options;
     const unsent: Event[] = []; // loading can write an event, and so can the first to arrive
     let send = (event: Event): void => void unsent.push(event);
     const name = `${server}-${randomUUID().slice(-12)}`;
@@ -58,7 +73,7 @@ export class Splitpoint implements Extension {
       onError,
       start,
       // Hocuspocus applies, with no origin, any document that a hook returns for the load.
-      isClient: (origin) => origin instanceof Connection || (document.isLoading && !origin),
+      isClient: (origin) => isFromClient(origin) || (document.isLoading && !origin),
       send: (event) => {
         send(event);
       },
@@ -73,6 +88,8 @@ export class Splitpoint implements Extension {
     send = (event) => channel?.send(event);
     unsent.splice(0).forEach(send);
     document.once("destroy", () => channel?.close());
+    // A document loads, and is edited, whatever becomes of its cursors.
+    if (presence) void sharePresence(document.awareness, peerOrigin, (receive) => presence(room, receive), this.#report);
   }
 
   async onStoreDocument({ document, documentName }: Pick<onStoreDocumentPayload, "document" | "documentName">): Promise<void> {
@@ -85,9 +102,13 @@ export class Splitpoint implements Extension {
   /** This server's last store may have overwritten a peer's that held more. A failure must not keep the document loaded. */
   async beforeUnloadDocument(payload: beforeUnloadDocumentPayload): Promise<void> {
     if (!this.#overtaken.has(payload.document)) return;
-    const { onError = process.emitWarning.bind(process) } = this.#options;
-    await payload.document.saveMutex.runExclusive(() => this.onStoreDocument(payload)).catch(onError);
+    await payload.document.saveMutex.runExclusive(() => this.onStoreDocument(payload)).catch(this.#report);
   }
+
+  readonly #report = (error: unknown): void => {
+    const { onError = process.emitWarning.bind(process) } = this.#options;
+    onError(error instanceof Error ? error : new Error(String(error)));
+  };
 
   async onDestroy(): Promise<void> {
     await this.#options.recorder.close();

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { mock, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Hocuspocus } from "@hocuspocus/server";
-import { Splitpoint } from "../src/hocuspocus.js";
+import { Splitpoint, type SplitpointOptions } from "../src/hocuspocus.js";
 import type { Recorder } from "../src/index.js";
 import { assertReplays, Lines } from "./lines.js";
 import type * as rooms from "./rooms.js";
@@ -59,4 +59,19 @@ test("a load that a later hook fails closes its channel and its log", async () =
   const hocuspocus = new Hocuspocus({ extensions: [splitpoint], onLoadDocument: () => Promise.reject(new Error("forbidden")) });
   await assert.rejects(hocuspocus.openDirectConnection("notes"), /forbidden/);
   assert.deepEqual([close.mock.callCount(), lines.all.at(-1)?.end], [1, true]);
+});
+
+test("a document loads though its cursors can't be shared, and a bad message is only reported", async () => {
+  const errors: string[] = [];
+  const channels: SplitpointOptions["presence"][] = [
+    () => Promise.reject(new Error("no Redis")),
+    () => ({ send: () => Promise.reject(new Error("not sent")), close: () => undefined }),
+    (_, receive) => (receive("{"), { send: () => undefined, close: () => undefined }),
+  ];
+  for (const presence of channels) {
+    const onError = ({ message }: Error) => errors.push(message);
+    const splitpoint = new Splitpoint({ recorder: new Lines() as unknown as Recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve(), presence, onError });
+    await (await new Hocuspocus({ extensions: [splitpoint] }).openDirectConnection("notes")).disconnect();
+  }
+  assert.match(errors.join("\n"), /^no Redis\nnot sent\n.*JSON.*$/);
 });

@@ -1,8 +1,8 @@
 // Real Hocuspocus servers and clients, on a running cluster.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, mkdtempSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -31,14 +31,22 @@ interface Running {
 async function serve(t: TestContext, name: string, env: NodeJS.ProcessEnv = {}): Promise<Running> {
   const script = fileURLToPath(new URL("server.js", import.meta.url));
   const spool = ["--spool", join(folder, "spools", name)];
-  const child = spawn(process.execPath, [script, name, folder, program, ...source, ...spool], { detached: true, env: { ...process.env, ...env } });
+  return start(t, [script, name, folder, program, ...source, ...spool], env);
+}
+
+async function start(t: TestContext, args: string[], env: NodeJS.ProcessEnv, cwd?: string): Promise<Running> {
+  const child = spawn(process.execPath, args, { cwd, detached: true, env: { ...process.env, ...env } });
   const closed = once(child, "close");
   child.stderr.on("data", (text) => {
     t.diagnostic(String(text));
   });
   t.after(() => child.kill("SIGKILL"));
   const stop = (signal: NodeJS.Signals, whom?: "group") => (process.kill(whom ? -Number(child.pid) : Number(child.pid), signal), closed);
-  return { port: String(await once(child.stdout, "data")).trim(), stop };
+  let printed = "";
+  child.stdout.on("data", (text) => (printed += String(text)));
+  const port = () => /^\d+(?=\n)|(?<=ws:\/\/[\d.]+:)\d+(?=\D)/.exec(printed)?.[0]; // as server.js or Hocuspocus prints it
+  await until(() => port() !== undefined);
+  return { port: port() ?? "", stop };
 }
 
 async function until(done: () => boolean): Promise<void> {
@@ -46,7 +54,7 @@ async function until(done: () => boolean): Promise<void> {
 }
 
 /** Returns a client's text, and a way to type that waits for the server's answer. */
-async function open(t: TestContext, { port }: Running, room: string): Promise<{ text: Y.Text; type: (words: string) => Promise<void> }> {
+async function open(t: TestContext, { port }: Running, room: string, { cursors = false } = {}) {
   const websocketProvider = new HocuspocusProviderWebsocket({
     url: `ws://127.0.0.1:${port}`,
     WebSocketPolyfill: WebSocket,
@@ -54,9 +62,10 @@ async function open(t: TestContext, { port }: Running, room: string): Promise<{ 
       websocketProvider.destroy(); // it must not try again, since another program may get the port
     },
   });
-  const provider = new HocuspocusProvider({ websocketProvider, name: room, awareness: null });
+  const provider = new HocuspocusProvider({ websocketProvider, name: room, ...(!cursors && { awareness: null }) });
   provider.attach();
   t.after(() => {
+    provider.destroy();
     websocketProvider.destroy();
   });
   await until(() => provider.isSynced);
@@ -66,7 +75,7 @@ async function open(t: TestContext, { port }: Running, room: string): Promise<{ 
     text.delete(0, 1);
     await until(() => !provider.hasUnsyncedChanges);
   };
-  return { text, type };
+  return { text, type, provider, websocketProvider };
 }
 
 const patience = { timeout: 120_000 };
@@ -84,6 +93,58 @@ test("two servers agree through a restart, and a slow stop of the whole group cl
   assert.equal(brief(bisect("notes", source)), "agree");
   await Promise.all([again.stop("SIGINT", "group"), b.stop("SIGTERM", "group")]);
   assert.equal(brief(bisect("notes", source)), "agree");
+});
+
+const inPackage = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
+
+/** Makes an application of the guide's server, with this package and one of the installed Hocuspocuses. */
+function installGuide(hocuspocus: string): string {
+  const app = mkdtempSync(join(folder, "app-"));
+  const modules = join(app, "node_modules");
+  for (const path of ["package.json", "build/src"]) cpSync(inPackage(path), join(modules, "splitpoint-yjs", path), { recursive: true });
+  mkdirSync(join(modules, "@hocuspocus"));
+  symlinkSync(inPackage(`node_modules/${hocuspocus}`), join(modules, "@hocuspocus/server"));
+  for (const name of ["ioredis", "yjs", "y-protocols", "splitpoint-node"]) symlinkSync(inPackage(`node_modules/${name}`), join(modules, name));
+  symlinkSync(source[1] ?? "", join(app, "recorder.json"));
+  const server = /```js\n(.*?)```/s.exec(readFileSync(inPackage("../../docs/yjs.md"), "utf8"))?.[1] ?? "";
+  writeFileSync(join(app, "server.mjs"), server.replace("{ port:", '{ address: "127.0.0.1", port:'));
+  return app;
+}
+
+const noRedis = spawnSync("redis-server", ["--version"]).status !== 0 && "redis-server isn't installed";
+
+// It comes before the tests that kill a recorder, after which no room with unlisted members agrees.
+test("the guide's servers, on Hocuspocus 3 and 4 and a real Redis, share edits and cursors, and agree", { ...patience, skip: noRedis }, async (t) => {
+  const socket = join(folder, "redis"); // a socket's path must be short
+  const redis = spawn("redis-server", ["--port", "0", "--unixsocket", socket, "--save", "", "--dir", folder], { stdio: "ignore" });
+  stopping.push(() => (redis.kill(), once(redis, "close")));
+  await until(() => existsSync(socket));
+  const [three, four] = [installGuide("hocuspocus-3"), installGuide("@hocuspocus/server")];
+  const run = (name: string, app: string) => start(t, ["server.mjs"], { SERVER_NAME: name, PORT: "0", REDIS_URL: socket, XDG_STATE_HOME: app, PATH: folder }, app);
+  const servers = await Promise.all([run("old", three), run("new", four), run("late", four)]);
+
+  const users: Awaited<ReturnType<typeof open>>[] = [];
+  const cursorsOf = ({ provider }: (typeof users)[number]) => [...(provider.awareness?.getStates().values() ?? [])].map(({ cursor }) => String(cursor)).sort().join();
+  for (const [n, server] of servers.entries()) {
+    const user = await open(t, server, "shared", { cursors: true });
+    user.provider.setAwarenessField("cursor", n);
+    users.push(user);
+    await user.type(`from ${n}. `);
+    await until(() => users.every((each) => cursorsOf(each) === [...users.keys()].join())); // also those that were set before its server loaded the room
+  }
+  await Promise.all(users.map(({ type }) => type("at once. ")));
+  await until(() => new Set(users.map(({ text }) => text.toJSON())).size === 1);
+  users[1]?.provider.setAwarenessField("cursor", 7);
+  await until(() => users.every((user) => cursorsOf(user) === "0,2,7"));
+
+  // Without the package's word, a cursor would time out.
+  const left = new Set<unknown>();
+  users[2]?.provider.awareness?.on("change", ({ removed }: { removed: number[] }, origin: unknown) => removed.length > 0 && left.add(origin));
+  for (const user of users.splice(0, 2)) user.websocketProvider.destroy();
+  await until(() => users.every((user) => cursorsOf(user) === "2"));
+  assert.deepEqual([...left], [users[0]?.provider]);
+  await Promise.all(servers.map(({ stop }) => stop("SIGTERM")));
+  assert.equal(brief(bisect("shared", source)), "agree");
 });
 
 test("a database that loses a write is named by the load that follows", patience, async (t) => {
