@@ -8,36 +8,14 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-func TestALineThatWaitedForRecordToStartKeepsItsAge(t *testing.T) {
-	var now unix.Timespec
-	Equal(t, "the clock's error", unix.ClockGettime(unix.CLOCK_MONOTONIC, &now), nil)
-	for _, c := range []struct {
-		what, kind, millis string
-		ago                time.Duration
-		aged               bool
-	}{
-		{"the machine's clock", "monotonic", "", 5 * time.Second, true},
-		{"a clock of the host's own", "", "", 5 * time.Second, false},
-		{"one that comes with the time", "", fmt.Sprint(time.Now().UnixMilli() - 5001), 5 * time.Second, true},
-		{"another machine's clock", "monotonic", "", time.Hour, false},
-	} {
-		spawn := time.Duration(now.Nano()) - c.ago
-		d := dialogue{zero: hostZero(spawn, c.kind, c.millis)}
-		Equal(t, "aged by "+c.what, d.age(spawn) >= c.ago, c.aged)
-	}
-}
-
 func TestAHostIsAskedForACheckOfALogWhoseEventsAnEarlierRecordTook(t *testing.T) {
 	c := capture{t, t.TempDir()}
 	c.run(likes(1, 1)+asB.Replace(likes(1, 1)), 0, "saved", "record")
-	t.Setenv(envHostClock, "1")
+	t.Setenv("SPLITPOINT_HOST_CLOCK", "1")
 	stdin, host, err := os.Pipe()
 	Check(err)
 	notices, stdout := io.Pipe()

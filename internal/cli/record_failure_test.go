@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"context"
 	"io"
 	"strings"
 	"testing"
-	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/folder"
@@ -24,17 +22,5 @@ func TestAnErasedRoomCostsACompleteInputNoOtherRoom(t *testing.T) {
 		Equal(t, "record fails", err != nil, true)
 		c.run("", 0, "closed", "replicas", "r")
 		c.holds("r", "a", likes(1, 500))
-	}
-}
-
-func TestAFailedFolderGetsNoGrace(t *testing.T) {
-	ctx, fail := context.WithCancelCause(t.Context())
-	reading, stop := outlast(ctx, time.Hour)
-	defer stop()
-	fail(errFolderFailed)
-	select {
-	case <-reading.Done():
-	case <-time.After(30 * time.Second):
-		t.Error("record goes on reading")
 	}
 }

@@ -11,10 +11,6 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/capture/folder"
-	"example.com/splitpoint/internal/send/hook"
-	"example.com/splitpoint/internal/send/uplink"
-	"example.com/splitpoint/recorder"
 )
 
 // pipe gives record some live input, and returns all that it printed.
@@ -23,27 +19,6 @@ func (c capture) pipe(input string) string {
 	app := App{Stdin: strings.NewReader(input), Stdout: &printed, Stderr: io.Discard}
 	app.Run(c.Context(), []string{"record", "--local", c.dir})
 	return printed.String()
-}
-
-func TestARepeatDoesNotClearADoubt(t *testing.T) {
-	writer := Must(folder.OpenWriter(t.Context(), t.TempDir()))
-	rec := Must(hook.Open(uplink.Single(writer.ID(), writer), recorder.Options{Spool: t.TempDir()}))
-	defer rec.Close(t.Context())
-	f := &feeder{live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
-	f.in = newInput(io.MultiReader(strings.NewReader(likes(1, 5)+"{\n"), readerFunc(func() {
-		Check(f.stopDoubted(t.Context(), false))
-	}), strings.NewReader(likes(5, 5))))
-	Check(f.run())
-	Check(f.stopDoubted(t.Context(), false))
-	Equal(t, "the log is stopped", f.logs[logName{"r", "a"}].log == nil, true)
-}
-
-// readerFunc is an empty input that tells when it is reached.
-type readerFunc func()
-
-func (f readerFunc) Read([]byte) (int, error) {
-	f()
-	return 0, io.EOF
 }
 
 func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
@@ -178,5 +153,5 @@ func TestATornLineThatALogShowsToBeItsOwnCostsOnlyAGap(t *testing.T) {
 	c := capture{t, t.TempDir()}
 	c.pipe(asB.Replace(likes(1, 5)) + likes(1, 3) + `{"room":"r",` + "\n" + likes(5, 5) + endOfAllLogs)
 	c.run("", 3, "gap", "bisect", "r")
-	c.run("", 2, "", "cat", "r", unnamedReplica)
+	c.run("", 2, "", "cat", "r", "(unnamed)")
 }

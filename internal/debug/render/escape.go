@@ -3,14 +3,11 @@
 package render
 
 import (
-	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf16"
-	"unicode/utf8"
+
+	"example.com/splitpoint/internal/base/terminal"
 )
 
 // Name shows a room, replica, key or event id. It is quoted unless it is one
@@ -22,25 +19,8 @@ func Name(name string) string {
 	return name
 }
 
-// Line escapes whatever a terminal would obey or hide: controls, line breaks
-// and marks that reorder text. The escapes are JSON's, so compact JSON keeps
-// its meaning.
-func Line(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
-		return text
-	}
-	var out strings.Builder
-	for _, r := range text {
-		if unicode.IsPrint(r) && r != utf8.RuneError {
-			out.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&out, `\u%04x`, unit)
-		}
-	}
-	return out.String()
-}
+// Line is terminal.Line.
+func Line(text string) string { return terminal.Line(text) }
 
 // Lines is Line for a message that may span lines.
 func Lines(text string) string {
@@ -51,12 +31,5 @@ func Lines(text string) string {
 	return strings.Join(lines, "\n")
 }
 
-// WriteLine writes a line of compact JSON, newline included, as Line would show it.
-func WriteLine(w io.Writer, line []byte) error {
-	text := line[:len(line)-1]
-	if slices.ContainsFunc(text, func(b byte) bool { return b > '~' }) { // JSON has escaped the controls below these
-		line = []byte(Line(string(text)) + "\n")
-	}
-	_, err := w.Write(line)
-	return err
-}
+// WriteLine is terminal.WriteLine.
+func WriteLine(w io.Writer, line []byte) error { return terminal.WriteLine(w, line) }

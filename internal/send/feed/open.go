@@ -1,14 +1,9 @@
-package cli
+package feed
 
 import (
-	"database/sql"
 	"errors"
 	"fmt"
 	"sync"
-	"time"
-
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/stdlib"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
@@ -18,21 +13,6 @@ import (
 )
 
 // With a registry, a writer asks to open a log, and waits for the answer before it holds any state. Other logs' lines go on meanwhile.
-
-// Hundreds of recorders share the database, and each seldom needs it.
-const registryConnections, registryIdleTime = 2, 10 * time.Second
-
-// openRegistry makes no connection yet. Its error leaves out the URL, which may have a password.
-func openRegistry(url string) (*sql.DB, error) {
-	config, err := pgx.ParseConfig(url)
-	if err != nil {
-		return nil, usagef("--registry takes a PostgreSQL URL, such as postgres://user@host/database")
-	}
-	db := stdlib.OpenDB(*config)
-	db.SetMaxOpenConns(registryConnections)
-	db.SetConnMaxIdleTime(registryIdleTime)
-	return db, nil
-}
 
 // registration is the feeder's part in a registry.
 type registration struct {

@@ -1,4 +1,4 @@
-package cli
+package feed
 
 import (
 	"context"
@@ -119,7 +119,7 @@ func whileHostWaits(ctx context.Context, stdout io.Writer) (context.Context, fun
 	}
 	later, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() {
-		for !errors.Is(context.Cause(ctx), errFolderFailed) && hasReader(out) && wait.For(later, time.Second/10) == nil {
+		for !errors.Is(context.Cause(ctx), ErrDestinationFailed) && hasReader(out) && wait.For(later, time.Second/10) == nil {
 		}
 		cancel(context.Cause(ctx))
 	})

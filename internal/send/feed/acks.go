@@ -1,4 +1,4 @@
-package cli
+package feed
 
 import (
 	"bufio"
@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/base/terminal"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/recorder"
 )
@@ -127,7 +127,7 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 	var escaped bytes.Buffer
 	write := func(line []byte) {
 		escaped.Reset()
-		if _ = render.WriteLine(&escaped, line); escaped.Len() > out.Available() {
+		if _ = terminal.WriteLine(&escaped, line); escaped.Len() > out.Available() {
 			_ = out.Flush() // whole lines only, in case we are killed or share the pipe
 		}
 		_, _ = out.Write(escaped.Bytes())
