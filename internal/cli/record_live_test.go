@@ -3,7 +3,9 @@ package cli
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
 )
 
 // pipe gives record some live input, and returns all that it printed.
@@ -154,4 +157,16 @@ func TestATornLineThatALogShowsToBeItsOwnCostsOnlyAGap(t *testing.T) {
 	c.pipe(asB.Replace(likes(1, 5)) + likes(1, 3) + `{"room":"r",` + "\n" + likes(5, 5) + endOfAllLogs)
 	c.run("", 3, "gap", "bisect", "r")
 	c.run("", 2, "", "cat", "r", "(unnamed)")
+}
+
+func TestAWriterIsToldTheHashAndThePositionOfACheck(t *testing.T) {
+	const check = `{"room":"r","replica":"a",%s"check":{"state":{"k":{"count":2}},"tell_hash":true}}` + "\n"
+	hash := Must(recorder.HashState(maps.All(map[string][]byte{"k": []byte(`{"count":2}`)})))
+	for _, pos := range []string{`"pos":3,`, ""} {
+		c := capture{t, t.TempDir()}
+		c.pipe(likes(1, 2) + `{"end":true}` + "\n")
+		printed := c.pipe(fmt.Sprintf(check, pos))
+		want := fmt.Sprintf(`{"room":"r","replica":"a","line":1,"hash":"%s"`, hash)
+		Equal(t, printed, strings.HasPrefix(printed, want+"}\n") && strings.Contains(printed, want+`,"pos":3}`), true)
+	}
 }

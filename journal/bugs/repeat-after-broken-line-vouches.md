@@ -12,7 +12,7 @@ Status: fixed
 
 That left a log whose very first line was the broken one, since the feeder knows only the positions of its own input, and took any for a later one. It now hands that doubt to the recorder (`Log.Doubt`), which neither vouches for the log nor closes it until it has gone past all that it found.
 
-**Test:** `TestARepeatDoesNotClearADoubt` and `TestLiveInputThatMayHaveLostALineReopensAClosedLog` in `internal/cli`, and `TestALogInDoubtIsNotVouchedForUntilItGoesOn` in `internal/capture/node`.
+**Test:** `TestARepeatDoesNotClearADoubt` in `internal/send/feed`, `TestLiveInputThatMayHaveLostALineReopensAClosedLog` in `internal/cli`, and `TestALogInDoubtIsNotVouchedForUntilItGoesOn` in `internal/capture/node`.
 
 **Cost:** After a broken line, a log whose input only repeats what is saved stays open. While it stands there, that recorder's other rooms in its partition are `unflushed` too.
 

@@ -59,11 +59,18 @@ export interface RecorderOptions {
   onError?: (error: Error) => void;
 }
 
+/** A check's state hash, and its position once that is saved. */
+export interface ToldHash {
+  hash: string;
+  pos?: number;
+}
+
 /** What the program prints. */
 type Notice =
   | Saved
   | Opened
   | { line: number; from: object }
+  | ({ line: number } & ToldHash)
   | { question: number }
   | { taken: number }
   | { room: string; replica: string; lost: string }
@@ -87,6 +94,7 @@ const reserveBytes = 64 << 20;
 const firstPauseMs = 250;
 const longestPauseMs = 30_000;
 const placeTimeoutMs = 1000;
+const hashTimeoutMs = 3000;
 const drainingMs = 10;
 
 const encoder = new TextEncoder();
@@ -106,7 +114,8 @@ export class Recorder implements Sink {
   readonly #source: string[];
   readonly #options: RecorderOptions;
   readonly #maxWaitingBytes: number;
-  readonly #awaitedPlaces = new Map<number, (from?: object) => void>();
+  /** By line, who waits for what the program says of it. Each is told `undefined` if nothing more will come. */
+  readonly #awaited = new Map<number, (notice?: Notice) => void>();
   readonly #open = new Map<string, OpenLog>();
   /** Is undefined with no registry. */
   readonly #openings: Openings | undefined;
@@ -222,16 +231,31 @@ export class Recorder implements Sink {
   }
 
   /** Gives the `from` of the snapshot that was just written, or nothing if the program doesn't tell it in a second. */
-  placeOfLastLine(): Promise<object | undefined> {
+  async placeOfLastLine(): Promise<object | undefined> {
+    const notice = await this.#hearOfLastLine(placeTimeoutMs, () => true);
+    return notice && "from" in notice ? notice.from : undefined;
+  }
+
+  /** Gives the hash of the check that was just written, as far as the program tells it in time. */
+  async hashOfLastLine(): Promise<ToldHash | undefined> {
+    const notice = await this.#hearOfLastLine(hashTimeoutMs, (notice) => "pos" in notice);
+    return notice && "hash" in notice ? notice : undefined;
+  }
+
+  /** Gives the newest notice of that line, once one is final or the time is up. */
+  #hearOfLastLine(timeoutMs: number, isFinal: (notice: Notice) => boolean): Promise<Notice | undefined> {
     const line = this.lines;
+    let newest: Notice | undefined;
     return new Promise((resolve) => {
-      const settle = (from?: object) => {
+      const hear = (notice?: Notice) => {
+        newest = notice ?? newest;
+        if (notice && !isFinal(notice)) return;
         clearTimeout(timer);
-        this.#awaitedPlaces.delete(line);
-        resolve(from);
+        this.#awaited.delete(line);
+        resolve(newest);
       };
-      const timer = setTimeout(settle, placeTimeoutMs);
-      this.#awaitedPlaces.set(line, settle);
+      const timer = setTimeout(hear, timeoutMs);
+      this.#awaited.set(line, hear);
     });
   }
 
@@ -379,7 +403,7 @@ export class Recorder implements Sink {
   readonly #hear = (text: string): void => {
     try {
       const notice = JSON.parse(text) as Notice;
-      if ("from" in notice) this.#awaitedPlaces.get(notice.line)?.(notice.from);
+      if ("from" in notice || "hash" in notice) this.#awaited.get(notice.line)?.(notice);
       else if ("opened" in notice) this.#openings?.hear(notice);
       else if ("lost" in notice) this.#hearLoss(notice, new Error(notice.lost));
       else if ("check" in notice) this.find(notice)?.check();
@@ -427,7 +451,7 @@ export class Recorder implements Sink {
     this.#batch = "";
     this.#held = [];
     this.#heldBytes = this.#lines = this.#lastHistoryLine = 0;
-    for (const settle of this.#awaitedPlaces.values()) settle();
+    for (const hear of this.#awaited.values()) hear();
     this.#openings?.failAll(error.message);
     for (const debt of this.#debts) {
       for (const line of debt.lines) this.#add(line);

@@ -161,3 +161,33 @@ test("a check that is asked for during an event follows it, and the answer waits
   await recorder.close();
   assert.deepEqual(readFileSync(`${program}.in`, "utf8").match(/payload|check|answer/g), ["payload", "check", "answer", "check"]);
 });
+
+test("a replica's hash names its place, also in a later run, and leads bisect to the event", async (t) => {
+  const earlier = newRoom("hashes");
+  earlier.open("b");
+  await earlier.recorder.close();
+  const room = newRoom("hashes");
+  const [a, b] = [room.open("a"), room.open("b")];
+  t.mock.timers.enable({ apis: ["setTimeout"] }); // a busy machine may take longer than the package waits
+  const hashesAfter = (seq: number, faulty: typeof add) => {
+    a.play(seq);
+    b.play(seq, faulty);
+    return Promise.all([a.log.hash(), b.log.hash()]);
+  };
+  const [equal, unequal] = await Promise.all([hashesAfter(1, add), hashesAfter(2, (_, state) => { state.set("k", { count: 9 }); })]);
+  t.mock.timers.reset();
+  await room.recorder.close();
+  const saved = room.run("cat", "b").stdout.trim().split("\n").map((line) => JSON.parse(line) as { pos: number; hash: string });
+  assert.deepEqual([equal[0]?.hash, equal[1]?.place, unequal[1]?.place], [saved[4]?.hash, `b:5=${String(saved[4]?.hash)}`, `b:7=${String(saved[6]?.hash)}`]);
+  assert.equal(room.verdict("counter.js", ...unequal.flatMap((hash) => ["--hash", hash?.place ?? ""])), "split misapplied b x:2");
+  assert.equal(await a.log.hash(), undefined);
+});
+
+test("a hash that isn't saved in time has no position", async (t) => {
+  const program = join(folder, "teller");
+  writeFileSync(program, `#!/bin/sh\necho '{"line":2,"hash":"9f"}\n{"room":"r","replica":"a","saved":1}'\nexec cat > /dev/null`, { mode: 0o700 });
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const recorder = new Recorder([], { program, onSaved: () => { t.mock.timers.tick(3000); } });
+  assert.deepEqual(await new Log(recorder, { room: "r", replica: "a", state: () => ({}) }).hash(), { hash: "9f", place: "a=9f" });
+  await recorder.close();
+});

@@ -28,6 +28,7 @@ type ackPrinter struct {
 	pending map[*recorder.Log]ack
 	notices [][]byte          // lines that tell of snapshots' places, and of losses
 	checks  map[logName]bool  // that the host is to be asked for
+	hashes  []toldHash        // whose positions are still to be told
 	newest  map[string]uint64 // lines of one number, which says all that the earlier ones did
 }
 
@@ -111,8 +112,9 @@ func (a *ackPrinter) wakeUp() {
 
 // print leaves any error in out, which keeps it.
 func (a *ackPrinter) print(out *bufio.Writer) {
+	placed := a.placeHashes() // first, so that each one's earlier notice is among those below
 	a.mu.Lock()
-	order, pending, notices := a.order, a.pending, a.notices
+	order, pending, notices := a.order, a.pending, append(a.notices, placed...)
 	a.order, a.pending, a.notices = nil, map[*recorder.Log]ack{}, nil
 	for name := range a.checks {
 		notices = append(notices, append(appendLogName(nil, name), `,"check":true}`+"\n"...))

@@ -173,6 +173,9 @@ func (f *feeder) append(log *recorder.Log, line *lines.Line, number uint64) erro
 	if err == nil && line.Snapshot && line.Automatic() && f.live {
 		f.acks.addPlace(log.Room(), log.LastCounted(), number)
 	}
+	if err == nil && line.TellsHash && f.live {
+		f.acks.tellHash(log, line, number)
+	}
 	return err
 }
 

@@ -62,3 +62,6 @@ func KeepRegistering(l *recorder.Log) { innerLog(l).KeepRegistering() }
 
 // SavedNumber is pump.Log's.
 func SavedNumber(l *recorder.Log) uint64 { return innerLog(l).SavedNumber() }
+
+// Offset is pump.Log's.
+func Offset(l *recorder.Log) uint64 { return innerLog(l).Offset() }
