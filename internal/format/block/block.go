@@ -27,6 +27,7 @@ import (
 
 const (
 	version       = 2 // version 1 is the same, but that no record has a From
+	shortVersion  = 3 // has other records (short.go)
 	checksumBytes = 4
 
 	// MaxRecords and MaxContentBytes bound one block, over all its spans, and
@@ -58,6 +59,7 @@ type Block struct {
 	Room    string
 	Extents []Extent // one for each span, in the order that Append was given
 
+	short       bool
 	header      []byte
 	checkpoints section
 	records     []byte
@@ -78,8 +80,12 @@ func Append(b []byte, room string, spans []history.Span) ([]byte, error) {
 	}
 	start := len(b)
 	b = appendHeader(append(b, version), room, e.extents)
-	b = e.appendRecords(e.appendCheckpoints(b, spans))
-	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli)), nil
+	b = e.appendRecords(e.appendCheckpoints(b, len(spans), func(i int) []history.Checkpoint { return spans[i].Checkpoints }))
+	return appendChecksum(b, start), nil
+}
+
+func appendChecksum(b []byte, start int) []byte {
+	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 
 // Open checks every byte against the checksum and reads the header, which
@@ -90,11 +96,11 @@ func Open(encoded []byte) (*Block, error) {
 	if end < 1 || crc32.Checksum(encoded[:end], castagnoli) != binary.LittleEndian.Uint32(encoded[end:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
-	if encoded[0] < 1 || encoded[0] > version {
-		return nil, fmt.Errorf("block has format version %d, and this program reads versions 1 to %d", encoded[0], version)
+	if encoded[0] < 1 || encoded[0] > shortVersion {
+		return nil, fmt.Errorf("block has format version %d, and this program reads versions 1 to %d", encoded[0], shortVersion)
 	}
 	in := field.NewReader(encoded[1:end])
-	b := &Block{}
+	b := &Block{short: IsShort(encoded)}
 	b.Room, b.Extents = readHeader(&in, nil)
 	b.Room = strings.Clone(b.Room)
 	for i := range b.Extents {
@@ -123,6 +129,9 @@ func (b *Block) Spans() ([]history.Span, error) { return b.SpansIn(new(Memory)) 
 
 // SpansIn is Spans, with records that are valid until the memory is Reset.
 func (b *Block) SpansIn(m *Memory) ([]history.Span, error) {
+	if b.short {
+		return nil, ErrShort
+	}
 	checkpoints, err := b.readCheckpoints()
 	if err != nil {
 		return nil, err

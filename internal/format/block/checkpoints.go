@@ -9,10 +9,10 @@ import (
 
 // The checkpoints of all spans form one section, since their cuts are alike.
 // Each is a length and then history.Checkpoint's own encoding.
-func (c *compressor) appendCheckpoints(b []byte, spans []history.Span) []byte {
+func (c *compressor) appendCheckpoints(b []byte, spans int, of func(span int) []history.Checkpoint) []byte {
 	var plain, one []byte
 	for i := range spans {
-		for _, checkpoint := range spans[i].Checkpoints {
+		for _, checkpoint := range of(i) {
 			one, _ = checkpoint.AppendBinary(one[:0])
 			plain = field.Text(plain, one)
 		}

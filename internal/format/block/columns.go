@@ -129,18 +129,27 @@ func newClock(spans []history.Span) clock {
 	var elapsed, steps int64
 	for _, span := range spans {
 		for i := range span.Records {
-			if t := span.Records[i].Time; t%millisecond != 0 && c.unit > 1 {
-				c.unit = 1000
-				if t%1000 != 0 {
-					c.unit = 1
-				}
-			}
+			c.fit(span.Records[i].Time)
 		}
 		elapsed += span.Records[len(span.Records)-1].Time - span.Records[0].Time
 		steps += int64(len(span.Records) - 1)
 	}
 	c.followsEvents = elapsed > steps*quietInterval
 	return c
+}
+
+func (c *clock) word() uint64 { return uint64(c.unit)<<1 | uint64(flagIf(c.followsEvents, 1)) }
+
+func readClock(word uint64) clock { return clock{unit: int64(word >> 1), followsEvents: word&1 != 0} }
+
+// fit makes the unit fine enough for a time.
+func (c *clock) fit(t int64) {
+	if t%millisecond != 0 && c.unit > 1 {
+		c.unit = 1000
+		if t%1000 != 0 {
+			c.unit = 1
+		}
+	}
 }
 
 // startSpan takes the time of the span's last record, which is near enough to its first.

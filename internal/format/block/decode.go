@@ -79,12 +79,12 @@ func (b *Block) MayName(keys []string) bool {
 		readSection(&in)
 	}
 	names, err := readSection(&in).expand(nil)
-	return err != nil || in.Failed() || slices.ContainsFunc(keys, func(key string) bool { return bytes.Contains(names, []byte(key)) })
+	return b.short || err != nil || in.Failed() || slices.ContainsFunc(keys, func(key string) bool { return bytes.Contains(names, []byte(key)) })
 }
 
 func (d *decoder) start(in field.Reader, records int, m *Memory) bool {
 	clockWord, events, parents, changes, text := in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
-	d.clock = clock{unit: int64(clockWord >> 1), followsEvents: clockWord&1 != 0}
+	d.clock = readClock(clockWord)
 	for i := range d.columns {
 		plain, err := readSection(&in).expand(d.buffers[i])
 		if d.columns[i] = field.NewReader(plain); err != nil {

@@ -34,6 +34,8 @@ type encoder struct {
 	recent                 recentNumbers
 	payload, before, value slotted
 	templateText, id       []byte
+
+	firstTimes firstTimes // for AppendShort
 }
 
 // An encoder or decoder whose columns have grown past this is not kept for the next block.
@@ -66,8 +68,7 @@ func (e *encoder) columnBytes() (size int) {
 }
 
 func (e *encoder) appendRecords(b []byte) []byte {
-	b = field.Uints(b, uint64(e.clock.unit)<<1|uint64(flagIf(e.clock.followsEvents, 1)),
-		uint64(len(e.events)), uint64(e.sizes.parents), uint64(e.sizes.changes), uint64(e.sizes.text))
+	b = field.Uints(b, e.clock.word(), uint64(len(e.events)), uint64(e.sizes.parents), uint64(e.sizes.changes), uint64(e.sizes.text))
 	for i, column := range e.columns {
 		kind := numbers
 		if i == textColumn && e.sizes.longest < longTextBytes {

@@ -55,20 +55,30 @@ func describe(extents []Extent, spans []history.Span) ([]Extent, error) {
 			}
 			e.LastTime, e.MaxTime = r.Time, max(e.MaxTime, r.Time)
 		}
-		next := e.First
-		for _, c := range span.Checkpoints {
-			if c.Pos < next || c.Pos > e.Last {
-				return nil, fmt.Errorf("the checkpoint of replica %q at %d is out of order or outside its span", span.Replica, c.Pos)
-			}
-			e.Checkpoints, next = append(e.Checkpoints, c.Pos), c.Pos+1
-			cuts += len(c.Cut)
+		size, err := e.noteCheckpoints(span.Checkpoints)
+		if err != nil {
+			return nil, err
 		}
+		cuts += size
 		records += len(span.Records)
 	}
 	if records > MaxRecords || cuts > MaxContentBytes {
 		return nil, errTooLarge
 	}
 	return extents, nil
+}
+
+// noteCheckpoints returns the bytes of their cuts.
+func (e *Extent) noteCheckpoints(checkpoints []history.Checkpoint) (cuts int, _ error) {
+	next := e.First
+	for _, c := range checkpoints {
+		if c.Pos < next || c.Pos > e.Last {
+			return 0, fmt.Errorf("the checkpoint of replica %q at %d is out of order or outside its span", e.Replica, c.Pos)
+		}
+		e.Checkpoints, next = append(e.Checkpoints, c.Pos), c.Pos+1
+		cuts += len(c.Cut)
+	}
+	return cuts, nil
 }
 
 func hasSoundKind(kind history.Kind, extra *history.Extra) bool {

@@ -24,7 +24,7 @@ func (b *Block) Weight() int {
 	for i := range b.Extents {
 		weight += recordBytes * b.Extents[i].Len()
 	}
-	for range columnCount {
+	for len(in.Rest()) > 0 {
 		s := readSection(&in)
 		if weight += max(len(s.data), int(min(s.plainSize, MaxContentBytes))); s.method == byZstd {
 			size, _ := squeeze.Size(s.data, 2*MaxContentBytes) // decoding reports any damage

@@ -34,7 +34,9 @@ func Earliest(pos history.Pos) history.Pos { return (pos-1)/Reach*Reach + 1 }
 const (
 	kindMask  = 3 // of history's flags
 	shortKind = 3
+	hasTime   = 4
 	hasExtra  = 8
+	timeBytes = 8
 
 	// Sizes, as powers of two. Small records all state the same, which costs nothing once compressed.
 	leastSize, mostSize = 8, 22
@@ -82,6 +84,7 @@ type event struct {
 	head    []byte // from the origin to the count of changes
 	origin  []byte
 	seq     uint64
+	parents int
 	payload []byte
 
 	short  bool
@@ -106,7 +109,8 @@ func (e *event) open(content []byte) bool {
 	}
 	e.flags, e.in = content[0]&^kindMask, field.NewReader(content[start:])
 	e.origin, e.seq = e.in.Bytes(), e.in.Uint()
-	for parents := e.in.Count(); parents > 0; parents-- {
+	e.parents = e.in.Count()
+	for range e.parents {
 		e.in.Bytes()
 		e.in.Uint()
 	}
@@ -140,4 +144,9 @@ func (e *event) optional() (_ []byte, absent bool) {
 
 func appendOptional(b, text []byte) []byte {
 	return append(field.Uints(b, uint64(len(text))+1), text...)
+}
+
+// IsRestore reports whether a content or a body is that of a history.Restore, which is never short.
+func IsRestore(content []byte) bool {
+	return len(content) > 0 && history.Kind(content[0]&kindMask) == history.Restore
 }
