@@ -46,7 +46,7 @@ func TestAMergeJoinsNoCrowdInOneBlock(t *testing.T) {
 		l := packtest.NewLog("r", fmt.Sprint(i), 1, 1)
 		data := blockOf(l, 1, 1, 1).Data
 		entries := []runEntry{{idOf(l, 1), entry{Stretch: Stretch{From: 1, To: 1}}}}
-		blocks = append(blocks, usedBlock{Block{Data: data, Arrived: time.Now(), Opened: Must(block.Open(data))}, entries})
+		blocks = append(blocks, usedBlock{storedBlock{Block: Block{Data: data, Arrived: time.Now(), Opened: Must(block.Open(data))}}, entries})
 	}
 	Equal(t, "joined", fitInOne(blocks), crowd)
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store/index"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/field"
@@ -18,6 +20,7 @@ type damage struct {
 	// awaitedRepair is the uptime since which an erasure has met a file that it can't read, or zero.
 	awaitedRepair atomic.Int64
 	rereads       rereads
+	doubts        doubts
 }
 
 // checkEntries checks each entry that points into a suspect file. A bad block's
@@ -45,13 +48,25 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 	return int64(len(lost)), errors.Join(err, listErr)
 }
 
+// loss is why records can't be read.
+type loss uint8
+
+const (
+	rotten    loss = iota // their block can't
+	lapsed                // it is past retention, and they have no floor
+	unspelled             // it is sound, but they are short, and lack their values or break their chain
+)
+
 // lose turns an entry whose block can't be read into a damaged range.
 func (s *Store) lose(id RunID, e entry) error {
-	return s.unlist(id, e, e.at.file.period <= s.floorNote.gone.Load())
+	if e.at.file.period <= s.floorNote.gone.Load() {
+		return s.unlist(id, e, lapsed)
+	}
+	return s.unlist(id, e, rotten)
 }
 
-// unlist is lose, also for a sound block that is past retention.
-func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
+// unlist is lose for any reason. Some parts of the entry may be kept.
+func (s *Store) unlist(id RunID, e entry, why loss, kept ...entry) error {
 	r, err := s.journal.lockSaved(id.Room)
 	if err != nil {
 		return err
@@ -65,22 +80,35 @@ func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 	if err != nil || !found {
 		return err // it has expired or been mended meanwhile
 	}
-	defer s.damage.found.Add(1) // once the index has the loss: see flushDamage
 	run := r.run(id.Replica, id.Epoch)
-	if lapsed {
+	lost := history.Between(e.From, e.To)
+	for _, part := range kept {
+		lost = lost.Without(history.Between(part.From, part.To))
+	}
+	if why == unspelled && lost[len(lost)-1].To <= run.held.Expired {
+		return nil
+	}
+	defer s.damage.found.Add(1) // once the index has the loss: see flushDamage
+	if why == lapsed {
 		run.held.Lapsed = max(run.held.Lapsed, e.To)
 		run.filed.Lapsed = run.held.Lapsed
 	} else {
-		s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
+		message := map[loss]string{rotten: "a block is damaged", unspelled: "short records can't be spelled out"}[why]
+		s.options.Logger.Error(message, "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", lost[0].From, "to", lost[len(lost)-1].To)
 		defer s.damage.rereads.add(reread{id: id, lost: e})
 	}
-	run.held.lose(e.Stretch)
-	run.filed.lose(e.Stretch)
+	for _, part := range lost {
+		run.held.lose(part)
+		run.filed.lose(part)
+	}
+	if resting := restingOn(e.To); resting.From <= resting.To {
+		defer s.damage.doubts.add(doubt{id, resting})
+	}
 	s.feed.note(r)
 	defer s.log.noteBypass()
-	changes := []func(index.Batch){remove}
+	changes := []func(index.Batch){remove, func(batch index.Batch) { putRows(batch, id, kept) }}
 	// Its bytes may be readable again some day, so a hand-off must try them, and an erasure must know that they are another room's.
-	if !lapsed && s.shelf.mayHold(e.at) {
+	if why != lapsed && s.shelf.mayHold(e.at) {
 		changes = append(changes, func(batch index.Batch) {
 			batch.Set(e.at.append(appendPos(runPrefix(index.LostKeys, id), e.To)), field.Uints(nil, uint64(e.From)))
 		})
@@ -109,6 +137,16 @@ func (s *Store) leaveToScrub(id fileID) error {
 
 // mendFrom adopts a sound block of a file that had damage, if its room still lacks something.
 func (s *Store) mendFrom(at location, b Block) error {
+	if err := s.tryToMend(at, b); !errors.Is(err, errUnspelled) {
+		return err
+	}
+	return nil
+}
+
+var errUnspelled = fmt.Errorf("%w: its short records can't be spelled out", frame.ErrDamaged)
+
+// tryToMend is mendFrom, but fails with errUnspelled if the block has what is lacking, and not what that rests on.
+func (s *Store) tryToMend(at location, b Block) error {
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return err
@@ -124,6 +162,18 @@ func (s *Store) mendFrom(at location, b Block) error {
 	if _, due := s.deadlines(); at.file.period <= due { // a pass of expiry may have unlisted it, and be about to delete the file
 		return nil
 	}
+	sound, err := s.soundParts(opened)
+	if err != nil {
+		return err
+	} else if !slices.ContainsFunc(sound, mends) {
+		return errUnspelled
+	}
 	defer s.log.noteBypass()
-	return s.journal.adopt(at, b)
+	if err := s.journal.adopt(at, b); err != nil || !opened.IsShort() {
+		return err
+	}
+	var h hand
+	defer h.close()
+	_, err = s.spelling(opened.Room, &h).shelved(opened, at, nil) // which loses any other parts again
+	return err
 }

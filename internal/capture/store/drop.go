@@ -26,7 +26,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, nil
 	}
 	keys, waste := [][]byte{namedKey(index.PastKeys, name)}, map[location]bool{}
-	for _, kind := range []byte{index.ClaimKeys, index.LostKeys, index.EntryKeys, index.FloorKeys, index.MarkKeys} {
+	for _, kind := range []byte{index.ClaimKeys, index.LostKeys, index.EntryKeys, index.ValueKeys, index.FloorKeys, index.MarkKeys} {
 		prefix := roomPrefix(kind, name)
 		err := s.index.Walk(index.Range{Prefix: prefix}, func(key, value []byte) bool {
 			if keys = append(keys, slices.Concat(prefix, key)); kind == index.EntryKeys {

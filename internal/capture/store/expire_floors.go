@@ -16,7 +16,7 @@ type floorFinder struct {
 	store  *Store
 	held   Room
 	memory *block.Memory
-	hand   *hand
+	reads  *spelling
 	spans  map[RunID][]history.Span // of the last blocks: replicas share them, so most runs need no read of their own
 	weight int                      // of those
 }
@@ -31,7 +31,7 @@ func (w *floorFinder) floors(run ending) (floors []history.Checkpoint, err error
 	}
 	var last history.Checkpoint
 	if run.checkpoint.To >= run.end {
-		last, err = w.store.checkpointIn(w.hand, run.RunID, run.checkpoint, run.checkpoint.To)
+		last, err = w.store.checkpointIn(w.reads.hand, run.RunID, run.checkpoint, run.checkpoint.To)
 	}
 	if err == nil && last.Pos < run.end {
 		last, err = w.atOrBefore(run.RunID, run.end)
@@ -109,7 +109,7 @@ func (w *floorFinder) spanAt(id RunID, pos history.Pos) (*history.Span, error) {
 		w.memory.Reset()
 		w.spans, w.weight = map[RunID][]history.Span{}, 0
 	}
-	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, pos, pos}}, math.MaxInt)
+	blocks, err := w.store.read(w.reads, []Want{{id.Replica, id.Epoch, pos, pos}}, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}

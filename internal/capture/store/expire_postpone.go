@@ -123,7 +123,7 @@ func (p *pass) retainedPart(m copied) (joinedBlock, error) {
 	if len(uncut) == 0 {
 		return joinedBlock{}, nil
 	}
-	part, err := joinBlocks(m.room, []usedBlock{{whole.Block, slices.Collect(maps.Keys(uncut))}})
+	part, err := joinBlocks(s.spelling(m.room, &p.hand), []usedBlock{{whole.storedBlock, slices.Collect(maps.Keys(uncut))}})
 	if err != nil { // keeping its file instead would keep every other room's expired records too
 		s.options.Logger.Error("a block can't be cut, and is kept whole", "room", m.room, "error", err)
 		return whole.unchanged(), nil

@@ -51,14 +51,31 @@ func (s *Store) Expire(room string, floors Floors) error {
 
 // setFloors stores floors and expires their runs, in one write, since each holds the whole room.
 func (s *Store) setFloors(room string, floors Floors) error {
-	if len(floors) == 0 {
-		return nil
+	for len(floors) > 0 {
+		values, err := s.findFloorValues(room, floors)
+		if err == nil {
+			err = s.putFloors(room, floors, values)
+		}
+		if !errors.Is(err, errRunGrew) {
+			return err
+		}
 	}
+	return nil
+}
+
+var errRunGrew = errors.New("records that may rest on a floor have come meanwhile")
+
+func (s *Store) putFloors(room string, floors Floors, values map[RunID]floorValues) error {
 	r, err := s.journal.lockSaved(room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
+	for id, kept := range values {
+		if i, found := r.find(id.Replica, id.Epoch); found && kept.isStale(&r.runs[i].held) {
+			return errRunGrew
+		}
+	}
 	defer s.floorNote.add(room)
 	s.feed.note(r) // so that a sweeper comes to redact its marks
 	held := new(RoomMemory).summarize(r.runs)
@@ -88,6 +105,9 @@ func (s *Store) setFloors(room string, floors Floors) error {
 			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
 			if run.held.last() == nil && run.held.Expired == 0 {
 				run.heldBy = s.clock.uptime()
+			}
+			if last.Pos > run.held.Expired {
+				values[id].put(batch, id, last.Pos)
 			}
 			run.held.expire(last.Pos, last.Chain)
 			run.filed.expire(last.Pos, last.Chain)

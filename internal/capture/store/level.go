@@ -38,6 +38,15 @@ func (s *Store) raise(level uint8) error {
 	return s.flushIndex()
 }
 
+// shortLevel is that from which records may be short.
+const shortLevel = 3
+
+// mayHoldShort spares a folder of a lower level some reads.
+func (s *Store) mayHoldShort() bool {
+	version, err := s.version()
+	return err != nil || version >= levelZeroVersion+shortLevel
+}
+
 // version returns zero for an index that has yet to be completed, and an error for one that this program can't read.
 func (s *Store) version() (byte, error) {
 	version, err := s.index.Get([]byte(index.VersionKey))

@@ -21,9 +21,11 @@ type joinedBlock struct {
 
 // usedBlock is an opened block, with the entries that point at it.
 type usedBlock struct {
-	Block
+	storedBlock
 	entries []runEntry
 }
+
+func (b usedBlock) isShort() bool { return b.Opened.IsShort() }
 
 type runEntry struct {
 	run RunID
@@ -41,29 +43,54 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 		return nil, err
 	}
 	slices.SortStableFunc(used, func(a, b usedBlock) int { return a.Arrived.Compare(b.Arrived) })
+	var h hand
+	defer h.close()
+	sp := s.spelling(room, &h)
 	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
 		group := used[:fitInOne(used)]
-		used = used[len(group):]
-		if err := m.inTurn(func() error { joined = append(joined, s.joinGroup(room, group)...); return nil }); err != nil {
+		var made []joinedBlock
+		var failure error
+		if err := m.inTurn(func() error { made, failure = s.joinGroup(sp, group); return nil }); err != nil {
+			return nil, err
+		} else if failure == nil {
+			joined, used = append(joined, made...), used[len(group):]
+		} else if used, err = s.withoutLost(room, used, failure); err != nil {
 			return nil, err
 		}
 	}
 	return joined, nil
 }
 
-// joinGroup returns one block for all of them, if it can.
-func (s *Store) joinGroup(room string, group []usedBlock) (joined []joinedBlock) {
-	if len(group) > 1 {
-		b, err := joinBlocks(room, group)
-		if err == nil {
-			return []joinedBlock{b}
+// joinGroup returns one block for all of them, if it can. It fails only if one is short, which no merged file may hold.
+func (s *Store) joinGroup(sp *spelling, group []usedBlock) (joined []joinedBlock, _ error) {
+	if hasShort := slices.ContainsFunc(group, usedBlock.isShort); hasShort || len(group) > 1 {
+		b, err := joinBlocks(sp, group)
+		if err == nil || hasShort {
+			return []joinedBlock{b}, err
 		}
-		s.options.Logger.Error("blocks can't be joined, and are kept as they are", "room", room, "error", err)
+		s.options.Logger.Error("blocks can't be joined, and are kept as they are", "room", sp.room, "error", err)
 	}
 	for _, b := range group {
 		joined = append(joined, b.unchanged())
 	}
-	return joined
+	return joined, nil
+}
+
+// withoutLost looks again at the uses of blocks that couldn't be joined, since what can't be spelled out has become damage.
+// If none has changed, it returns that failure.
+func (s *Store) withoutLost(room string, used []usedBlock, failure error) ([]usedBlock, error) {
+	stored := make([]storedBlock, len(used))
+	for i, b := range used {
+		stored[i] = b.storedBlock
+	}
+	now, err := s.findUses(room, stored)
+	sameUses := func(a, b usedBlock) bool {
+		return len(a.entries) == len(b.entries) && !slices.ContainsFunc(a.entries, func(e runEntry) bool { return !slices.Contains(b.entries, e) })
+	}
+	if err == nil && slices.EqualFunc(now, used, sameUses) {
+		err = failure
+	}
+	return now, err
 }
 
 // findUses returns those of a room's blocks that the index points at.
@@ -74,7 +101,7 @@ func (s *Store) findUses(room string, stored []storedBlock) ([]usedBlock, error)
 		if err != nil {
 			return nil, errors.Join(unsoundSource{b.at.file}, err)
 		}
-		used[i].Block, places[b.at] = Block{Data: b.Data, Arrived: b.Arrived, Opened: opened}, i
+		used[i].storedBlock, places[b.at] = storedBlock{Block{Data: b.Data, Arrived: b.Arrived, Opened: opened}, b.at}, i
 		for _, span := range opened.Extents {
 			id := RunID{room, span.Replica, span.Epoch}
 			reach[id] = Stretch{From: min(span.First, cmp.Or(reach[id].From, span.First)), To: max(span.Last, reach[id].To)}
@@ -126,11 +153,11 @@ type entrySpan struct {
 
 // joinBlocks makes one verified block of what the index needs of several, which are in order of arrival.
 // It counts as having arrived with the last, so that no record expires early.
-func joinBlocks(room string, group []usedBlock) (joined joinedBlock, err error) {
+func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error) {
 	memory := joinMemory.Get().(*block.Memory)
 	defer joinMemory.Put(memory)
 	defer memory.Reset()
-	parts, err := decodeEntries(group, memory)
+	parts, err := decodeEntries(sp, group, memory)
 	if err != nil {
 		return joined, err
 	}
@@ -145,7 +172,7 @@ func joinBlocks(room string, group []usedBlock) (joined joinedBlock, err error) 
 		parts = parts[n:]
 	}
 	joined.Arrived = group[len(group)-1].Arrived
-	if joined.Data, err = block.Append(nil, room, spans); err != nil {
+	if joined.Data, err = block.Append(nil, sp.room, spans); err != nil {
 		return joined, err
 	}
 	if joined.Opened, err = block.Open(joined.Data); err != nil {
@@ -162,18 +189,21 @@ func joinBlocks(room string, group []usedBlock) (joined joinedBlock, err error) 
 }
 
 // decodeEntries returns the blocks' entries in order of run and position.
-func decodeEntries(blocks []usedBlock, memory *block.Memory) (parts []entrySpan, _ error) {
+func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (parts []entrySpan, _ error) {
 	for _, b := range blocks {
-		spans, err := b.Opened.SpansIn(memory)
+		spans, err := sp.shelved(b.Opened, b.at, memory)
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range b.entries {
-			i := slices.IndexFunc(b.Opened.Extents, func(span block.Extent) bool { return holdsEntry(&span, e.run, e.entry) })
+			from := min(max(e.From, sp.floorOf(e.run)+1), e.To)
+			i := slices.IndexFunc(spans, func(s history.Span) bool {
+				return s.Replica == e.run.Replica && s.Epoch == e.run.Epoch && s.First() <= from && e.To <= s.Last()
+			})
 			if i < 0 {
 				return nil, errors.New("a block lacks what the index says of it")
 			}
-			parts = append(parts, entrySpan{e, block.Trim(&spans[i], e.From, e.To)})
+			parts = append(parts, entrySpan{e, block.Trim(&spans[i], from, e.To)})
 		}
 	}
 	slices.SortFunc(parts, func(a, b entrySpan) int {
@@ -191,7 +221,7 @@ func (p *entrySpan) continues(before *entrySpan) bool {
 func concatenate(parts []entrySpan) (span history.Span, entries []entry) {
 	first, last := &parts[0], &parts[len(parts)-1]
 	span = first.span
-	span.Chain, span.Records, span.Checkpoints = last.span.Chain, make([]history.Record, 0, last.To-first.From+1), nil
+	span.Chain, span.Records, span.Checkpoints = last.span.Chain, make([]history.Record, 0, last.To-span.First()+1), nil
 	for i := range parts {
 		span.Records = append(span.Records, parts[i].span.Records...)
 		span.Checkpoints = append(span.Checkpoints, parts[i].span.Checkpoints...)

@@ -47,13 +47,15 @@ func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, entry, error)
 
 // Read returns blocks, each once, that hold whatever is soundly held of the
 // wants. They may hold other replicas and epochs too. It stops after passing
-// maxBytes, so their headers must be checked for what they cover.
+// maxBytes, so their headers must be checked for what they cover. None is short.
 func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 	if err := s.calls.enter(); err != nil {
 		return nil, err
 	}
 	defer s.calls.leave()
-	return s.read(room, wants, maxBytes)
+	var h hand
+	defer h.close()
+	return s.read(s.spelling(room, &h), wants, maxBytes)
 }
 
 // Newer narrows a want to what follows its first blocks, those whose periods had ended by some time. That may be nothing.
@@ -72,30 +74,23 @@ func (s *Store) Newer(room string, w Want, since time.Time) (Want, error) {
 	return w, err
 }
 
-func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
-	views := s.views(room, wants...)
+func (s *Store) read(sp *spelling, wants []Want, maxBytes int) (blocks []Block, err error) {
+	views := s.views(sp.room, wants...)
 	defer s.drafter.closeViews(views)
-	if blocks, maxBytes, err = s.readShelved(new(shelfReader), room, wants, views, maxBytes); err != nil {
+	if blocks, maxBytes, err = s.readShelved(new(shelfReader), sp, wants, views, maxBytes); err != nil {
 		return nil, err
 	}
 	for _, v := range views {
 		if maxBytes <= 0 && len(blocks) > 0 {
 			break
 		}
-		for i := range v.pieces {
-			first := v.pieces[i].to
-			for _, w := range wants {
-				if w.meets(&v.pieces[i].piece) {
-					first = min(first, w.From)
-				}
-			}
-			v.pieces[i].startNear(first)
-		}
-		data, err := v.encode(nil)
+		v.startNear(wants)
+		data, err := v.encodeWhole(sp)
 		if err != nil {
 			return nil, err
+		} else if data != nil {
+			blocks, maxBytes = append(blocks, Block{Data: data}), maxBytes-len(data)
 		}
-		blocks, maxBytes = append(blocks, Block{Data: data}), maxBytes-len(data)
 	}
 	return blocks, nil
 }
@@ -108,9 +103,9 @@ type shelfReader struct {
 }
 
 // readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
-func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
+func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
 	defer h.close()
-	seen, left := map[location]bool{}, slices.Clone(wants)
+	room, seen, left := sp.room, map[location]bool{}, slices.Clone(wants)
 	for i := range left {
 		for w := left[i]; (maxBytes > 0 || len(blocks) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
 			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, seen, maxBytes); err != nil {
@@ -123,13 +118,17 @@ func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []v
 				s.shelf.readAhead(&h.hand, h.entries[n:])
 				b, now, err := s.fetchAndLocate(&h.hand, w.run(room), e)
 				if b.Data != nil && !seen[now.at] {
+					b, err = sp.whole(b, now.at)
+				}
+				if b.Data != nil && !seen[now.at] {
 					blocks, seen[now.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
 					err = h.passOver(left[i+1:], b.Data)
 				}
 				if err != nil {
 					return nil, 0, err
 				}
-				if now.at != e.at { // the next ones have moved too, perhaps into this very block
+				haveMoved := now.at != e.at // and so have the next ones, perhaps into this very block
+				if haveMoved || maxBytes <= 0 {
 					h.entries = h.entries[:n+1]
 					break
 				}

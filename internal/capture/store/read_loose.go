@@ -20,7 +20,7 @@ type Loose struct {
 var looseReaders = sync.Pool{New: func() any { return &shelfReader{hand: hand{memory: new(make([]byte, 0, 256<<10))}} }}
 
 // ReadLoose is Read for at most one want of each run, except that it makes no blocks
-// of drafts. It hands their records to take, with no times and no checkpoints, and
+// of drafts whose records are whole. It hands their records to take, with no times and no checkpoints, and
 // then the blocks to finish. Those too are valid only during the call.
 func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loose), finish func([]Block)) error {
 	if err := s.calls.enter(); err != nil {
@@ -32,32 +32,38 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loo
 	shelf := looseReaders.Get().(*shelfReader)
 	defer looseReaders.Put(shelf)
 	*shelf.memory = (*shelf.memory)[:0]
-	blocks, maxBytes, err := s.readShelved(shelf, room, wants, views, maxBytes)
+	var h hand
+	defer h.close()
+	sp := s.spelling(room, &h)
+	blocks, maxBytes, err := s.readShelved(shelf, sp, wants, views, maxBytes)
 	if err != nil {
 		return err
 	}
 	x := expanders.Get().(*expander)
 	defer expanders.Put(x)
 	for i, contents := 0, 0; i < len(views) && maxBytes > 0; i++ {
-		v, wanted := views[i], make([]int, 0, 8) // by piece
-		for p := range v.pieces {
-			wanted = append(wanted, slices.IndexFunc(wants, func(w Want) bool { return w.meets(&v.pieces[p].piece) }))
+		if x.load(views[i]) {
+			views[i].startNear(wants)
+			data, err := views[i].encodeWhole(sp)
+			if err != nil {
+				return err
+			} else if data != nil {
+				blocks, maxBytes = append(blocks, Block{Data: data}), maxBytes-len(data)
+			}
+			continue
 		}
-		twins := x.starts[:0] // by model
-		for r := range x.read(v) {
-			w := wanted[r.piece]
-			if w < 0 || r.pos < wants[w].From || r.pos > wants[w].To {
-				continue
+		twins := append(x.starts[:0], make([]int, len(x.contents))...) // by model
+		for _, span := range x.batch.Spans {
+			w := slices.IndexFunc(wants, func(w Want) bool { return w.Epoch == span.Epoch && w.Replica == span.Replica })
+			for pos := max(span.First, wants[w].From); pos <= min(span.Last(), wants[w].To); pos++ {
+				model := span.Records[pos-span.First].Body
+				loose := Loose{Want: w, Pos: pos, Twin: twins[model]}
+				if loose.Twin == 0 {
+					contents++
+					loose.Content, twins[model], maxBytes = x.contents[model], contents, maxBytes-len(x.contents[model])
+				}
+				take(loose)
 			}
-			for len(twins) <= r.model {
-				twins = append(twins, 0)
-			}
-			loose := Loose{Want: w, Pos: r.pos, Twin: twins[r.model]}
-			if loose.Twin == 0 {
-				contents++
-				loose.Content, twins[r.model], maxBytes = x.contents[r.model], contents, maxBytes-len(x.contents[r.model])
-			}
-			take(loose)
 		}
 		x.starts = twins
 	}

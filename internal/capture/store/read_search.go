@@ -125,14 +125,9 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 			return 0, nil
 		}
 	}
-	search := func(spans []history.Span) {
-		for _, span := range spans {
-			for i := range span.Records {
-				r := &span.Records[i]
-				if r.Time >= sought && r.Pos >= from && r.Pos <= to && span.Epoch == id.Epoch && span.Replica == id.Replica {
-					found, to = r.Pos, r.Pos-1
-				}
-			}
+	consider := func(pos history.Pos, time int64) {
+		if time >= sought && pos >= from && pos <= to {
+			found, to = pos, pos-1
 		}
 	}
 	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
@@ -142,13 +137,13 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 			return e.From <= to
 		}
 		var b Block
-		var spans []history.Span
+		var decoded decodedBlock
 		if b, err = s.fetch(nil, id, e); b.Data != nil {
-			spans, err = spansReaching(b.Data, id, sought)
+			decoded, err = decodeReaching(b.Data, id, sought)
 		} else {
 			err = cmp.Or(err, frame.ErrDamaged)
 		}
-		search(spans)
+		decoded.eachTime(id, consider)
 		return err == nil
 	})
 	if err = errors.Join(err, walkErr); err != nil {
@@ -157,26 +152,40 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 	var x expander
 	for _, v := range views {
 		if slices.ContainsFunc(v.pieces, func(p cutting) bool { return p.to > 0 && p.from <= to }) {
-			spans, err := x.expand(v)
-			if err != nil {
-				return 0, err
-			}
-			search(spans)
+			x.load(v)
+			decodedBlock{batch: &x.batch}.eachTime(id, consider)
 		}
 	}
 	return found, nil
 }
 
-// spansReaching decodes a block, unless its header shows all the run's records to be before a time.
-func spansReaching(data []byte, id RunID, nanoseconds int64) ([]history.Span, error) {
+// decodeReaching decodes a block, unless its header shows all the run's records to be before a time.
+func decodeReaching(data []byte, id RunID, nanoseconds int64) (decodedBlock, error) {
 	opened, err := block.Open(data)
 	if err != nil {
-		return nil, err
+		return decodedBlock{}, err
 	}
 	for _, span := range opened.Extents {
 		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.MaxTime >= nanoseconds {
-			return opened.Spans()
+			return decodeBlock(opened)
 		}
 	}
-	return nil, nil
+	return decodedBlock{}, nil
+}
+
+// eachTime visits the times of a run's records, which need no spelling out.
+func (d decodedBlock) eachTime(id RunID, visit func(history.Pos, int64)) {
+	for _, span := range d.spans {
+		for i := 0; i < len(span.Records) && span.Epoch == id.Epoch && span.Replica == id.Replica; i++ {
+			visit(span.Records[i].Pos, span.Records[i].Time)
+		}
+	}
+	if d.batch == nil {
+		return
+	}
+	for _, span := range d.batch.Spans {
+		for i := 0; i < len(span.Records) && span.Epoch == id.Epoch && span.Replica == id.Replica; i++ {
+			visit(span.First+history.Pos(i), span.Records[i].Time)
+		}
+	}
 }

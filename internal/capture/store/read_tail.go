@@ -55,7 +55,10 @@ func (s *Store) spans(room string, w Want, maxBytes int) (spans []history.Span, 
 	defer s.calls.leave()
 	views := s.views(room, w)
 	defer s.drafter.closeViews(views)
-	blocks, _, err := s.readShelved(new(shelfReader), room, []Want{w}, views, maxBytes)
+	var h hand
+	defer h.close()
+	sp := s.spelling(room, &h)
+	blocks, _, err := s.readShelved(new(shelfReader), sp, []Want{w}, views, maxBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +78,7 @@ func (s *Store) spans(room string, w Want, maxBytes int) (spans []history.Span, 
 		spans = append(spans, filed...)
 	}
 	for _, v := range views {
-		drafted, err := new(expander).expand(v)
+		drafted, err := sp.drafted(new(expander), v)
 		if err != nil {
 			return nil, err
 		}

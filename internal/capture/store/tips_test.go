@@ -127,5 +127,5 @@ func TestAViewOutlastsItsDraft(t *testing.T) {
 	defer s.drafter.closeViews(views)
 	Check(s.Flush(t.Context()))
 	put(t, s, packtest.NewLog("q", "a", 2, 400).Run(1, 1, 400)) // it would take the same chunks
-	Check(l.Check(&Must(new(expander).expand(views[0]))[0]))
+	Check(l.Check(&Must(s.spelling("r", nil).drafted(new(expander), views[0]))[0]))
 }

@@ -125,12 +125,15 @@ func Decode(encoded []byte) ([]history.Span, error) {
 }
 
 // Spans decodes the block. The records share memory, and must not be changed.
-func (b *Block) Spans() ([]history.Span, error) { return b.SpansIn(new(Memory)) }
+func (b *Block) Spans() ([]history.Span, error) { return b.SpansIn(nil) }
 
-// SpansIn is Spans, with records that are valid until the memory is Reset.
+// SpansIn is Spans, with records that are valid until the memory, if any, is Reset.
 func (b *Block) SpansIn(m *Memory) ([]history.Span, error) {
 	if b.short {
 		return nil, ErrShort
+	}
+	if m == nil {
+		m = new(Memory)
 	}
 	checkpoints, err := b.readCheckpoints()
 	if err != nil {

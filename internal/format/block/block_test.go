@@ -293,7 +293,7 @@ func withChecksum(b []byte) []byte {
 }
 
 func TestLaterVersionIsNotDamage(t *testing.T) {
-	if _, err := Open(withChecksum([]byte{version + 1})); err == nil || errors.Is(err, ErrDamaged) {
+	if _, err := Open(withChecksum([]byte{shortVersion + 1})); err == nil || errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -26,6 +26,9 @@ var ErrShort = errors.New("the block has short records, which must be spelled ou
 // IsShort reports whether a sound block's records may be short.
 func IsShort(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == shortVersion }
 
+// IsShort reports whether its records may be short.
+func (b *Block) IsShort() bool { return b.short }
+
 // AppendShort is Append for a batch. Only level 3 may store the block.
 func AppendShort(b []byte, room string, batch *short.Batch) ([]byte, error) {
 	e := encoders.Get().(*encoder)

@@ -23,6 +23,7 @@ const (
 	RoomKeys   = 'r' // room: each log's newest run (runs.go)
 	probeKey   = "u" // only ever deleted: see checkNumbering
 	VersionKey = "v" // of the whole folder (level.go)
+	ValueKeys  = 'w' // room, replica, epoch: the values that a floor keeps for short records (spell_floors.go). It takes level 3.
 	FloorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
 	// Labels lie apart too, so that a start needn't read the cases. Both take level 1.

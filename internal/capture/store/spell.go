@@ -1,0 +1,278 @@
+package store
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/short"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Drafts and fresh blocks may hold short records. The store takes one only if it holds what that rests on, so it can
+// spell out all of its own, and it does so here for every reader: what leaves it is whole, with its chain checked.
+// Two things could break that later. Expiry keeps the values that are still needed (spell_floors.go), and
+// what damage leaves without its values counts as damaged too (spell_damage.go).
+
+// spelling serves one call's reads of one room. While a run's spans come in order, it looks back once.
+type spelling struct {
+	store   *Store
+	room    string
+	hand    *hand
+	speller short.Speller
+	runs    map[RunID]*spelledRun
+	decoded map[location]*decodedBlock // which a look back may need, for this run or another
+	weight  int                        // of those
+}
+
+// spelledRun is how far a run has been spelled out.
+type spelledRun struct {
+	since, next history.Pos // left has all that the records from since on have left
+	left        short.Values
+	floor       history.Pos // Holding.Expired, once that has turned out to matter
+	floorChain  history.ChainHash
+}
+
+// decodedBlock has a batch or else spans.
+type decodedBlock struct {
+	batch *short.Batch
+	spans []history.Span
+}
+
+// spelling begins one, which reads blocks with a hand that its caller closes.
+func (s *Store) spelling(room string, h *hand) *spelling {
+	return &spelling{store: s, room: room, hand: h}
+}
+
+// whole returns a stored block as readers get it. That has no data if none of its records can be spelled out.
+func (sp *spelling) whole(b Block, at location) (Block, error) {
+	if !block.IsShort(b.Data) {
+		return b, nil
+	}
+	opened, err := block.Open(b.Data)
+	if err != nil {
+		return Block{}, err
+	}
+	spans, err := sp.shelved(opened, at, nil)
+	if len(spans) == 0 || err != nil {
+		return Block{}, err
+	}
+	b.Data, err = block.Append(nil, sp.room, spans)
+	return b, err
+}
+
+// shelved returns a stored block's spans. Those of a short one may lack what has expired, and what is now noted as damaged.
+func (sp *spelling) shelved(b *block.Block, at location, memory *block.Memory) (spans []history.Span, _ error) {
+	if !b.IsShort() {
+		return b.SpansIn(memory)
+	}
+	decoded, err := sp.decode(b, at)
+	if err != nil {
+		return nil, err
+	}
+	for i, span := range decoded.batch.Spans {
+		sound, complete, err := sp.spell(decoded.batch, span)
+		if err == nil && !complete {
+			err = sp.store.loseUnspelled(RunID{sp.room, span.Replica, span.Epoch}, &b.Extents[i], at, sound)
+		}
+		if spans = append(spans, sound...); err != nil {
+			return nil, err
+		}
+	}
+	return spans, nil
+}
+
+// drafted returns a view's spans, which are valid until the expander's next use. They may lack what shelved's do.
+func (sp *spelling) drafted(x *expander, v view) (spans []history.Span, _ error) {
+	if !x.load(v) {
+		return x.expand()
+	}
+	for _, span := range x.batch.Spans {
+		sound, complete, err := sp.spell(&x.batch, span)
+		if spans = append(spans, sound...); err != nil {
+			return nil, err
+		}
+		id := RunID{sp.room, span.Replica, span.Epoch}
+		if delete(sp.runs, id); !complete { // its keys lie in the expander
+			sp.store.doubtDraft(v.draft, id, Stretch{From: span.First, To: span.Last()})
+		}
+	}
+	return spans, nil
+}
+
+// spell returns what is sound of a span, and whether that is all that hasn't expired.
+// It asks where the run's floor lies only after a failure, and gives up once it has failed twice with the same.
+func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span, complete bool, _ error) {
+	id := RunID{sp.room, span.Replica, span.Epoch}
+	run := sp.runs[id]
+	if run == nil {
+		if run = new(spelledRun); sp.runs == nil {
+			sp.runs = map[RunID]*spelledRun{}
+		}
+		sp.runs[id] = run
+	}
+	for retried := false; run.floor < span.Last(); retried = true {
+		if run.floor >= span.First {
+			span = span.After(run.floor, run.floorChain)
+		}
+		if run.next != span.First {
+			run.since, run.left = span.First, short.Values{}
+		}
+		if earliest := short.Earliest(span.First); run.since > earliest {
+			var lacking short.LookBack
+			lacking.Need(b, span.Records[:min(history.Pos(len(span.Records)), earliest+short.Reach-span.First)], run.left)
+			if err := sp.lookBack(id, run, &lacking); err != nil {
+				return nil, false, err
+			}
+		}
+		sound, run.next = sp.speller.Spell(b, &span, run.left), span.Last()+1
+		if len(sound) == 1 && len(sound[0].Records) == len(span.Records) {
+			return sound, true, nil
+		}
+		floor := run.floor
+		if err := sp.learnFloor(id, run); err != nil || (retried && run.floor == floor) {
+			return sound, false, err
+		}
+		run.next = 0
+	}
+	return nil, true, nil
+}
+
+// floorOf returns the last of a run's positions that it has left out as expired, if any.
+func (sp *spelling) floorOf(id RunID) history.Pos {
+	if run := sp.runs[id]; run != nil {
+		return run.floor
+	}
+	return 0
+}
+
+func (sp *spelling) learnFloor(id RunID, run *spelledRun) error {
+	log, err := sp.store.logOf(id.Room, id.Replica, id.Epoch)
+	held := log.run(id)
+	if run.floor = held.Expired; len(held.Extents) > 0 {
+		run.floorChain = held.Extents[0].Prev
+	}
+	return err
+}
+
+// lookBack adds to a run's values those that are lacking, as far as the records before them are here.
+func (sp *spelling) lookBack(id RunID, run *spelledRun, lacking *short.LookBack) error {
+	if lacking.Done() {
+		return nil
+	}
+	earliest, pos := max(short.Earliest(run.since), run.floor+1), run.since-1
+	drafts := sp.draftsOf(id, earliest, pos)
+	for !lacking.Done() && pos >= earliest {
+		found, err := sp.storedAt(id, pos, drafts)
+		if err != nil {
+			return err
+		} else if found.To == 0 {
+			break
+		}
+		from, to := max(found.From, earliest)-found.From, pos+1-found.From
+		if found.batch != nil {
+			lacking.Earlier(found.batch, found.short[from:to])
+		} else {
+			lacking.EarlierWhole(found.whole[from:to])
+		}
+		pos = found.From + from - 1
+	}
+	if !lacking.Done() && pos == run.floor {
+		kept, err := loadFloorValues(sp.store.index, id, pos)
+		if err != nil {
+			return err
+		}
+		lacking.EarlierValues(kept)
+	}
+	lacking.Finish(run.left)
+	return nil
+}
+
+// storedSpan is some of a run's records: in a batch, or else whole.
+type storedSpan struct {
+	Stretch
+	batch *short.Batch
+	short []short.Record
+	whole []history.Record
+}
+
+// draftsOf returns the drafts that hold some of a run's positions. As any reader, a look back takes these first.
+func (sp *spelling) draftsOf(id RunID, from, to history.Pos) (drafts []*decodedBlock) {
+	views := sp.store.views(sp.room, Want{id.Replica, id.Epoch, from, to})
+	defer sp.store.drafter.closeViews(views)
+	for _, v := range views {
+		x := new(expander)
+		x.load(v)
+		drafts = append(drafts, &decodedBlock{batch: &x.batch})
+	}
+	return drafts
+}
+
+// storedAt returns the span that holds a record, or the zero storedSpan.
+func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock) (found storedSpan, _ error) {
+	for _, d := range drafts {
+		if found = d.spanAt(id, pos); found.To > 0 {
+			return found, nil
+		}
+	}
+	e, err := sp.store.current(id, entry{Stretch: Stretch{From: pos, To: pos}})
+	if err != nil || e.To == 0 {
+		return found, err
+	}
+	decoded := sp.decoded[e.at]
+	if decoded == nil {
+		b, now, err := sp.store.fetchAndLocate(sp.hand, id, e)
+		if b.Data == nil {
+			return found, err
+		}
+		opened, err := block.Open(b.Data)
+		if err == nil {
+			decoded, err = sp.decode(opened, now.at)
+		}
+		if err != nil {
+			return found, err
+		}
+	}
+	return decoded.spanAt(id, pos), nil
+}
+
+func (d *decodedBlock) spanAt(id RunID, pos history.Pos) storedSpan {
+	if d.batch != nil {
+		for i := range d.batch.Spans {
+			if s := &d.batch.Spans[i]; s.First <= pos && pos <= s.Last() && s.Epoch == id.Epoch && s.Replica == id.Replica {
+				return storedSpan{Stretch: Stretch{From: s.First, To: s.Last()}, batch: d.batch, short: s.Records}
+			}
+		}
+	}
+	holds := func(s history.Span) bool {
+		return s.First() <= pos && pos <= s.Last() && s.Epoch == id.Epoch && s.Replica == id.Replica
+	}
+	if i := slices.IndexFunc(d.spans, holds); i >= 0 {
+		return storedSpan{Stretch: Stretch{From: d.spans[i].First(), To: d.spans[i].Last()}, whole: d.spans[i].Records}
+	}
+	return storedSpan{}
+}
+
+func (sp *spelling) decode(b *block.Block, at location) (*decodedBlock, error) {
+	if known := sp.decoded[at]; known != nil {
+		return known, nil
+	}
+	decoded, err := decodeBlock(b)
+	if err != nil {
+		return nil, err
+	}
+	if sp.decoded == nil || sp.weight > source.ReadBytes {
+		sp.decoded, sp.weight = map[location]*decodedBlock{}, 0
+	}
+	sp.decoded[at], sp.weight = &decoded, sp.weight+b.Weight()
+	return &decoded, nil
+}
+
+func decodeBlock(b *block.Block) (decoded decodedBlock, err error) {
+	if b.IsShort() {
+		decoded.batch, err = b.Batch()
+	} else {
+		decoded.spans, err = b.Spans()
+	}
+	return decoded, err
+}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/disk"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store/index"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/frame"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/pack/packtest"
+)
+
+// shortStore is a store that a recorder sends short records to.
+type shortStore struct {
+	*merging
+	t      *testing.T
+	sender packtest.Sender
+}
+
+func openShort(t *testing.T, fs disk.FS) *shortStore {
+	return &shortStore{merging: openMerging(t, fs, shortLevel), t: t}
+}
+
+func (s *shortStore) send(l *packtest.Log, from, to history.Pos) {
+	s.t.Helper()
+	Equal(s.t, "refusals", Must(s.Append(s.t.Context(), packtest.PackShort(s.sender.Shorten(l, 1, from, to)))), []Refusal(nil))
+}
+
+// shelve sends some positions, so many to a block.
+func (s *shortStore) shelve(l *packtest.Log, from, to, each history.Pos) {
+	s.t.Helper()
+	for ; from <= to; from += each {
+		s.send(l, from, min(from+each-1, to))
+		Check(s.Flush(s.t.Context()))
+	}
+}
+
+func (s *shortStore) shortBlocks() (count int) {
+	for _, f := range s.shelf.list() {
+		Must(s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
+			if block.IsShort(b.Data) {
+				count++
+			}
+			return nil
+		}))
+	}
+	return count
+}
+
+// spoil flips a bit in the block that holds a position, or flips it back.
+func (s *shortStore) spoil(at location) {
+	file, one := Must(s.options.FS.OpenReadWrite(s.shelf.path(at.file), "")), make([]byte, 1)
+	Must(file.ReadAt(one, at.offset+frame.HeadSize+5))
+	one[0] ^= 1
+	Must(file.WriteAt(one, at.offset+frame.HeadSize+5))
+	Check(file.Close())
+}
+
+func wantSpans(t *testing.T, blocks []Block, logs ...*packtest.Log) (read history.Positions) {
+	t.Helper()
+	for _, b := range blocks {
+		for _, span := range Must(block.Decode(b.Data)) {
+			i := slices.IndexFunc(logs, func(l *packtest.Log) bool { return l.Replica == span.Replica })
+			if Check(logs[i].Check(&span)); i == 0 {
+				read = read.Add(span.First(), span.Last())
+			}
+		}
+	}
+	return read
+}
+
+func TestShortRecordsReadBackWholeFromAnyPosition(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
+		s, a, b := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 2500), packtest.NewKeyedLog("r", "b", 1, 2500)
+		for from := history.Pos(1); from <= a.End(); {
+			to := min(a.End(), from+history.Pos(random.IntN(30)))
+			if s.send(a, from, to); random.IntN(10) == 0 { // as a peer's copy comes, with short records resting on it
+				s.sender.Shorten(b, 1, from, to)
+				Check(s.Import([]Block{blockOf(b, 1, from, to)}))
+			} else {
+				s.send(b, from, to)
+			}
+			if from = to + 1; random.IntN(3) == 0 && to < 2200 {
+				Check(s.Flush(t.Context()))
+			}
+		}
+		check := func() {
+			wantWhole(t, s.Store, a, 1)
+			wantWhole(t, s.Store, b, 1)
+			for range 60 {
+				from := 1 + history.Pos(random.Uint64N(uint64(a.End())))
+				want := Want{"b", 1, from, min(from+20, b.End())}
+				Equal(t, "read", wantSpans(t, Must(s.Read("r", []Want{want}, math.MaxInt)), b, a).Covers(want.From, want.To), true)
+				Check(s.ReadLoose("r", []Want{want}, math.MaxInt, func(Loose) { t.Error("a loose record") }, func(blocks []Block) {
+					Equal(t, "followed", wantSpans(t, blocks, b, a).Covers(want.From, want.To), true)
+				}))
+				_, tail, err := s.Tail(idOf(b, 1), 1, from, math.MaxInt)
+				tail.Chain = b.After[from].Chain
+				Equal(t, "tail", Must(tail, err), b.After[from])
+				sought := b.Records[from].Time
+				first := slices.IndexFunc(b.Records, func(r history.Record) bool { return r.Time >= sought })
+				Equal(t, "seek", Must(s.SeekTime(idOf(b, 1), 1, b.End(), time.Unix(0, sought))), history.Pos(first))
+			}
+		}
+		check()
+		Check(s.Close())
+		s = openShort(t, fs)
+		check()
+		Equal(t, "it has short blocks", s.shortBlocks() > 0, true)
+		s.merge()
+		Equal(t, "short blocks after the merge", s.shortBlocks(), 0)
+		check()
+	})
+}
+
+func TestAReadLooksBackOnceAndNoFurtherThanItMust(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 640)
+		s.shelve(l, 1, 640, 2)
+		for _, from := range []history.Pos{321, 361} {
+			var h hand
+			sp := s.spelling("r", &h)
+			wantSpans(t, Must(s.read(sp, []Want{{"a", 1, from, 420}}, math.MaxInt)), l)
+			h.close()
+			if most := (420 - 320) / 2; len(sp.decoded) > most {
+				t.Errorf("a read from %d decodes %d blocks, where %d follow the checkpoint", from, len(sp.decoded), most)
+			}
+		}
+	})
+}
+
+func TestExpiryKeepsTheValuesThatLaterRecordsRestOn(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 200)
+		for from := history.Pos(1); from < l.End(); from += 5 { // too slow for a checkpoint in each period
+			s.shelve(l, from, from+4, 5)
+			time.Sleep(3 * time.Minute)
+			synctest.Wait()
+			if from%40 == 1 {
+				Check(s.Close())
+				s.merging = openMerging(t, fs, shortLevel)
+			}
+			readable(t, s.Store, l, 1)
+			h, past := holdingOf(s.Store, l, 1), max(int(from)+4-95, 0)
+			if int(h.Expired) < past-10 || int(h.Expired) > past || len(h.Damaged) > 0 {
+				t.Fatalf("with %d positions past retention, it holds %+v", past, h)
+			}
+		}
+		s.merge()
+		readable(t, s.Store, l, 1)
+		time.Sleep(time.Hour + 3*time.Minute)
+		Equal(t, "expired once it is idle", holdingOf(s.Store, l, 1).Expired, l.End())
+		Equal(t, "values kept", Must(s.index.Get(runPrefix(index.ValueKeys, idOf(l, 1)))), []byte(nil))
+	})
+}
+
+func TestAPeersFloorCutsNothingThatIsRestedOn(t *testing.T) {
+	for _, shelved := range []history.Pos{20, 30, 60} { // the rest is in a draft
+		bubble(t, func(t *testing.T) {
+			s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 60)
+			s.shelve(l, 1, shelved, 10)
+			if shelved < l.End() {
+				s.send(l, shelved+1, l.End())
+			}
+			for _, floor := range []history.Pos{15, 20, 27, 41} {
+				Check(s.Expire("r", Floors{idOf(l, 1): {l.After[floor]}}))
+				Equal(t, "readable", slices.Index(readable(t, s.Store, l, 1), true), int(floor+1))
+				Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Positions(nil))
+			}
+			Check(s.Flush(t.Context()))
+			s.merge()
+			Equal(t, "readable once merged", slices.Index(readable(t, s.Store, l, 1), true), 42)
+			Equal(t, "short blocks", s.shortBlocks(), 0)
+		})
+	}
+}
+
+func TestWhatRestsOnDamageIsNoCopy(t *testing.T) {
+	for _, cure := range []string{"a peer has it all", "a peer has the rotten block", "the block reads again"} {
+		bubble(t, func(t *testing.T) {
+			s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 100)
+			s.shelve(l, 1, 40, 10)
+			s.send(l, 41, 100)
+			rotten := entriesOf(s.Store, l)[1]
+			s.spoil(rotten.at)
+			Must(s.Scrub(t.Context(), 0))
+			time.Sleep(time.Second)
+			Check(s.Reread(t.Context()))
+			Equal(t, "damaged, up to the checkpoint", holdingOf(s.Store, l, 1).Damaged, history.Between(11, 64))
+			readable(t, s.Store, l, 1)
+			switch cure {
+			case "a peer has it all":
+				Check(s.Import([]Block{blockOf(l, 1, 11, 64)}))
+			case "a peer has the rotten block":
+				Check(s.Import([]Block{blockOf(l, 1, 11, 20)}))
+			default:
+				s.spoil(rotten.at)
+			}
+			Check(s.Reread(t.Context()))
+			wantWhole(t, s.Store, l, 1)
+		})
+	}
+}
+
+// No node can see the flaw before it acknowledges the pack, since its sum is of the wrong records.
+func TestShortRecordsThatBreakTheirChainReachNoReader(t *testing.T) {
+	for _, finder := range []string{"a read", "the merge"} {
+		bubble(t, func(t *testing.T) {
+			s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 200)
+			run := l.Run(1, 1, 200)
+			run.Link(new(history.Chainer), run.Prev)
+			run.Contents[99] = bytes.Replace(run.Contents[99], []byte("what"), []byte("that"), 1)
+			spoilt := new(pack.Shortener).Shorten(&run, new(pack.Basis), packtest.Start, time.Hour)
+			Equal(t, "refusals", Must(s.Append(t.Context(), packtest.PackShort(spoilt))), []Refusal(nil))
+			if finder == "a read" {
+				Equal(t, "read from the draft", wantSpans(t, everything(s.Store, l, 1), l), history.Between(1, 64).Add(129, 200))
+				time.Sleep(time.Second)
+				Check(s.Reread(t.Context()))
+			} else {
+				Check(s.Flush(t.Context()))
+				s.merge()
+			}
+			Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(65, 128))
+			Check(s.Reread(t.Context()))
+			readable(t, s.Store, l, 1)
+			Equal(t, "damaged after another try", holdingOf(s.Store, l, 1).Damaged, history.Between(65, 128))
+		})
+	}
+}

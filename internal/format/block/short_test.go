@@ -1,0 +1,73 @@
+package block_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/pack/packtest"
+	"example.com/splitpoint/internal/format/short"
+)
+
+// shortBlock holds two replicas' logs, which share most bodies.
+func shortBlock(length int) ([]byte, []*packtest.Log) {
+	logs := []*packtest.Log{packtest.NewKeyedLog("r", "a", 1, length), packtest.NewKeyedLog("r", "b", 1, length)}
+	var batch short.Batch
+	numbers := map[string]int{}
+	for _, l := range logs {
+		run := new(packtest.Sender).Shorten(l, 1, 1, l.End())
+		span := short.Span{Replica: l.Replica, Epoch: 1, First: 1, Prev: run.Prev, Chain: run.Chain, Checkpoints: run.Checkpoints}
+		for i, content := range run.Contents {
+			body, _ := history.SplitContent(content)
+			if _, known := numbers[string(body)]; !known {
+				numbers[string(body)], batch.Bodies = len(batch.Bodies), append(batch.Bodies, body)
+			}
+			span.Records = append(span.Records, short.Record{Body: numbers[string(body)], Time: run.Times[i]})
+		}
+		batch.Spans = append(batch.Spans, span)
+	}
+	return Must(block.AppendShort(nil, "r", &batch)), logs
+}
+
+func TestAShortBlockGivesRecordsOnlyThroughASpeller(t *testing.T) {
+	encoded, logs := shortBlock(1200)
+	b := Must(block.Open(encoded))
+	_, err := b.Spans()
+	Equal(t, "refused", []bool{errors.Is(err, block.ErrShort), errors.Is(new(block.Outline).Read(b, nil), block.ErrShort)}, []bool{true, true})
+	Equal(t, "restores", b.Extents[1].Restores, []history.Pos{500, 1000})
+	var speller short.Speller
+	batch := Must(b.Batch())
+	for i, l := range logs {
+		sound := speller.Spell(batch, &batch.Spans[i], short.Values{})
+		Equal(t, "parts and records", []int{len(sound), len(sound[0].Records)}, []int{1, 1200})
+		Equal(t, "checkpoints", sound[0].Checkpoints, l.Span(1, 1, 1200).Checkpoints)
+		Check(l.Check(&sound[0]))
+	}
+}
+
+func FuzzShortBlock(f *testing.F) {
+	for _, length := range []int{1, 3, 70} {
+		encoded, _ := shortBlock(length)
+		f.Add(encoded[:len(encoded)-4])
+	}
+	f.Fuzz(func(t *testing.T, unsummed []byte) {
+		b, err := block.Open(binary.LittleEndian.AppendUint32(unsummed, crc32.Checksum(unsummed, crc32.MakeTable(crc32.Castagnoli))))
+		if err != nil {
+			return
+		}
+		b.Weight()
+		batch, err := b.Batch()
+		for i := 0; err == nil && i < len(batch.Spans); i++ {
+			var lacking short.LookBack
+			lacking.Need(batch, batch.Spans[i].Records, nil)
+			lacking.Earlier(batch, batch.Spans[0].Records)
+			left := short.Values{}
+			lacking.Finish(left)
+			Check(block.VerifySpans(new(short.Speller).Spell(batch, &batch.Spans[i], left)))
+		}
+	})
+}
