@@ -36,7 +36,7 @@ func TestAFloorIsFoundInBoundedMemoryWhereverTheBulkIs(t *testing.T) {
 				put(t, s, packtest.FromSpan("r", &span))
 			}
 			Check(s.Flush(t.Context()))
-			finder := floorFinder{store: s, held: Must(s.Room("r")), memory: new(block.Memory)}
+			finder := floorFinder{store: s, reads: s.spelling("r", nil), held: Must(s.Room("r")), memory: new(block.Memory)}
 			floor, ok, err := finder.at(RunID{"r", "a", 1}, records)
 			Equal(t, "floor", []any{floor.Chain, ok, err}, []any{chain, true, nil})
 			Equal(t, "it holds a read's worth and a block", finder.weight < source.ReadBytes+3*draftBytes, true)
