@@ -58,6 +58,8 @@ type Options struct {
 	Shared bool
 	// Label, if set, stands for the command in the reducer's name and errors. A command may hold secrets.
 	Label string
+	// Copies is the most requests that are in flight at once. Zero is one for each core, up to eight.
+	Copies int
 }
 
 // Reducer is a reducer.Reducer that asks a command. Each copy of the command
@@ -93,7 +95,7 @@ func New(ctx context.Context, options Options) *Reducer {
 	if options.Unflushed != nil {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
-	copies := min(runtime.NumCPU(), maxCopies)
+	copies := cmp.Or(options.Copies, min(runtime.NumCPU(), maxCopies))
 	options.Label = cmp.Or(options.Label, options.Command)
 	r := &Reducer{options: options, name: "cmd " + options.Label, slots: make(chan struct{}, copies)}
 	r.ctx, r.kill = context.WithCancelCause(ctx)

@@ -27,6 +27,8 @@ type Value struct {
 	Status Status
 	// Partial says that the event also wrote to a key that it wasn't given, and so may have needed that.
 	Partial bool
+	// Reached says that it was seen to read, write or delete such a key.
+	Reached bool
 	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
 	Confined bool
 	// Threw says that the value is Unsure or Rejected because the reducer broke off. A Rejected one is then as it was before.
@@ -266,6 +268,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	after := make([]Value, len(keys))
 	for i := range keys {
 		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond && !reach.threw, reach.confined
+		after[i].Reached = reach.reached
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
@@ -334,7 +337,7 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 }
 
 // reach is what a reducer says of how far its answer holds.
-type reach struct{ beyond, confined, ordered, threw bool }
+type reach struct{ beyond, reached, confined, ordered, threw bool }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
@@ -342,6 +345,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	event.Repeated = r.repeats
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
+		event.Reached = &reach.reached
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })

@@ -164,14 +164,18 @@ func (p *skimmedPart) read(s *skimmer, i int, from, to history.Pos) {
 }
 
 func (p *skimmedPart) readCached(from, to history.Pos) error {
-	one := make([]*history.Record, 1) // they may be too heavy to hold together
+	var records []*history.Record
 	for _, saved := range p.Log.Saved(from, to) {
+		weight := 0
 		for e, err := range p.Log.short(saved.From, saved.To) {
 			if err != nil {
 				return err
 			}
-			one[0] = e.Record
-			p.digest.Add(one)
+			// They may be too heavy to hold together.
+			if records, weight = append(records, e.Record), weight+int(e.Weight); weight > readBytes || e.Pos == saved.To {
+				p.digest.Add(records)
+				records, weight = records[:0], 0
+			}
 		}
 	}
 	return nil
