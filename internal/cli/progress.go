@@ -86,12 +86,20 @@ func (p *progress) Stage(label string) func(done, total int64) {
 
 // Print writes a line in the bar's place. The bar comes back with the next Update.
 func (p *progress) Print(w io.Writer, line string) {
+	_ = p.Aside(func() error { // narration that can't be written fails no work
+		_, err := fmt.Fprintln(w, line)
+		return err
+	})
+}
+
+// Aside is Print, for output whose failure matters.
+func (p *progress) Aside(write func() error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.bar != nil {
 		_ = p.bar.Clear()
 	}
-	fmt.Fprintln(w, line)
+	return write()
 }
 
 // Stop erases the bar. It may be called again.

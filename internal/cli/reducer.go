@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -18,21 +19,27 @@ import (
 	"example.com/splitpoint/reducer/process"
 )
 
+// envReducer is the environment's default for --reducer-cmd.
+const envReducer = "SPLITPOINT_REDUCER"
+
 // reducerFlags says what replays events, where that isn't the program's own reducer.
 type reducerFlags struct {
-	app      *App
-	command  string
-	builds   []string // BUILD=COMMAND
-	timeout  time.Duration
-	shared   bool // as in process.Options
-	discreet bool // others read its name and errors
-	apart    bool // a Go reducer runs in processes of its own
+	app       *App
+	command   string
+	inherited string   // the command that the environment gives, or nothing
+	builds    []string // BUILD=COMMAND
+	timeout   time.Duration
+	shared    bool // as in process.Options
+	discreet  bool // others read its name and errors
+	apart     bool // a Go reducer runs in processes of its own
+	copies    int  // as in process.Options
 }
 
 func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
-	r := &reducerFlags{app: app}
+	r := &reducerFlags{app: app, command: strings.TrimSpace(os.Getenv(envReducer))}
+	r.inherited = r.command
 	flags := cmd.Flags()
-	flags.Func("reducer-cmd", "replay through the shell `COMMAND`, which answers each line {id,payload,before} with {after}", setCommand(&r.command))
+	flags.Func("reducer-cmd", "replay through the shell `COMMAND`, which answers each line {id,payload,before} with {after} (default $"+envReducer+")", setCommand(&r.command))
 	flags.StringArrayVar(&r.builds, "build-cmd", nil, "as --reducer-cmd, for the events that one build applied: `BUILD=COMMAND`, repeatable")
 	flags.String("reducer-version", "", "has no effect")
 	flags.Lookup("reducer-version").Hidden = true
@@ -58,7 +65,7 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 		if r.discreet {
 			label = fmt.Sprintf("#%04x", uint16(xxh3.HashString(command))) // too short to confirm a guess
 		}
-		p := process.New(ctx, process.Options{Command: command, Label: label, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
+		p := process.New(ctx, process.Options{Command: command, Label: label, Timeout: r.timeout, Shared: r.shared, Copies: r.copies, Unflushed: func() {
 			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", label)
 		}})
 		processes = append(processes, p)
@@ -110,7 +117,7 @@ func (r *reducerFlags) replaying(ctx context.Context, work func(*replay.Replayer
 
 // args returns the flags that choose this reducer, for a command that we suggest or start.
 func (r *reducerFlags) args() (args []string) {
-	if r.command != "" {
+	if r.command != "" && r.command != r.inherited { // which may hold secrets, and will be inherited again
 		args = append(args, "--reducer-cmd", r.command)
 	}
 	for _, build := range r.builds {

@@ -278,6 +278,35 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 	return nil, unreachableError{log.Replica, strings.Join(why, "; ")}
 }
 
+// MissingBefore names the missing records that may have led to a root's first state. A snapshot
+// that names no source may have been taken in any unknown place before which its log had fewer events.
+func MissingBefore(forest *lineage.Forest, root *lineage.Life) (missing []source.Missing, _ error) {
+	if root.Start != timeline.Restored {
+		return root.Log.Lacks(max(root.Base, 1), root.Base), nil
+	} else if lost := lacked(lostSource(forest, root)); len(lost) > 0 || !root.Restored() {
+		return lost, nil
+	}
+	loaded, err := root.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range forest.Room.Logs {
+		for _, m := range scope.Unknowns(log) {
+			followsIt := log == root.Log && m.From > root.Base
+			if followsIt || log.Tail == source.Excerpt && m.From > log.End {
+				continue
+			}
+			before, err := log.ProgressAt(m.From - 1)
+			if err != nil {
+				return nil, err
+			} else if loaded.Cut.Contains(before.Cut) && (log == root.Log || !before.Cut.Contains(loaded.Cut)) {
+				missing = append(missing, m)
+			}
+		}
+	}
+	return missing, nil
+}
+
 // lostSource names what is missing of the records that a root's snapshot was taken from, if it says.
 func lostSource(forest *lineage.Forest, root *lineage.Life) error {
 	at := root.Awaits

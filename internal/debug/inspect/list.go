@@ -36,6 +36,69 @@ func List(room *timeline.Room, replica string, since, until source.Bound) (*List
 	return l, err
 }
 
+// ListAll finds a range in each of a room's logs, for a reader that speaks of all of it. So the Missing of a log that
+// never closed has its unknown end, and a member that was never captured gets a listing with no Log.
+func ListAll(room *timeline.Room, since, until source.Bound) (listings []*Listing, err error) {
+	since, until = scope.Defaults(room.Window, since, until)
+	var silent []string
+	for _, log := range room.Logs {
+		if log.Tail == source.Silent {
+			silent = append(silent, log.Replica)
+		}
+	}
+	if len(silent) > 0 { // a recorder that has only just connected looks so
+		if room, err = room.Fresh(silent); err != nil {
+			return nil, err
+		}
+	}
+	var replicas []string
+	for _, log := range room.Logs {
+		replicas = append(replicas, log.Replica)
+	}
+	ranges, err := scope.Open(room, scope.Query{Since: since, Until: until, Replicas: replicas})
+	if err != nil {
+		return nil, err
+	}
+	room = ranges[0].Room
+	if expired := scope.AllExpired(room.Head().Logs...); since.IsZero() && len(expired) > 0 {
+		return nil, Lacking(expired)
+	}
+	for _, log := range room.Logs {
+		l, err := listIn(ranges[0], log.Replica, since, until)
+		if err != nil {
+			return nil, err
+		}
+		endIsUnknown := log.Tail == source.Silent || log.Tail == source.Sealed
+		if until.IsZero() && endIsUnknown && l.From <= l.To {
+			l.missing = scope.Sort(append(l.missing, scope.Tail(log, 0)))
+		}
+		listings = append(listings, l)
+	}
+	for _, member := range room.Members {
+		if _, err := Logs(room, member); err != nil {
+			listings = append(listings, &Listing{missing: lacked(err)})
+		}
+	}
+	return listings, nil
+}
+
+// lacked returns the ranges that an error names, if any.
+func lacked(err error) []source.Missing {
+	if lacking, is := errors.AsType[*source.MissingError](err); is {
+		return lacking.Missing
+	}
+	return nil
+}
+
+// Log returns the log that is listed.
+func (l *Listing) Log() *timeline.Log { return l.log }
+
+// Ranges returns the listed positions, in order. Some may be Missing.
+func (l *Listing) Ranges() []source.Range { return l.ranges }
+
+// Missing returns what the range is known to lack before it is read.
+func (l *Listing) Missing() []source.Missing { return l.missing }
+
 func listIn(bounds *scope.Range, replica string, since, until source.Bound) (*Listing, error) {
 	log, err := bounds.Room.Log(replica)
 	if err != nil {

@@ -61,15 +61,34 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 	return values, g.requireEmptyStart()
 }
 
+// StateAt is State, for what a replica itself held just after a place. The replayer works out a whole state.
+func StateAt(forest *lineage.Forest, at history.Place, r *replay.Replayer) ([]Value, error) {
+	p, err := ownPoint(forest, forest.At(at), at.Pos)
+	if err != nil {
+		return nil, err
+	}
+	p.replayer = r
+	return State(p, StateQuery{})
+}
+
+// ownPoint is a life at one of its own positions, which takes no replay.
+func ownPoint(forest *lineage.Forest, life *lineage.Life, pos history.Pos) (*Point, error) {
+	held, err := life.Log.ProgressAt(pos)
+	if err != nil {
+		return nil, err
+	}
+	p := &Point{forest: forest, life: life, cut: held.Cut}
+	p.Place, p.Hash, p.Sure = life.Place(pos), held.State, !held.Blind
+	return p, nil
+}
+
 // recallIn gathers the states that a room's replicas held before their records.
 func recallIn(forest *lineage.Forest) replay.Recall {
 	return func(e *timeline.Entry) (map[string][]byte, error) {
-		held, err := e.Log.ProgressAt(e.Pos - 1)
+		p, err := ownPoint(forest, forest.At(history.Place{Replica: e.Log.Replica, Pos: e.Pos}), e.Pos-1)
 		if err != nil {
 			return nil, err
 		}
-		p := &Point{forest: forest, life: forest.At(history.Place{Replica: e.Log.Replica, Pos: e.Pos})}
-		p.Place, p.Hash, p.Sure = p.life.Place(e.Pos-1), held.State, !held.Blind
 		g, err := newGatherer(p, nil)
 		for err == nil && !g.done() {
 			err = g.step(nil)

@@ -18,12 +18,7 @@ func Append(b []byte, room, replica string, r *history.Record, state *history.St
 	case history.Event:
 		b = appendEvent(b, r)
 	case history.Restore:
-		b = appendState(append(appendCut(append(b, `,"restore":{`...), r.Extra.Cut), ','), r)
-		if from := r.Extra.From; from.Pos != 0 {
-			b = canon.AppendText(append(b, `,"from":{"replica":`...), from.Replica)
-			b = append(strconv.AppendUint(append(b, `,"pos":`...), uint64(from.Pos), 10), '}')
-		}
-		b = append(b, '}')
+		b = appendRestore(append(b, ','), r)
 	case history.Check:
 		if b = append(b, `,"check":{`...); len(r.Extra.Cut) > 0 {
 			b = append(appendCut(b, r.Extra.Cut), ',')
@@ -46,6 +41,20 @@ func Append(b []byte, room, replica string, r *history.Record, state *history.St
 		}
 	}
 	return append(b, "}\n"...)
+}
+
+// AppendRestore appends a restore's line with no room, replica or position, for whoever loads its state to add those.
+func AppendRestore(b []byte, r *history.Record) []byte {
+	return append(appendRestore(append(b, '{'), r), "}\n"...)
+}
+
+func appendRestore(b []byte, r *history.Record) []byte {
+	b = appendState(append(appendCut(append(b, `"restore":{`...), r.Extra.Cut), ','), r)
+	if from := r.Extra.From; from.Pos != 0 {
+		b = canon.AppendText(append(b, `,"from":{"replica":`...), from.Replica)
+		b = append(strconv.AppendUint(append(b, `,"pos":`...), uint64(from.Pos), 10), '}')
+	}
+	return append(b, '}')
 }
 
 // AppendMembers appends the line in which a replica names all its room's replicas.

@@ -24,6 +24,7 @@ func TestDocuments(t *testing.T) {
 		"runbook.md":     {"bash", "python3"},
 		"../README.md":   {"bash"},
 		"commands.md":    {"bash"},
+		"mending.md":     {"bash", "python3"},
 		"recipes.md":     {"bash", "python3"},
 		"integration.md": {"bash", "python3", "go"},
 	} {
@@ -84,7 +85,7 @@ func converse(t *testing.T, dir string, exchanges []exchange) []string {
 	shell := exec.CommandContext(t.Context(), "bash", "-c", script)
 	shell.Dir, shell.Stdout, shell.Stderr = dir, &output, &output
 	shell.Cancel = func() error { return shell.Process.Signal(syscall.SIGTERM) }
-	shell.Env = append(os.Environ(), "SPLITPOINT_CLUSTER=", "SPLITPOINT_LOCAL=", "SPLITPOINT_WEBHOOK=", "XDG_STATE_HOME="+filepath.Join(dir, "state"),
+	shell.Env = append(os.Environ(), "SPLITPOINT_CLUSTER=", "SPLITPOINT_LOCAL=", "SPLITPOINT_REDUCER=", "SPLITPOINT_WEBHOOK=", "XDG_STATE_HOME="+filepath.Join(dir, "state"),
 		"CHECKOUT="+Must(filepath.Abs("../../..")), "GOWORK=off")
 	_ = shell.Run() // the document shows the exit codes that matter
 	outputs := strings.Split(output.String(), separator)

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/rebuild"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer"
+	"example.com/splitpoint/reducer/kv"
+)
+
+func TestRebuild(t *testing.T) {
+	nine := `0 ` + regexp.QuoteMeta(`{"restore":{"cut":{"x":9},"state":{"x":{"count":9}}}}`) + `\n`
+	for name, c := range map[string]struct{ room, args, want string }{
+		"a sound log":                     {"b: x1-9", "", nine},
+		"wrong outcomes":                  {"b: x1-4 x5! x6-7! x8-9", "", nine},
+		"the first of them":               {"b: x1-4 x5! x6-7! x8-9", "", `0 otherwise than recorded is x:5`},
+		"a damaged snapshot":              {"a: x1-4 x5! x6 \n b: from=a:6 x7-9", "", nine},
+		"one that names no source":        {"a: x1-4 x5! x6 \n b: load=a:6 x7-9", "", nine},
+		"a spoilt one":                    {"a: x1-6 \n b: from=a:6! x7-9", "", nine},
+		"a restart":                       {"b: x1-4 x5! load=b:5 x6-9", "", nine},
+		"a rollback":                      {"b: x1-2! x3-6 from=b:3 x4-9", "", nine},
+		"a duplicate":                     {"b: x1-5 x4 x6-9", "", nine},
+		"a drift":                         {"b: x1-5 drift x6-9 check", "", `0 no event made are left out, the first to key "x" by position 6.*"count":9}`},
+		"a skip":                          {"a: x1-9 \n b: x1-4 x6-9", "", `0 "except":\[\["x:5","x:5"\]\],"state":{"x":{"count":8}}`},
+		"a fault before --since":          {"b: y1 x1-2 x3! x4-6 x7! x8-9", "--since b:6", `0 "state":{"x":{"count":109},"y":{"count":1}}`},
+		"a time in the source's log":      {"a: x1 x2! x3-4 x5! x6 \n b: from=a:6 x7-9", "--since T4", `0 "count":109}`},
+		"a time after the end":            {"b: x1-8 x9!", "--since T9", nine},
+		"a gap":                           {"b: x1-4 x5~ x6-9", "", `3 5 \(gap\)`},
+		"a gap and a check":               {"b: x1-4 x5!~ x6 check x7-9", "", `3 5 \(gap\)`},
+		"a gap and a restart":             {"b: x1-4 x5!~ load=b:5 x6-9", "", `3 5 \(gap\)`},
+		"a gap before --since":            {"b: x1-4 x5~ x6 check x7! x8-9", "--since b:8", nine},
+		"a gap in the source":             {"a: x1-2 x3!~ x4-6 \n b: from=a:6 x7-9", "", `3 3 \(gap\)`},
+		"one in a source that is unnamed": {"a: x1-2 x3!~ x4-6 \n b: load=a:6 x7-9", "", `3 3 \(gap\)`},
+		"one after a stored state":        {"a: x1-6_ check load=a:1 x7~ x8-9 \n b: load=a:1 x7! x8-9", "", nine},
+		"a gap outside the lineage":       {"a: x1-6 \n b: x1-2 x3~ x4 from=a:6 x7! x8-9", "", nine},
+		"a snapshot from before capture":  {"a: x1-4_ \n b: x1-4_ check x5! x6-9", "", nine},
+		"a late start":                    {"b: y1_ x1-4_ x5! x6-9", "", `3 running room`},
+		"an expired start":                {"b: x1-6 x7! x8-9 expire=4", "", `3 ran before retention begins too`},
+		"one that was sound":              {"b: x1-6 x7! x8-9 expire=4", "--since b:5", nine},
+		"an expired key":                  {"b: y1-2 x1-6 x7! x8-9 expire=4", "--since b:5", `3 \(expired\)`},
+		"one that a check lists":          {"b: y1-2 x1-6 x7! check x8-9 expire=4", "--since b:5", `0 "state":{"x":{"count":9},"y":{"count":2}}`},
+		"an unknown replica":              {"a: x1", "", `2 no such replica`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t, newCounters(c.room))
+			s.expect("rebuild r b " + c.args + " => " + c.want)
+			if code, output := s.run("rebuild r b " + c.args); code != 0 && strings.Contains(output, `"restore"`) {
+				t.Errorf("a refusal has a state: %s", output)
+			}
+		})
+	}
+}
+
+func rebuilt(t *testing.T, src source.Source, replica string, r reducer.Reducer) string {
+	result, err := rebuild.Replica(Must(timeline.Open(t.Context(), src, "r")), rebuild.Query{Replica: replica, Replayer: replay.New(r)})
+	if err != nil {
+		return err.Error()
+	}
+	return strings.TrimSpace(string(lines.AppendRestore(nil, result.Restore)))
+}
+
+func TestARebuiltReplicaHasTheStateOfOneThatWasNeverWrong(t *testing.T) {
+	for seed := range uint64(20) {
+		src := new(memory.Source)
+		config := sim.Config{Seed: seed, Events: 1500, Keys: 30, Rate: 50, Repeats: 0.05, Batches: 0.1, Listed: seed%2 == 0}
+		for i, kind := range []sim.Kind{sim.Misapplied, sim.Duplicate, sim.Drift} {
+			config.Faults = append(config.Faults, sim.Fault{Kind: kind, Event: 100*uint64(i) + 50 + seed, Replicas: []int{1}, Add: kind != sim.Drift})
+		}
+		config.Lives = []sim.Life{{Kind: sim.Restart, Event: 600, Replica: 1}, {Kind: sim.Resync, Event: 900, Replica: 2, Peer: 1}}
+		simulate(src, "r", config)
+		sound := Must(timeline.Open(t.Context(), src, "r")).Logs[0]
+		for _, replica := range []string{"b", "c"} {
+			line := `{"room":"r","replica":"z","pos":1,` + rebuilt(t, src, replica, kv.Reducer{})[1:]
+			got := Must(new(lines.Parser).Parse([]byte(line))).Record.Extra.State
+			Equal(t, fmt.Sprint("the hash of ", replica, " with seed ", seed), got, Must(sound.ProgressAt(sound.End)).State)
+		}
+	}
+}
+
+func TestRebuildGivesAMendedReducerTheKeysThatItNeeds(t *testing.T) {
+	event := func(seq int, payload, before, after string) string {
+		return fmt.Sprintf(`{"room":"r","replica":"a","pos":%d,"id":"a:%[1]d","payload":%q,"before":{%s},"after":{%s}}`+"\n", seq, payload, before, after)
+	}
+	mended := reducer.Func("mended", func(e reducer.Event, s reducer.State) error {
+		switch key := strings.Trim(string(e.Payload), `"`); key {
+		case "copy": // which did nothing, by mistake
+			s.Set("to", s.Get("from"))
+		case "reject":
+			return reducer.ErrRejected
+		default:
+			s.Set(key, []byte("1"))
+		}
+		return nil
+	})
+	from, to := event(1, "from", `"from":null`, `"from":1`), event(2, "to", `"to":null`, `"to":5`)
+	for room, want := range map[string]string{
+		from + event(2, "copy", `"to":null`, `"to":null`):    `"state":{"from":1,"to":1}`,
+		from + to + event(3, "copy", `"from":1`, `"from":1`): `"state":{"from":1,"to":1}`,
+		from + event(2, "copy", `"from":1`, `"from":1`):      "writes a new key",
+		from + event(2, "reject", `"from":1`, `"from":2`):    "rejects it",
+	} {
+		if got := rebuilt(t, roomOf(room), "a", mended); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s, from\n%s", got, want, room)
+		}
+	}
+}
+
+type writesAllItIsGiven struct{ kv.Reducer }
+
+func (writesAllItIsGiven) Apply(_ reducer.Event, keys []history.Change) error {
+	for i := range keys {
+		keys[i].After = append([]byte("1"), keys[i].Before...)
+	}
+	return nil
+}
+
+func TestRebuildDoesNotLetAReducerWriteKeysThatItIsOnlyShown(t *testing.T) {
+	room := `{"room":"r","replica":"a","pos":1,"id":"a:1","payload":0,"before":{"x":null},"after":{"x":1}}
+{"room":"r","replica":"a","pos":2,"id":"a:2","payload":0,"before":{"y":null},"after":{"y":2}}`
+	if got := rebuilt(t, roomOf(room), "a", writesAllItIsGiven{}); !strings.Contains(got, `changes the key "x" only if it is given that`) {
+		t.Error(got)
+	}
+}
+
+// appender's whole state is a string, which is its own hash.
+type appender struct{ kv.Reducer }
+
+func (appender) Apply(e reducer.Event, keys []history.Change) error {
+	text := fmt.Appendf(nil, "%s%s", keys[0].Before[:len(keys[0].Before)-1], e.Payload[1:])
+	keys[0].After, keys[1].After = text, text
+	return nil
+}
+
+func TestAWholeStateIsComparedAndRebuilt(t *testing.T) {
+	const sound = `{"room":"r","replica":"a","pos":1,"id":"a:1","payload":"p","whole":{"before":"","after":"p","state":""}}
+{"room":"r","replica":"a","pos":2,"id":"a:2","payload":"q","whole":{"before":"p","after":"pq"}}
+`
+	const damaged = sound + `{"room":"r","replica":"a","pos":3,"id":"a:3","payload":"r","whole":{"before":"pq","after":"pqX"}}
+{"room":"r","replica":"b","pos":1,"restore":{"cut":{"a":3},"whole":{"hash":"pqX","state":"pqX"},"from":{"replica":"a","pos":3}}}
+{"room":"r","replica":"b","pos":2,"id":"a:4","payload":"s","whole":{"before":"pqX","after":"pqXs"}}`
+	noSnapshot := strings.Replace(sound, `,"state":""`, "", 1)
+	Equal(t, "a sound room", string(compareAll(t, roomOf(sound), appender{})[0].Outcome), "reproduced")
+	Equal(t, "one with no snapshot", compareAll(t, roomOf(noSnapshot), appender{})[0].Reason, source.Undecided)
+	Equal(t, "the first difference", compareAll(t, roomOf(damaged), appender{})[0].First.String(), "a:3")
+	Equal(t, "the state", rebuilt(t, roomOf(damaged), "b", appender{}), `{"restore":{"cut":{"a":4},"whole":{"hash":"pqrs","state":"pqrs"}}}`)
+	Equal(t, "one with no snapshot", strings.HasPrefix(rebuilt(t, roomOf(noSnapshot), "a", appender{}), rebuild.ErrUnknown.Error()), true)
+}

@@ -1,0 +1,193 @@
+package compare
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const (
+	// segment is how many positions of a room's logs one core screens in a row.
+	segment = 1 << 15
+	// cacheBytes is small, since many rooms are open at once and few records are read twice.
+	cacheBytes = 16 << 20
+)
+
+var errUnknown = errors.New("its replay is unknown")
+
+// examination is one try at one room.
+type examination struct {
+	*run
+	seed     uint64 // of its fingerprints
+	replayer *replay.Replayer
+	found    differences
+	first    *difference // once it is over, or nil
+	forest   func() (*lineage.Forest, error)
+
+	records, read atomic.Int64
+	length        int64 // of all its ranges
+	advance       func(steps int64)
+
+	deciding sync.Mutex    // or the replicas of a whole state would each replay it
+	unknown  history.Place // the first record whose replay is unknown, or zero
+}
+
+func newExamination(r *run, advance func(steps int64)) *examination {
+	return &examination{run: r, replayer: replay.New(r.Reducer), advance: advance}
+}
+
+// examine fails with a refusal if some of the range can't be compared. What it has found stands all the same.
+func (x *examination) examine(ctx context.Context, room *timeline.Room) error {
+	defer x.replayer.Close()
+	room.CacheBytes, x.seed = cacheBytes, xxh3.HashString(room.Name)
+	listings, err := inspect.ListAll(room, x.Since, x.Until)
+	if err != nil {
+		return err
+	}
+	var ranges []timeline.Skimmed
+	var missing []source.Missing
+	for _, l := range listings {
+		missing = append(missing, l.Missing()...)
+		for _, r := range l.Ranges() {
+			ranges = append(ranges, x.skimming(l.Log(), r))
+		}
+	}
+	if len(ranges) == 0 {
+		return inspect.Lacking(missing)
+	}
+	room = ranges[0].Log.Room // which may be newer
+	x.forest = sync.OnceValues(func() (*lineage.Forest, error) { return lineage.Trace(room) })
+	unread := x.screen(ctx, room, ranges)
+	x.first, err = x.found.earliest(room)
+	if err = cmp.Or(unread, err, inspect.Lacking(scope.Sort(missing))); err != nil {
+		return err
+	}
+	if x.unknown.Pos != 0 && x.first == nil { // after a difference, no whole state is known
+		return fmt.Errorf("position %d of replica %q can't be compared: %w, as when the reducer reads a key that the record doesn't list, or no saved snapshot leads to a whole state", x.unknown.Pos, x.unknown.Replica, errUnknown)
+	}
+	return nil
+}
+
+func (x *examination) skimming(log *timeline.Log, r source.Range) timeline.Skimmed {
+	x.length += int64(r.To + 1 - r.From)
+	return timeline.Skimmed{Log: log, From: r.From, To: r.To, Begin: func(from, to history.Pos) (timeline.Digest, error) {
+		return &screen{examination: x, log: log, length: to + 1 - from, replayer: x.replayer.Fork(), failed: map[string]uint64{}}, nil
+	}}
+}
+
+// screen reads some ranges, once there is memory for as many segments as it will hold at a time.
+func (x *examination) screen(ctx context.Context, room *timeline.Room, ranges []timeline.Skimmed) error {
+	segments := min(1+x.length/int64(len(ranges))/segment, int64(runtime.GOMAXPROCS(0)))
+	if err := x.readers.Acquire(ctx, segments); err != nil {
+		return err
+	}
+	defer x.readers.Release(segments)
+	room.ReadTogether(room.Logs)
+	return timeline.Skim(ranges, segment)
+}
+
+func (x *examination) noteRead(positions history.Pos) {
+	steps := func(read int64) int64 { return int64(roomSteps * float64(read) / float64(x.length)) }
+	read := x.read.Add(int64(positions))
+	x.advance(steps(read) - steps(read-int64(positions)))
+}
+
+// decide reads some records of a log again, in order and with their context, and notes those that differ.
+func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
+	var stood *history.Progress // before the last record that changed nothing
+	for _, d := range doubts {
+		if x.found.hasEarlier(d.id) {
+			continue
+		}
+		e, err := log.At(d.pos)
+		if err != nil {
+			return err
+		}
+		verdict, keys, err := x.replay(e)
+		if verdict == replay.Wrong && !e.Changed() && err == nil {
+			if stood, err = progressBefore(e, stood); err == nil {
+				verdict, err = x.judgeIgnored(e, stood)
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case verdict == replay.Wrong:
+			x.found.add(e, keys)
+		case verdict == replay.Unknown:
+			x.noteUnknown(history.Place{Replica: log.Replica, Pos: e.Pos})
+		}
+	}
+	return nil
+}
+
+func (x *examination) replay(e *timeline.Entry) (replay.Verdict, []string, error) {
+	x.deciding.Lock()
+	defer x.deciding.Unlock()
+	mark := fingerprint(x.seed, e.Record)
+	if x.sound.has(mark) {
+		return replay.Right, nil, nil
+	}
+	verdict, keys, err := check(x.replayer, e)
+	if verdict == replay.Right {
+		x.sound.add(mark)
+	}
+	return verdict, keys, err
+}
+
+func progressBefore(e *timeline.Entry, earlier *history.Progress) (*history.Progress, error) {
+	if earlier == nil {
+		return e.Log.ProgressAt(e.Pos - 1)
+	}
+	return e.Log.Advance(earlier, e.Pos-1)
+}
+
+// judgeIgnored is for an event that a replica ignored, though the reducer would have applied it. That is right of a repeat.
+func (x *examination) judgeIgnored(e *timeline.Entry, before *history.Progress) (replay.Verdict, error) {
+	switch {
+	case before.Cut.Has(e.Dot):
+		return replay.Right, nil
+	case before.Gapped:
+		return replay.Unknown, nil
+	}
+	forest, err := x.forest()
+	if err != nil {
+		return replay.Unknown, err
+	}
+	x.deciding.Lock()
+	defer x.deciding.Unlock()
+	root := forest.At(history.Place{Replica: e.Log.Replica, Pos: e.Pos}).Root()
+	if err := forest.ProbeStart(root); err != nil || root.Attached && before.Cut.Reaches(e.Dot) { // it may have had the event before its log began
+		return replay.Unknown, err
+	}
+	return replay.Wrong, nil
+}
+
+func (x *examination) noteUnknown(at history.Place) {
+	x.deciding.Lock()
+	defer x.deciding.Unlock()
+	if x.unknown.Pos == 0 || judge.ComparePlaces(at, x.unknown) < 0 {
+		x.unknown = at
+	}
+}
+
+func (x *examination) describeFirst(r *Result) {
+	if d := x.first; d != nil {
+		r.Outcome, r.First, r.Replica, r.Pos, r.Build, r.Keys = Differs, &d.id, d.at.Replica, d.at.Pos, d.build, d.keys
+	}
+}

@@ -1,0 +1,126 @@
+package compare
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// soundSet has the fingerprints of records that the reducer has lately reproduced. It forgets one when another
+// takes its slot, which costs only a replay. So replicas share replays even where their positions lie far apart.
+type soundSet [1 << 21]atomic.Uint64
+
+func (s *soundSet) add(mark uint64)      { s[mark%uint64(len(s))].Store(mark) }
+func (s *soundSet) has(mark uint64) bool { return s[mark%uint64(len(s))].Load() == mark }
+
+// fingerprint covers all that a replay is given or is held to. Each part seeds the hash of the next.
+func fingerprint(room uint64, r *history.Record) uint64 {
+	sum := xxh3.HashStringSeed(r.ID.Origin, room+r.ID.Seq)
+	sum = xxh3.HashSeed(r.Payload, xxh3.HashStringSeed(r.MarkedBuild(), sum))
+	for _, c := range r.Changes {
+		sum = xxh3.HashSeed(c.After, xxh3.HashSeed(c.Before, xxh3.HashStringSeed(c.Key, sum)))
+	}
+	return cmp.Or(sum, 1) // an empty slot has zero
+}
+
+// doubt is a record that the screen hasn't cleared.
+type doubt struct {
+	pos history.Pos
+	id  history.ID
+}
+
+// screen is the timeline.Digest of one segment of a log. It clears the records that need no context to be found sound.
+type screen struct {
+	*examination
+	log      *timeline.Log
+	length   history.Pos
+	replayer *replay.Replayer
+	doubts   []doubt           // in order, once it is closed
+	failed   map[string]uint64 // by origin, the number of an event that is likely to be found to differ
+	failure  error
+
+	unreplayed []*history.Record
+	seats      [replay.Seats]timeline.Entry
+}
+
+func (s *screen) Add(records []*history.Record) {
+	s.unreplayed = s.unreplayed[:0]
+	counted := 0
+	for _, r := range records {
+		if r.Kind != history.Event || s.Build != "" && r.Build() != s.Build {
+			continue
+		}
+		switch counted++; {
+		case s.sound.has(fingerprint(s.seed, r)), s.found.hasEarlier(r.ID):
+		case r.Whole(): // its state is worked out from the records before it
+			s.suspect(r)
+		default:
+			s.unreplayed = append(s.unreplayed, r)
+		}
+	}
+	s.records.Add(int64(counted))
+	s.replayer.Together(len(s.unreplayed), s.replay)
+	clear(s.unreplayed)
+}
+
+func (s *screen) replay(replayer *replay.Replayer, seat, task int) {
+	if s.failure != nil {
+		return
+	}
+	r := s.unreplayed[task]
+	if seq, known := s.failed[r.ID.Origin]; known && seq < r.ID.Seq { // it is replayed only if that one is cleared after all
+		s.suspect(r)
+		return
+	}
+	s.seats[seat] = timeline.Entry{Record: r}
+	verdict, _, err := check(replayer, &s.seats[seat])
+	if s.failure = cmp.Or(s.failure, err); verdict == replay.Right {
+		s.sound.add(fingerprint(s.seed, r))
+		return
+	}
+	if s.suspect(r); verdict == replay.Wrong && r.Changed() {
+		s.failed[ownID(r.ID).Origin] = r.ID.Seq
+	}
+}
+
+func (s *screen) suspect(r *history.Record) {
+	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID)})
+}
+
+func (s *screen) Close() {
+	s.examination.replayer.Count(s.replayer.Calls())
+	slices.SortFunc(s.doubts, func(x, y doubt) int { return cmp.Compare(x.pos, y.pos) })
+}
+
+func (s *screen) Deliver() (more bool, _ error) {
+	if s.failure != nil {
+		return false, s.failure
+	}
+	err := s.decide(s.log, s.doubts)
+	s.noteRead(s.length)
+	return true, err
+}
+
+// check replays a record from its own values, and names the keys for which the reducer gives others.
+// A record lists every key that its event wrote, so it isn't reproduced by a replay that writes another,
+// and says nothing of one that reads another.
+func check(r *replay.Replayer, e *timeline.Entry) (verdict replay.Verdict, keys []string, err error) {
+	verdict, after, err := r.Check(e)
+	if verdict == replay.Right && len(after) > 0 && after[0].Partial {
+		return replay.Wrong, nil, err
+	} else if verdict == replay.Right && len(after) > 0 && after[0].Reached {
+		return replay.Unknown, nil, err
+	}
+	for i := 0; i < len(after) && verdict == replay.Wrong; i++ {
+		if after[i].Status != replay.Sure || string(after[i].Seen) != string(e.Changes[i].After) {
+			keys = append(keys, e.Changes[i].Key)
+		}
+	}
+	return verdict, keys, err
+}

@@ -1,0 +1,200 @@
+package rebuild
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// keyed is a state of which every key is known. An absent one has no entry.
+type keyed struct {
+	replayer *replay.Replayer
+	values   map[string][]byte // copies, so that they hold on to no page of the log
+	// foreseen has replays from records' own values, which were made in a batch.
+	foreseen map[*timeline.Entry][]replay.Value
+}
+
+// startKeyed finds the state at a path's start: from the records before it, or else from those after.
+func startKeyed(p *path, r *replay.Replayer) (*keyed, error) {
+	k := &keyed{replayer: r, values: map[string][]byte{}, foreseen: map[*timeline.Entry][]replay.Value{}}
+	held, err := inspect.StateAt(p.forest, p.start, r)
+	if inspect.IsRefusal(err) {
+		held, err = k.inferStart(p, held)
+	}
+	for _, v := range held {
+		k.set(v.Key, v.Value)
+	}
+	return k, err
+}
+
+// inferStart adds to the keys that are known. Each other held what the first record to give it found, or else what it holds at the end.
+func (k *keyed) inferStart(p *path, known []inspect.Value) ([]inspect.Value, error) {
+	met := map[string]bool{}
+	for _, v := range known {
+		met[v.Key] = true
+	}
+	meet := func(key string, value []byte) {
+		if !met[key] {
+			key = strings.Clone(key)
+			met[key], known = true, append(known, inspect.Value{Key: key, Value: bytes.Clone(value)})
+		}
+	}
+	for e, err := range p.records() {
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range e.Changes {
+			if e.Kind == history.Event {
+				meet(c.Key, c.Before)
+			} else {
+				meet(c.Key, c.After)
+			}
+		}
+		if e.Kind != history.Event && e.Extra.Listed {
+			return known, nil
+		}
+	}
+	last, err := inspect.StateAt(p.forest, p.end, k.replayer)
+	for _, v := range last {
+		meet(v.Key, v.Value)
+	}
+	return known, err
+}
+
+func (k *keyed) set(key string, value []byte) {
+	if len(value) == 0 {
+		delete(k.values, key)
+	} else {
+		k.values[strings.Clone(key)] = bytes.Clone(value)
+	}
+}
+
+// foresee replays, all at once, the events that are likely to find what their records did: their keys are undamaged so far.
+func (k *keyed) foresee(events []*timeline.Entry) (failure error) {
+	var likely []*timeline.Entry
+	damaged := map[string]bool{}
+	for _, e := range events {
+		sound := true
+		for _, c := range e.Changes {
+			if _, met := damaged[c.Key]; !met {
+				damaged[c.Key] = !bytes.Equal(k.values[c.Key], c.Before)
+			}
+			sound = sound && !damaged[c.Key]
+		}
+		if sound {
+			likely = append(likely, e)
+		}
+	}
+	clear(k.foreseen)
+	k.replayer.Together(len(likely), func(r *replay.Replayer, _, task int) {
+		if failure == nil {
+			after, err := r.Apply(likely[task], replay.Before(likely[task]))
+			k.foreseen[likely[task]], failure = after, cmp.Or(failure, err)
+		}
+	})
+	return failure
+}
+
+func (k *keyed) apply(e *timeline.Entry) (asRecorded bool, err error) {
+	if e.Whole() {
+		return false, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
+	}
+	foundAsRecorded := !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(k.values[c.Key], c.Before) })
+	after, isForeseen := k.foreseen[e]
+	if !isForeseen || !foundAsRecorded {
+		after, err = k.replay(e)
+	}
+	if err = cmp.Or(err, requireSure(after)); err != nil {
+		return false, err
+	}
+	var said replay.Value // of how far the answer holds
+	if len(after) > 0 {
+		said = after[0]
+	}
+	asRecorded = !said.Partial && k.matches(e, after)
+	// A record lists all the keys that its own run of the event needed. Any other run may need more, unless the reducer says not.
+	keysSuffice := foundAsRecorded && asRecorded && !said.Reached || said.Confined
+	if !keysSuffice {
+		if e, after, err = k.replayOnAllKeys(e, said.Partial || said.Reached); err != nil {
+			return false, err
+		}
+		asRecorded = k.matches(e, after)
+	}
+	for i, c := range e.Changes {
+		if !bytes.Equal(k.values[c.Key], after[i].Seen) {
+			k.set(c.Key, after[i].Seen)
+		}
+	}
+	return asRecorded, nil
+}
+
+// matches reports whether an outcome is the recorded one. A key that the record doesn't list must be as it was.
+func (k *keyed) matches(e *timeline.Entry, after []replay.Value) bool {
+	return slices.EqualFunc(after, e.Changes, func(v replay.Value, c history.Change) bool {
+		if e.Original == nil {
+			return bytes.Equal(v.Seen, c.After)
+		} else if listed := e.Original.Change(c.Key); listed != nil {
+			return bytes.Equal(v.Seen, listed.After)
+		}
+		return bytes.Equal(v.Seen, k.values[c.Key])
+	})
+}
+
+func (k *keyed) replay(e *timeline.Entry) ([]replay.Value, error) {
+	before := make([]replay.Value, len(e.Changes))
+	for i, c := range e.Changes {
+		before[i].Seen = k.values[c.Key]
+	}
+	return k.replayer.Apply(e, before)
+}
+
+// replayOnAllKeys returns the record with every key of the state, and its outcome. The event may change
+// another key than its own only if it has been seen to reach for one, since some reducers write whatever they are given.
+func (k *keyed) replayOnAllKeys(e *timeline.Entry, mayWriteOthers bool) (*timeline.Entry, []replay.Value, error) {
+	keys := slices.Collect(maps.Keys(k.values))
+	for _, c := range e.Changes {
+		keys = append(keys, c.Key)
+	}
+	slices.Sort(keys)
+	wide := replay.Rekey(e, slices.Compact(keys))
+	after, err := k.replay(wide)
+	if err = cmp.Or(err, requireSure(after)); err != nil {
+		return nil, nil, err
+	}
+	for i, c := range wide.Changes {
+		if after[i].Partial {
+			return nil, nil, fmt.Errorf("%w: the reducer writes a new key, which the record doesn't name", ErrUnknown)
+		} else if !mayWriteOthers && e.Change(c.Key) == nil && !bytes.Equal(after[i].Seen, k.values[c.Key]) {
+			return nil, nil, fmt.Errorf(`%w: the reducer changes the key %q only if it is given that; have it answer "confined" where it needs no other keys`, ErrUnknown, c.Key)
+		}
+	}
+	return wide, after, nil
+}
+
+func requireSure(after []replay.Value) error {
+	for _, v := range after {
+		switch v.Status {
+		case replay.Rejected:
+			return fmt.Errorf("%w: the reducer rejects it", ErrUnknown)
+		case replay.Unsure:
+			return fmt.Errorf("%w: the reducer throws, or its outcome goes by the order of fields", ErrUnknown)
+		}
+	}
+	return nil
+}
+
+func (k *keyed) fill(restore *history.Record) error {
+	restore.Extra.Listed = true
+	for _, key := range slices.Sorted(maps.Keys(k.values)) {
+		restore.Changes = append(restore.Changes, history.Change{Key: key, After: k.values[key]})
+	}
+	return nil
+}

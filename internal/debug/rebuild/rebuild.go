@@ -1,0 +1,196 @@
+// Package rebuild works out the state that a replica should have. It applies the events of its lineage again, each
+// once, with a state of its own: so no wrong outcome, repeat, drift or spoilt snapshot on the way leaves a trace.
+//
+// It can't add an event that the lineage never had. The result's cut says which those are.
+package rebuild
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// ErrUnknown is the refusal for a state that the records and the reducer don't settle.
+var ErrUnknown = errors.New("the state is unknown")
+
+// Query names the state.
+type Query struct {
+	Replica string
+	// Since, unless it is zero, is the caller's word that the lineage was sound up to there.
+	Since    source.Bound
+	Replayer *replay.Replayer
+	Progress func(done, total int64) // optional
+}
+
+// Result is a state that has been rebuilt.
+type Result struct {
+	Restore *history.Record // has the state and its cut
+	From    history.Place   // the last record that was taken as it is; position zero is a log's start
+	Through history.Place
+	Events  int64 // that were applied
+	// Departs is the first event that came out otherwise than its record says, or nil.
+	Departs *history.ID
+	Notes   []string
+}
+
+// state is a replica's state, by keys or whole.
+type state interface {
+	// foresee is told of the events that apply will get next.
+	foresee(events []*timeline.Entry) error
+	// apply reports whether the event left what its record says.
+	apply(e *timeline.Entry) (asRecorded bool, _ error)
+	// fill gives a restore the state.
+	fill(restore *history.Record) error
+}
+
+const (
+	// A batch of records is foreseen together. These bound it.
+	batchRecords, batchBytes = 4 * replay.Seats, 16 << 20
+)
+
+// rebuilder goes along a path.
+type rebuilder struct {
+	*path
+	Query
+	Result
+	state      state
+	applied    *history.Cut
+	firstBuild string
+	recorded   *lineage.State // what the records leave, which shows a change that no event made
+	drifted    bool
+}
+
+// Replica rebuilds the state at the end of a replica's saved log.
+func Replica(room *timeline.Room, q Query) (*Result, error) {
+	p, err := findPath(room, q)
+	if err != nil {
+		return nil, err
+	}
+	r := &rebuilder{path: p, Query: q, Result: Result{Through: p.end, Notes: p.notes}}
+	if err := r.begin(); err != nil {
+		return nil, err
+	}
+	var batch []*timeline.Entry
+	var read int64
+	weight := 0
+	for e, err := range p.records() {
+		if err != nil {
+			return nil, err
+		}
+		if batch, weight = append(batch, e), weight+int(e.Weight); len(batch) < batchRecords && weight < batchBytes {
+			continue
+		}
+		if err := r.take(batch); err != nil {
+			return nil, err
+		}
+		if read, batch, weight = read+int64(len(batch)), batch[:0], 0; q.Progress != nil {
+			q.Progress(read, p.length())
+		}
+	}
+	if err := r.take(batch); err != nil {
+		return nil, err
+	}
+	if p.root.Attached && p.cut.HasHoles() {
+		return nil, fmt.Errorf("%w, and no restore or check with a cut says which events the replica had then", inspect.ErrLateStart)
+	}
+	r.Restore = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: p.cut.Bytes()}}
+	return &r.Result, r.state.fill(r.Restore)
+}
+
+func (r *rebuilder) begin() error {
+	whole, err := r.isWhole()
+	if err != nil {
+		return err
+	}
+	if whole {
+		r.state, err = startWhole(r.path, r.Replayer)
+	} else {
+		r.state, err = startKeyed(r.path, r.Replayer)
+	}
+	if err != nil {
+		return err
+	}
+	stood, err := r.progressAt(r.start)
+	if err != nil {
+		return err
+	}
+	r.From, r.applied, r.recorded = r.start, stood.Cut.Clone(), &lineage.State{Values: map[string]uint64{}}
+	return nil
+}
+
+// take applies those of some records that are new events.
+func (r *rebuilder) take(records []*timeline.Entry) error {
+	var events []*timeline.Entry
+	for _, e := range records {
+		r.noteDrift(e)
+		if e.Kind != history.Event {
+			if err := r.passState(e); err != nil {
+				return err
+			}
+		} else if !r.predatesCapture(e) && r.applied.Apply(e.Dot, e.ParentDots) {
+			events = append(events, e)
+		}
+	}
+	if err := r.state.foresee(events); err != nil {
+		return err
+	}
+	for _, e := range events {
+		if err := r.apply(e); err != nil {
+			return fmt.Errorf("event %q, at position %d of replica %q: %w", e.ID, e.Pos, e.Log.Replica, err)
+		}
+	}
+	return nil
+}
+
+func (r *rebuilder) apply(e *timeline.Entry) error {
+	asRecorded, err := r.state.apply(e)
+	if r.Events++; r.Events == 1 {
+		r.firstBuild = e.Build()
+	}
+	if err != nil || asRecorded || r.Departs != nil {
+		return err
+	}
+	if r.Departs = new(e.ID); r.startsAtExpiry && e.Build() == r.firstBuild {
+		return fmt.Errorf("%w: build %q got it wrong, and ran before retention begins too; give --since if the state was sound then", ErrUnknown, e.Build())
+	}
+	return nil
+}
+
+// predatesCapture reports whether a record is of an event that a log which began in a running room had before it began.
+func (r *rebuilder) predatesCapture(e *timeline.Entry) bool {
+	return r.root.Attached && r.applied.Reaches(e.Dot) && !e.Changed()
+}
+
+// passState goes on with the rebuilt state in place of a restore's or a check's. In a log that
+// began in a running room, their cuts say which events came before. In any other, a snapshot must bring none.
+func (r *rebuilder) passState(e *timeline.Entry) error {
+	stated, err := history.ReadCut(r.applied.Origins(), e.Extra.Cut)
+	switch {
+	case err != nil:
+		return err
+	case r.root.Attached:
+		r.applied, r.cut = r.applied.Union(stated), r.cut.Union(stated)
+	case e.Kind == history.Restore && !r.applied.Filled().Contains(stated):
+		return fmt.Errorf("%w: the snapshot at position %d of replica %q has events that its source's records don't", ErrUnknown, e.Pos, e.Log.Replica)
+	}
+	return nil
+}
+
+// noteDrift says once that a change is lost which no event made, since it may have been meant, as in a migration.
+func (r *rebuilder) noteDrift(e *timeline.Entry) {
+	if r.drifted {
+		return
+	}
+	r.recorded.Take(e, func(key string, _, _ uint64) {
+		if !r.drifted {
+			r.Notes = append(r.Notes, fmt.Sprintf("changes that no event made are left out, the first to key %q by position %d of replica %q", key, e.Pos, e.Log.Replica))
+		}
+		r.drifted = true
+	})
+}
