@@ -81,10 +81,10 @@ func (c *compareCall) compare(ctx context.Context, src source.Source) (err error
 
 func describeComparison(r compare.Result) string {
 	line := fmt.Sprintf("room %s: %s", render.Name(r.Room), r.Outcome)
-	switch {
-	case r.Outcome == compare.Refused:
+	switch r.Outcome {
+	case compare.Refused:
 		return line + ": " + render.Line(r.Detail)
-	case r.Outcome == compare.Reproduced:
+	case compare.Reproduced:
 		return line
 	}
 	line += fmt.Sprintf(": first at event %s, position %d of %s, build %s", render.Name(r.First.String()), r.Pos, render.Name(r.Replica), render.Name(r.Build))
