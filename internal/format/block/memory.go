@@ -1,6 +1,9 @@
 package block
 
-import "example.com/splitpoint/history"
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/short"
+)
 
 // Memory holds decoded records, for a reader that is soon done with them. The zero value is ready.
 type Memory struct {
@@ -23,4 +26,12 @@ func carve[T any](slab *[]T, n int) []T {
 	start := len(*slab)
 	*slab = (*slab)[:start+n]
 	return (*slab)[start : start : start+n]
+}
+
+// BatchMemory holds one decoded batch at a time. The zero value is ready.
+type BatchMemory struct {
+	batch    short.Batch
+	sections [3][]byte
+	records  []short.Record
+	first    firstTimes
 }

@@ -23,6 +23,8 @@ import (
 // ErrShort reports a block that only a short.Speller can read.
 var ErrShort = errors.New("the block has short records, which must be spelled out")
 
+var errMalformedShort = fmt.Errorf("%w: malformed short records", ErrDamaged)
+
 // IsShort reports whether a sound block's records may be short.
 func IsShort(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == shortVersion }
 
@@ -117,36 +119,42 @@ func (f firstTimes) note(c *clock, body int, units int64) {
 }
 
 // Batch decodes a block that IsShort.
-func (b *Block) Batch() (*short.Batch, error) {
+func (b *Block) Batch() (*short.Batch, error) { return b.BatchIn(new(BatchMemory)) }
+
+// BatchIn is Batch, with a result that is valid until the memory's next use.
+func (b *Block) BatchIn(m *BatchMemory) (*short.Batch, error) {
 	checkpoints, err := b.readCheckpoints()
 	if err != nil {
 		return nil, err
 	}
-	malformed := fmt.Errorf("%w: malformed short records", ErrDamaged)
 	in := field.NewReader(b.records)
 	c, count, _, _, _ := readClock(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	var sections [3]field.Reader
 	for i := range sections {
-		plain, err := readSection(&in).expand(nil)
-		if sections[i] = field.NewReader(plain); err != nil {
-			return nil, malformed
+		m.sections[i], err = readSection(&in).expand(m.sections[i])
+		if sections[i] = field.NewReader(m.sections[i]); err != nil {
+			return nil, errMalformedShort
 		}
 	}
 	order, times, bodies := &sections[0], &sections[1], &sections[2]
 	if !b.short || !in.Done() || c.unit == 0 || count > uint64(min(len(bodies.Rest()), MaxRecords)) {
-		return nil, malformed
+		return nil, errMalformedShort
 	}
-	batch := &short.Batch{Bodies: make([][]byte, count), Spans: make([]short.Span, len(b.Extents))}
+	batch := &m.batch
+	batch.Reset()
+	batch.Bodies, batch.Spans = slices.Grow(batch.Bodies, int(count))[:count], slices.Grow(batch.Spans, len(b.Extents))[:len(b.Extents)]
 	for i := range batch.Bodies {
 		batch.Bodies[i] = bodies.Bytes()
 	}
-	first, records := make(firstTimes, count), make([]short.Record, 0, min(len(order.Rest()), MaxRecords))
+	m.first.reset(int(count))
+	m.records = slices.Grow(m.records[:0], min(len(order.Rest()), MaxRecords))
+	first, records := m.first, m.records
 	for i, e := range b.Extents {
 		c.startSpan(e.LastTime)
 		start, body := len(records), -1
 		for range e.Len() {
 			if body += 1 + int(order.Int()); uint(body) >= uint(count) || order.Failed() {
-				return nil, malformed
+				return nil, errMalformedShort
 			}
 			units := first.predict(&c, body) + times.Int()
 			first.note(&c, body, units)
@@ -158,7 +166,7 @@ func (b *Block) Batch() (*short.Batch, error) {
 		}
 	}
 	if !order.Done() || !times.Done() || !bodies.Done() {
-		return nil, malformed
+		return nil, errMalformedShort
 	}
 	return batch, nil
 }

@@ -3,6 +3,7 @@ package block_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"testing"
 
@@ -70,4 +71,33 @@ func FuzzShortBlock(f *testing.F) {
 			Check(block.VerifySpans(new(short.Speller).Spell(batch, &batch.Spans[i], left)))
 		}
 	})
+}
+
+// describe spells an outline out, so that two can be compared whatever their texts' numbers.
+func describe(o *block.Outline) (lines []string) {
+	uses := o.Uses
+	for _, cell := range o.Cells {
+		e := &o.Events[cell]
+		line := fmt.Sprint(cell, e.OutlineDot, o.ParentsOf(e), e.Spans, string(o.Bytes(e.Payload)))
+		for _, id := range o.KeysOf(e) {
+			k, use := o.Keys[id], uses[0]
+			line += fmt.Sprint(id, k.Name, k.Hash, k.Spans, k.Found, o.Bytes(use.Before), o.Hash(use.Before), o.Bytes(use.After), o.Hash(use.After))
+			uses = uses[1:]
+		}
+		lines = append(lines, line)
+	}
+	return append(lines, fmt.Sprint(o.Origins, o.Extras))
+}
+
+func TestAnOutlineOfSpansIsThatOfTheirBlock(t *testing.T) {
+	encoded, _ := shortBlock(1200)
+	batch, speller := Must(Must(block.Open(encoded)).Batch()), new(short.Speller)
+	spans := []history.Span{packtest.NewLog("r", "c", 2, 30).Span(1, 3, 30)}
+	for i := range batch.Spans {
+		spans = append(spans, speller.Spell(batch, &batch.Spans[i], short.Values{})...)
+	}
+	var got, want block.Outline
+	Check(got.ReadSpans(spans))
+	Check(want.Read(Must(block.Open(Must(block.Append(nil, "r", spans)))), nil))
+	Equal(t, "outline", describe(&got), describe(&want))
 }
