@@ -53,7 +53,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Listing the splits after the first](later-splits.md) | Which later splits may be only the first one again, and what does leaving them out cost? |
 | [Posting suspects](posted-suspects.md) | How does a split that the gate doubts still page, with nobody blamed? |
 | [Repeating alerts](repeated-alerts.md) | How does a page outlast a restart of Alertmanager, or of the sweeper? |
-| [Streaming blocks to the sweeper](streaming-blocks.md) | Which rooms need no visit, and why are they all still visited? |
+| [Streaming blocks to the sweeper](streaming-blocks.md) | Which rooms need no visit, and what does the sweeper still spend? |
 | [The sweeper's driver](the-sweepers-driver.md) | Where does the verdict end and a visit begin, and why do the stages no longer ask who calls? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |

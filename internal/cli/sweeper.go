@@ -32,6 +32,7 @@ over from one that stops. They keep nothing that they can't work out again.`,
 	}
 	from, sweeper, service := addClusterFlag(cmd), addSweeperFlags(cmd, app), addServiceFlags(cmd, app)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "write the process id and the metrics' address to `DIR`")
+	cmd.Flags().StringVar(&options.Zone, "zone", "", "read new blocks from the nodes in `ZONE`, where a room has one")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.Log, options.Metrics, options.ClusterFile = service.start(), service.metrics, from.cluster
 		options.OnReady = func() { fmt.Fprintln(app.Stdout, "ready") }

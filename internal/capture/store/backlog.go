@@ -30,6 +30,7 @@ type backlog struct {
 
 	mu      sync.Mutex
 	waiting dueHeap
+	young   []youngDraft // in the order that they began (newblocks_drafts.go)
 	ready   []*draft
 	leaving int64          // bytes of the drafts that are becoming blocks
 	sealed  int            // drafts so far
@@ -108,6 +109,7 @@ func (b *backlog) enlist(d *draft, commit uint64) {
 	if !d.room.sealedOne {
 		spread = b.horizon * 7 / 8
 	}
+	b.young = append(b.young, youngDraft{d, time.Now()})
 	heap.Push(&b.waiting, due{b.clock.Load() + b.horizon - b.jitter.Int64N(spread), d})
 }
 

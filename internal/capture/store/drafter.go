@@ -138,13 +138,18 @@ func (dr *drafter) sealPassed(r *room) {
 func (dr *drafter) sealDue(all bool) {
 	now := dr.backlog.clock.Load()
 	for d := dr.backlog.nextDue(now, all); d != nil; d = dr.backlog.nextDue(now, all) {
-		d.room.mu.Lock()
-		if !d.sealed && !all {
-			dr.handOn(d)
-		}
-		dr.seal(d)
-		d.room.mu.Unlock()
+		dr.sealNow(d, !all)
 	}
+}
+
+// sealNow seals a draft of a room that isn't locked. If its logs go on, their tips get a new one.
+func (dr *drafter) sealNow(d *draft, logsGoOn bool) {
+	d.room.mu.Lock()
+	defer d.room.mu.Unlock()
+	if !d.sealed && logsGoOn {
+		dr.handOn(d)
+	}
+	dr.seal(d)
 }
 
 var pieceCopies = sync.Pool{New: func() any { return new([]piece) }}

@@ -42,6 +42,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 		}
 	}()
 	var entry, framed []byte
+	var young []shelved
 	for _, b := range blocks {
 		if b.Opened == nil {
 			if b.Opened, err = block.Open(b.Data); err != nil {
@@ -62,6 +63,9 @@ func (s *Store) Import(blocks []Block) (err error) {
 			return s.health.Fail(err)
 		}
 		imported, entry = append(imported, describeBlock(at, b.Opened)), at.append(entry)
+		if s.Now().Sub(b.Arrived) < recentFor {
+			young = append(young, imported[len(imported)-1])
+		}
 	}
 	if len(imported) == 0 {
 		return nil
@@ -76,6 +80,9 @@ func (s *Store) Import(blocks []Block) (err error) {
 	err = s.log.write(importEntry, entry, func(uint64) error { return s.journal.fileByRoom(imported) })
 	for i := range imported {
 		s.AwaitCut(imported[i].room)
+	}
+	for i := 0; i < len(young) && err == nil; i++ {
+		s.newlyFiled.add(young[i].room, young[i].at)
 	}
 	return err
 }

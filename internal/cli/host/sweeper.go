@@ -14,7 +14,6 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/reducer"
 )
 
 const (
@@ -28,8 +27,9 @@ const (
 type SweeperOptions struct {
 	Options
 	ClusterFile string
-	Reducers    map[string]reducer.Reducer // as in sweep.NewExaminer
+	Reducers    sweep.Reducers
 	Delivery    sweep.Delivery
+	Zone        string // as in sweep.Options
 }
 
 // RunSweeper runs a sweeper until ctx ends. It is ready at once, whether or not a node is.
@@ -66,6 +66,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,
 		Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
+		Watcher: &sweep.Watcher{Source: nodes, Reducers: options.Reducers, MemoryBytes: memory / 8}, Zone: options.Zone,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

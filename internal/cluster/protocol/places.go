@@ -39,6 +39,9 @@ type Share [cluster.Partitions / 8]byte
 // Add puts a partition in the set.
 func (s *Share) Add(p cluster.Partition) { s[p/8] |= 1 << (p % 8) }
 
+// Drop takes a partition out of the set.
+func (s *Share) Drop(p cluster.Partition) { s[p/8] &^= 1 << (p % 8) }
+
 // Has reports whether a partition is in the set.
 func (s *Share) Has(p cluster.Partition) bool { return s[p/8]&(1<<(p%8)) != 0 }
 

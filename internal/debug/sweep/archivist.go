@@ -18,7 +18,6 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/report"
-	"example.com/splitpoint/reducer"
 )
 
 const (
@@ -35,7 +34,7 @@ type Archivist struct {
 	sweeper  *Sweeper
 	nodes    *client.Client
 	annals   *Annals
-	reducers map[string]reducer.Reducer
+	reducers Reducers
 
 	places, proving *semaphore.Weighted
 	warnings        rate.Sometimes
@@ -50,8 +49,8 @@ type errand struct {
 	due      time.Time
 }
 
-// NewArchivist takes reducers as NewExaminer does.
-func NewArchivist(sweeper *Sweeper, nodes *client.Client, reducers map[string]reducer.Reducer) *Archivist {
+// NewArchivist returns one that is yet to Run.
+func NewArchivist(sweeper *Sweeper, nodes *client.Client, reducers Reducers) *Archivist {
 	return &Archivist{
 		sweeper: sweeper, nodes: nodes, annals: NewAnnals(nodes), reducers: reducers,
 		places: semaphore.NewWeighted(roomsAtOnce), proving: semaphore.NewWeighted(proofsAtOnce),

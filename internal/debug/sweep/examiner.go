@@ -17,21 +17,32 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+// Reducers has each for the rooms with some prefix, of which the longest counts. There must be one for "".
+type Reducers map[string]reducer.Reducer
+
+func (r Reducers) prefixOf(room string) (longest string) {
+	for prefix := range r {
+		if len(prefix) > len(longest) && strings.HasPrefix(room, prefix) {
+			longest = prefix
+		}
+	}
+	return longest
+}
+
 // Examiner visits each room with its own reducer.
 type Examiner struct {
 	Name string // of its reducers
 
 	unaided  *visit.Sweeper // has no reducer and stores nothing, which leaves its work to be done again with the reducer
-	prefixes []string       // sorted, so of those that match a room the longest is the last
+	reducers Reducers
 	sweepers map[string]*visit.Sweeper
 }
 
-// NewExaminer takes reducers by a prefix of rooms' names. There must be one for "".
-// They share memoryBytes, as in visit.Sweeper.
-func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[string]reducer.Reducer, memoryBytes uint64) *Examiner {
-	e := &Examiner{Name: reducers[""].Name(), unaided: visit.NewSweeper(src, nil, noReducer{}), prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*visit.Sweeper{}}
+// NewExaminer returns one whose reducers share memoryBytes, as in visit.Sweeper.
+func NewExaminer(src source.Source, writer source.MarkWriter, reducers Reducers, memoryBytes uint64) *Examiner {
+	e := &Examiner{Name: reducers[""].Name(), unaided: visit.NewSweeper(src, nil, noReducer{}), reducers: reducers, sweepers: map[string]*visit.Sweeper{}}
 	e.unaided.MemoryBytes = memoryBytes / uint64(len(reducers))
-	for _, prefix := range e.prefixes {
+	for _, prefix := range slices.Sorted(maps.Keys(reducers)) {
 		e.sweepers[prefix] = visit.NewSweeper(src, writer, reducers[prefix])
 		e.sweepers[prefix].MemoryBytes = memoryBytes / uint64(len(reducers))
 		if prefix != "" {
@@ -70,13 +81,8 @@ func (e *Examiner) Visit(ctx context.Context, room string) (visit.Swept, error) 
 // Release is for Options.Release.
 func (e *Examiner) Release(room string) { e.sweeperOf(room).Release(room) }
 
-func (e *Examiner) sweeperOf(room string) (sweeper *visit.Sweeper) {
-	for _, prefix := range e.prefixes {
-		if strings.HasPrefix(room, prefix) {
-			sweeper = e.sweepers[prefix]
-		}
-	}
-	return sweeper
+func (e *Examiner) sweeperOf(room string) *visit.Sweeper {
+	return e.sweepers[e.reducers.prefixOf(room)]
 }
 
 type noReducer struct{}

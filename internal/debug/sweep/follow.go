@@ -25,6 +25,7 @@ type follower struct {
 	listed uint64 // the takeover since which all the rooms that the node may have news of are taken in
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
+	stream             stream
 }
 
 func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
@@ -37,6 +38,9 @@ func (s *Sweeper) follow(ctx context.Context, peer *wire.Peer) {
 	s.mu.Unlock()
 	var running sync.WaitGroup
 	running.Go(func() { s.followChanges(ctx, f, peer) })
+	if s.options.Watcher != nil {
+		running.Go(func() { s.followBlocks(ctx, &f.stream, peer) })
+	}
 	s.keepCheckingIn(ctx, f, peer)
 	running.Wait()
 	s.mu.Lock()

@@ -15,10 +15,14 @@ const (
 	// busyWorkers don't grow with the machine, whose cores other programs may have.
 	// The busiest room can go before those that wait, but not before those under way.
 	busyWorkers = 16
+	// alarmedWorkers make the first listings of rooms whose blocks aren't calm. They wait for the reducer, and for recorders.
+	alarmedWorkers = 64
 	// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
 	quietWorkers = 512
 	// overdueWorkers is how many of those go on while busy rooms wait or the cores are full, as when a new sweeper opens every room.
 	overdueWorkers = 32
+	// yieldingWorkers is how many of the quiet or the busy go on while alarmed rooms wait.
+	yieldingWorkers = 4
 	// backlogWorkers are few, since each of their visits uses every core.
 	backlogWorkers = 4
 	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
@@ -54,7 +58,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		default:
 			l.queue = l.queue[1:]
 		}
-		for _, waiting := range []*lane{l, &s.quiet} {
+		for _, waiting := range []*lane{l, &s.busy, &s.quiet} {
 			if s.mayTake(waiting, now) {
 				signal(waiting.ready)
 			}
@@ -68,16 +72,28 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 	return nil, time.Time{}
 }
 
-// mayTake holds quiet rooms back while busy ones wait. All visits under way share
-// the cores equally, so the only way to put some first is not to start the others.
-func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	switch {
-	case len(l.queue) == 0 || l != &s.quiet:
-		return len(l.queue) > 0
-	case l.underWay >= overdueWorkers:
-		return len(s.busy.queue) == 0 && !crowded()
+// laneOf puts a room that may have a new split before all others.
+func (s *Sweeper) laneOf(r *room, usual *lane) *lane {
+	if r.isAlarmed {
+		return &s.alarmed
 	}
-	return len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay
+	return usual
+}
+
+// mayTake holds busy rooms back while alarmed ones wait, and quiet rooms while either do. All visits under way
+// share the cores equally, so the only way to put some first is not to start the others.
+func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
+	if len(l.queue) == 0 || l != &s.quiet && l != &s.busy {
+		return len(l.queue) > 0
+	}
+	givesWay := len(s.alarmed.queue) > 0 || l == &s.quiet && len(s.busy.queue) > 0
+	switch {
+	case len(s.alarmed.queue) > 0 && l.underWay >= yieldingWorkers:
+		return false
+	case l == &s.quiet && l.underWay >= overdueWorkers:
+		return !givesWay && !crowded()
+	}
+	return !givesWay || now.Sub(l.queue[0].due) >= maxGivingWay
 }
 
 // crowded reports whether goroutines wait for the cores, so that more visits at once would only make each slower.

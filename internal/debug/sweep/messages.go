@@ -8,6 +8,9 @@
 // sweepers that disagree on it for a moment do some work twice, which is harmless.
 // Sweepers share rooms only with those whose credentials have the same prefix.
 //
+// With many rooms it compares their new blocks, and visits only those that package calm
+// can't vouch for (stream.go, watch.go).
+//
 // Check-ins also carry a report on each room in which something is amiss, for
 // [Survey] to list. A Board keeps them only in memory: sweepers send them again,
 // and find them again in the marks.

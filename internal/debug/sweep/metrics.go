@@ -3,6 +3,7 @@ package sweep
 import (
 	"errors"
 	"fmt"
+	"maps"
 
 	"example.com/splitpoint/internal/cluster/monitor"
 )
@@ -11,6 +12,7 @@ import (
 func (s *Sweeper) Measure(m monitor.Sample) {
 	s.mu.Lock()
 	s.takeStock() // or the gauges could lag behind what `splits` lists
+	streamed, referrals, watchBytes := s.streamed, maps.Clone(s.streamed.referrals), s.watchBytes
 	s.mu.Unlock()
 	status := s.Status()
 	m.Flag("sweeper_starting", "It has taken rooms over, and not yet looked at each.", status.Starting)
@@ -28,6 +30,12 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Gauge("sweeper_webhook_queue_age_seconds", "Age of the oldest of those.", status.UnpostedFor.Seconds())
 	m.Gauge("sweeper_split_rooms", "Rooms of its share that have split.", float64(status.Splits))
 	m.Gauge("sweeper_unkept_rooms", "Rooms with a listed split that it has yet to prove and save on the nodes.", float64(s.unkept.Load()))
+	m.Gauge("sweeper_calm_rooms", "Rooms whose new blocks it compares, in place of visits.", float64(streamed.watched))
+	m.Gauge("sweeper_calm_bytes", "Memory that it keeps for those comparisons.", float64(watchBytes))
+	m.Counter("sweeper_streamed_records_total", "Records that it has compared in new blocks.", float64(streamed.records))
+	for why, times := range referrals {
+		m.Counter("sweeper_referrals_total", "Times that such a comparison has asked for a visit.", float64(times), "why", why)
+	}
 	m.Counter("sweeper_new_splits_total", "Splits that it was the first to find.", float64(status.NewSplits))
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
 	m.Counter("sweeper_failures_total", "Visits that failed.", float64(status.Failures))

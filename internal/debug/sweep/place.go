@@ -63,7 +63,7 @@ func (s *Sweeper) owedRooms(home string) (owed []string) {
 		add(room, cluster.PartitionOf(room))
 	}
 	for _, r := range s.rooms {
-		if s.files[r.name] == nil && (r.awaitsVisit() || now.Sub(r.changed) < forgetAfter) {
+		if s.files[r.name] == nil && (r.awaitsVisit() || !r.deferred.IsZero() || now.Sub(r.changed) < forgetAfter) {
 			add(r.name, r.partition)
 		}
 	}

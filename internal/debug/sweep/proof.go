@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -59,13 +58,7 @@ func (a *Archivist) reducerOf(room string) reducer.Reducer {
 	if a.sweeper.isBroken(room) {
 		return noReducer{}
 	}
-	var longest string
-	for prefix := range a.reducers {
-		if strings.HasPrefix(room, prefix) && len(prefix) > len(longest) {
-			longest = prefix
-		}
-	}
-	return a.reducers[longest]
+	return a.reducers[a.reducers.prefixOf(room)]
 }
 
 func (s *Sweeper) isBroken(room string) bool {

@@ -32,8 +32,9 @@ type world struct {
 	stop    []func()
 	// alertmanagers, if there are any, take the place of the webhook.
 	alertmanagers []Receiver
-	hooks         []*hook // of alertmanagers, if they can be asked
-	webhook       string  // the digest of the next sweeper's
+	hooks         []*hook  // of alertmanagers, if they can be asked
+	streams       *streams // if the nodes have any
+	webhook       string   // the digest of the next sweeper's
 
 	mu          sync.Mutex
 	serial      uint64
@@ -92,6 +93,7 @@ func (w *world) startNode(i int) {
 	f := feed{w, board.life, i}
 	board.Register(server, f)
 	places.NewKeeper(f, view).Register(server)
+	protocol.Stream.Handle(server, f.stream)
 	w.stop[i] = w.network.Serve(w.t, w.admin.Map.Nodes[i].Addr, server.Serve)
 }
 
@@ -210,7 +212,7 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 			}
 			return w.visit(s, name)
 		},
-		Delivery: w.delivery(),
+		Delivery: w.delivery(), Watcher: w.streams.watcher(), StreamFrom: 10,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -264,6 +266,9 @@ func (w *world) visit(by *Sweeper, name string) (visit.Swept, error) {
 		if r.swept >= seq {
 			swept.Splits = append(swept.Splits, &report.Culprit{Kind: report.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})
 		}
+	}
+	if len(swept.Splits) == 0 && !swept.Behind && !swept.Again && w.streams != nil {
+		swept.Clearance = visit.Clear
 	}
 	cores, delay, failure := w.cores, w.delay, r.failure
 	w.mu.Unlock()

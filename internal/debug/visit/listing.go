@@ -36,6 +36,7 @@ type listed struct {
 	reducerDoubted bool      // the reducer had failed on most records, so it was tried
 	overdue        time.Time // as Swept.Overdue
 	savedPending   int
+	clearance      Clearance // as far as the pass tells
 	// partial says that the last listing was made amid a backlog.
 	partial bool
 }
@@ -73,6 +74,7 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	onlyAnEndWouldTell := suspense && stuck
 	due := news || showsSomething || onlyAnEndWouldTell
 	l.oldest, l.owed = oldest, due || suspense && grew
+	l.clearance = l.clearanceOf(due, suspense, oldest)
 	l.overdue = time.Time{}
 	switch since := time.Since(l.at); {
 	case !due:
@@ -100,6 +102,9 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	}
 	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
 	l.owed, l.reducerDoubted = !l.HoleDue.IsZero(), reducerDoubted
+	if stir == 0 {
+		l.clearance = Clear
+	}
 	if behind {
 		l.Stir++ // so that it is listed again
 	} else {
@@ -113,6 +118,22 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	r.book().Listing, err = json.Marshal(l)
 	now := readListed(r.book().Listing)
 	return endsBacklog || !reflect.DeepEqual(was.Listed, now.Listed), err
+}
+
+// clearanceOf is given whether a listing is due, whether any step waits, and the oldest that do.
+func (l *listed) clearanceOf(due, suspense bool, oldest []history.Place) Clearance {
+	wasRead := func(step history.Place) bool {
+		return slices.ContainsFunc(l.lanes, func(read history.Place) bool { return read.Replica == step.Replica && read.Pos >= step.Pos })
+	}
+	switch {
+	case due:
+		return Unclear
+	case !suspense:
+		return Clear
+	case l.visited.IsZero() || slices.ContainsFunc(oldest, wasRead):
+		return Unmatched
+	}
+	return ClearBefore
 }
 
 // restAfterListing holds a room's listings to a tenth of the time. But on an overloaded

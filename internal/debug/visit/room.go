@@ -100,6 +100,10 @@ func (s *Sweeper) visit(r *room) (swept Swept, err error) {
 	r.Unbind()
 	swept.Listing, swept.Again, swept.Due = r.listed.Listing, r.dirty || r.listed.owed || r.owesRedaction || r.indexesLag, cmp.Or(r.listed.HoleDue, r.listed.VouchDue)
 	swept.Unwatched, swept.Overdue = r.unwatched, r.listed.overdue
+	workIsLeft := swept.Behind || !swept.Due.IsZero() || r.owesRedaction || r.indexesLag
+	if !workIsLeft && r.listed.IsBlank() && r.unwatched == "" {
+		swept.Clearance = r.listed.clearance
+	}
 	return swept, err
 }
 

@@ -63,7 +63,19 @@ type Swept struct {
 	Unaided            bool      // the reducer has failed, and the listing is all that the records alone show
 	Unwatched          string    // says which replica can't be compared since a gap
 	Examined, Replayed int64
+	Clearance          Clearance
 }
+
+// Clearance says how far a room is known to hold nothing that will be listed, and no replica in use that is stuck behind the others.
+type Clearance uint8
+
+// Each says more than the last.
+const (
+	Unclear     Clearance = iota // something is amiss, or work is left
+	Unmatched                    // nothing is so far, but records wait for a match
+	ClearBefore                  // only those do that the last visit hadn't read
+	Clear                        // it holds for all that this visit has read
+)
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer. With no writer it keeps its work in memory.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {

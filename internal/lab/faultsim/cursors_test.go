@@ -48,6 +48,14 @@ func newCursorsSchedule(seed uint64) *schedule {
 	return s
 }
 
+// newStreamSchedule takes a plain, a runs' or a cursors' schedule, and has its sweeper visit only the rooms that aren't calm.
+func newStreamSchedule(seed uint64) *schedule {
+	firsts := []uint64{1, firstRuns, firstCursors}
+	s := newSchedule(seed - firstStream + firsts[seed%uint64(len(firsts))])
+	s.seed, s.sweeping, s.streaming = seed, true, true
+	return s
+}
+
 // restartTheOthers does so once the spell has lasted, and at times once rooms have left memory. Then the spell's node resumes.
 func (s *spell) restartTheOthers(resume func()) {
 	time.Sleep(s.lasts + oneOf(s.random, 0, 0, 0, 70*time.Second))

@@ -14,7 +14,7 @@
 //	zones_test.go                     clusters in three zones, with a recorder that counts nodes
 //	outage_test.go                    a whole zone that fails, or loses its disks
 //	healing_test.go                   a second fault, once the cluster has got over the first by itself
-//	cursors_test.go                   restarts on stored feeds and sweepers' places
+//	cursors_test.go                   restarts on stored feeds and sweepers' places, and streams of blocks
 //	meetings_test.go, guest_test.go   ordinary things that meet, and the recorders that time them
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	again_test.go                     an answer during a cut, against the one after it

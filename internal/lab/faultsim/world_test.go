@@ -115,7 +115,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 	w.clients.Wait()
 
 	if w.recover() {
-		if s.sweepersRestart {
+		if s.sweepersRestart || s.streaming {
 			w.checkListed()
 		}
 		w.checkEveryRoom("after recovery")
@@ -233,10 +233,15 @@ func (w *world) sweepUntil(ctx context.Context) {
 	defer nodes.Close()
 	examiner := visit.NewSweeper(nodes, nodes, kv.Reducer{})
 	examiner.Pace = pace
-	sweep.New(sweep.Options{
+	options := sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Delivery: sweep.Delivery{Receivers: []sweep.Receiver{w.checkFinding}},
 		Visit: examiner.Sweep,
-	}).Run(ctx)
+	}
+	if w.streaming {
+		options.Watcher = &sweep.Watcher{Source: nodes, Reducers: sweep.Reducers{"": kv.Reducer{}}}
+		options.StreamFrom = sweep.AlwaysStream
+	}
+	sweep.New(options).Run(ctx)
 }
 
 // feed has the replicas apply their events, in bursts, and once more when ctx ends.

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/node/internal/calls"
+	"example.com/splitpoint/internal/capture/node/internal/schedule"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// streamPageBlocks keeps a page to a few milliseconds of work.
+const streamPageBlocks = 1024
+
+func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.StreamRequest) (page protocol.StreamPage, _ error) {
+	wanted := func(room string) bool {
+		return request.Share.Has(cluster.PartitionOf(room)) && from.Prefix.Covers(room)
+	}
+	err := n.schedule.Reading(schedule.Sweep).Do(ctx, func() error {
+		found, err := n.store.NewBlocks(store.BlocksWanted{
+			Reader: from, Rooms: wanted, After: store.Cursor{Life: request.After.Life, Serial: request.After.Serial}, Back: request.Back,
+			Count: streamPageBlocks, Bytes: calls.ReplyBytes,
+		})
+		page = protocol.StreamPage{
+			Blocks: make([]protocol.StreamBlock, len(found.Blocks)), Next: protocol.Cursor{Life: found.Next.Life, Serial: found.Next.Serial},
+			Continues: found.Continues, Behind: found.Behind, Within: found.Within,
+		}
+		for i, b := range found.Blocks {
+			page.Blocks[i] = protocol.StreamBlock{Room: b.Room, Data: b.Data, Age: b.Age, Logs: len(b.Logs), Closed: closedEnds(b.Logs)}
+		}
+		return err
+	})
+	return page, err
+}
+
+// closedEnds takes a claim that can't be read for an open one's, which costs only a visit.
+func closedEnds(logs []store.LogEnd) (ends []history.Place) {
+	for _, log := range logs {
+		if claim, err := protocol.DecodeClaim(log.Claim); err == nil && claim.Closed && claim.End == log.Pos {
+			ends = append(ends, log.Place)
+		}
+	}
+	return ends
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"sort"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+// recentFor and recentBlocks bound the list of new blocks.
+const recentFor, recentBlocks = 2 * time.Minute, 1 << 20
+
+// newlyFiled lists the blocks that have just been filed, for sweepers to read in order. It is only in memory, and has no content.
+type newlyFiled struct {
+	mu      sync.Mutex
+	life    uint64
+	dropped uint64 // how many came before these
+	blocks  []filedBlock
+	readers map[any]blockReader
+}
+
+type filedBlock struct {
+	room  string
+	at    location
+	filed time.Time
+}
+
+func (l *newlyFiled) add(room string, at location) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for len(l.blocks) >= recentBlocks || len(l.blocks) > 0 && now.Sub(l.blocks[0].filed) > recentFor {
+		l.blocks, l.dropped = l.blocks[1:], l.dropped+1
+	}
+	l.blocks = append(l.blocks, filedBlock{room, at, now})
+}
+
+// after returns the blocks after a cursor, which never change, and the cursor just before them.
+func (l *newlyFiled) after(since Cursor, back time.Duration) (_ []filedBlock, from Cursor, continues bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	skipped := since.Serial - l.dropped
+	if continues = since.Life == l.life && skipped <= uint64(len(l.blocks)); !continues {
+		skipped = uint64(sort.Search(len(l.blocks), func(i int) bool { return time.Since(l.blocks[i].filed) <= back }))
+	}
+	return l.blocks[skipped:], Cursor{l.life, l.dropped + skipped}, continues
+}
+
+// NewBlock is a block that has just been filed, with its room's logs as they are now.
+type NewBlock struct {
+	Room string
+	Data []byte
+	Age  time.Duration
+	Logs []LogEnd
+}
+
+// LogEnd is where a log's newest run ends, or zero if that has no record here.
+type LogEnd struct {
+	history.Place
+	Claim []byte
+}
+
+// NewBlocks is a page of them.
+type NewBlocks struct {
+	Blocks []NewBlock
+	Next   Cursor
+	// Continues says that no wanted block has been left out since the cursor.
+	Continues bool
+	// Behind is the age of the next block, or zero if there is none. Within is how long a record may take to be in a block.
+	Behind, Within time.Duration
+}
+
+// BlocksWanted asks for a page of new blocks.
+type BlocksWanted struct {
+	Reader any                    // tells one caller from another
+	Rooms  func(room string) bool // is kept, and called from other goroutines
+	// If After is of no use, the page begins with the blocks that are younger than Back.
+	After        Cursor
+	Back         time.Duration
+	Count, Bytes int // about the most
+}
+
+// NewBlocks returns a page. For a while afterwards, the wanted rooms get their blocks sooner.
+func (s *Store) NewBlocks(want BlocksWanted) (page NewBlocks, _ error) {
+	if err := s.calls.enter(); err != nil {
+		return page, err
+	}
+	defer s.calls.leave()
+	var blocks []filedBlock
+	blocks, page.Next, page.Continues = s.newlyFiled.after(want.After, want.Back)
+	s.newlyFiled.noteReader(want, !page.Continues)
+	page.Within = streamedDraft
+	var h hand
+	defer h.close()
+	for _, b := range blocks {
+		if len(page.Blocks) >= want.Count || want.Bytes <= 0 {
+			page.Behind = max(time.Since(b.filed), 1)
+			break
+		}
+		if page.Next.Serial++; !want.Rooms(b.room) || s.options.Erased(b.room) {
+			continue
+		}
+		found, err := s.shelf.get(&h, b.at)
+		if err != nil { // it has been merged or has expired since, or else a scrub will find the damage
+			page.Continues = false
+			continue
+		}
+		described := NewBlock{Room: b.room, Data: found.Data, Age: time.Since(b.filed)}
+		if err := s.describeLogs(&described); err != nil {
+			return page, err
+		}
+		page.Blocks, want.Bytes = append(page.Blocks, described), want.Bytes-len(found.Data)
+	}
+	return page, nil
+}
+
+func (s *Store) describeLogs(b *NewBlock) (err error) {
+	r := s.rooms.resident(b.Room, false)
+	if r == nil {
+		if r, err = s.rooms.lock(b.Room); err != nil {
+			return err
+		}
+	}
+	defer r.mu.Unlock()
+	for i := range r.runs {
+		if run := &r.runs[i]; r.isNewest(i) {
+			end := LogEnd{history.Place{Replica: run.replica}, run.claim}
+			if last := run.held.last(); last != nil {
+				end.Pos = last.To
+			}
+			b.Logs = append(b.Logs, end)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,250 @@
+package calm
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+)
+
+// comparison is the working memory for one block. Its tables are built anew from the room's window, so that
+// a room at rest is a few flat slices.
+type comparison struct {
+	*Room
+	out     *Outcome
+	now     time.Time
+	outline block.Outline
+	replays *Replays
+
+	keyIndex, eventIndex, pointIndex numbering
+	// These go by the outline's numbers.
+	originOf []uint32
+	keyOf    []int32
+	eventOf  []blockEvent
+
+	sums    map[*lane][]tally // by key
+	spare   [][]tally
+	cursors []cursor
+	firsts  []cursor // for each event that is new in this block, at its first record
+	gone    []tally
+}
+
+// tally stands for the set of a key's events that a log has.
+type tally struct {
+	sum    uint64
+	newest int32 // as in point
+}
+
+// blockEvent is what is known of an event of the outline, once a record of it has been taken.
+type blockEvent struct {
+	number int32     // 1 plus its index in the window
+	owed   [2]uint64 // the last variants, other than the first, that have been put to the reducer
+}
+
+// cursor is at a record of the outline.
+type cursor struct{ cell, use, extra int32 }
+
+var comparisons = sync.Pool{New: func() any { return &comparison{sums: map[*lane][]tally{}} }}
+
+func (c *comparison) release() {
+	c.dropSums()
+	c.Room, c.out, c.replays = nil, nil, nil
+	comparisons.Put(c)
+}
+
+func (c *comparison) dropSums() {
+	for _, sums := range c.sums {
+		c.spare = append(c.spare, sums)
+	}
+	clear(c.sums)
+}
+
+const (
+	errRearranged Alarm = "a log has done more than grow"
+	errUnreadable Alarm = "a block can't be outlined"
+)
+
+// compare takes all that it can of a block, and reports whether nothing is left.
+func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (isDone bool, _ error) {
+	c.Room, c.now, c.out = r, now, out
+	b, err := block.Open(a.Block)
+	if err != nil {
+		return false, errUnreadable
+	}
+	if a.taken == nil {
+		a.taken = make([]int, len(b.Extents))
+	}
+	isLoaded := false
+	for again := true; again; {
+		again, isDone = false, true
+		for i := range b.Extents {
+			x, before := &b.Extents[i], a.taken[i]
+			err := c.place(x, &a.taken[i])
+			if err == nil && a.taken[i] < x.Len() && !isLoaded {
+				isLoaded, err = true, c.load(b)
+			}
+			if err == nil && a.taken[i] < x.Len() {
+				err = c.takeSpan(x, c.cursors[i], &a.taken[i])
+			}
+			if err != nil && !errors.Is(err, errWaits) {
+				return false, err
+			}
+			isDone, again = isDone && err == nil, again || a.taken[i] > before
+		}
+		again = again && !isDone
+	}
+	if isLoaded {
+		c.keepOriginals()
+	}
+	return isDone, nil
+}
+
+// place passes over the records of a span that its log has had, and fails unless the rest come next.
+func (c *comparison) place(x *block.Extent, taken *int) error {
+	l := c.laneOf(x.Replica)
+	switch {
+	case *taken == x.Len():
+		return nil
+	case x.Gap > 0 || x.Move != history.Move{}:
+		return errRearranged
+	case l == nil && x.First == 1:
+		return nil
+	case l == nil && len(c.lanes) == 0:
+		return ErrUnseeded
+	case l == nil || x.First > l.pos+1:
+		return errWaits
+	case x.First == l.pos+1 && x.Prev != l.chain, x.Last == l.pos && x.Chain != l.chain:
+		return errRearranged
+	case x.First <= l.pos:
+		if x.Epoch != l.epoch && x.Last > l.pos {
+			return errRearranged
+		}
+		// Any other run's records may be from before a seed, or else a tail that has come late.
+		wereTaken := x.Epoch == l.epoch || x.Epoch == l.formerEpoch && x.Last <= l.formerEnd
+		c.out.doubtIf(!wereTaken, OtherRun)
+		*taken = int(min(l.pos, x.Last)-x.First) + 1
+	}
+	return nil
+}
+
+// load outlines a block, and builds the tables.
+func (c *comparison) load(b *block.Block) error {
+	o := &c.outline
+	if o.Reset(); o.Read(b, nil) != nil {
+		return errUnreadable
+	}
+	c.originOf, c.keyOf, c.eventOf, c.firsts = c.originOf[:0], c.keyOf[:0], cleared(c.eventOf, len(o.Events)), c.firsts[:0]
+	for _, name := range o.Origins {
+		if c.originOf = append(c.originOf, c.origins.Dot(history.ID{Origin: name}).Origin); c.originOf[len(c.originOf)-1] >= maxOrigins {
+			return errTooLarge
+		}
+	}
+	c.keyIndex.reset(1 + len(c.keys) + len(o.Keys))
+	c.keyIndex.number(wholeState)
+	for _, key := range c.keys {
+		c.keyIndex.number(key)
+	}
+	for i := range o.Keys {
+		c.keyOf = append(c.keyOf, c.keyIndex.number(o.Keys[i].Hash))
+	}
+	c.eventIndex.reset(len(c.events) + len(o.Events))
+	for i := range c.events {
+		c.eventIndex.number(digestOf(c.events[i].Dot))
+	}
+	c.pointIndex.reset(len(c.points) + 2*len(o.Uses) + len(o.Cells))
+	for _, p := range c.points {
+		c.pointIndex.number(p.key + p.sum)
+	}
+	c.dropSums()
+	c.cursors = c.cursors[:0]
+	var at cursor
+	for i := range b.Extents {
+		c.cursors = append(c.cursors, at)
+		for range b.Extents[i].Len() {
+			at = c.next(at)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) eventAt(at cursor) *block.OutlineEvent {
+	return &c.outline.Events[c.outline.Cells[at.cell]]
+}
+
+var plain block.OutlineExtra
+
+// extraAt relies on cursor.extra, which counts the extras before its record.
+func (c *comparison) extraAt(at cursor) *block.OutlineExtra {
+	switch extras := c.outline.Extras; {
+	case int(at.extra) < len(extras) && extras[at.extra].Cell == at.cell:
+		return &extras[at.extra]
+	case at.extra > 0:
+		return &extras[at.extra-1]
+	}
+	return &plain
+}
+
+func (c *comparison) next(at cursor) cursor {
+	if extras := c.outline.Extras; int(at.extra) < len(extras) && extras[at.extra].Cell == at.cell {
+		at.extra++
+	}
+	return cursor{at.cell + 1, at.use + int32(len(c.outline.KeysOf(c.eventAt(at)))), at.extra}
+}
+
+// sumsAt returns, for each key, the set of the window's events that a cut has.
+func (c *comparison) sumsAt(cut tops) (sums []tally) {
+	if last := len(c.spare) - 1; last >= 0 {
+		sums, c.spare = c.spare[last], c.spare[:last]
+	}
+	sums = cleared(sums, len(c.keyIndex.hashes))
+	for i := range c.events {
+		if e := &c.events[i]; cut.has(e.Dot) {
+			digest := c.eventIndex.hashes[i]
+			sums[wholeState] = tally{sums[wholeState].sum + digest, int32(i + 1)}
+			for _, key := range c.keysOf(i) {
+				number, _ := c.keyIndex.find(key)
+				sums[number] = tally{sums[number].sum + digest, int32(i + 1)}
+			}
+		}
+	}
+	return sums
+}
+
+func (c *comparison) sumsOf(l *lane) []tally {
+	if c.sums[l] == nil {
+		c.sums[l] = c.sumsAt(l.cut)
+	}
+	return c.sums[l]
+}
+
+func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
+	for range *taken {
+		at = c.next(at)
+	}
+	l := c.laneOf(x.Replica)
+	if l == nil {
+		if len(c.lanes) == maxLanes {
+			return errTooLarge
+		}
+		l = &lane{replica: strings.Clone(x.Replica), epoch: x.Epoch, stateless: true, retired: true}
+		c.lanes = append(c.lanes, l)
+	}
+	var sums []tally // of l
+	for ; *taken < x.Len(); at = c.next(at) {
+		var err error
+		if sums, err = c.takeRecord(l, sums, at); err != nil {
+			return err
+		}
+		if l.epoch != x.Epoch {
+			l.epoch, l.formerEpoch, l.formerEnd = x.Epoch, l.epoch, l.pos
+		}
+		l.pos, l.heard = l.pos+1, c.now
+		*taken++
+		c.out.Records++
+	}
+	l.chain = x.Chain
+	return nil
+}

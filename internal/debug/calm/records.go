@@ -1,0 +1,133 @@
+package calm
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+)
+
+const (
+	errWhole     Alarm = "the room has whole states"
+	errReturned  Alarm = "a log that had left goes on"
+	errTwoValues Alarm = "a key has two values for one set of events"
+	errContent   Alarm = "an event has two payloads, or other keys"
+	errRepeat    Alarm = "a repeat has changed something"
+)
+
+// takeRecord is given the lane's sums, or nil, and returns them.
+func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, err error) {
+	x := c.extraAt(at)
+	switch {
+	case x.Whole:
+		err = errWhole
+	case x.Kind == history.Restore:
+		sums, err = nil, c.restore(l, x)
+	case l.pos == 0 && l.stateless: // it begins with the empty state
+		sums, err = nil, c.restore(l, &plain)
+	case l.retired || l.stateless:
+		err = errReturned
+	}
+	if err != nil {
+		return nil, err
+	}
+	if sums == nil {
+		sums = c.sumsOf(l)
+	}
+	switch x.Kind {
+	case history.Event:
+		err = c.apply(l, sums, at)
+	case history.Check:
+		err = c.check(l, x)
+	}
+	if err != nil || x.OwnHash == "" || l.lacks > 0 {
+		return sums, err
+	}
+	isNews, err := c.hold(wholeState, sums[wholeState], xxh3.HashString(x.OwnHash))
+	// Another log may have stated its hash at this cut before the seed.
+	c.out.doubtIf(isNews && sums[wholeState].sum == 0 && !c.seeded.IsZero(), LoneOwnHash)
+	return sums, err
+}
+
+// hold demands that a key's value, after some set of events, is the same on every log. It reports whether none had shown it yet.
+func (c *comparison) hold(key uint64, events tally, value uint64) (isNews bool, _ error) {
+	number := int(c.pointIndex.number(key + events.sum))
+	if number == len(c.points) {
+		c.points = append(c.points, point{key, events.sum, value, events.newest})
+		return true, nil
+	} else if c.points[number].value != value {
+		return false, errTwoValues
+	}
+	return false, nil
+}
+
+func (c *comparison) dot(d block.OutlineDot) history.Dot {
+	return history.Dot{Origin: c.originOf[d.Origin], Seq: d.Seq}
+}
+
+func (c *comparison) apply(l *lane, sums []tally, at cursor) error {
+	o, e := &c.outline, c.eventAt(at)
+	dot, keys := c.dot(e.OutlineDot), o.KeysOf(e)
+	uses := o.Uses[at.use:][:len(keys)]
+	if l.cut.has(dot) {
+		return c.repeat(l, sums, keys, uses)
+	} else if dot.Seq != l.cut.of(dot.Origin)+1 {
+		return errHole
+	}
+	for _, parent := range o.ParentsOf(e) {
+		if !l.cut.has(c.dot(parent)) {
+			return errHole
+		}
+	}
+	l.cut.raise(dot)
+	l.checked, l.continued = false, false
+	variant := uint64(0)
+	for _, use := range uses {
+		before, after := o.Hash(use.Before), o.Hash(use.After)
+		l.state, variant = l.state+after-before, mix(mix(variant+before)+after)
+	}
+	if c.base.has(dot) { // from before the seed
+		l.lacks--
+		return nil
+	}
+	number, err := c.match(at, dot, variant)
+	if err != nil {
+		return err
+	}
+	digest := c.eventIndex.hashes[number]
+	with := func(events tally) tally { return tally{events.sum + digest, max(events.newest, number+1)} }
+	sums[wholeState] = with(sums[wholeState])
+	for i, key := range keys {
+		events := &sums[c.keyOf[key]]
+		before := *events
+		if *events = with(before); l.lacks > 0 {
+			continue
+		}
+		if _, err := c.hold(o.Keys[key].Hash, before, o.Hash(uses[i].Before)); err != nil {
+			return err
+		}
+		if _, err := c.hold(o.Keys[key].Hash, *events, o.Hash(uses[i].After)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeat takes an event that a log has applied before.
+func (c *comparison) repeat(l *lane, sums []tally, keys []int32, uses []block.OutlineUse) error {
+	for i, key := range keys {
+		value := c.outline.Hash(uses[i].Before)
+		if value != c.outline.Hash(uses[i].After) {
+			return errRepeat
+		} else if l.lacks > 0 {
+			continue
+		}
+		isNews, err := c.hold(c.outline.Keys[key].Hash, sums[c.keyOf[key]], value)
+		if err != nil {
+			return err
+		}
+		// No other log need ever show that value, and what the key held has been forgotten.
+		c.out.doubtIf(isNews, LoneRepeat)
+	}
+	return nil
+}

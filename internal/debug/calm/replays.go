@@ -1,0 +1,125 @@
+package calm
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/reducer"
+)
+
+const errReplay Alarm = "the reducer doesn't reproduce a record"
+
+// Replays gathers the records that the reducer must reproduce before their blocks count as calm. It serves many
+// rooms, since a reducer in another process takes hundreds of calls for the cost of a few. The zero value is empty.
+type Replays struct {
+	records []record
+	space   space
+}
+
+// Owed is some of the records in a Replays.
+type Owed struct{ from, to int }
+
+// Len counts them.
+func (o Owed) Len() int { return o.to - o.from }
+
+// Len counts its records.
+func (r *Replays) Len() int { return len(r.records) }
+
+// Bytes is about the memory that they take.
+func (r *Replays) Bytes() int { return r.space.used }
+
+// record is what a replay needs of one.
+type record struct {
+	id      history.ID
+	build   string
+	payload []byte
+	changes []history.Change
+	isRight bool
+}
+
+// RunTogether replays all the records at once, if the reducer takes batches. Check must follow.
+func (r *Replays) RunTogether(with reducer.Reducer) {
+	batcher, takesBatches := with.(reducer.Batcher)
+	if !takesBatches {
+		return
+	}
+	keyCount := 0
+	for i := range r.records {
+		keyCount += len(r.records[i].changes)
+	}
+	calls, each, keys := make([]reducer.Call, r.Len()), make([]*reducer.Call, r.Len()), make([]history.Change, 0, keyCount)
+	for i := range r.records {
+		x, first := &r.records[i], len(keys)
+		for _, c := range x.changes {
+			keys = append(keys, history.Change{Key: c.Key, Before: c.Before, After: c.Before})
+		}
+		calls[i] = reducer.Call{Event: reducer.Event{ID: x.id, Payload: x.payload, Build: cmp.Or(x.build, history.DefaultBuild)}, Keys: slices.Clip(keys[first:])}
+		each[i] = &calls[i]
+	}
+	batcher.ApplyAll(each)
+	leavesTheSame := func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }
+	for i := range calls {
+		r.records[i].isRight = calls[i].Err == nil && slices.EqualFunc(calls[i].Keys, r.records[i].changes, leavesTheSame)
+	}
+}
+
+// Check returns an Alarm unless the reducer reproduces some of the records. One that a batch didn't is judged
+// by a replay of its own, since the fault may have been another room's, or only a matter of spelling.
+func (r *Replays) Check(with reducer.Reducer, owed Owed) error {
+	var replayer *replay.Replayer
+	for _, x := range r.records[owed.from:owed.to] {
+		if x.isRight {
+			continue
+		} else if replayer == nil {
+			replayer = replay.New(with)
+		}
+		whole := history.Record{ID: x.id, Payload: x.payload, Changes: x.changes}
+		if x.build != "" {
+			whole.Extra = &history.Extra{Build: x.build}
+		}
+		if verdict, err := replayer.Verify(&timeline.Entry{Record: &whole, Rounding: canon.Printed}); err != nil || verdict != replay.Right {
+			return errReplay // a visit meets any error again, and reports it
+		}
+	}
+	return nil
+}
+
+// space holds copies of small things, in a few large allocations. Nothing in it is used again, since a reducer may hang with it.
+type space struct {
+	bytes   []byte
+	changes []history.Change
+	used    int
+}
+
+// grown returns the size of the next allocation, given the last one's and what is needed.
+func grown(last, needed, most int) int { return max(needed, min(2*last, most)) }
+
+// copy returns nil for nothing, which stands for an absent key.
+func (s *space) copy(b []byte) []byte {
+	if len(b) == 0 {
+		return nil
+	} else if len(b) > cap(s.bytes)-len(s.bytes) {
+		s.bytes = make([]byte, 0, grown(cap(s.bytes), 4*len(b), 32<<10))
+	}
+	s.bytes, s.used = append(s.bytes, b...), s.used+len(b)
+	return slices.Clip(s.bytes[len(s.bytes)-len(b):])
+}
+
+func (s *space) copyString(text string) string {
+	b := s.copy(unsafe.Slice(unsafe.StringData(text), len(text)))
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}
+
+func (s *space) newChanges(count int) []history.Change {
+	if count > cap(s.changes)-len(s.changes) {
+		s.changes = make([]history.Change, 0, grown(cap(s.changes), count, 256))
+	}
+	s.changes, s.used = s.changes[:len(s.changes)+count], s.used+count*int(unsafe.Sizeof(history.Change{}))
+	return slices.Clip(s.changes[len(s.changes)-count:])
+}

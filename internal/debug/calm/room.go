@@ -1,0 +1,272 @@
+package calm
+
+import (
+	"errors"
+	"slices"
+	"time"
+	"unsafe"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+)
+
+// A room past one of these limits raises an alarm. They bound its memory.
+const (
+	maxLanes     = block.MaxOutlinedSpans
+	maxOrigins   = 1 << 12
+	maxWaiting   = 1 << 15 // keys of the events that some log lacks
+	maxItems     = 1 << 18 // events, their keys, and points
+	maxHeldBytes = 4 << 20 // of blocks that wait, and likewise of records that are kept for a replay
+)
+
+// Alarm is why a Room can't go on. Only a visit can tell whether anything is wrong.
+type Alarm string
+
+func (a Alarm) Error() string { return string(a) }
+
+const errTooLarge Alarm = "too large"
+
+// Room is what is kept of a room between its blocks. The zero value has no record yet. It isn't safe for concurrent use.
+type Room struct {
+	origins history.Origins
+	lanes   []*lane
+	seen    uint64 // events
+	window
+
+	held      []*Arrival // blocks with records that wait for another block
+	heldBytes int
+	strangers time.Time // since when its node has had more logs than it has lanes
+	warmUp
+}
+
+// lane follows one log.
+type lane struct {
+	replica string
+	epoch   uint64
+	pos     history.Pos
+	chain   history.ChainHash
+	// formerEpoch and formerEnd are those of its run before this one.
+	formerEpoch uint64
+	formerEnd   history.Pos
+
+	cut   tops
+	state uint64    // the low half of its state hash
+	heard time.Time // when it last took a record
+	// lacks counts the events from before a Seed that it has yet to apply. Until then its sums say nothing.
+	lacks uint64
+
+	// stateless says that its cut and state are unknown, and retired that no event waits for it.
+	stateless, retired bool
+	// checked says that a check has followed its last event, and continued that a restore has gone on from there.
+	checked, continued bool
+}
+
+// Arrival is a new block, with what its node knows of the room.
+type Arrival struct {
+	Block  []byte
+	At     time.Time
+	Logs   int             // that the room has, with or without records
+	Closed []history.Place // the ends of those that are closed
+
+	taken []int // by span, the records that need no more work
+}
+
+// Outcome is what some blocks have shown, short of an Alarm.
+type Outcome struct {
+	Records, Events int
+	Owed            Owed // the blocks are calm only if Replays.Check passes these
+	Doubt           Doubt
+}
+
+// Doubt says what couldn't be compared, or is empty. A visit that begins from now on sees that, and the Room can go on.
+type Doubt string
+
+// The doubts.
+const (
+	WarmedUp        Doubt = "what came before a seed"
+	OtherRun        Doubt = "records of an earlier run"
+	ForgottenRecord Doubt = "an event that a joiner applies late"
+	LoneOwnHash     Doubt = "an own hash at a seed"
+	LoneRepeat      Doubt = "a repeat of an old event"
+)
+
+func (o *Outcome) doubtIf(holds bool, doubt Doubt) {
+	if holds {
+		o.Doubt = doubt
+	}
+}
+
+// Take compares a block's new records, and those of earlier blocks that waited for them. After an error the room is of no more use.
+func (r *Room) Take(a Arrival, replays *Replays) (out Outcome, err error) {
+	r.held, r.heldBytes = append(r.held, &a), r.heldBytes+len(a.Block)
+	if !r.awaitsSeed {
+		if out, err = r.takeHeld(a.At, a.Closed, replays); err != nil {
+			return out, err
+		}
+		if a.Logs <= len(r.lanes) {
+			r.strangers = time.Time{}
+		} else if r.strangers.IsZero() {
+			r.strangers = a.At
+		}
+	}
+	if len(r.held) > 0 && r.heldBytes > maxHeldBytes {
+		return out, errTooLarge
+	} else if slices.Contains(r.held, &a) {
+		a.Block = slices.Clone(a.Block)
+	}
+	return out, nil
+}
+
+func (r *Room) takeHeld(now time.Time, closed []history.Place, replays *Replays) (out Outcome, _ error) {
+	c := comparisons.Get().(*comparison)
+	defer c.release()
+	c.replays, out.Owed.from = replays, replays.Len()
+	defer func() { out.Owed.to = replays.Len() }()
+	for again := true; again; {
+		again = false
+		for i := 0; i < len(r.held); i++ {
+			a, before := r.held[i], out.Records
+			isDone, err := c.compare(r, a, now, &out)
+			if err != nil {
+				return out, err
+			}
+			if again = again || out.Records > before && len(r.held) > 1; isDone {
+				r.held, r.heldBytes = slices.Delete(r.held, i, i+1), r.heldBytes-len(a.Block)
+				i--
+			}
+		}
+	}
+	if r.hasTwoStatesAtOneCut() {
+		return out, errStated
+	}
+	r.retireMoved(closed)
+	return out, c.tidy(r, now, &out)
+}
+
+// hasTwoStatesAtOneCut can be true only of logs that differed at their seed.
+func (r *Room) hasTwoStatesAtOneCut() bool {
+	for i := 0; i < len(r.lanes) && !r.seeded.IsZero(); i++ {
+		l := r.lanes[i]
+		differs := func(other *lane) bool { return !other.stateless && other.state != l.state && other.cut.equals(l.cut) }
+		if !l.stateless && slices.ContainsFunc(r.lanes[:i], differs) {
+			return true
+		}
+	}
+	return false
+}
+
+// retireMoved lets go of the logs that have closed as the guide says, and whose states have been loaded elsewhere.
+func (r *Room) retireMoved(closed []history.Place) {
+	for _, end := range closed {
+		if l := r.laneOf(end.Replica); l != nil && l.pos == end.Pos && l.checked && l.continued {
+			l.retired = true
+		}
+	}
+}
+
+// Excuse lets go of the logs that have been still, and have lacked some event, since before a time.
+// It is for when a visit has since found that no replica in use is behind.
+func (r *Room) Excuse(before time.Time) {
+	for _, l := range r.lanes {
+		if !l.heard.Before(before) {
+			continue
+		}
+		if since := r.lacksSince(l); !since.IsZero() && since.Before(before) {
+			l.retired = true
+		}
+	}
+}
+
+// WaitsSince is when the oldest thing came that has yet to be compared on every log, or zero.
+func (r *Room) WaitsSince() time.Time {
+	since := r.strangers
+	note := func(t time.Time) {
+		if !t.IsZero() && (since.IsZero() || t.Before(since)) {
+			since = t
+		}
+	}
+	if len(r.held) > 0 {
+		note(r.held[0].At)
+	}
+	for _, l := range r.lanes {
+		note(r.lacksSince(l))
+	}
+	return since
+}
+
+func (r *Room) lacksSince(l *lane) time.Time {
+	if l.retired {
+		return time.Time{}
+	}
+	switch first := r.firstLacked(l); {
+	case l.lacks > 0:
+		return r.seeded
+	case first < len(r.events):
+		return time.Unix(0, r.events[first].came)
+	}
+	return time.Time{}
+}
+
+// Bytes is about the memory that the room takes.
+func (r *Room) Bytes() int {
+	const perRoom, perLane, perOrigin = 512, 160, 48
+	bytes := perRoom + len(r.lanes)*(perLane+8*len(r.known)) + perOrigin*len(r.known) + r.heldBytes + r.originalBytes
+	return bytes + cap(r.events)*int(unsafe.Sizeof(event{})) + 8*cap(r.keys) + cap(r.points)*int(unsafe.Sizeof(point{}))
+}
+
+func (r *Room) laneOf(replica string) *lane {
+	for _, l := range r.lanes {
+		if l.replica == replica {
+			return l
+		}
+	}
+	return nil
+}
+
+// tops is a cut with no holes: the last number of each origin.
+type tops []uint64
+
+func (t tops) of(origin uint32) uint64 {
+	if int(origin) < len(t) {
+		return t[origin]
+	}
+	return 0
+}
+
+func (t tops) has(d history.Dot) bool { return d.Seq <= t.of(d.Origin) }
+
+func (t *tops) raise(d history.Dot) {
+	for int(d.Origin) >= len(*t) {
+		*t = append(*t, 0)
+	}
+	(*t)[d.Origin] = max((*t)[d.Origin], d.Seq)
+}
+
+func (t tops) contains(other tops) bool {
+	for origin, seq := range other {
+		if t.of(uint32(origin)) < seq {
+			return false
+		}
+	}
+	return true
+}
+
+func (t tops) equals(other tops) bool { return t.contains(other) && other.contains(t) }
+
+const errHole Alarm = "a log lacks an event that it has heard of"
+
+func topsOf(cut *history.Cut) (t tops, _ error) {
+	if cut.HasHoles() {
+		return nil, errHole
+	}
+	for top := range cut.Tops() {
+		if top.Origin >= maxOrigins {
+			return nil, errTooLarge
+		}
+		t.raise(top)
+	}
+	return t, nil
+}
+
+// errWaits says that a record needs another log's records first.
+var errWaits = errors.New("the record has to wait")

@@ -1,0 +1,204 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/calm"
+)
+
+const (
+	// A page gets a goroutine for each comparerBytes, up to comparers. They may all wait for a reducer command.
+	comparers, comparerBytes = 8, 256 << 10
+	// Replays are made once there are so many, or they take so much, and at a page's end.
+	batchReplays, batchBytes = 512, 1 << 20
+)
+
+const (
+	errHung     calm.Alarm = "the reducer takes too long"
+	errPanicked calm.Alarm = "the comparison has panicked"
+)
+
+// compareAll takes a page of blocks, whose ages are as of some time. It doesn't wait for a reducer that hangs.
+func (s *Sweeper) compareAll(ctx context.Context, blocks []protocol.StreamBlock, asOf time.Time) {
+	rooms, bytes := byRoom(blocks), 0
+	for i := range blocks {
+		bytes += len(blocks[i].Data)
+	}
+	var next atomic.Int64
+	var working sync.WaitGroup
+	for range min(1+bytes/comparerBytes, comparers, len(rooms)) {
+		working.Go(func() {
+			c := comparer{Sweeper: s, batches: map[string]*batch{}}
+			for i := next.Add(1) - 1; i < int64(len(rooms)) && ctx.Err() == nil; i = next.Add(1) - 1 {
+				for _, b := range rooms[i] {
+					c.compare(ctx, b, asOf.Add(-b.Age))
+				}
+			}
+			c.finish(ctx)
+		})
+	}
+	working.Wait()
+}
+
+// byRoom keeps each room's blocks in order.
+func byRoom(blocks []protocol.StreamBlock) (rooms [][]protocol.StreamBlock) {
+	slices.SortStableFunc(blocks, func(a, b protocol.StreamBlock) int { return cmp.Compare(a.Room, b.Room) })
+	for len(blocks) > 0 {
+		count := 1
+		for count < len(blocks) && blocks[count].Room == blocks[0].Room {
+			count++
+		}
+		rooms, blocks = append(rooms, blocks[:count]), blocks[count:]
+	}
+	return rooms
+}
+
+// comparer is one goroutine's work on rooms' watches. It must finish.
+type comparer struct {
+	*Sweeper
+	batches map[string]*batch // by the prefix of their reducer
+}
+
+// batch is the replays that some rooms owe to one reducer.
+type batch struct {
+	replays calm.Replays
+	debts   []debt
+}
+
+type debt struct {
+	room  *room
+	watch *watch
+	owed  calm.Owed
+}
+
+func (c *comparer) compare(ctx context.Context, b protocol.StreamBlock, filed time.Time) {
+	c.mu.Lock()
+	r, w, excused := c.watchOf(b.Room)
+	c.mu.Unlock()
+	if w == nil {
+		return
+	}
+	c.use(ctx, r, w, filed, func(replays *calm.Replays) (calm.Outcome, error) {
+		w.room.Excuse(excused)
+		return w.room.Take(calm.Arrival{Block: b.Data, At: filed, Logs: b.Logs, Closed: b.Closed}, replays)
+	})
+}
+
+// use has a room's watch compare what a node had filed by some time, and acts on the outcome.
+func (c *comparer) use(ctx context.Context, r *room, w *watch, filed time.Time, take func(*calm.Replays) (calm.Outcome, error)) {
+	prefix := c.options.Watcher.Reducers.prefixOf(r.name)
+	b := c.batches[prefix]
+	if b == nil {
+		b = new(batch)
+		c.batches[prefix] = b
+	}
+	w.mu.Lock()
+	if w.room != nil {
+		var out calm.Outcome
+		err := guarded(func() (err error) {
+			out, err = take(&b.replays)
+			return err
+		})
+		if c.noteOutcome(r, w, filed, out, err) && out.Owed.Len() > 0 {
+			b.debts = append(b.debts, debt{r, w, out.Owed})
+		}
+	}
+	w.mu.Unlock()
+	if b.replays.Len() >= batchReplays || b.replays.Bytes() >= batchBytes {
+		c.settle(ctx, prefix)
+	}
+}
+
+func (c *comparer) finish(ctx context.Context) {
+	for prefix := range c.batches {
+		c.settle(ctx, prefix)
+	}
+}
+
+// settle makes a batch's replays. Those that aren't done in time are left to go on by themselves, and their rooms to visits.
+func (c *comparer) settle(ctx context.Context, prefix string) {
+	b, reducer := c.batches[prefix], c.options.Watcher.Reducers[prefix]
+	if delete(c.batches, prefix); len(b.debts) == 0 {
+		return
+	}
+	replaying, done := context.WithTimeout(ctx, slowAfter)
+	defer done()
+	results := make(chan error, len(b.debts))
+	go func() {
+		defer done()
+		_ = guarded(func() error { b.replays.RunTogether(reducer); return nil }) // Check meets a panic again, and ties it to its room
+		for i := 0; i < len(b.debts) && replaying.Err() == nil; i++ {
+			results <- guarded(func() error { return b.replays.Check(reducer, b.debts[i].owed) })
+		}
+	}()
+	<-replaying.Done()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, checked := time.Now(), len(results)
+	for i, d := range b.debts {
+		err := error(errHung)
+		if i < checked {
+			err = <-results
+		}
+		if c.status.Replayed += uint64(d.owed.Len()); err != nil && d.room.watch == d.watch {
+			c.endWatch(d.room, err, now)
+		}
+	}
+}
+
+// guarded turns a panic into an alarm. A visit meets it again, and reports it.
+func guarded(work func() error) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = errPanicked
+		}
+	}()
+	return work()
+}
+
+// seed gives watches to rooms that the stream didn't see begin, until ctx ends.
+func (s *Sweeper) seed(ctx context.Context) {
+	for {
+		select {
+		case r := <-s.unseeded:
+			s.seedRoom(ctx, r)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Sweeper) seedRoom(ctx context.Context, r *room) {
+	w := &watch{began: time.Now(), room: calm.NewUnseeded()}
+	s.mu.Lock()
+	isWanted := s.rooms[r.name] == r && r.watch == nil && r.unwatched
+	if isWanted {
+		r.watch = w
+	}
+	s.mu.Unlock()
+	if !isWanted {
+		return
+	}
+	reading, done := context.WithTimeout(ctx, callTimeout)
+	defer done()
+	seed, err := calm.ReadSeed(reading, s.options.Watcher.Source, r.name)
+	if err != nil && !errors.As(err, new(calm.Alarm)) {
+		err = errNoSeed
+	}
+	c := comparer{Sweeper: s, batches: map[string]*batch{}}
+	c.use(ctx, r, w, time.Now(), func(replays *calm.Replays) (calm.Outcome, error) {
+		if err != nil {
+			return calm.Outcome{}, err
+		}
+		return w.room.Sow(seed, time.Now(), replays)
+	})
+	c.finish(ctx)
+}

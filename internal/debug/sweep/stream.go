@@ -1,0 +1,157 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"runtime/pprof"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// With few rooms a visit to each is cheap, and lists a split sooner than a node makes a block. With many, the sweeper
+// reads each room's new blocks from one of its homes, and visits it only if package calm can't vouch for those (watch.go).
+
+const (
+	// DefaultStreamFrom is how many rooms must be changing for the stream to be read. It ends below half as many.
+	DefaultStreamFrom = 1000
+	// AlwaysStream, as Options.StreamFrom, has it read with any number.
+	AlwaysStream = -1
+
+	streamEvery = 500 * time.Millisecond
+	// streamBack is how far a stream is read again when it gains partitions: past the last block that their former home gave.
+	streamBack = 40 * time.Second
+	// blockGrace is how much later than a node has said its block may come.
+	blockGrace = 4 * time.Second
+)
+
+// stream is the reading of one node's new blocks. Sweeper.mu guards it.
+type stream struct {
+	share  protocol.Share
+	gained bool // partitions, since the last request
+	// A node whose stream has broken is passed over until steadyAt, by when it has a block of each room that changes.
+	steadyAt time.Time
+	failing  bool
+	through  time.Time     // all that the node had filed by then has been compared
+	within   time.Duration // as in protocol.StreamPage
+}
+
+// patience is how long a change may wait for its block, and an event for the other logs' records of it.
+func (st *stream) patience() time.Duration { return st.within + blockGrace }
+
+// isOverdue goes by the stream's own progress, so that a sweeper which is behind doesn't add visits to its work.
+// One that makes none soon fails, and loses its share.
+func (st *stream) isOverdue(since time.Time) bool {
+	return !since.IsZero() && st.through.Sub(since) > st.patience()
+}
+
+// steerStreams gives each of our partitions to a home's stream, or to none. It needs s.mu.
+func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
+	m, least := s.options.Cluster.Map(), cmp.Or(s.options.StreamFrom, DefaultStreamFrom)
+	if s.streaming {
+		least = (least + 1) / 2
+	}
+	if s.streaming = s.options.Watcher != nil && m.Level >= protocol.StreamLevel && activeRooms >= least; !s.streaming && s.streamOf == nil {
+		return
+	} else if s.streamOf == nil {
+		s.streamOf = new([cluster.Partitions]*stream)
+	}
+	var moved protocol.Share
+	for p := range cluster.Partition(cluster.Partitions) {
+		var best *stream
+		if s.streaming && s.owned[p] {
+			best = s.bestStream(m.Homes(p), now)
+		}
+		if was := s.streamOf[p]; was != best {
+			if s.streamOf[p] = best; was != nil {
+				was.share.Drop(p)
+				moved.Add(p)
+			}
+			if best != nil {
+				best.share.Add(p)
+				best.gained = true
+			}
+		}
+	}
+	s.awaitAgain(&moved, now)
+	if !s.streaming {
+		s.streamOf = nil
+	}
+}
+
+// bestStream prefers a steady home, and then one in the sweeper's zone.
+func (s *Sweeper) bestStream(homes []cluster.Node, now time.Time) (best *stream) {
+	const steady, near = 2, 1
+	bestRank := -1
+	for _, home := range homes {
+		f, rank := s.followers[home.Name], 0
+		if f == nil || f.stream.failing || !f.answers() {
+			continue
+		}
+		if !now.Before(f.stream.steadyAt) {
+			rank += steady
+		}
+		if s.options.Zone != "" && home.Zone == s.options.Zone {
+			rank += near
+		}
+		if rank > bestRank {
+			best, bestRank = &f.stream, rank
+		}
+	}
+	return best
+}
+
+// awaitAgain is for partitions of which a block may have been missed. A room that changed lately gets a visit unless another block comes. It needs s.mu.
+func (s *Sweeper) awaitAgain(share *protocol.Share, now time.Time) {
+	if *share == (protocol.Share{}) {
+		return
+	}
+	for _, r := range s.rooms {
+		if share.Has(r.partition) && r.watch != nil && now.Sub(r.changed) < streamBack {
+			r.awaitBlock(now)
+		}
+	}
+}
+
+// followBlocks reads a node's stream. It does so with an empty share too, so that the node is ready to stand in for another.
+func (s *Sweeper) followBlocks(ctx context.Context, st *stream, peer *wire.Peer) {
+	pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels("call", "stream")))
+	var after protocol.Cursor
+	for pause := streamEvery; wait.For(ctx, pause) == nil; {
+		s.mu.Lock()
+		if st.gained || !s.streaming {
+			after, st.gained = protocol.Cursor{}, false
+		}
+		request, streaming := protocol.StreamRequest{Share: st.share, After: after, Back: streamBack}, s.streaming
+		s.mu.Unlock()
+		if pause = streamEvery; !streaming {
+			continue
+		}
+		asked := time.Now()
+		page, err := call(ctx, peer, protocol.Stream, request)
+		s.mu.Lock()
+		if st.failing = err != nil; !st.failing {
+			st.within = page.Within
+		}
+		hasRestarted := page.Next.Life != after.Life && after != protocol.Cursor{}
+		if st.failing || hasRestarted {
+			st.steadyAt = time.Now().Add(streamBack)
+		}
+		s.mu.Unlock()
+		if err != nil {
+			continue
+		}
+		s.compareAll(ctx, page.Blocks, asked)
+		s.mu.Lock()
+		if st.through = asked.Add(-page.Behind); !page.Continues && after != (protocol.Cursor{}) {
+			s.awaitAgain(&request.Share, time.Now())
+		}
+		s.mu.Unlock()
+		if after = page.Next; page.Behind > 0 {
+			pause = 0
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package sweep
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/visit"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/reducer"
+)
+
+const blockEvery = 10 * time.Second
+
+// streams gives a world's rooms real records: two replicas that count. All nodes make the same blocks. world.mu guards it.
+type streams struct {
+	src            *memory.Source
+	counts, sealed map[string]int // events, by room
+	blocks         []protocol.StreamBlock
+	filed          []time.Time
+	withheld       string        // a room that gets no blocks
+	hang           chan struct{} // if set, the reducer waits for it
+}
+
+func (st *streams) watcher() *Watcher {
+	if st == nil {
+		return nil
+	}
+	return &Watcher{Source: st.src, Reducers: Reducers{"": st}}
+}
+
+func (*streams) Name() string { return "streams" }
+
+func (st *streams) Apply(_ reducer.Event, keys []history.Change) error {
+	if st.hang != nil {
+		<-st.hang
+	}
+	keys[0].After = fmt.Append(nil, Must(strconv.Atoi(string(keys[0].Before)))+1)
+	return nil
+}
+
+func (f feed) stream(_ context.Context, _ *wire.Session, request protocol.StreamRequest) (protocol.StreamPage, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	st := f.streams
+	page := protocol.StreamPage{Next: protocol.Cursor{Life: f.life, Serial: uint64(len(st.blocks))}, Continues: request.After.Life == f.life, Within: blockEvery}
+	for i, b := range st.blocks {
+		b.Age = time.Since(st.filed[i])
+		isNew := page.Continues && uint64(i) >= request.After.Serial || !page.Continues && b.Age <= request.Back
+		if isNew && request.Share.Has(cluster.PartitionOf(b.Room)) {
+			page.Blocks = append(page.Blocks, b)
+		}
+	}
+	return page, nil
+}
+
+// withStreams has a sweeper that reads streams, and rooms that have been changing for a while.
+func withStreams(t *testing.T, test func(w *world, rooms []string, crash func())) {
+	withWorld(t, func(w *world) {
+		w.streams = &streams{src: new(memory.Source), counts: map[string]int{}, sealed: map[string]int{}}
+		rooms := roomNames(30)
+		_, crash := w.startSweeper()
+		time.Sleep(2 * time.Second)
+		w.count(rooms, 2*blockEvery)
+		test(w, rooms, crash)
+	})
+}
+
+// record adds an event to both of a room's logs. Replica b gets it wrong by so much.
+func (w *world) record(room string, wrongBy int) {
+	w.write(room, 1)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	st := w.streams
+	st.counts[room]++
+	n := st.counts[room]
+	for replica, after := range map[string]int{"a": n, "b": n + wrongBy} {
+		change := history.Change{Key: "count", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, after)}
+		Check(st.src.Append(room, replica, history.Record{Pos: history.Pos(n), ID: history.ID{Origin: "o", Seq: uint64(n)}, Payload: []byte("1"), Changes: []history.Change{change}}))
+		st.src.SetTail(room, replica, source.Live)
+	}
+}
+
+func (w *world) makeBlocks() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	st := w.streams
+	for _, room := range slices.Sorted(maps.Keys(st.counts)) {
+		for st.sealed[room] < st.counts[room] && room != st.withheld {
+			from, to := history.Pos(st.sealed[room]+1), history.Pos(st.counts[room])
+			spans := Must(st.src.Read(w.t.Context(), room, []source.Range{{Replica: "a", From: from, To: to}, {Replica: "b", From: from, To: to}}))
+			st.blocks, st.filed = append(st.blocks, protocol.StreamBlock{Room: room, Data: Must(block.Append(nil, room, spans)), Logs: 2}), append(st.filed, time.Now())
+			st.sealed[room] = int(to)
+		}
+	}
+}
+
+// count gives each room an event a second, and then a block, for some times blockEvery.
+func (w *world) count(rooms []string, d time.Duration) {
+	for range d / blockEvery {
+		for range blockEvery / time.Second {
+			for _, room := range rooms {
+				w.record(room, 0)
+			}
+			time.Sleep(time.Second)
+		}
+		w.makeBlocks()
+	}
+}
+
+func (w *world) visitsTo(rooms ...string) (visits int) {
+	for _, name := range rooms {
+		for _, count := range w.room(name).visits {
+			visits += count
+		}
+	}
+	return visits
+}
+
+func (w *world) wantNoVisits(rooms []string, d time.Duration) {
+	w.t.Helper()
+	before := w.visitsTo(rooms...)
+	w.count(rooms, d)
+	Equal(w.t, "visits", w.visitsTo(rooms...)-before, 0)
+}
+
+func (w *world) misapply(room string) {
+	w.record(room, 1)
+	w.split(room)
+}
+
+func TestCalmRoomsGetNoVisitAndASplitIsListedWithItsBlock(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.wantNoVisits(rooms, 10*blockEvery)
+		w.misapply(rooms[0])
+		w.wantNoVisits(rooms[1:], blockEvery)
+		time.Sleep(2 * time.Second)
+		w.wantSplits(rooms[0])
+	})
+}
+
+func TestAChangeThatGetsNoBlockCountsAsLagAndIsVisited(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.mu.Lock()
+		w.streams.withheld = rooms[0]
+		w.mu.Unlock()
+		time.Sleep(2 * feedDelay)
+		w.misapply(rooms[0])
+		w.count(rooms[1:], blockEvery)
+		time.Sleep(2 * time.Second)
+		if lag := w.survey().Sweepers[0].Lag; lag < blockEvery {
+			t.Errorf("the lag is %v", lag)
+		}
+		time.Sleep(6 * time.Second)
+		w.wantSplits(rooms[0])
+	})
+}
+
+func TestAnotherHomeStreamsTheRoomsOfOneThatFails(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		for _, room := range rooms[:10] {
+			w.misapply(room)
+		}
+		w.stop[0]()
+		w.makeBlocks()
+		time.Sleep(6 * time.Second)
+		w.wantSplits(rooms[:10]...)
+		w.wantNoVisits(rooms[10:], 2*blockEvery)
+		w.startNode(0)
+		w.wantNoVisits(rooms[10:], 6*blockEvery)
+	})
+}
+
+func TestANewSweeperMissesNothingAndThenLeavesRoomsToTheStream(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, crash func()) {
+		w.count(rooms, 4*blockEvery)
+		w.misapply(rooms[0])
+		crash()
+		w.count(rooms[1:], 4*blockEvery)
+		w.startSweeper()
+		w.count(rooms[1:], blockEvery)
+		w.wantSplits(rooms[0])
+		w.count(rooms[1:], 3*blockEvery)
+		w.wantNoVisits(rooms[1:], 4*blockEvery)
+		w.misapply(rooms[1])
+		w.count(rooms[2:], blockEvery)
+		time.Sleep(2 * time.Second)
+		w.wantSplits(rooms[:2]...)
+	})
+}
+
+func TestARoomThatTheStreamHasNotSeenIsVisitedWhileRecordsWaitInIt(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.change("stuck", func(r *counters) { r.found = visit.Swept{Again: true, Clearance: visit.Unmatched} })
+		w.count(rooms, 3*blockEvery)
+		if visits := w.visitsTo("stuck"); visits < 5 {
+			t.Errorf("it had %d visits", visits)
+		}
+	})
+}
+
+func TestABusyCalmRoomIsVisitedForItsMarks(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		for range unmarkedRecords / 2 {
+			w.record(rooms[0], 0)
+		}
+		w.wantNoVisits(rooms[1:], blockEvery)
+		time.Sleep(2 * time.Second)
+		Equal(t, "events swept", w.room(rooms[0]).swept, w.room(rooms[0]).events)
+	})
+}
+
+func TestAReducerThatHangsHoldsUpNoOtherRoomsBlocks(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.streams.hang = make(chan struct{})
+		defer close(w.streams.hang)
+		for _, room := range rooms[:20] {
+			w.recordCrossing(room)
+			w.split(room)
+		}
+		w.wantNoVisits(rooms[20:], 2*blockEvery)
+		w.wantSplits(rooms[:20]...)
+	})
+}
+
+// recordCrossing adds two events that the replicas apply in different orders.
+func (w *world) recordCrossing(room string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	st := w.streams
+	for replica, origins := range map[string][]string{"a": {"x", "y"}, "b": {"y", "x"}} {
+		for i, origin := range origins {
+			n := st.counts[room] + i + 1
+			change := history.Change{Key: "count", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}
+			Check(st.src.Append(room, replica, history.Record{Pos: history.Pos(n), ID: history.ID{Origin: origin, Seq: 1}, Payload: []byte("1"), Changes: []history.Change{change}}))
+		}
+	}
+	st.counts[room] += 2
+}
+
+func TestWithFewRoomsEachIsVisitedAgain(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.count(rooms[:2], 3*blockEvery)
+		w.misapply(rooms[0])
+		time.Sleep(3 * time.Second)
+		w.wantSplits(rooms[0])
+	})
+}

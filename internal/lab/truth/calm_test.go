@@ -1,0 +1,190 @@
+package truth_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/calm"
+	"example.com/splitpoint/internal/debug/visit"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+)
+
+var showsAlarms = flag.Bool("alarms", false, "print how the stream ends in each room")
+
+// stream gives a growing room's blocks to package calm, and visits it only when a sweeper would.
+type stream struct {
+	*trial
+	src     *memory.Source
+	sweeper *visit.Sweeper
+	watch   *calm.Room
+	replays calm.Replays
+	given   map[string]history.Pos
+
+	doubted, visited time.Time
+}
+
+// newSpans returns what the logs have gained, in any order of replicas.
+func (s *stream) newSpans(ctx context.Context, head source.Head) (spans []history.Span) {
+	for _, log := range head.Logs {
+		from := s.given[log.Replica] + 1
+		if s.given[log.Replica] = log.End; from > log.End {
+			continue
+		}
+		whole := history.Span{Replica: log.Replica, Epoch: log.Epoch, Chain: log.Chain}
+		for next := from; next <= log.End; {
+			for _, span := range expect.Must(s.src.Read(ctx, roomName, []source.Range{{Replica: log.Replica, From: next, To: log.End}})) {
+				if span.Replica != log.Replica || next < span.First() || next > span.Last() {
+					continue
+				} else if whole.Records == nil {
+					if whole.Prev, whole.Epoch = span.Prev, span.Epoch; next > span.First() {
+						whole.Prev = span.ChainAt(next - 1)
+					}
+				}
+				whole.Records, next = append(whole.Records, span.Records[next-span.First():]...), span.Last()+1
+			}
+		}
+		spans = append(spans, whole)
+	}
+	s.Shuffle(len(spans), func(i, j int) { spans[i], spans[j] = spans[j], spans[i] })
+	return spans
+}
+
+func (s *stream) take(ctx context.Context, seeds bool) error {
+	head, err := s.src.Head(ctx, roomName)
+	if errors.Is(err, source.ErrNoRoom) {
+		return nil
+	}
+	if slices.ContainsFunc(head.Logs, func(l source.Log) bool { return len(l.Missing) > 0 }) {
+		return errors.New("a gap") // a span that follows one raises an alarm
+	}
+	spans := s.newSpans(ctx, head)
+	if seeds {
+		seed, err := calm.ReadSeed(ctx, s.src, roomName)
+		if err != nil {
+			return err
+		}
+		s.watch = calm.NewUnseeded()
+		if err := s.note(s.watch.Sow(seed, time.Now(), &s.replays)); err != nil {
+			return err
+		}
+	}
+	arrival := calm.Arrival{At: time.Now(), Logs: len(head.Logs)}
+	for _, log := range head.Logs {
+		if log.Tail == source.Closed {
+			arrival.Closed = append(arrival.Closed, history.Place{Replica: log.Replica, Pos: log.End})
+		}
+	}
+	for some := range slices.Chunk(spans, pick(s.plan, 1, 64, 64, 64)) {
+		if s.watch == nil {
+			break
+		}
+		arrival.Block = expect.Must(block.Append(nil, roomName, some))
+		if err := s.note(s.watch.Take(arrival, &s.replays)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stream) note(out calm.Outcome, err error) error {
+	defer func() { s.replays = calm.Replays{} }()
+	if out.Doubt != "" {
+		s.doubted = time.Now()
+	}
+	if err != nil {
+		return err
+	}
+	return s.replays.Check(s.room.Reducer, out.Owed)
+}
+
+// vouches reports whether no visit is due, once it has made those that are.
+func (s *stream) vouches(ctx context.Context, patience time.Duration) bool {
+	if s.watch == nil {
+		return false
+	}
+	since := s.watch.WaitsSince()
+	waits := !since.IsZero() && time.Since(since) >= patience
+	if waits && s.doubted.IsZero() {
+		s.doubted = time.Now()
+	}
+	time.Sleep(time.Millisecond)
+	if began := time.Now(); !s.doubted.IsZero() {
+		swept, err := s.sweeper.Sweep(ctx, roomName)
+		cleared := map[visit.Clearance]time.Time{visit.Clear: began, visit.ClearBefore: s.visited}[swept.Clearance]
+		if s.visited = began; err == nil && cleared.After(s.doubted) {
+			s.watch.Excuse(cleared.Add(-patience))
+			s.doubted = time.Time{}
+		}
+	}
+	return s.doubted.IsZero() && !s.watch.Warming() && s.watch.WaitsSince().IsZero()
+}
+
+type streamCounts struct{ flawless, vouched atomic.Int64 }
+
+// examineStream demands that a sweeper which visits every room lists nothing in one that the stream vouches for.
+func (t *trial) examineStream(ctx context.Context, seeded bool, counts *streamCounts) *failure {
+	s := &stream{trial: t, src: &memory.Source{Interval: t.anyInterval()}, given: map[string]history.Pos{}}
+	s.sweeper = visit.NewSweeper(s.src, nil, t.room.Reducer)
+	rounds, seedRound, sent := pick(t.plan, 1, 2, 5, 20, 60), 0, map[string]int{}
+	if seeded {
+		seedRound = 1 + t.IntN(1+rounds/3)
+	} else {
+		s.watch = new(calm.Room)
+	}
+	if t.judge.Flawless() {
+		counts.flawless.Add(1)
+	}
+	const patience = 19 * time.Second
+	between := pick(t.plan, time.Second, 15*time.Second)
+	for round := 1; round <= rounds; round++ {
+		expect.Check(t.grow(s.src, t.whole, sent, round, rounds))
+		if alarm := s.take(ctx, round == seedRound); alarm != nil {
+			t.showStream(alarm)
+			s.watch, seedRound = nil, round+1+t.IntN(1+rounds/5)
+		}
+		time.Sleep(between)
+		s.vouches(ctx, patience)
+	}
+	time.Sleep(time.Minute)
+	s.vouches(ctx, patience) // it can take two visits to clear a room
+	if !s.vouches(ctx, patience) {
+		t.showStream("visits go on")
+		return nil
+	}
+	t.showStream("calm")
+	counts.vouched.Add(1)
+	listing := expect.Must(listingOf(ctx, t.newSweeper(s.src)))
+	if len(listing.Splits)+len(listing.Lagging) > 0 || listing.Unexplained != "" || listing.WrongReducer {
+		return fail(t.room, t.whole, "stream: it hides a listing", "%s, behind %v, in %d rounds, seeded in %d", describeListing(listing), listing.Lagging, rounds, seedRound)
+	}
+	return nil
+}
+
+func (t *trial) showStream(end any) {
+	if *showsAlarms {
+		fmt.Printf("stream: flawless %v: %v\n", t.judge.Flawless(), end)
+	}
+}
+
+func TestTheStreamIsNeverCalmWhereAVisitListsSomething(t *testing.T) {
+	var counts streamCounts
+	t.Cleanup(func() {
+		if flawless, vouched := counts.flawless.Load(), counts.vouched.Load(); flawless >= 40 && vouched < flawless/5 {
+			t.Errorf("the stream vouched for %d rooms, though %d are flawless", vouched, flawless)
+		}
+	})
+	examineAll(t, map[string]aspect{
+		"from_the_start": enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, false, &counts) }),
+		"from_a_seed":    enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, true, &counts) }),
+	}, scenarios, newRoom, 0)
+}
