@@ -2,6 +2,8 @@ package process
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/reducer"
@@ -12,7 +14,21 @@ const leastBatch = 4
 
 // ApplyAll implements reducer.Batcher. It writes all the requests to one copy before their answers come.
 // Once that has failed it asks one at a time, which ties any failure to its event.
+// Calls that are Repeated are shared out among all the copies.
 func (r *Reducer) ApplyAll(calls []*reducer.Call) {
+	if len(calls) == 0 || !calls[0].Event.Repeated || !r.takesBatches() {
+		r.applyOnOne(calls)
+		return
+	}
+	r.StartAll()
+	var shares sync.WaitGroup
+	for share := range slices.Chunk(calls, (len(calls)+maxCopies-1)/maxCopies) {
+		shares.Go(func() { r.applyOnOne(share) })
+	}
+	shares.Wait()
+}
+
+func (r *Reducer) applyOnOne(calls []*reducer.Call) {
 	var failure error
 	for i, call := range calls {
 		switch {
@@ -44,7 +60,7 @@ func (r *Reducer) applyBatch(calls []*reducer.Call) bool {
 	for _, call := range calls {
 		requests = appendRequest(requests, call.Event, call.Keys)
 	}
-	err := r.withCopy(func(c *child, _ patience) error { return c.applyAll(requests, calls) })
+	err := r.withCopy(calls[0].Event.Repeated, func(c *child, _ patience) error { return c.applyAll(requests, calls) })
 	if err == nil {
 		return true
 	}

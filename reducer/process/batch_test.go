@@ -59,3 +59,22 @@ func TestAFailureInABatchIsTiedToItsEvent(t *testing.T) {
 	}
 	expect.Check(r.Close())
 }
+
+func TestRepeatedCallsOfABatchGoRoundAllCopies(t *testing.T) {
+	r := New(t.Context(), Options{Command: `while read -r l; do echo "{\"after\":{\"k\":$$}}"; done`})
+	r.flushing.trusted = true
+	for repeated, want := range map[bool]int{true: maxCopies, false: 1} {
+		var calls []*reducer.Call
+		for range 63 {
+			calls = append(calls, &reducer.Call{Event: reducer.Event{Payload: []byte("1"), Repeated: repeated}, Keys: []history.Change{{Key: "k"}}})
+		}
+		r.ApplyAll(calls)
+		copies := map[string]bool{}
+		for _, call := range calls {
+			expect.Check(call.Err)
+			copies[string(call.Keys[0].After)] = true
+		}
+		expect.Equal(t, fmt.Sprint("the copies, if repeated: ", repeated), len(copies), want)
+	}
+	expect.Check(r.Close())
+}

@@ -20,6 +20,7 @@ import (
 
 const (
 	maxAnswerBytes = 4 * history.MaxRecordBytes // room for escapes and white space
+	pipeBytes      = 64 << 10
 	stderrKept     = 2048
 	exitGrace      = time.Second // for a command that has closed its pipes to exit
 )
@@ -52,7 +53,7 @@ func start(ctx context.Context, options Options) (*child, error) {
 	}
 	defer theirStdout.Close()
 
-	c := &child{timeout: options.Timeout, started: time.Now(), stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, 64<<10)}
+	c := &child{timeout: options.Timeout, started: time.Now(), stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, pipeBytes)}
 	ctx, c.kill = context.WithCancel(ctx)
 	c.cmd = exec.CommandContext(ctx, "/bin/sh", "-c", options.Command)
 	c.cmd.Stdin, c.cmd.Stdout, c.cmd.Stderr = theirStdin, theirStdout, &c.stderr
@@ -119,10 +120,12 @@ func (c *child) checkIsLast(answer []byte) error {
 
 // readLine returns the next line that isn't blank. It can go on after a missed deadline.
 func (c *child) readLine(deadline time.Time) ([]byte, error) {
-	if err := c.stdout.SetReadDeadline(deadline); err != nil {
-		return nil, err
-	}
 	for len(c.partial) <= maxAnswerBytes {
+		if buffered, _ := c.answers.Peek(c.answers.Buffered()); bytes.IndexByte(buffered, '\n') < 0 { // in a batch, seldom
+			if err := c.stdout.SetReadDeadline(deadline); err != nil {
+				return nil, err
+			}
+		}
 		chunk, err := c.answers.ReadSlice('\n')
 		c.partial = append(c.partial, chunk...)
 		if errors.Is(err, bufio.ErrBufferFull) {

@@ -57,15 +57,16 @@ func reachOf(event reducer.Event) reach {
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
 func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) error {
-	answer, err := canon.Append(nil, line)
+	answer, err := canon.Value(line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}
-	c.holds = string(canon.Member(answer, "holds")) == "true"
+	said := readMembers(answer)
+	c.holds = said.holds
 	if asked.threw != nil {
-		*asked.threw = string(canon.Member(answer, "threw")) == "true"
+		*asked.threw = said.threw
 	}
-	switch after, rejected := canon.Member(answer, "after"), canon.Member(answer, "rejected"); {
+	switch after, rejected := said.after, said.rejected; {
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
@@ -73,15 +74,15 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		if len(keys) > 0 && keys[0].Key == history.WholeKey {
 			keepOrder(line, &keys[0])
 		}
-		beyond := written || string(canon.Member(answer, "beyond")) == "true"
+		beyond := written || said.beyond
 		if asked.reached != nil {
-			*asked.reached = beyond || named || string(canon.Member(answer, "reached")) == "true"
+			*asked.reached = beyond || named || said.reached
 		}
 		if asked.beyond != nil {
 			*asked.beyond = beyond
 		}
 		if asked.confined != nil {
-			*asked.confined = !beyond && string(canon.Member(answer, "confined")) == "true"
+			*asked.confined = !beyond && said.confined
 		}
 		if asked.ordered != nil {
 			*asked.ordered = true
@@ -89,6 +90,34 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		return nil
 	}
 	return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
+}
+
+// members are those of an answer.
+type members struct {
+	after, rejected                         []byte
+	holds, threw, beyond, reached, confined bool
+}
+
+func readMembers(answer []byte) (m members) {
+	for name, value := range canon.Members(answer) {
+		switch isTrue := string(value) == "true"; string(name) {
+		case "after":
+			m.after = value
+		case "rejected":
+			m.rejected = value
+		case "holds":
+			m.holds = isTrue
+		case "threw":
+			m.threw = isTrue
+		case "beyond":
+			m.beyond = isTrue
+		case "reached":
+			m.reached = isTrue
+		case "confined":
+			m.confined = isTrue
+		}
+	}
+	return m
 }
 
 // readAfter reports whether the answer names any other key, and whether it gives one a value.

@@ -32,6 +32,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,19 +139,19 @@ func within(where string, err error) error {
 
 func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	if event.Repeated {
-		r.startAllCopies()
+		r.StartAll()
 	}
-	return r.withCopy(func(c *child, wait patience) error {
+	return r.withCopy(event.Repeated, func(c *child, wait patience) error {
 		return c.apply(appendRequest(nil, event, keys), keys, reachOf(event), wait)
 	})
 }
 
 // withCopy has an exchange with a copy of the command that is free.
-func (r *Reducer) withCopy(exchange func(*child, patience) error) error {
+func (r *Reducer) withCopy(inTurn bool, exchange func(*child, patience) error) error {
 	r.slots <- struct{}{}
 	leaveSlot := sync.OnceFunc(func() { <-r.slots })
 	defer leaveSlot()
-	c, wait, err := r.take()
+	c, wait, err := r.take(inTurn)
 	if err != nil {
 		return err
 	}
@@ -165,15 +166,23 @@ func (r *Reducer) withCopy(exchange func(*child, patience) error) error {
 	return err
 }
 
-// take returns a copy of the command, and how long to wait on it.
-func (r *Reducer) take() (c *child, wait patience, err error) {
+// take returns a copy of the command, and how long to wait on it. Unless the copies
+// are to take turns, that is the last to have answered, since a spare may still be starting.
+func (r *Reducer) take(inTurn bool) (c *child, wait patience, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if wait = r.flushing.next(r.options.Timeout); len(r.idle) == 0 {
 		c, err = start(r.ctx, r.options)
 		return c, wait, err
 	}
-	c, r.idle = r.idle[0], r.idle[1:]
+	next := 0
+	for i := 0; i < len(r.idle) && !inTurn; i++ {
+		if r.idle[i].asked {
+			next = i
+		}
+	}
+	c = r.idle[next]
+	r.idle = slices.Delete(r.idle, next, next+1)
 	return c, wait, nil
 }
 
@@ -197,8 +206,9 @@ func (r *Reducer) release(c *child, waited patience) {
 	}
 }
 
-// startAllCopies has as many running as there may be. The idle ones take requests in turn.
-func (r *Reducer) startAllCopies() {
+// StartAll has as many copies of the command running as there may be, and doesn't wait for them.
+// Repeated events need them all, so a caller that expects some can hide the start-up behind its other waits.
+func (r *Reducer) StartAll() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.startSpares(maxCopies - len(r.slots))

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
@@ -20,28 +22,25 @@ const hashKey = "hash"
 
 // Serve is the command's side of the protocol, for a reducer in Go. It takes
 // requests only as a Reducer writes them, and ends at any error but a rejection.
-func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) error {
-	s, lines := server{r, map[int64]reducer.Held{}}, bufio.NewReader(requests)
-	_, holds := r.(reducer.Holder)
-	for {
+func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) (failure error) {
+	s := server{reducer: r, held: map[int64]reducer.Held{}}
+	_, s.holds = r.(reducer.Holder)
+	lines, out := bufio.NewReaderSize(requests, pipeBytes), bufio.NewWriterSize(answers, pipeBytes)
+	defer func() { failure = cmp.Or(failure, out.Flush()) }()
+	for flushed := time.Now(); ; {
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		var beyond, reached, confined bool
-		after, err := s.answer(line[:len(line)-1], reach{beyond: &beyond, reached: &reached, confined: &confined})
-		if errors.Is(err, reducer.ErrRejected) {
-			_, err = fmt.Fprintf(answers, `{"rejected":%s,"holds":%t}`+"\n", canon.AppendText(nil, strings.ToValidUTF8(err.Error(), "?")), holds)
-		} else if err == nil && beyond {
-			_, err = fmt.Fprintf(answers, `{"after":{%s},"beyond":true,"holds":%t}`+"\n", after, holds)
-		} else if err == nil && reached {
-			_, err = fmt.Fprintf(answers, `{"after":{%s},"reached":true,"holds":%t}`+"\n", after, holds)
-		} else if err == nil && confined {
-			_, err = fmt.Fprintf(answers, `{"after":{%s},"confined":true,"holds":%t}`+"\n", after, holds)
-		} else if err == nil {
-			_, err = fmt.Fprintf(answers, `{"after":{%s},"holds":%t}`+"\n", after, holds)
+		answer, err := s.appendLine(out.AvailableBuffer(), line[:len(line)-1])
+		if err == nil {
+			_, err = out.Write(answer)
+		}
+		next, _ := lines.Peek(lines.Buffered())
+		if inBatch := bytes.IndexByte(next, '\n') >= 0; err == nil && (!inBatch || time.Since(flushed) > longestHeld) {
+			flushed, err = time.Now(), out.Flush()
 		}
 		if err != nil {
 			return err
@@ -49,20 +48,68 @@ func Serve(r reducer.Reducer, requests io.Reader, answers io.Writer) error {
 	}
 }
 
+// longestHeld is how long the answers of a batch may gather, which spares each a system call.
+const longestHeld = 10 * time.Millisecond
+
 type server struct {
 	reducer reducer.Reducer
+	holds   bool
 	held    map[int64]reducer.Held
 }
 
-// answer returns the members of "after".
-func (s server) answer(request []byte, asked reach) ([]byte, error) {
-	build := cmp.Or(string(canon.Text(canon.Member(request, "build"))), history.DefaultBuild)
-	if handle, ok := canon.Int(canon.Member(request, "handle")); ok {
-		return s.answerHeld(handle, request, build)
+// appendLine appends the answer to a request.
+func (s server) appendLine(line, request []byte) ([]byte, error) {
+	var flags struct{ beyond, reached, confined bool }
+	answer, err := s.appendAfter(append(line, `{"after":{`...), request, reach{beyond: &flags.beyond, reached: &flags.reached, confined: &flags.confined})
+	switch {
+	case errors.Is(err, reducer.ErrRejected):
+		answer = canon.AppendText(append(line, `{"rejected":`...), strings.ToValidUTF8(err.Error(), "?"))
+	case err != nil:
+		return nil, err
+	case flags.beyond:
+		answer = append(answer, `},"beyond":true`...)
+	case flags.reached:
+		answer = append(answer, `},"reached":true`...)
+	case flags.confined:
+		answer = append(answer, `},"confined":true`...)
+	default:
+		answer = append(answer, '}')
 	}
-	event, err := readEvent(request, build)
+	return append(strconv.AppendBool(append(answer, `,"holds":`...), s.holds), "}\n"...), nil
+}
+
+// fields are those of a request that isn't about a held state, or of one of its events.
+type fields struct{ id, payload, before, build, handle []byte }
+
+func fieldsOf(object []byte) (f fields) {
+	for name, value := range canon.Members(object) {
+		switch string(name) {
+		case "id":
+			f.id = value
+		case "payload":
+			f.payload = value
+		case "before":
+			f.before = value
+		case "build":
+			f.build = value
+		case "handle":
+			f.handle = value
+		}
+	}
+	return f
+}
+
+// appendAfter appends the members of "after".
+func (s server) appendAfter(line, request []byte, asked reach) ([]byte, error) {
+	f := fieldsOf(request)
+	build := cmp.Or(string(canon.Text(f.build)), history.DefaultBuild)
+	if handle, ok := canon.Int(f.handle); ok {
+		members, err := s.answerHeld(handle, request, build)
+		return append(line, members...), err
+	}
+	event, err := f.event(build)
 	var keys []history.Change
-	for name, text := range canon.Members(canon.Member(request, "before")) {
+	for name, text := range canon.Members(f.before) {
 		value, failed := readValue(text)
 		keys, err = append(keys, history.Change{Key: string(name), Before: value, After: value}), cmp.Or(err, failed)
 	}
@@ -70,13 +117,15 @@ func (s server) answer(request []byte, asked reach) ([]byte, error) {
 		event.Beyond, event.Reached, event.Confined = asked.beyond, asked.reached, asked.confined
 		err = s.reducer.Apply(event, keys)
 	}
-	var members [][]byte
-	for i := 0; i < len(keys) && err == nil; i++ {
-		var member []byte
-		member, err = appendAnswer(append(canon.AppendText(nil, keys[i].Key), ':'), keys[i].After)
-		members = append(members, member)
+	for i, empty := 0, len(line); i < len(keys) && err == nil; i++ {
+		if bytes.Equal(keys[i].After, keys[i].Before) && keys[i].Key != history.WholeKey {
+			continue
+		} else if len(line) > empty {
+			line = append(line, ',')
+		}
+		line, err = appendAnswer(append(canon.AppendText(line, keys[i].Key), ':'), keys[i].After)
 	}
-	return bytes.Join(members, []byte(",")), err
+	return line, err
 }
 
 func (s server) answerHeld(handle int64, request []byte, build string) ([]byte, error) {
@@ -109,7 +158,7 @@ func (s server) answerHeld(handle int64, request []byte, build string) ([]byte, 
 	}
 	var events []reducer.Event
 	for text := range canon.Elements(canon.Member(request, "events")) {
-		event, err := readEvent(text, build)
+		event, err := fieldsOf(text).event(build)
 		if events = append(events, event); err != nil {
 			return nil, err
 		}
@@ -133,9 +182,9 @@ func appendHashes(b []byte, hashes [][]byte) (_ []byte, err error) {
 	return fmt.Appendf(b, "[%s]", bytes.Join(hashes, []byte(","))), err
 }
 
-func readEvent(object []byte, build string) (reducer.Event, error) {
-	id, badID := history.ParseID(string(canon.Text(canon.Member(object, "id"))))
-	payload, err := canon.Value(canon.Member(object, "payload"))
+func (f fields) event(build string) (reducer.Event, error) {
+	id, badID := history.ParseID(string(canon.Text(f.id)))
+	payload, err := canon.Value(f.payload)
 	return reducer.Event{ID: id, Payload: payload, Build: build}, cmp.Or(badID, err)
 }
 

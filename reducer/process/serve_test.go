@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
@@ -62,5 +63,20 @@ func FuzzServe(f *testing.F) {
 		if Serve(reducer.Func("idle", func(reducer.Event, reducer.State) error { return nil }), strings.NewReader(requests), &answers) == nil {
 			expect.Equal(t, "answers", strings.Count(answers.String(), "\n"), strings.Count(requests, "\n"))
 		}
+	})
+}
+
+type countedWrites struct{ writes, lines int }
+
+func (w *countedWrites) Write(p []byte) (int, error) {
+	w.writes, w.lines = w.writes+1, w.lines+bytes.Count(p, []byte("\n"))
+	return len(p), nil
+}
+
+func TestServeAnswersABatchInOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // in which it takes no time
+		var answers countedWrites
+		expect.Check(Serve(teller{}, strings.NewReader(strings.Repeat(`{"id":"a:1","payload":1,"before":{"k":2}}`+"\n", 100)), &answers))
+		expect.Equal(t, "the answers", answers, countedWrites{writes: 1, lines: 100})
 	})
 }

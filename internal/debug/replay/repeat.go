@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
 
 // A reducer may give two outcomes from one input, as when it goes by a map's order. One replay then proves nothing.
@@ -54,24 +55,19 @@ func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time)
 	if known, ok := r.repetitions.byInput.Load(input); ok {
 		return known.(Repetition), nil
 	}
-	replay := func() (history.StateHash, error) { return r.outcomeOf(e, slices.Clone(keys)) }
+	replay := func(r *Replayer) (history.StateHash, error) { return r.outcomeOf(e, slices.Clone(keys)) }
+	_, inBatches := r.reducer.(reducer.Batcher)
 	if e.Whole() {
 		state, known, err := r.State(before[0])
 		if !known || err != nil {
 			return done, err
 		}
-		replay = func() (history.StateHash, error) { return r.wholeOutcomeOf(e, WholeValue(before[0].Seen, state)) }
-	}
-	first, err := replay()
-	for done.Times = 1; err == nil && !done.Varied && done.Times < Repeats; done.Times++ {
-		if done.Times >= 2 && time.Now().After(deadline) {
-			break
+		inBatches = false
+		replay = func(r *Replayer) (history.StateHash, error) {
+			return r.wholeOutcomeOf(e, WholeValue(before[0].Seen, state))
 		}
-		var next history.StateHash
-		next, err = replay()
-		done.Varied = next != first
 	}
-	if err != nil {
+	if done, err = r.repeat(replay, inBatches, deadline); err != nil {
 		return Repetition{}, err
 	}
 	r.repetitions.byInput.Store(input, done)
@@ -81,10 +77,30 @@ func (r *Replayer) Repeat(e *timeline.Entry, before []Value, deadline time.Time)
 	return done, nil
 }
 
+// repeat makes no batch that would end past the deadline, at the pace of the last.
+func (r *Replayer) repeat(replay func(*Replayer) (history.StateHash, error), inBatches bool, deadline time.Time) (done Repetition, _ error) {
+	var outcomes [Repeats]history.StateHash
+	var failures [Repeats]error
+	for batch := 1; done.Times < Repeats && (done.Times < 2 || !time.Now().After(deadline)); {
+		began, first := time.Now(), done.Times
+		r.Together(batch, func(r *Replayer, _, i int) { outcomes[first+i], failures[first+i] = replay(r) })
+		for i := first; i < first+batch; i++ {
+			if done = (Repetition{Times: i + 1, Varied: outcomes[i] != outcomes[0]}); done.Varied || failures[i] != nil {
+				return done, failures[i]
+			}
+		}
+		if inBatches {
+			each := max(time.Since(began)/time.Duration(batch), 1)
+			batch = int(max(1, min(time.Until(deadline)/each, time.Duration(Repeats-done.Times))))
+		}
+	}
+	return done, nil
+}
+
 // outcomeOf is the digest of one call of the reducer, and zero for a rejection.
 func (r *Replayer) outcomeOf(e *timeline.Entry, keys []history.Change) (history.StateHash, error) {
 	r.Count(1)
-	repeating := &Replayer{memory: r.memory, repeats: true}
+	repeating := &Replayer{memory: r.memory, repeats: true, await: r.await}
 	if understood, err := repeating.call(e, keys, new(reach)); !understood {
 		return history.StateHash{}, err
 	}
