@@ -371,3 +371,29 @@ func TestAnUnnamedReplicasGapHidesNoEarlierBadLoad(t *testing.T) {
 		Equal(p.T, "after it", p.ask(p.reader, named), "drift <nil> on b")
 	})
 }
+
+// A muster waits half a second for a server that has only just stopped.
+func TestAServerWithNoRegistryIsAskedByItself(t *testing.T) {
+	for _, bystanders := range []int{1, 40} {
+		for stopped, want := range map[string]string{"bystander 0": "agree", "away": "refused"} {
+			t.Run(fmt.Sprint(bystanders, " others, and ", stopped, " stops"), func(t *testing.T) {
+				withProduct(t, func(p *product) {
+					for i := range bystanders {
+						p.host(fmt.Sprint("bystander ", i))
+					}
+					home := p.host("home")
+					p.hostWith(recorder.Options{Name: "away"})
+					p.load(home, "a", firstStored).unload()
+					p.load(home, "b", firstStored).unload()
+					time.Sleep(15 * time.Second)
+					p.cut(stopped, "*")
+					asked := time.Now()
+					p.expectBare("the answer", want)
+					if took := time.Since(asked); want == "agree" && took > 100*time.Millisecond {
+						p.Errorf("it took %v", took)
+					}
+				})
+			})
+		}
+	}
+}

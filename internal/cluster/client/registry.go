@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
@@ -97,17 +96,6 @@ func (c *Client) passOver(ctx context.Context, room string, unheard []protocol.E
 	default: // as text, since the outcome is the silence
 		return fmt.Errorf("%w, and %s", silent, err.Error())
 	}
-}
-
-// hearHolders reports whether a room's runs are all saved, and waits only for the recorders that hold one.
-func (c *Client) hearHolders(ctx context.Context, room string, unheard []protocol.Enrolled) bool {
-	holders, err := c.holdersAmong(ctx, room, unheard)
-	return err == nil && wait.Each(holders, func(holder protocol.Session) error {
-		if !c.flushed(ctx, room, holder) {
-			return source.ErrUnheard
-		}
-		return nil
-	}) == nil
 }
 
 // lookForRuns returns a view with all that is saved of a room, which needn't exist.
