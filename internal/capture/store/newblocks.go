@@ -1,11 +1,13 @@
 package store
 
 import (
+	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
 )
 
 // recentFor and recentBlocks bound the list of new blocks.
@@ -52,7 +54,8 @@ type NewBlock struct {
 	Room string
 	Data []byte
 	Age  time.Duration
-	Logs []LogEnd
+	Logs int      // that the room has
+	Ends []LogEnd // of those that the block has records of
 }
 
 // LogEnd is where a log's newest run ends, or zero if that has no record here.
@@ -116,6 +119,10 @@ func (s *Store) NewBlocks(want BlocksWanted) (page NewBlocks, _ error) {
 }
 
 func (s *Store) describeLogs(b *NewBlock) (err error) {
+	opened, err := block.Open(b.Data)
+	if err != nil {
+		return nil // its reader will find it unreadable too
+	}
 	r := s.rooms.resident(b.Room, false)
 	if r == nil {
 		if r, err = s.rooms.lock(b.Room); err != nil {
@@ -124,12 +131,16 @@ func (s *Store) describeLogs(b *NewBlock) (err error) {
 	}
 	defer r.mu.Unlock()
 	for i := range r.runs {
-		if run := &r.runs[i]; r.isNewest(i) {
+		run := &r.runs[i]
+		if !r.isNewest(i) {
+			continue
+		}
+		if b.Logs++; slices.ContainsFunc(opened.Extents, func(x block.Extent) bool { return x.Replica == run.replica }) {
 			end := LogEnd{history.Place{Replica: run.replica}, run.claim}
 			if last := run.held.last(); last != nil {
 				end.Pos = last.To
 			}
-			b.Logs = append(b.Logs, end)
+			b.Ends = append(b.Ends, end)
 		}
 	}
 	return nil

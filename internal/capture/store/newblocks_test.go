@@ -27,7 +27,7 @@ func TestNewBlocksComeSoonAndOnceToAReader(t *testing.T) {
 			}
 			x := Must(block.Open(page.Blocks[0].Data)).Extents[0]
 			Equal(t, "the block's positions", [2]history.Pos{x.First, x.Last}, [2]history.Pos{pos, pos})
-			Equal(t, "the log's end", page.Blocks[0].Logs[0].Place, history.Place{Replica: "a", Pos: pos})
+			Equal(t, "the log's end", page.Blocks[0].Ends[0].Place, history.Place{Replica: "a", Pos: pos})
 		}
 	})
 }

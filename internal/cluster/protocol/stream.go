@@ -43,7 +43,7 @@ type StreamBlock struct {
 	Data   []byte
 	Age    time.Duration
 	Logs   int             // with or without records
-	Closed []history.Place // the ends of those that are closed
+	Closed []history.Place // the ends of those in the block that are closed
 }
 
 func guardStream(from *wire.Session, request StreamRequest, answer func(StreamRequest) (StreamPage, error)) (StreamPage, error) {

@@ -32,7 +32,10 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 		return nil, err
 	}
 	if sums == nil {
-		sums = c.sumsOf(l)
+		sums, l.closed, l.excused = c.sumsOf(l), false, false
+		if l.bit == 0 {
+			c.giveBit(l)
+		}
 	}
 	switch x.Kind {
 	case history.Event:
@@ -43,21 +46,22 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 	if err != nil || x.OwnHash == "" || l.lacks > 0 {
 		return sums, err
 	}
-	isNews, err := c.hold(wholeState, sums[wholeState], xxh3.HashString(x.OwnHash))
+	isNews, err := c.hold(l, wholeState, sums[wholeState], xxh3.HashString(x.OwnHash))
 	// Another log may have stated its hash at this cut before the seed.
 	c.out.doubtIf(isNews && sums[wholeState].sum == 0 && !c.seeded.IsZero(), LoneOwnHash)
 	return sums, err
 }
 
 // hold demands that a key's value, after some set of events, is the same on every log. It reports whether none had shown it yet.
-func (c *comparison) hold(key uint64, events tally, value uint64) (isNews bool, _ error) {
+func (c *comparison) hold(l *lane, key uint64, events tally, value uint64) (isNews bool, _ error) {
 	number := int(c.pointIndex.number(key + events.sum))
 	if number == len(c.points) {
-		c.points = append(c.points, point{key, events.sum, value, events.newest})
+		c.points = append(c.points, point{key, events.sum, value, events.newest, l.bit})
 		return true, nil
 	} else if c.points[number].value != value {
 		return false, errTwoValues
 	}
+	c.points[number].shownBy |= l.bit
 	return false, nil
 }
 
@@ -103,10 +107,10 @@ func (c *comparison) apply(l *lane, sums []tally, at cursor) error {
 		if *events = with(before); l.lacks > 0 {
 			continue
 		}
-		if _, err := c.hold(o.Keys[key].Hash, before, o.Hash(uses[i].Before)); err != nil {
+		if _, err := c.hold(l, o.Keys[key].Hash, before, o.Hash(uses[i].Before)); err != nil {
 			return err
 		}
-		if _, err := c.hold(o.Keys[key].Hash, *events, o.Hash(uses[i].After)); err != nil {
+		if _, err := c.hold(l, o.Keys[key].Hash, *events, o.Hash(uses[i].After)); err != nil {
 			return err
 		}
 	}
@@ -122,7 +126,7 @@ func (c *comparison) repeat(l *lane, sums []tally, keys []int32, uses []block.Ou
 		} else if l.lacks > 0 {
 			continue
 		}
-		isNews, err := c.hold(c.outline.Keys[key].Hash, sums[c.keyOf[key]], value)
+		isNews, err := c.hold(l, c.outline.Keys[key].Hash, sums[c.keyOf[key]], value)
 		if err != nil {
 			return err
 		}

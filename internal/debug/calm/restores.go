@@ -62,6 +62,7 @@ func (c *comparison) restore(l *lane, x *block.OutlineExtra) error {
 		other.continued = other.continued || !other.stateless && other.cut.equals(cut)
 	}
 	l.cut, l.state, l.stateless, l.retired, l.checked, l.continued = cut, x.State.Lo, false, false, false, false
+	l.bit = 0 // where it has been says nothing of its new lineage
 	delete(c.sums, l)
 	return nil
 }

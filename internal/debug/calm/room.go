@@ -7,12 +7,11 @@ import (
 	"unsafe"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/format/block"
 )
 
 // A room past one of these limits raises an alarm. They bound its memory.
 const (
-	maxLanes     = block.MaxOutlinedSpans
+	maxLanes     = 1 << 10 // most of an old room's are retired, and cost little
 	maxOrigins   = 1 << 12
 	maxWaiting   = 1 << 15 // keys of the events that some log lacks
 	maxItems     = 1 << 18 // events, their keys, and points
@@ -59,6 +58,9 @@ type lane struct {
 	stateless, retired bool
 	// checked says that a check has followed its last event, and continued that a restore has gone on from there.
 	checked, continued bool
+	// These hold until its next record. Level says that it is only behind (waits.go), and excused that a visit has found so.
+	closed, level, excused bool
+	bit                    uint32 // in point.shownBy, or zero
 }
 
 // Arrival is a new block, with what its node knows of the room.
@@ -66,7 +68,7 @@ type Arrival struct {
 	Block  []byte
 	At     time.Time
 	Logs   int             // that the room has, with or without records
-	Closed []history.Place // the ends of those that are closed
+	Closed []history.Place // the ends of those in the block that are closed
 
 	taken []int // by span, the records that need no more work
 }
@@ -136,75 +138,26 @@ func (r *Room) takeHeld(now time.Time, closed []history.Place, replays *Replays)
 			}
 		}
 	}
-	if r.hasTwoStatesAtOneCut() {
+	if r.hasTwoStatesAtOneCut(now) {
 		return out, errStated
 	}
-	r.retireMoved(closed)
+	r.noteClosed(closed)
+	if r.retire(now.Add(-excusedFor)); out.Records > 0 {
+		c.findLevel()
+	}
 	return out, c.tidy(r, now, &out)
 }
 
 // hasTwoStatesAtOneCut can be true only of logs that differed at their seed.
-func (r *Room) hasTwoStatesAtOneCut() bool {
+func (r *Room) hasTwoStatesAtOneCut(now time.Time) bool {
 	for i := 0; i < len(r.lanes) && !r.seeded.IsZero(); i++ {
 		l := r.lanes[i]
 		differs := func(other *lane) bool { return !other.stateless && other.state != l.state && other.cut.equals(l.cut) }
-		if !l.stateless && slices.ContainsFunc(r.lanes[:i], differs) {
+		if !l.stateless && l.heard.Equal(now) && slices.ContainsFunc(r.lanes, differs) {
 			return true
 		}
 	}
 	return false
-}
-
-// retireMoved lets go of the logs that have closed as the guide says, and whose states have been loaded elsewhere.
-func (r *Room) retireMoved(closed []history.Place) {
-	for _, end := range closed {
-		if l := r.laneOf(end.Replica); l != nil && l.pos == end.Pos && l.checked && l.continued {
-			l.retired = true
-		}
-	}
-}
-
-// Excuse lets go of the logs that have been still, and have lacked some event, since before a time.
-// It is for when a visit has since found that no replica in use is behind.
-func (r *Room) Excuse(before time.Time) {
-	for _, l := range r.lanes {
-		if !l.heard.Before(before) {
-			continue
-		}
-		if since := r.lacksSince(l); !since.IsZero() && since.Before(before) {
-			l.retired = true
-		}
-	}
-}
-
-// WaitsSince is when the oldest thing came that has yet to be compared on every log, or zero.
-func (r *Room) WaitsSince() time.Time {
-	since := r.strangers
-	note := func(t time.Time) {
-		if !t.IsZero() && (since.IsZero() || t.Before(since)) {
-			since = t
-		}
-	}
-	if len(r.held) > 0 {
-		note(r.held[0].At)
-	}
-	for _, l := range r.lanes {
-		note(r.lacksSince(l))
-	}
-	return since
-}
-
-func (r *Room) lacksSince(l *lane) time.Time {
-	if l.retired {
-		return time.Time{}
-	}
-	switch first := r.firstLacked(l); {
-	case l.lacks > 0:
-		return r.seeded
-	case first < len(r.events):
-		return time.Unix(0, r.events[first].came)
-	}
-	return time.Time{}
 }
 
 // Bytes is about the memory that the room takes.

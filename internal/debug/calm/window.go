@@ -45,7 +45,8 @@ type event struct {
 // point says what a key holds after some set of events.
 type point struct {
 	key, sum, value uint64
-	newest          int32 // how many of the window's first events it takes to have them all
+	newest          int32  // how many of the window's first events it takes to have them all
+	shownBy         uint32 // has the bit of each lane that has been there
 }
 
 // wholeState stands for a key that every event touches, and whose value is the product's own hash.
@@ -119,10 +120,13 @@ func (c *comparison) tidy(r *Room, now time.Time, out *Outcome) error {
 	}
 	c.forget(&r.window, old)
 	waiting := len(r.keys) - r.keysBefore(settled-old)
-	if waiting > maxWaiting || r.originalBytes > maxHeldBytes || len(r.events)+len(r.keys)+len(r.points) > maxItems {
+	if waiting <= maxWaiting && r.originalBytes <= maxHeldBytes && len(r.events)+len(r.keys)+len(r.points) <= maxItems {
+		return nil
+	} else if !slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.excused && !l.retired }) {
 		return errTooLarge
 	}
-	return nil
+	r.retire(now.Add(excusedFor)) // all of them
+	return c.tidy(r, now, out)
 }
 
 func (r *Room) isSettled(d history.Dot) bool {

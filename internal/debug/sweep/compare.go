@@ -3,7 +3,6 @@ package sweep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -162,43 +161,4 @@ func guarded(work func() error) (err error) {
 		}
 	}()
 	return work()
-}
-
-// seed gives watches to rooms that the stream didn't see begin, until ctx ends.
-func (s *Sweeper) seed(ctx context.Context) {
-	for {
-		select {
-		case r := <-s.unseeded:
-			s.seedRoom(ctx, r)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *Sweeper) seedRoom(ctx context.Context, r *room) {
-	w := &watch{began: time.Now(), room: calm.NewUnseeded()}
-	s.mu.Lock()
-	isWanted := s.rooms[r.name] == r && r.watch == nil && r.unwatched
-	if isWanted {
-		r.watch = w
-	}
-	s.mu.Unlock()
-	if !isWanted {
-		return
-	}
-	reading, done := context.WithTimeout(ctx, callTimeout)
-	defer done()
-	seed, err := calm.ReadSeed(reading, s.options.Watcher.Source, r.name)
-	if err != nil && !errors.As(err, new(calm.Alarm)) {
-		err = errNoSeed
-	}
-	c := comparer{Sweeper: s, batches: map[string]*batch{}}
-	c.use(ctx, r, w, time.Now(), func(replays *calm.Replays) (calm.Outcome, error) {
-		if err != nil {
-			return calm.Outcome{}, err
-		}
-		return w.room.Sow(seed, time.Now(), replays)
-	})
-	c.finish(ctx)
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/calm"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/debug/visit"
@@ -212,7 +213,11 @@ func (s *Sweeper) fileCondition(r *room, swept visit.Swept, now time.Time) (revi
 		if i := slices.IndexFunc(r.laggards, func(old lag) bool { return old.Replica == b.Replica }); i >= 0 {
 			l = r.laggards[i]
 		}
+		isNew := l.Since.IsZero()
 		l.advance(b, sighting{now.Truncate(time.Second), swept.Lacked})
+		if i := slices.IndexFunc(r.lacks, func(lack calm.Lack) bool { return lack.Replica == b.Replica }); i >= 0 && isNew {
+			l.Since = r.lacks[i].Since.Truncate(time.Second) // the stream has put this visit off
+		}
 		if lagging = append(lagging, l); now.Sub(l.Since) >= behindAfter {
 			listed = append(listed, l.Laggard)
 		} else {

@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/source"
@@ -30,6 +31,7 @@ type streams struct {
 	blocks         []protocol.StreamBlock
 	filed          []time.Time
 	withheld       string        // a room that gets no blocks
+	stuck          string        // a room whose replica b logs nothing
 	hang           chan struct{} // if set, the reducer waits for it
 }
 
@@ -86,6 +88,9 @@ func (w *world) record(room string, wrongBy int) {
 	st.counts[room]++
 	n := st.counts[room]
 	for replica, after := range map[string]int{"a": n, "b": n + wrongBy} {
+		if room == st.stuck && replica == "b" {
+			continue
+		}
 		change := history.Change{Key: "count", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, after)}
 		Check(st.src.Append(room, replica, history.Record{Pos: history.Pos(n), ID: history.ID{Origin: "o", Seq: uint64(n)}, Payload: []byte("1"), Changes: []history.Change{change}}))
 		st.src.SetTail(room, replica, source.Live)
@@ -99,7 +104,11 @@ func (w *world) makeBlocks() {
 	for _, room := range slices.Sorted(maps.Keys(st.counts)) {
 		for st.sealed[room] < st.counts[room] && room != st.withheld {
 			from, to := history.Pos(st.sealed[room]+1), history.Pos(st.counts[room])
-			spans := Must(st.src.Read(w.t.Context(), room, []source.Range{{Replica: "a", From: from, To: to}, {Replica: "b", From: from, To: to}}))
+			ranges := []source.Range{{Replica: "a", From: from, To: to}, {Replica: "b", From: from, To: to}}
+			if room == st.stuck {
+				ranges = ranges[:1]
+			}
+			spans := Must(st.src.Read(w.t.Context(), room, ranges))
 			st.blocks, st.filed = append(st.blocks, protocol.StreamBlock{Room: room, Data: Must(block.Append(nil, room, spans)), Logs: 2}), append(st.filed, time.Now())
 			st.sealed[room] = int(to)
 		}
@@ -164,6 +173,33 @@ func TestAChangeThatGetsNoBlockCountsAsLagAndIsVisited(t *testing.T) {
 		}
 		time.Sleep(6 * time.Second)
 		w.wantSplits(rooms[0])
+	})
+}
+
+func TestAChangeThatBringsNoRecordGetsNoVisit(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.count(rooms[1:], blockEvery)
+		before := w.visitsTo(rooms[0])
+		w.change(rooms[0], func(*counters) {})
+		w.count(rooms[1:], 3*blockEvery)
+		Equal(t, "visits", w.visitsTo(rooms[0]), before)
+		if lag := w.survey().Sweepers[0].Lag; lag > blockEvery+time.Second {
+			t.Errorf("the lag is %v", lag)
+		}
+	})
+}
+
+func TestAReplicaThatIsOnlyBehindIsListedAsSoonAsByVisits(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.mu.Lock()
+		w.streams.stuck = rooms[0]
+		w.mu.Unlock()
+		w.change(rooms[0], func(r *counters) {
+			r.found.Lagging = []report.Behind{{Replica: "b", Events: 1, First: history.ID{Origin: "o", Seq: 1}}}
+		})
+		w.wantNoVisits(rooms, 6*blockEvery)
+		w.count(rooms, behindAfter-4*blockEvery)
+		Equal(t, "replicas behind", len(w.survey().Behind), 1)
 	})
 }
 

@@ -26,8 +26,9 @@ const (
 	watchIdle, watchStuck = 30 * time.Minute, 2 * time.Minute
 	// reseedAfter doubles with each alarm of a room, up to mostReseedDoublings times.
 	reseedAfter, mostReseedDoublings = 15 * time.Second, 7
-	seeders                          = 16
-	defaultWatchBytes                = 2 << 30
+	// errandWorkers read seeds and heads.
+	errandWorkers     = 16
+	defaultWatchBytes = 2 << 30
 )
 
 const (
@@ -60,9 +61,11 @@ type watching struct {
 	doubted time.Time
 	cleared time.Time // when the last visit began all of whose records have been found so
 
-	deferred   time.Time // since when a change has waited for its block
-	covered    time.Time // until when a feed's news is of the last block
-	waitsSince time.Time // as in calm.Room
+	deferred     time.Time   // since when a change has waited for its block
+	covered      time.Time   // until when a feed's news is of the last block
+	waitsSince   time.Time   // as in calm.Room
+	lacks        []calm.Lack // the same
+	awaitsGlance bool
 
 	unmarked, replays int // since its last visit
 	alarms            int
@@ -120,7 +123,7 @@ func (s *Sweeper) doubt(r *room, l *lane, why string, now time.Time) {
 func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	wasWatched, l := !r.unwatched, &s.quiet
 	s.watchBytes -= r.watchBytes
-	r.watch, r.watchBytes, r.waitsSince, r.unwatched = nil, 0, time.Time{}, true
+	r.watch, r.watchBytes, r.waitsSince, r.lacks, r.unwatched = nil, 0, time.Time{}, nil, true
 	if !errors.Is(why, calm.ErrUnseeded) {
 		r.nextSeed = now.Add(reseedAfter << min(r.alarms, mostReseedDoublings))
 		r.alarms++
@@ -149,8 +152,18 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	case !r.unwatched && st.isOverdue(r.waitsSince):
 		r.unwatched = true
 		s.doubt(r, &s.quiet, "an event waits for some log", now)
-	case !r.deferred.IsZero() && (st.isOverdue(r.deferred) || !s.leavesToStream(r)):
-		s.visitSoon(r, &s.quiet, "a change has had no block", now)
+	case r.deferred.IsZero() || r.awaitsGlance:
+	case !s.leavesToStream(r):
+		s.visitSoon(r, &s.quiet, "it needs visits", now)
+	case !st.isOverdue(r.deferred):
+	case r.watch == nil:
+		s.visitSoon(r, &s.quiet, "it has had no block", now)
+	default:
+		select {
+		case s.errands <- func(ctx context.Context) { s.glance(ctx, r) }:
+			r.awaitsGlance = true
+		default: // its next review asks again
+		}
 	}
 }
 
@@ -185,7 +198,7 @@ func (s *Sweeper) watchOf(name string) (r *room, _ *watch, excused time.Time) {
 		r.watch = &watch{began: now, room: new(calm.Room)}
 	} else if r.watch == nil && now.After(r.nextSeed) && r.failures == 0 && s.files[name] == nil {
 		select {
-		case s.unseeded <- r:
+		case s.errands <- func(ctx context.Context) { s.seed(ctx, r) }:
 			r.nextSeed = now.Add(reseedAfter)
 		default: // its next block asks again
 		}
@@ -227,6 +240,7 @@ func (s *Sweeper) noteOutcome(r *room, w *watch, filed time.Time, out calm.Outco
 		s.endWatch(r, err, now)
 		return false
 	}
+	r.lacks = w.room.AppendLacks(r.lacks[:0])
 	if r.unwatched = isWarming || r.unwatched && st.isOverdue(waitsSince); out.Doubt != "" {
 		s.doubt(r, &s.quiet, string(out.Doubt), now)
 	}

@@ -144,8 +144,8 @@ func (t *trial) examineStream(ctx context.Context, seeded bool, counts *streamCo
 	if t.judge.Flawless() {
 		counts.flawless.Add(1)
 	}
-	const patience = 19 * time.Second
-	between := pick(t.plan, time.Second, 15*time.Second)
+	const patience = 14 * time.Second
+	between := pick(t.plan, time.Second, 10*time.Second)
 	for round := 1; round <= rounds; round++ {
 		expect.Check(t.grow(s.src, t.whole, sent, round, rounds))
 		if alarm := s.take(ctx, round == seedRound); alarm != nil {
@@ -155,7 +155,10 @@ func (t *trial) examineStream(ctx context.Context, seeded bool, counts *streamCo
 		time.Sleep(between)
 		s.vouches(ctx, patience)
 	}
-	time.Sleep(time.Minute)
+	if failed := t.examinePatience(ctx, s, patience); failed != nil {
+		return failed
+	}
+	time.Sleep(2 * time.Minute)
 	s.vouches(ctx, patience) // it can take two visits to clear a room
 	if !s.vouches(ctx, patience) {
 		t.showStream("visits go on")
@@ -166,6 +169,19 @@ func (t *trial) examineStream(ctx context.Context, seeded bool, counts *streamCo
 	listing := expect.Must(listingOf(ctx, t.newSweeper(s.src)))
 	if len(listing.Splits)+len(listing.Lagging) > 0 || listing.Unexplained != "" || listing.WrongReducer {
 		return fail(t.room, t.whole, "stream: it hides a listing", "%s, behind %v, in %d rounds, seeded in %d", describeListing(listing), listing.Lagging, rounds, seedRound)
+	}
+	return nil
+}
+
+// examinePatience demands that a room has no split while the stream puts off a visit to its logs that are only behind.
+func (t *trial) examinePatience(ctx context.Context, s *stream, patience time.Duration) *failure {
+	time.Sleep(patience)
+	if s.vouches(ctx, patience) || s.watch == nil || s.watch.Warming() || !s.doubted.IsZero() || time.Since(s.watch.WaitsSince()) >= patience {
+		return nil
+	}
+	t.showStream("only behind")
+	if listing := expect.Must(listingOf(ctx, t.newSweeper(s.src))); len(listing.Splits) > 0 || listing.Unexplained != "" {
+		return fail(t.room, t.whole, "stream: it puts off a listing", "%s", describeListing(listing))
 	}
 	return nil
 }

@@ -1,0 +1,79 @@
+package calm
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func TestALogThatIsOnlyBehindIsWaitedForLonger(t *testing.T) {
+	for order, longer := range map[[2]string]time.Duration{{"x:1", "y:1"}: levelFor, {"y:1", "x:1"}: 0} {
+		s := newScript("a", "b", "c")
+		s.apply("a", "x:1", "y:1")
+		s.apply("b", order[:]...)
+		s.apply("c", "x:1")
+		Must(s.send())
+		Equal(t, fmt.Sprint("the wait, after ", order), s.room.WaitsSince().Sub(s.now), longer)
+		Equal(t, "the lack", s.room.AppendLacks(nil)[0].Since.Equal(s.now), true)
+	}
+}
+
+func TestAnExcusedLogIsComparedIfItComesBackSoon(t *testing.T) {
+	for _, c := range []struct {
+		away time.Duration
+		off  int
+		want error
+	}{{time.Minute, 0, nil}, {time.Minute, 1, errTwoValues}, {2 * excusedFor, 0, errReturned}} {
+		s, events := newScript("a", "b", "c"), 0
+		for ; events < int(c.away/blockEvery); events++ {
+			s.apply("ab", fmt.Sprint("x:", events+1))
+			Must(s.send())
+			s.room.Excuse(s.now)
+		}
+		Equal(t, "nothing waits", s.room.WaitsSince().IsZero(), true)
+		s.applyAs("c", 1, 1+c.off, "x:1")
+		if _, err := s.send(); !errors.Is(err, c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		} else if err == nil && s.room.WaitsSince().IsZero() {
+			t.Error("it is still excused")
+		}
+	}
+}
+
+func TestARoomThatHasMovedHundredsOfTimesIsStillCalm(t *testing.T) {
+	s, mover, events := newScript("a", "0"), "0", []string(nil)
+	for move := 1; move <= 200; move++ {
+		events = append(events, fmt.Sprint("x:", move))
+		s.applyAs("a", 1, 1, events[move-1])
+		s.applyAs(mover, 1, 1, events[move-1])
+		s.check(mover, move)
+		s.logs[mover].isClosed, mover = true, fmt.Sprint(move)
+		s.restore(mover, move, events...)
+		Equal(t, "the doubt", Must(s.send()).Doubt, Doubt(""))
+		Equal(t, "nothing waits", s.room.WaitsSince().IsZero(), true)
+	}
+}
+
+func TestAHeadWithAnythingNewNeedsAVisit(t *testing.T) {
+	s := newScript("a")
+	s.apply("a", "x:1")
+	Must(s.send())
+	for name, change := range map[string]func(*source.Log){
+		"a close":       func(l *source.Log) { l.Tail = source.Closed },
+		"a record":      func(l *source.Log) { l.End++ },
+		"another chain": func(l *source.Log) { l.Chain = history.ChainHash{} },
+		"another log":   func(l *source.Log) { l.Replica = "b" },
+		"a gap":         func(l *source.Log) { l.Missing = make([]source.Missing, 1) },
+		"expiry":        func(l *source.Log) { l.Expired = 1 },
+		"a seal":        func(l *source.Log) { l.Tail = source.Sealed },
+	} {
+		head := source.Head{Logs: []source.Log{{Replica: "a", End: 2, Chain: s.logs["a"].unsent.Chain, Tail: source.Live}}}
+		change(&head.Logs[0])
+		Equal(t, "it has all, after "+name, s.room.HasAllOf(head), name == "a close")
+	}
+}

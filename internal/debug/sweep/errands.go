@@ -1,0 +1,79 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/splitpoint/internal/debug/calm"
+)
+
+// runErrands reads for watches what no stream brings, until ctx ends.
+func (s *Sweeper) runErrands(ctx context.Context) {
+	for {
+		select {
+		case errand := <-s.errands:
+			errand(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// seed gives a watch to a room that the stream didn't see begin.
+func (s *Sweeper) seed(ctx context.Context, r *room) {
+	w := &watch{began: time.Now(), room: calm.NewUnseeded()}
+	s.mu.Lock()
+	isWanted := s.rooms[r.name] == r && r.watch == nil && r.unwatched
+	if isWanted {
+		r.watch = w
+	}
+	s.mu.Unlock()
+	if !isWanted {
+		return
+	}
+	reading, done := context.WithTimeout(ctx, callTimeout)
+	defer done()
+	seed, err := calm.ReadSeed(reading, s.options.Watcher.Source, r.name)
+	if err != nil && !errors.As(err, new(calm.Alarm)) {
+		err = errNoSeed
+	}
+	c := comparer{Sweeper: s, batches: map[string]*batch{}}
+	c.use(ctx, r, w, time.Now(), func(replays *calm.Replays) (calm.Outcome, error) {
+		if err != nil {
+			return calm.Outcome{}, err
+		}
+		return w.room.Sow(seed, time.Now(), replays)
+	})
+	c.finish(ctx)
+}
+
+// glance is for a change that has had no block. Most are a close, or a node's copy of records that have
+// been compared. The room's head shows that for much less than a visit.
+func (s *Sweeper) glance(ctx context.Context, r *room) {
+	s.mu.Lock()
+	w, began := r.watch, time.Now()
+	s.mu.Unlock()
+	reading, done := context.WithTimeout(ctx, callTimeout)
+	defer done()
+	head, err := s.options.Watcher.Source.Head(reading, r.name)
+	hasAll := false
+	if w != nil && err == nil {
+		w.mu.Lock()
+		if hasAll = w.room != nil && w.room.HasAllOf(head); hasAll {
+			s.noteOutcome(r, w, began, calm.Outcome{}, nil)
+		}
+		w.mu.Unlock()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch r.awaitsGlance = false; {
+	case r.deferred.IsZero() || r.deferred.After(began): // a block or a visit has come since
+	case !hasAll:
+		s.visitSoon(r, &s.quiet, "a change has had no block", time.Now())
+	case r.changed.After(began):
+		r.deferred = began
+	default:
+		r.deferred = time.Time{}
+	}
+}
