@@ -125,7 +125,11 @@ func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span
 				return nil, false, err
 			}
 		}
-		sound, run.next = sp.speller.Spell(b, &span, run.left), span.Last()+1
+		sound, run.next = sp.speller.Spell(b, &span, run.left.Get), span.Last()+1
+		if earliest := short.Earliest(span.Last()); earliest >= span.First {
+			run.since, run.left = earliest, short.Values{}
+		}
+		b.NoteLeft(run.left)
 		if len(sound) == 1 && len(sound[0].Records) == len(span.Records) {
 			return sound, true, nil
 		}

@@ -43,7 +43,7 @@ func TestAShortBlockGivesRecordsOnlyThroughASpeller(t *testing.T) {
 	var speller short.Speller
 	batch := Must(b.Batch())
 	for i, l := range logs {
-		sound := speller.Spell(batch, &batch.Spans[i], short.Values{})
+		sound := speller.Spell(batch, &batch.Spans[i], short.Values{}.Get)
 		Equal(t, "parts and records", []int{len(sound), len(sound[0].Records)}, []int{1, 1200})
 		Equal(t, "checkpoints", sound[0].Checkpoints, l.Span(1, 1, 1200).Checkpoints)
 		Check(l.Check(&sound[0]))
@@ -68,7 +68,7 @@ func FuzzShortBlock(f *testing.F) {
 			lacking.Earlier(batch, batch.Spans[0].Records)
 			left := short.Values{}
 			lacking.Finish(left)
-			Check(block.VerifySpans(new(short.Speller).Spell(batch, &batch.Spans[i], left)))
+			Check(block.VerifySpans(new(short.Speller).Spell(batch, &batch.Spans[i], left.Get)))
 		}
 	})
 }
@@ -94,7 +94,7 @@ func TestAnOutlineOfSpansIsThatOfTheirBlock(t *testing.T) {
 	batch, speller := Must(Must(block.Open(encoded)).Batch()), new(short.Speller)
 	spans := []history.Span{packtest.NewLog("r", "c", 2, 30).Span(1, 3, 30)}
 	for i := range batch.Spans {
-		spans = append(spans, speller.Spell(batch, &batch.Spans[i], short.Values{})...)
+		spans = append(spans, speller.Spell(batch, &batch.Spans[i], short.Values{}.Get)...)
 	}
 	var got, want block.Outline
 	Check(got.ReadSpans(spans))

@@ -11,6 +11,16 @@ type Batch struct {
 
 	models  []model // of each body, once it has been read
 	changes []change
+	numbers map[string]int32
+	keys    []keyValue // by number
+	turn    int        // counts the stretches that have been spelled out, each with its own values
+}
+
+// keyValue is what the span that is being spelled out has under a key.
+type keyValue struct {
+	key   string
+	value []byte
+	turn  int // in which the value was set
 }
 
 // Span is history.Span for such records. It is never moved.
@@ -44,7 +54,9 @@ func (s Span) After(pos history.Pos, chain history.ChainHash) Span {
 // Reset empties the batch, and keeps its space.
 func (b *Batch) Reset() {
 	clear(b.models)
-	*b = Batch{Bodies: b.Bodies[:0], Spans: b.Spans[:0], models: b.models[:0], changes: b.changes[:0]}
+	clear(b.keys)
+	clear(b.numbers)
+	*b = Batch{Bodies: b.Bodies[:0], Spans: b.Spans[:0], models: b.models[:0], changes: b.changes[:0], numbers: b.numbers, keys: b.keys[:0]}
 }
 
 // model is a body that has been read.
@@ -69,8 +81,30 @@ func (b *Batch) model(r Record) *model {
 	start := len(b.changes)
 	m.read, m.isEvent = true, m.open(b.Bodies[r.Body])
 	for c := new(change); m.isEvent && m.next(c); {
+		c.number = b.numberOf(c.key)
 		b.changes = append(b.changes, *c)
 	}
 	m.changes, m.malformed = b.changes[start:], m.in.Failed() || m.short && !m.isEvent
 	return m
+}
+
+func (b *Batch) numberOf(key string) int32 {
+	number, known := b.numbers[key]
+	if !known {
+		if b.numbers == nil {
+			b.numbers = make(map[string]int32, min(len(b.Bodies), Reach))
+		}
+		number, b.keys = int32(len(b.keys)), append(b.keys, keyValue{key: key})
+		b.numbers[key] = number
+	}
+	return number
+}
+
+// NoteLeft adds to some values those that the last span to be spelled out has left, since it last passed a multiple of Reach.
+func (b *Batch) NoteLeft(left Values) {
+	for i := range b.keys {
+		if k := &b.keys[i]; k.turn == b.turn {
+			left[k.key] = k.value
+		}
+	}
 }

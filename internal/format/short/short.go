@@ -97,6 +97,7 @@ type change struct {
 	key               string
 	before, after     []byte // in a short content, after is an edit
 	asLeft, unchanged bool
+	number            int32 // of its key, in a batch
 }
 
 // open reads up to the changes. It reports false for anything but an event.

@@ -17,7 +17,11 @@ const mostSpelled = 256 << 20
 type Speller struct {
 	chainer history.Chainer
 	value   []byte
-	spelled int // bytes, for the current span
+
+	// For the current span.
+	batch   *Batch
+	earlier func(key string) []byte
+	spelled int // bytes
 
 	// What the records point into.
 	text    []byte
@@ -31,20 +35,21 @@ func (s *Speller) Reset() {
 	s.text, s.records, s.parents, s.changes = s.text[:0], s.records[:0], s.parents[:0], s.changes[:0]
 }
 
-// Spell returns the parts of a span that are sound, given the values that its run has left before it, which it brings
-// up to date. A chain hash is known only at the span's ends and its checkpoints, so each part lies between two of those.
+// Spell returns the parts of a span that are sound, given what its run has left under each key before it.
+// A chain hash is known only at the span's ends and its checkpoints, so each part lies between two of those.
 // Replicas that agree share their records' memory.
-func (s *Speller) Spell(b *Batch, span *Span, left Values) (sound []history.Span) {
+func (s *Speller) Spell(b *Batch, span *Span, earlier func(key string) []byte) (sound []history.Span) {
 	records := carve(&s.records, len(span.Records))
 	part := history.Span{Replica: span.Replica, Epoch: span.Epoch, Gap: span.Gap, Prev: span.Prev}
 	chain, checkpoints, from, intact := span.Prev, span.Checkpoints, 0, true
-	s.spelled = 0
+	s.batch, s.earlier, s.spelled = b, earlier, 0
+	defer func() { s.batch, s.earlier = nil, nil }()
 	for i, r := range span.Records {
 		pos := span.First + history.Pos(i)
-		if pos == Earliest(pos) {
-			clear(left)
+		if i == 0 || pos == Earliest(pos) {
+			b.turn++
 		}
-		if m := b.model(r); s.spell(b.Bodies[r.Body], m, left) {
+		if m := b.model(r); s.spell(b.Bodies[r.Body], m) {
 			records[i] = *m.whole
 			records[i].Pos, records[i].Time = pos, r.Time
 			chain = s.link(chain, &records[i], m.hash)
@@ -85,27 +90,37 @@ func (s *Speller) link(prev history.ChainHash, r *history.Record, body history.B
 	return s.chainer.Link(prev, r.Pos, body, time[:])
 }
 
-// spell has a model hold the whole record that its body stands for after some values, and notes what that leaves.
-func (s *Speller) spell(body []byte, m *model, left Values) bool {
-	if !m.isSpelledFor(left) && !s.spellAnew(body, m, left) {
+// spell has a model hold the whole record that its body stands for, and notes what that leaves.
+func (s *Speller) spell(body []byte, m *model) bool {
+	if !s.isSpelled(m) && !s.spellAnew(body, m) {
 		return false
 	}
 	for i := range m.changes {
-		left[m.changes[i].key] = m.whole.Changes[i].After
+		k := &s.batch.keys[m.changes[i].number]
+		k.value, k.turn = m.whole.Changes[i].After, s.batch.turn
 	}
 	return true
 }
 
-func (m *model) isSpelledFor(left Values) bool {
+// left returns the value that a change finds.
+func (s *Speller) left(c *change) []byte {
+	k := &s.batch.keys[c.number]
+	if k.turn != s.batch.turn {
+		k.value, k.turn = s.earlier(c.key), s.batch.turn
+	}
+	return k.value
+}
+
+func (s *Speller) isSpelled(m *model) bool {
 	for i := 0; i < len(m.changes) && m.whole != nil; i++ {
-		if c := &m.changes[i]; c.asLeft && !bytes.Equal(left[c.key], m.whole.Changes[i].Before) {
+		if c := &m.changes[i]; c.asLeft && !bytes.Equal(s.left(c), m.whole.Changes[i].Before) {
 			return false
 		}
 	}
 	return m.whole != nil
 }
 
-func (s *Speller) spellAnew(body []byte, m *model, left Values) (ok bool) {
+func (s *Speller) spellAnew(body []byte, m *model) (ok bool) {
 	limit := Size(body) + timeBytes
 	if m.malformed || len(body) == 0 || s.spelled > mostSpelled {
 		return false
@@ -113,7 +128,7 @@ func (s *Speller) spellAnew(body []byte, m *model, left Values) (ok bool) {
 	text := carve(&s.text, limit)[:0]
 	if !m.short {
 		text = append(text, body...)
-	} else if text, ok = s.appendWhole(text, m, left, limit-timeBytes); !ok {
+	} else if text, ok = s.appendWhole(text, m, limit-timeBytes); !ok {
 		s.text = s.text[:len(s.text)-limit]
 		return false
 	}
@@ -132,13 +147,13 @@ func (s *Speller) spellAnew(body []byte, m *model, left Values) (ok bool) {
 }
 
 // appendWhole appends the body that a short one stands for, unless that would take b past a limit.
-func (s *Speller) appendWhole(b []byte, m *model, left Values, limit int) (_ []byte, ok bool) {
+func (s *Speller) appendWhole(b []byte, m *model, limit int) (_ []byte, ok bool) {
 	b = append(append(b, m.flags), m.head...)
 	for i := range m.changes {
 		c := &m.changes[i]
 		before := c.before
 		if c.asLeft {
-			if before = left[c.key]; len(before) == 0 {
+			if before = s.left(c); len(before) == 0 {
 				return b, false
 			}
 		}

@@ -10,6 +10,9 @@ import (
 // Values is what one run's records have left under each key.
 type Values map[string][]byte
 
+// Get returns nil for a key that has none.
+func (v Values) Get(key string) []byte { return v[key] }
+
 // Spell appends a run's next content, whole, and notes what it leaves. It must be given every record since
 // the last that may be rested on. It checks no chain, which its caller must.
 func (v Values) Spell(b, content []byte) ([]byte, error) {

@@ -1,0 +1,99 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/bulk"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+)
+
+// dayStore returns a copy of a store that has taken the packs of BenchmarkAStoreTakesTheDay, all in one period that is over.
+func dayStore(b *testing.B, options store.Options) *store.Store {
+	if _, err := os.Stat(*dayPacks); err != nil {
+		b.Skip("it needs the -day.packs of BenchmarkAStoreTakesTheDay")
+	}
+	bulk.UseHugePages(2 << 30)
+	go bulk.KeepUnder(b.Context(), 1500<<20)
+	taken := *dayPacks + ".store"
+	if _, err := os.Stat(taken); err != nil {
+		period := history.Period(cluster.DefaultRetention)
+		shift := time.Since(time.Unix(time.Now().Unix()/int64(period.Seconds())*int64(period.Seconds()), 0)) + period
+		s := Must(store.Open(store.Options{Dir: taken, Level: uint8(cluster.TopLevel), Now: func() time.Time { return time.Now().Add(-shift) }}))
+		appendAll(s, mapDayPacks(b, *dayPacks))
+		Check(s.Close())
+	}
+	options.Dir = b.TempDir()
+	Check(os.CopyFS(options.Dir, os.DirFS(taken)))
+	s := Must(store.Open(options))
+	b.Cleanup(func() { Check(s.Close()) })
+	return s
+}
+
+// timeTheDay reports the CPU that some work takes for each of a store's records, whose number it returns.
+func timeTheDay(b *testing.B, s *store.Store, work func()) (records float64) {
+	for room, err := range s.Rooms("") {
+		for _, w := range wantsOf(s, Must(room, err)) {
+			records += float64(w.To)
+		}
+	}
+	if *dayProfile != "" {
+		Check(pprof.StartCPUProfile(Must(os.Create(*dayProfile))))
+		defer pprof.StopCPUProfile()
+	}
+	before, began := ownUsage(), time.Now()
+	work()
+	after := ownUsage()
+	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/records, "cpu-ns/record")
+	b.ReportMetric(records/time.Since(began).Seconds(), "records/s")
+	return records
+}
+
+func wantsOf(s *store.Store, room string) (wants []store.Want) {
+	for _, log := range Must(s.Room(room)).Logs {
+		if run := log.Runs[0]; len(run.Damaged) > 0 {
+			panic(fmt.Sprint(room, " is damaged at ", run.Damaged))
+		} else if len(run.Extents) > 0 {
+			wants = append(wants, store.Want{Replica: log.Replica, Epoch: run.Epoch, From: 1, To: run.Extents[0].To})
+		}
+	}
+	return wants
+}
+
+// BenchmarkAStoreMergesTheDay times a first merge, which spells short records out.
+func BenchmarkAStoreMergesTheDay(b *testing.B) {
+	begin := make(chan struct{})
+	s := dayStore(b, store.Options{MergeTurn: func(ctx context.Context, step func() error) error {
+		select {
+		case <-begin:
+			return step()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}})
+	fresh := s.Stats().BlockBytes
+	records := timeTheDay(b, s, func() {
+		for close(begin); s.Stats().UnmergedBytes > 0; {
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+	b.ReportMetric(float64(fresh)/records, "fresh-B/record")
+	b.ReportMetric(float64(s.Stats().BlockBytes)/records, "merged-B/record")
+}
+
+// BenchmarkAStoreReadsTheDay times the reading of every room before any merge.
+func BenchmarkAStoreReadsTheDay(b *testing.B) {
+	s := dayStore(b, store.Options{})
+	timeTheDay(b, s, func() {
+		for room, err := range s.Rooms("") {
+			Must(s.Read(Must(room, err), wantsOf(s, room), 1<<30))
+		}
+	})
+}
