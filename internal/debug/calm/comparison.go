@@ -30,6 +30,11 @@ type comparison struct {
 	cursors []cursor
 	firsts  []cursor // for each event that is new in this block, at its first record
 	gone    []tally
+
+	spelling
+	leaving    leaving
+	valueIndex numbering
+	valueItems []value // by those numbers
 }
 
 // tally stands for the set of a key's events that a log has.
@@ -76,6 +81,10 @@ func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (
 	}
 	if a.taken == nil {
 		a.taken = make([]int, len(b.Extents))
+		c.values.noteBlock(b.IsShort())
+	}
+	if b.IsShort() {
+		return c.compareShort(b, a)
 	}
 	isLoaded := false
 	for again := true; again; {
@@ -84,7 +93,7 @@ func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (
 			x, before := &b.Extents[i], a.taken[i]
 			err := c.place(x, &a.taken[i])
 			if err == nil && a.taken[i] < x.Len() && !isLoaded {
-				isLoaded, err = true, c.load(b)
+				isLoaded, err = true, c.read(b)
 			}
 			if err == nil && a.taken[i] < x.Len() {
 				err = c.takeSpan(x, c.cursors[i], &a.taken[i])
@@ -130,12 +139,16 @@ func (c *comparison) place(x *block.Extent, taken *int) error {
 	return nil
 }
 
-// load outlines a block, and builds the tables.
-func (c *comparison) load(b *block.Block) error {
-	o := &c.outline
-	if o.Reset(); o.Read(b, nil) != nil {
+func (c *comparison) read(b *block.Block) error {
+	if c.outline.Reset(); c.outline.Read(b, nil) != nil {
 		return errUnreadable
 	}
+	return c.load(b.Extents)
+}
+
+// load builds the tables for the outline of some spans.
+func (c *comparison) load(spans []block.Extent) error {
+	o := &c.outline
 	c.originOf, c.keyOf, c.eventOf, c.firsts = c.originOf[:0], c.keyOf[:0], cleared(c.eventOf, len(o.Events)), c.firsts[:0]
 	for _, name := range o.Origins {
 		if c.originOf = append(c.originOf, c.origins.Dot(history.ID{Origin: name}).Origin); c.originOf[len(c.originOf)-1] >= maxOrigins {
@@ -150,6 +163,7 @@ func (c *comparison) load(b *block.Block) error {
 	for i := range o.Keys {
 		c.keyOf = append(c.keyOf, c.keyIndex.number(o.Keys[i].Hash))
 	}
+	c.leaving = leaving{texts: cleared(c.leaving.texts, len(c.keyIndex.hashes))}
 	c.eventIndex.reset(len(c.events) + len(o.Events))
 	for i := range c.events {
 		c.eventIndex.number(digestOf(c.events[i].Dot))
@@ -161,9 +175,9 @@ func (c *comparison) load(b *block.Block) error {
 	c.dropSums()
 	c.cursors = c.cursors[:0]
 	var at cursor
-	for i := range b.Extents {
+	for i := range spans {
 		c.cursors = append(c.cursors, at)
-		for range b.Extents[i].Len() {
+		for range spans[i].Len() {
 			at = c.next(at)
 		}
 	}
@@ -232,6 +246,10 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
 		l = &lane{replica: strings.Clone(x.Replica), epoch: x.Epoch, stateless: true, retired: true}
 		c.lanes = append(c.lanes, l)
 	}
+	keepsValues := c.values.areKept()
+	if keepsValues {
+		defer c.keepLeft(l)
+	}
 	var sums []tally // of l
 	for ; *taken < x.Len(); at = c.next(at) {
 		var err error
@@ -241,7 +259,9 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
 		if l.epoch != x.Epoch {
 			l.epoch, l.formerEpoch, l.formerEnd = x.Epoch, l.epoch, l.pos
 		}
-		l.pos, l.heard = l.pos+1, c.now
+		if l.pos, l.heard = l.pos+1, c.now; keepsValues {
+			c.noteLeft(l, at)
+		}
 		*taken++
 		c.out.Records++
 	}

@@ -9,5 +9,6 @@
 //   - A check must have the hash that its log's records add up to, and a restore the one that the table gives (restores.go).
 //
 // A set of events is known by the sum of their digests. A [Room] keeps only the events that some log still lacks,
-// and the newest (window.go). A room that the stream didn't see begin needs a [Seed].
+// and the newest (window.go), and the values that short records may rest on (values.go, short.go).
+// A room that the stream didn't see begin needs a [Seed].
 package calm

@@ -31,6 +31,7 @@ type Room struct {
 	lanes   []*lane
 	seen    uint64 // events
 	window
+	values values
 
 	held      []*Arrival // blocks with records that wait for another block
 	heldBytes int
@@ -111,7 +112,7 @@ func (r *Room) Take(a Arrival, replays *Replays) (out Outcome, err error) {
 			r.strangers = a.At
 		}
 	}
-	if len(r.held) > 0 && r.heldBytes > maxHeldBytes {
+	if len(r.held) > 0 && r.heldBytes > maxHeldBytes || len(r.values.text) > maxValueBytes {
 		return out, errTooLarge
 	} else if slices.Contains(r.held, &a) {
 		a.Block = slices.Clone(a.Block)
@@ -163,7 +164,7 @@ func (r *Room) hasTwoStatesAtOneCut(now time.Time) bool {
 // Bytes is about the memory that the room takes.
 func (r *Room) Bytes() int {
 	const perRoom, perLane, perOrigin = 512, 160, 48
-	bytes := perRoom + len(r.lanes)*(perLane+8*len(r.known)) + perOrigin*len(r.known) + r.heldBytes + r.originalBytes
+	bytes := perRoom + len(r.lanes)*(perLane+8*len(r.known)) + perOrigin*len(r.known) + r.heldBytes + r.originalBytes + r.values.bytes()
 	return bytes + cap(r.events)*int(unsafe.Sizeof(event{})) + 8*cap(r.keys) + cap(r.points)*int(unsafe.Sizeof(point{}))
 }
 

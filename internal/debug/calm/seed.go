@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/short"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -54,6 +55,7 @@ type logEnd struct {
 	source.Log
 	run  uint64
 	last history.Checkpoint // zero for a log that has ended, which isn't read
+	left short.Values
 }
 
 // ReadSeed reads each open log from its last checkpoint.
@@ -98,6 +100,7 @@ func (end *logEnd) read(ctx context.Context, src source.Source, room string) err
 						return err
 					}
 					end.run = span.Epoch
+					end.noteLeft(record)
 				}
 			}
 		}
@@ -112,9 +115,19 @@ func (end *logEnd) read(ctx context.Context, src source.Source, room string) err
 	return nil
 }
 
+func (end *logEnd) noteLeft(r *history.Record) {
+	if end.left == nil || r.Pos == short.Earliest(r.Pos) {
+		end.left = short.Values{}
+	}
+	for i := 0; i < len(r.Changes) && r.Kind == history.Event; i++ {
+		end.left[r.Changes[i].Key] = r.Changes[i].After
+	}
+}
+
 // Sow starts an unseeded room from a seed that was read after it was made, and takes the blocks that have come since.
 func (r *Room) Sow(seed *Seed, now time.Time, replays *Replays) (Outcome, error) {
 	r.seeded, r.awaitsSeed = now, false
+	sown := map[uint64]int{}
 	for _, end := range seed.ends {
 		cut, err := history.ReadCut(&r.origins, end.last.Cut)
 		if err != nil {
@@ -131,6 +144,7 @@ func (r *Room) Sow(seed *Seed, now time.Time, replays *Replays) (Outcome, error)
 			r.base.raise(top)
 		}
 		r.lanes = append(r.lanes, l)
+		r.sowValues(l, end.left, sown)
 	}
 	r.known = slices.Clone(r.base)
 	for _, l := range r.lanes {

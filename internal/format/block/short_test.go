@@ -17,21 +17,7 @@ import (
 // shortBlock holds two replicas' logs, which share most bodies.
 func shortBlock(length int) ([]byte, []*packtest.Log) {
 	logs := []*packtest.Log{packtest.NewKeyedLog("r", "a", 1, length), packtest.NewKeyedLog("r", "b", 1, length)}
-	var batch short.Batch
-	numbers := map[string]int{}
-	for _, l := range logs {
-		run := new(packtest.Sender).Shorten(l, 1, 1, l.End())
-		span := short.Span{Replica: l.Replica, Epoch: 1, First: 1, Prev: run.Prev, Chain: run.Chain, Checkpoints: run.Checkpoints}
-		for i, content := range run.Contents {
-			body, _ := history.SplitContent(content)
-			if _, known := numbers[string(body)]; !known {
-				numbers[string(body)], batch.Bodies = len(batch.Bodies), append(batch.Bodies, body)
-			}
-			span.Records = append(span.Records, short.Record{Body: numbers[string(body)], Time: run.Times[i]})
-		}
-		batch.Spans = append(batch.Spans, span)
-	}
-	return Must(block.AppendShort(nil, "r", &batch)), logs
+	return Must(new(packtest.Shelver).Block("r", []history.Span{logs[0].Span(1, 1, logs[0].End()), logs[1].Span(1, 1, logs[1].End())})), logs
 }
 
 func TestAShortBlockGivesRecordsOnlyThroughASpeller(t *testing.T) {

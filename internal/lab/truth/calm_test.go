@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/debug/calm"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 )
@@ -29,6 +30,7 @@ type stream struct {
 	watch   *calm.Room
 	replays calm.Replays
 	given   map[string]history.Pos
+	encode  func(room string, spans []history.Span) ([]byte, error)
 
 	doubted, visited time.Time
 }
@@ -50,6 +52,7 @@ func (s *stream) newSpans(ctx context.Context, head source.Head) (spans []histor
 						whole.Prev = span.ChainAt(next - 1)
 					}
 				}
+				whole.Checkpoints = append(whole.Checkpoints, block.Trim(&span, next, span.Last()).Checkpoints...)
 				whole.Records, next = append(whole.Records, span.Records[next-span.First():]...), span.Last()+1
 			}
 		}
@@ -88,7 +91,7 @@ func (s *stream) take(ctx context.Context, seeds bool) error {
 		if s.watch == nil {
 			break
 		}
-		arrival.Block = expect.Must(block.Append(nil, roomName, some))
+		arrival.Block = expect.Must(s.encode(roomName, some))
 		if err := s.note(s.watch.Take(arrival, &s.replays)); err != nil {
 			return err
 		}
@@ -132,8 +135,12 @@ func (s *stream) vouches(ctx context.Context, patience time.Duration) bool {
 type streamCounts struct{ flawless, vouched atomic.Int64 }
 
 // examineStream demands that a sweeper which visits every room lists nothing in one that the stream vouches for.
-func (t *trial) examineStream(ctx context.Context, seeded bool, counts *streamCounts) *failure {
+func (t *trial) examineStream(ctx context.Context, seeded, short bool, counts *streamCounts) *failure {
 	s := &stream{trial: t, src: &memory.Source{Interval: t.anyInterval()}, given: map[string]history.Pos{}}
+	s.encode = func(room string, spans []history.Span) ([]byte, error) { return block.Append(nil, room, spans) }
+	if short {
+		s.encode = new(packtest.Shelver).Block
+	}
 	s.sweeper = visit.NewSweeper(s.src, nil, t.room.Reducer)
 	rounds, seedRound, sent := pick(t.plan, 1, 2, 5, 20, 60), 0, map[string]int{}
 	if seeded {
@@ -200,7 +207,8 @@ func TestTheStreamIsNeverCalmWhereAVisitListsSomething(t *testing.T) {
 		}
 	})
 	examineAll(t, map[string]aspect{
-		"from_the_start": enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, false, &counts) }),
-		"from_a_seed":    enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, true, &counts) }),
+		"from_the_start": enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, false, false, &counts) }),
+		"short_records":  enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, false, true, &counts) }),
+		"from_a_seed":    enacted(func(t *trial, ctx context.Context) *failure { return t.examineStream(ctx, true, false, &counts) }),
 	}, scenarios, newRoom, 0)
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // Interval is the distance between a Log's checkpoints.
@@ -131,6 +133,38 @@ func (s *Sender) Shorten(l *Log, epoch uint64, from, to history.Pos) pack.Run {
 	run := l.Run(epoch, from, to)
 	run.Link(new(history.Chainer), run.Prev)
 	return new(pack.Shortener).Shorten(&run, s.bases[l], Start, time.Hour)
+}
+
+// Shelver makes the blocks that a node would of a room's spans, if their recorders shortened them. The zero value is ready.
+type Shelver struct{ shorteners map[string]*short.Shortener }
+
+// Block takes each log's spans in order.
+func (s *Shelver) Block(room string, spans []history.Span) ([]byte, error) {
+	var batch short.Batch
+	numbers := map[string]int{}
+	for _, whole := range spans {
+		if s.shorteners == nil {
+			s.shorteners = map[string]*short.Shortener{}
+		}
+		if s.shorteners[whole.Replica] == nil {
+			s.shorteners[whole.Replica] = new(short.Shortener)
+		}
+		shortener, checkpoints := s.shorteners[whole.Replica], whole.Checkpoints
+		span := short.Span{Replica: whole.Replica, Epoch: whole.Epoch, Gap: whole.Gap, First: whole.First(), Prev: whole.Prev, Chain: whole.Chain, Checkpoints: checkpoints}
+		for _, r := range whole.Records {
+			body, _ := history.SplitContent(shortener.Append(nil, r.Pos, r.AppendContent(nil), new(short.Scratch)))
+			if _, known := numbers[string(body)]; !known {
+				numbers[string(body)], batch.Bodies = len(batch.Bodies), append(batch.Bodies, body)
+			}
+			span.Records = append(span.Records, short.Record{Body: numbers[string(body)], Time: r.Time})
+			if len(checkpoints) > 0 && checkpoints[0].Pos == r.Pos {
+				shortener.Forget()
+				checkpoints = checkpoints[1:]
+			}
+		}
+		batch.Spans = append(batch.Spans, span)
+	}
+	return block.AppendShort(nil, room, &batch)
 }
 
 // PackShort packs short runs.
