@@ -90,14 +90,14 @@ func sumRecord(sum uint64, body []byte, time int64) uint64 {
 	return xxh3.Hash(body) + uint64(time) + sum*0x9e3779b97f4a7c15
 }
 
-// sumLinks ends a run's sum with all else that a chain hash would have proved.
-func sumLinks(sum uint64, r *Run) uint64 {
+// sum returns that of a short run: of its records, and all else that a chain hash would have proved.
+func (r *Run) sum() uint64 {
 	var links [8 + 8 + 8 + linkBytes + len(r.Chain)]byte
-	binary.LittleEndian.PutUint64(links[:], sum)
+	binary.LittleEndian.PutUint64(links[:], r.recordsSum)
 	binary.LittleEndian.PutUint64(links[8:], uint64(r.First))
 	binary.LittleEndian.PutUint64(links[16:], uint64(r.Since))
 	*(*[linkBytes]byte)(links[24:]), *(*history.ChainHash)(links[24+linkBytes:]) = [linkBytes]byte(r.Prev[:]), r.Chain
-	sum = xxh3.Hash(links[:])
+	sum := xxh3.Hash(links[:])
 	if !r.Rests() {
 		sum = sumRecord(sum, r.Prev[:], 0)
 	}
@@ -108,6 +108,22 @@ func sumLinks(sum uint64, r *Run) uint64 {
 		sum = sumRecord(sum, r.Checkpoints[i].Chain[:], 0)
 	}
 	return sum
+}
+
+// Extend joins the next run of its log to a decoded one, which can then only be added to a pack.
+func (r *Run) Extend(next *Run) {
+	if r.Last()%short.Reach == 0 {
+		r.marks = append(r.marks, r.Chain)
+	}
+	r.Contents, r.Times, r.Chain = append(r.Contents, next.Contents...), append(r.Times, next.Times...), next.Chain
+	r.Checkpoints, r.marks = append(r.Checkpoints, next.Checkpoints...), append(r.marks, next.marks...)
+	if r.Short {
+		for i, content := range next.Contents {
+			body, _ := history.SplitContent(content)
+			r.recordsSum = sumRecord(r.recordsSum, body, next.Times[i])
+		}
+		r.madeSum = r.sum()
+	}
 }
 
 // ShortBuilder is Builder for short runs, from a Shortener or a Decoder.
@@ -121,7 +137,7 @@ type ShortBuilder struct {
 
 // Add copies a run into the pack.
 func (b *ShortBuilder) Add(r *Run) {
-	b.sum ^= r.sum
+	b.sum ^= r.madeSum
 	b.addLinks(r)
 	b.addNumbers(r)
 	c := &b.columns

@@ -95,11 +95,11 @@ func (d *Decoder) checkShort(pack []byte) error {
 				return r.malformedAt(r.First + history.Pos(n))
 			}
 			body, _ := history.SplitContent(content)
-			r.Bodies[n], r.sum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.sum, body, r.Times[n])
+			r.Bodies[n], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[n])
 			stated += short.Size(content)
 		}
-		r.sum = sumLinks(r.sum, r)
-		sum ^= r.sum
+		r.madeSum = r.sum()
+		sum ^= r.madeSum
 	}
 	if stated > maxStatedBytes {
 		return fmt.Errorf("%w: its records would take %d bytes", ErrMalformed, stated)

@@ -56,7 +56,7 @@ func (s *Shortener) Reset() {
 }
 
 // Size is the memory that it keeps, about.
-func (s *Shortener) Size() int { return cap(s.bytes) + 32*cap(s.contents) }
+func (s *Shortener) Size() int { return cap(s.bytes) + 32*cap(s.contents) + s.scratch.Size() }
 
 // Shorten returns the short form of a log's next run, which Link has chained. No record of it rests on one that was
 // shortened over a lap before, as in history.Lap, so that none outlives its values by more.
@@ -80,9 +80,9 @@ func (s *Shortener) Shorten(whole *Run, b *Basis, now time.Time, lap time.Durati
 		} else if whole.Times != nil {
 			time = whole.Times[i] / millisecond * millisecond
 		}
-		s.contents, s.times, run.sum = append(s.contents, s.bytes[start:]), append(s.times, time), sumRecord(run.sum, body, time)
+		s.contents, s.times, run.recordsSum = append(s.contents, s.bytes[start:]), append(s.times, time), sumRecord(run.recordsSum, body, time)
 	}
 	run.Short, run.Contents, run.Times = true, s.contents[first:], s.times[first:]
-	run.sum = sumLinks(run.sum, &run)
+	run.madeSum = run.sum()
 	return run
 }

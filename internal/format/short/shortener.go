@@ -12,6 +12,9 @@ import (
 // mostRestedOn bounds the whole bytes that a look back has to spell out.
 const mostRestedOn = 16 << 20
 
+// A Shortener knows mostKeys at once, and keeps the room for keptKeys when it forgets them.
+const mostKeys, keptKeys = 4 * Reach, 256
+
 var keySeed = maphash.MakeSeed() // so that nobody can choose two keys with one hash
 
 // Shortener shortens one run's records. It keeps no values, but only each key's term in the state hash.
@@ -19,15 +22,21 @@ var keySeed = maphash.MakeSeed() // so that nobody can choose two keys with one 
 type Shortener struct {
 	left        map[uint64]history.StateHash
 	since, last history.Pos
-	bytes       int // of the whole contents since
+	bytes       int  // of the whole contents since
+	isLarge     bool // left has had over keptKeys
 }
 
 // Scratch serves any number of Shorteners, on one goroutine.
 type Scratch struct{ edit, value []byte }
 
+// Size is the memory that it keeps.
+func (s *Scratch) Size() int { return cap(s.edit) + cap(s.value) }
+
 // Forget has later records rest on none so far. It must follow each checkpoint.
 func (s *Shortener) Forget() {
-	clear(s.left)
+	if clear(s.left); s.isLarge {
+		s.left, s.isLarge = nil, false
+	}
 	s.since, s.bytes = s.last+1, 0
 }
 
@@ -65,8 +74,11 @@ func (s *Shortener) Append(b []byte, pos history.Pos, whole []byte, scratch *Scr
 		} else {
 			b, term = appendOptional(b, scratch.checkedEdit(&e, c)), history.KeyHash(c.key, c.after)
 		}
-		s.left[key] = term
+		if _, isKnown := s.left[key]; isKnown || len(s.left) < mostKeys {
+			s.left[key] = term
+		}
 	}
+	s.isLarge = s.isLarge || len(s.left) > keptKeys
 	return append(b, e.in.Rest()...)
 }
 

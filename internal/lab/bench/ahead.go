@@ -39,7 +39,7 @@ func (d *packedDriver) open(start time.Time, places [][]logPlace, narration io.W
 		return errors.New("the target takes no packs that are made ahead")
 	}
 	p := &d.packer
-	*p = packer{tracks: l.tracks, queues: make([][sim.MaxReplicas]logQueue, len(l.tracks)), workers: l.Workers, start: start.UnixNano()}
+	*p = packer{tracks: l.tracks, queues: make([][sim.MaxReplicas]logQueue, len(l.tracks)), workers: l.Workers, start: start.UnixNano(), isDoubted: l.isDoubted}
 	p.interval, d.window = target.Pace(len(places), cmp.Or(l.Rate, peakRate))
 	if l.joins {
 		p.speedAt = l.speedAt

@@ -19,6 +19,8 @@ type BackdropOptions struct {
 	// The rooms run for these three times in turn, and Surge times as fast during Duration.
 	WarmUp, Duration, Recovery time.Duration
 	Surge                      float64
+	// NodeReturns, unless zero, is how far into Duration a node that was killed is started again.
+	NodeReturns time.Duration
 	// Ahead is how much is packed before the start, by the rooms' clock. The rest is packed as they run.
 	Ahead time.Duration
 }
@@ -35,7 +37,7 @@ func OpenBackdrop(ctx context.Context, o BackdropOptions, cluster *Cluster, narr
 	t := Traffic{
 		Seed: o.Seed, Senders: o.Senders, Rooms: len(o.Rates), Replicas: []int{4, 3, 5}, Payloads: jsonPayloads,
 		Shards: 1, Workers: runtime.GOMAXPROCS(0), WarmUp: o.WarmUp, Duration: o.Duration, Ahead: o.Ahead,
-		roomRates: o.Rates, joins: true,
+		roomRates: o.Rates, joins: true, nodeReturns: o.NodeReturns,
 	}
 	if o.Small {
 		t.Payloads = smallJSONPayloads

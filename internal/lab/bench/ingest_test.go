@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"flag"
 	"io"
 	"os"
@@ -29,6 +30,7 @@ var (
 	dayPayloads = flag.String("day.payloads", smallJSONPayloads, "what its rooms hold")
 	dayRate     = flag.Float64("day.rate", peakRate, "its records a second")
 	dayRound    = flag.Duration("day.round", 0, "the length of its rounds, if not a recorder's")
+	dayLevel    = flag.Uint("day.level", uint(cluster.TopLevel), "its cluster's level: below 3 its records are whole")
 	dayProfile  = flag.String("day.profile", "", "the file for a CPU profile of what is timed")
 )
 
@@ -111,7 +113,7 @@ func writeDayPacks(ctx context.Context, path string) {
 		Seed: 1, Rate: *dayRate, Senders: 400, Rooms: int(60_000 * *dayRate / peakRate), Replicas: []int{4, 3, 5}, Skew: 0.7, Payloads: *dayPayloads,
 		Shards: 1, Workers: runtime.GOMAXPROCS(0), Duration: length, Ahead: length,
 	}
-	target := &unsent{Cluster{config: &cluster.Config{Map: &cluster.Map{Copies: 3, Retention: cluster.DefaultRetention, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}}}}
+	target := &unsent{Cluster{config: &cluster.Config{Map: &cluster.Map{Level: cluster.Level(*dayLevel), Copies: 3, Retention: cluster.DefaultRetention, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}}}}
 	target.Recorders.FlushInterval = *dayRound
 	stock := Must(openLoad(ctx, traffic, target, io.Discard)).driver.(*packedDriver).stock
 	file := Must(os.Create(path))
@@ -130,6 +132,7 @@ type unsent struct{ Cluster }
 
 func (u *unsent) NewShipper(logs []PackedLog) (Shipper, error) {
 	s := &clusterShipper{m: u.config.Map}
+	rand.Read(s.session[:])
 	for _, log := range logs {
 		s.logs = append(s.logs, newShippedLog(log, s.m))
 	}

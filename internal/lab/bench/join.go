@@ -100,7 +100,7 @@ func (j *joiner) join(first round, later []round) (round, error) {
 			whole.bodies = append(whole.bodies, whole.bodies[node-1])
 			continue
 		}
-		body, err := j.joinPacks(packs)
+		body, err := j.joinPacks(whole.from, packs)
 		if err != nil {
 			return round{}, err
 		}
@@ -111,7 +111,7 @@ func (j *joiner) join(first round, later []round) (round, error) {
 }
 
 // joinPacks makes one pack of several, with one run for each log.
-func (j *joiner) joinPacks(packs [][]byte) ([]byte, error) {
+func (j *joiner) joinPacks(from *clusterShipper, packs [][]byte) ([]byte, error) {
 	var runs []*pack.Run
 	byLog := map[LogName]*pack.Run{}
 	for i, packed := range packs {
@@ -122,15 +122,14 @@ func (j *joiner) joinPacks(packs [][]byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, next := range decoded {
-			name := LogName{next.Room, next.Replica}
-			run := byLog[name]
-			if run == nil {
-				run = &pack.Run{Room: next.Room, Replica: next.Replica, Epoch: next.Epoch, First: next.First, Prev: next.Prev}
-				byLog[name], runs = run, append(runs, run)
+		for n := range decoded {
+			next := &decoded[n]
+			if name := (LogName{next.Room, next.Replica}); byLog[name] == nil {
+				byLog[name], runs = next, append(runs, next)
+			} else {
+				byLog[name].Extend(next)
 			}
-			run.Contents, run.Checkpoints, run.Chain = append(run.Contents, next.Contents...), append(run.Checkpoints, next.Checkpoints...), next.Chain
 		}
 	}
-	return j.pack(runs), nil
+	return j.pack(from, runs), nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestJoinedPacksHaveOneRunForEachLog(t *testing.T) {
-	m := &cluster.Map{Copies: 3, Retention: time.Hour, Nodes: []cluster.Node{{Name: "1"}, {Name: "2"}, {Name: "3"}}}
+	m := &cluster.Map{Level: cluster.TopLevel, Copies: 3, Retention: time.Hour, Nodes: []cluster.Node{{Name: "1"}, {Name: "2"}, {Name: "3"}}}
 	s := &clusterShipper{m: m}
 	for _, replica := range []string{"a", "b"} {
 		log := newShippedLog(PackedLog{LogName: LogName{"r", replica}}, m)
@@ -33,7 +33,7 @@ func TestJoinedPacksHaveOneRunForEachLog(t *testing.T) {
 	var got []string
 	for _, body := range joined.shipment.(*packedShipment).bodies {
 		got = append(got, "")
-		for _, r := range Must(new(pack.Decoder).Decode(body)) { // which checks the chains
+		for _, r := range Must(new(pack.Decoder).Decode(body)) { // which checks their sum
 			got[len(got)-1] += fmt.Sprintf("%s:%d-%d ", r.Replica, r.First, r.Last())
 		}
 	}

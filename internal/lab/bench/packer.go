@@ -31,13 +31,14 @@ type round struct {
 
 // packer turns the rooms' records into shipments.
 type packer struct {
-	tracks   []*track
-	queues   [][sim.MaxReplicas]logQueue // for each track
-	senders  []*packingSender
-	workers  int
-	start    int64 // of the rooms' clock
-	interval time.Duration
-	made     time.Duration // by that clock
+	tracks    []*track
+	queues    [][sim.MaxReplicas]logQueue // for each track
+	senders   []*packingSender
+	workers   int
+	start     int64 // of the rooms' clock
+	interval  time.Duration
+	made      time.Duration // by that clock
+	isDoubted func(time.Duration) bool
 	// speedAt, if set, says how fast that clock runs at some time. Shipments then keep their real interval.
 	speedAt func(time.Duration) float64
 }
@@ -70,7 +71,7 @@ func (p *packer) next() (*packedStretch, error) {
 	_ = inParallel(p.workers, len(p.tracks), func(room int) error { p.simulate(room); return nil })
 	s := &packedStretch{rounds: make([][]round, len(p.senders)), tallies: make([][sim.MaxReplicas]Tally, len(p.tracks))}
 	err := inParallel(p.workers, len(p.senders), func(i int) (err error) {
-		s.rounds[i], err = p.senders[i].pack(from, interval)
+		s.rounds[i], err = p.senders[i].pack(from, interval, p.isDoubted)
 		return err
 	})
 	for room := range p.queues {
@@ -118,7 +119,7 @@ func (q *logQueue) take(before time.Duration) (came time.Duration, content []byt
 }
 
 // pack makes a sender's shipments of the stretch that begins at some moment.
-func (s *packingSender) pack(from, interval time.Duration) (rounds []round, err error) {
+func (s *packingSender) pack(from, interval time.Duration, isDoubted func(time.Duration) bool) (rounds []round, err error) {
 	var runs []PackedRun
 	var contents [][]byte
 	firstCame := make([]time.Duration, len(s.queues))
@@ -137,7 +138,7 @@ func (s *packingSender) pack(from, interval time.Duration) (rounds []round, err 
 				}
 			}
 			if len(contents) > begin {
-				runs = append(runs, PackedRun{Log: log, First: first, Contents: contents[begin:]})
+				runs = append(runs, PackedRun{Log: log, First: first, Contents: contents[begin:], IsDoubted: isDoubted(r.due)})
 			}
 		}
 		if len(runs) == 0 {

@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"fmt"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,9 +15,6 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
-// maxUnanswered is how many shipments a node may owe one sender before it is passed over, and left to repair.
-const maxUnanswered = 32
-
 // shippedLog is a log as far as it is packed.
 type shippedLog struct {
 	id         protocol.LogID
@@ -27,13 +24,15 @@ type shippedLog struct {
 
 	progress     history.Progress
 	chain        history.ChainHash
+	basis        *pack.Basis
+	time         int64 // of its last record
 	checkpointed int64 // the time of its last checkpoint, or else of its first record
 }
 
 func newShippedLog(log PackedLog, m *cluster.Map) shippedLog {
 	l := shippedLog{
 		id: protocol.LogID{Room: log.Room, Replica: log.Replica}, members: log.Members, epoch: protocol.EpochAt(time.Now()), tag: protocol.NewTag(rand.Uint64(), canon.Printed),
-		progress: history.Progress{Cut: history.NewCut(new(history.Origins))}, chain: history.ChainStart(log.Room, log.Replica),
+		progress: history.Progress{Cut: history.NewCut(new(history.Origins))}, chain: history.ChainStart(log.Room, log.Replica), basis: new(pack.Basis),
 	}
 	for _, home := range m.Homes(cluster.PartitionOf(log.Room)) {
 		l.homes = append(l.homes, slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == home.Name }))
@@ -42,9 +41,8 @@ func newShippedLog(log PackedLog, m *cluster.Map) shippedLog {
 }
 
 // extend chains a log's next records, and adds the checkpoints that a recorder would.
-func (l *shippedLog) extend(next PackedRun, lap time.Duration) (pack.Run, error) {
-	run := pack.Run{Room: l.id.Room, Replica: l.id.Replica, Epoch: l.epoch, First: next.First, Prev: l.chain, Contents: next.Contents}
-	var chainer history.Chainer
+func (l *shippedLog) extend(next PackedRun, chainer *history.Chainer, lap time.Duration) (pack.Run, error) {
+	run := pack.Run{Room: l.id.Room, Replica: l.id.Replica, Epoch: l.epoch, First: next.First, Contents: next.Contents}
 	var record history.Record
 	for i, content := range next.Contents {
 		if err := record.ReadContent(content); err != nil {
@@ -54,32 +52,41 @@ func (l *shippedLog) extend(next PackedRun, lap time.Duration) (pack.Run, error)
 		if _, err := l.progress.Advance(&record); err != nil {
 			return run, err
 		}
-		l.chain = chainer.Next(l.chain, record.Pos, content)
 		if record.Pos == 1 {
 			l.checkpointed = record.Time
 		}
 		if l.progress.CheckpointDue(&record, history.DefaultInterval) || time.Duration(record.Time-l.checkpointed) >= lap {
-			run.Checkpoints, l.checkpointed = append(run.Checkpoints, l.progress.Checkpoint(l.chain)), record.Time
+			run.Checkpoints, l.checkpointed = append(run.Checkpoints, l.progress.Checkpoint(history.ChainHash{})), record.Time
 		}
 	}
-	run.Chain = l.chain
+	run.Link(chainer, l.chain)
+	l.chain, l.time = run.Chain, record.Time
 	return run, nil
 }
 
 func (s *clusterShipper) Pack(next []PackedRun) (Shipment, error) {
+	scratch, lap := packScratches.Get().(*packScratch), history.Lap(s.m.Retention)
+	defer packScratches.Put(scratch)
+	scratch.shortener.Reset()
 	runs, byNode := make([]pack.Run, len(next)), make([][]*pack.Run, len(s.m.Nodes))
 	for i := range next {
 		var err error
 		log := &s.logs[next[i].Log]
-		runs[i], err = log.extend(next[i], history.Lap(s.m.Retention))
+		runs[i], err = log.extend(next[i], &scratch.chainer, lap)
 		if err != nil {
 			return nil, err
+		}
+		if next[i].IsDoubted {
+			log.basis.Doubt()
+		}
+		if s.m.Level >= protocol.ShortLevel {
+			runs[i] = scratch.shortener.Shorten(&runs[i], log.basis, time.Unix(0, log.time), lap)
 		}
 		for _, node := range log.homes {
 			byNode[node] = append(byNode[node], &runs[i])
 		}
 	}
-	return &packedShipment{s, appendBodies(byNode)}, nil
+	return &packedShipment{s, scratch.bodies(s, byNode)}, nil
 }
 
 // packedShipment has the body of each node's Append.
@@ -91,85 +98,39 @@ type packedShipment struct {
 func (p *packedShipment) Send(ctx context.Context) (bool, error) { return p.from.send(ctx, p.bodies) }
 
 type packScratch struct {
-	pack.Builder
-	body []byte
+	chainer   history.Chainer
+	shortener pack.Shortener
+	whole     pack.Builder
+	short     pack.ShortBuilder
+	body      []byte
 }
 
 var packScratches = sync.Pool{New: func() any { return new(packScratch) }}
 
-func (p *packScratch) pack(runs []*pack.Run) []byte {
-	for _, run := range runs {
-		p.Add(run)
+func (p *packScratch) pack(from *clusterShipper, runs []*pack.Run) []byte {
+	if from.m.Level >= protocol.ShortLevel {
+		for _, run := range runs {
+			p.short.Add(run)
+		}
+		p.body = p.short.Finish(p.body[:0], binary.LittleEndian.Uint64(from.session[:]))
+	} else {
+		for _, run := range runs {
+			p.whole.Add(run)
+		}
+		p.body = p.whole.Finish(p.body[:0])
 	}
-	p.body = p.Finish(p.body[:0])
 	return slices.Clone(p.body)
 }
 
-// appendBodies makes the body of each node's Append from the runs that it is a home to. Nodes with the same runs share one.
-func appendBodies(byNode [][]*pack.Run) [][]byte {
-	scratch := packScratches.Get().(*packScratch)
-	defer packScratches.Put(scratch)
+// bodies makes the body of each node's Append from the runs that it is a home to. Nodes with the same runs share one.
+func (p *packScratch) bodies(from *clusterShipper, byNode [][]*pack.Run) [][]byte {
 	bodies := make([][]byte, len(byNode))
 	for node, runs := range byNode {
 		if node > 0 && slices.Equal(runs, byNode[node-1]) {
 			bodies[node] = bodies[node-1]
 			continue
 		}
-		bodies[node] = scratch.pack(runs)
+		bodies[node] = p.pack(from, runs)
 	}
 	return bodies
-}
-
-type appendAnswer struct {
-	node  int
-	reply protocol.AppendReply
-	err   error
-}
-
-// send returns once all nodes but one have acknowledged their bodies, so that two homes have each run.
-func (s *clusterShipper) send(ctx context.Context, bodies [][]byte) (toAll bool, err error) {
-	s.begun.Add(1)
-	answers, sent := make(chan appendAnswer, len(bodies)), make([]bool, len(bodies))
-	offer := func() {
-		for node, body := range bodies {
-			if !sent[node] && s.unanswered[node].Load() < maxUnanswered {
-				sent[node] = true
-				s.unanswered[node].Add(1)
-				s.running.Go(func() { answers <- s.append(node, body) })
-			}
-		}
-	}
-	offer()
-	retry := time.NewTicker(retryAfter)
-	defer retry.Stop()
-	for acknowledged := 0; acknowledged < len(bodies)-1; {
-		select {
-		case <-ctx.Done():
-			return false, ctx.Err()
-		case <-retry.C:
-			offer()
-		case answer := <-answers:
-			switch {
-			case answer.err != nil:
-				sent[answer.node] = false
-			case len(answer.reply.Refused) > 0:
-				return false, fmt.Errorf("%s refuses records: %s", s.m.Nodes[answer.node].Name, answer.reply.Refused[0].Detail)
-			default:
-				acknowledged++
-			}
-		}
-	}
-	s.saved.Add(1)
-	return !slices.Contains(sent, false), nil
-}
-
-// append outlives its shipment, since the last copy is not waited for.
-func (s *clusterShipper) append(node int, body []byte) appendAnswer {
-	defer s.unanswered[node].Add(-1)
-	encoded, err := s.client.Peer(s.m.Nodes[node].Name).Call(s.ctx, protocol.Append, body)
-	answer := appendAnswer{node: node, err: err}
-	if err == nil {
-		answer.err = protocol.Decode(encoded, &answer.reply)
-	}
-	return answer
 }

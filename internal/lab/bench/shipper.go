@@ -31,6 +31,7 @@ type clusterShipper struct {
 	seat    protocol.Seat
 
 	unanswered   []atomic.Int32 // calls with records, for each node
+	missed       []missedPacks  // likewise
 	begun, saved atomic.Int64   // shipments
 	ctx          context.Context
 	stop         context.CancelFunc
@@ -52,6 +53,7 @@ func (c *Cluster) NewShipper(logs []PackedLog) (Shipper, error) {
 		return nil, errors.New("packs that are made ahead need a cluster with three copies")
 	}
 	s := &clusterShipper{client: wire.NewClient(cluster.NewView(c.config), wire.ClientOptions{}), m: m, unanswered: make([]atomic.Int32, len(m.Nodes))}
+	s.missed = make([]missedPacks, len(m.Nodes))
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	rand.Read(s.session[:])
 	s.seat.Registry = c.ShippersRegistry

@@ -107,4 +107,6 @@ type PackedRun struct {
 	Log      int // its place among the Shipper's
 	First    history.Pos
 	Contents [][]byte
+	// IsDoubted says that a recorder would hear by then of a node which lacks what its short records rest on.
+	IsDoubted bool
 }

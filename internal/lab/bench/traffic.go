@@ -39,7 +39,8 @@ type Traffic struct {
 
 	WarmUp, Duration time.Duration
 
-	flatOutRate float64 // takes the place of peakRate in a load that is scaled
+	flatOutRate float64       // takes the place of peakRate in a load that is scaled
+	nodeReturns time.Duration // unless zero, how far into Duration a node that was killed is started again
 
 	// These are for a Backdrop.
 	roomRates []float64     // records a second, in place of the Zipf law's
@@ -101,6 +102,14 @@ func (t *Traffic) speedAt(shown time.Duration) float64 {
 		return 1
 	}
 	return t.speed()
+}
+
+// isDoubted is PackedRun.IsDoubted at some time by the rooms' clock. Packs that are made ahead can't wait to hear
+// when a node is back. So their logs forget again and again for a while, where a recorder's would once.
+func (t *Traffic) isDoubted(shown time.Duration) bool {
+	const soonest, latest = 5 * time.Second, 30 * time.Second
+	since := time.Duration(float64(shown-t.WarmUp)/t.speed()) - t.nodeReturns
+	return t.nodeReturns > 0 && soonest <= since && since < latest
 }
 
 // rooms returns this shard's rooms, busiest first.

@@ -72,6 +72,9 @@ func (t *Trial) Prepare(nodes int) (cores []string, err error) {
 	case t.FaultAt < 0 || t.FaultAt >= t.Duration:
 		return nil, errors.New("--fault-at must lie within --duration")
 	}
+	if t.Fault == RestartFault {
+		t.nodeReturns = t.FaultAt
+	}
 	t.Rate, t.Surge, t.flatOutRate = t.Rate*t.Scale, t.Surge*t.Scale, peakRate*t.Scale
 	t.Senders, t.Rooms = int(math.Round(float64(t.Senders)*t.Scale)), int(math.Round(float64(t.Rooms)*t.Scale))
 	_, err = t.roomMaker()

@@ -75,6 +75,9 @@ func (o *Options) plan() *plan {
 		Seed: o.Seed, Rates: packed, Senders: max(fewestPackedServers, servers-realServers), Small: values.Small,
 		WarmUp: o.WarmUp, Duration: o.Duration, Recovery: o.recovery(), Surge: o.Surge, Ahead: o.ahead(p.packedRecords),
 	}
+	if o.NodeDown {
+		p.backdrop.NodeReturns = o.Duration / 4 * 3
+	}
 	return p
 }
 

@@ -42,6 +42,8 @@ func (l *Layout) Saves(copies []Copy) bool {
 type Copy struct {
 	Node  uint16
 	State CopyState
+	// Whole says that the node takes the run only whole. That costs several times as much, so it is sent only if it is needed.
+	Whole bool
 }
 
 // CopyState is how far a Copy has got.
@@ -157,7 +159,7 @@ func (p *Plan) choice(i int) choice {
 	switch {
 	case i >= p.layout.Homes:
 		return spare
-	case p.outlooks[p.copies[i].Node].spared:
+	case p.outlooks[p.copies[i].Node].spared, p.copies[i].Whole:
 		return sparedHome
 	case p.rush && i >= p.layout.Enough:
 		return lastHome

@@ -32,6 +32,16 @@ type batch struct {
 	times    []int64
 	chunks   []*chunk
 	free     []byte // the rest of the last chunk
+
+	chainer   history.Chainer
+	shortener pack.Shortener
+	short     []pack.Run
+}
+
+// sent is what a log's next run goes on from. Only batch.chain uses it, until the log's run ends.
+type sent struct {
+	chain history.ChainHash
+	basis *pack.Basis // or nil
 }
 
 type chunk [16 << 10]byte
@@ -39,16 +49,16 @@ type chunk [16 << 10]byte
 // receipt is what becomes true of a log once some of its entries are dealt with.
 type receipt struct {
 	from      outbox
-	chain     *history.ChainHash // the outbox's, after the last run that was chained
-	pos       history.Pos        // is saved
-	lastTag   uint64             // the host's tag for that record
-	offset    uint64             // the spool may release what lies before it
-	bytes     int                // the memory that its run takes
-	repeat    bool               // the position was only compared
-	restore   history.Pos        // the first among its records, if any
-	first     history.Pos        // of its records
-	succeeded time.Time          // unless zero, a moment by which a later run of the log had records
-	lapsed    history.Pos        // the last of its positions that readers aren't shown, since later ones have expired
+	sent      *sent       // the outbox's
+	pos       history.Pos // is saved
+	lastTag   uint64      // the host's tag for that record
+	offset    uint64      // the spool may release what lies before it
+	bytes     int         // the memory that its run takes
+	repeat    bool        // the position was only compared
+	restore   history.Pos // the first among its records, if any
+	first     history.Pos // of its records
+	succeeded time.Time   // unless zero, a moment by which a later run of the log had records
+	lapsed    history.Pos // the last of its positions that readers aren't shown, since later ones have expired
 }
 
 var (
@@ -63,10 +73,14 @@ func (b *batch) release() {
 	for _, c := range b.chunks {
 		chunks.Put(c)
 	}
-	if cap(b.runs) > 4*len(b.runs) || cap(b.contents) > 4*len(b.contents) {
+	if cap(b.runs) > 4*len(b.runs) || cap(b.contents) > 4*len(b.contents) || b.shortener.Size() > min(2*b.bytes, keptBytes) {
 		return
 	}
-	*b = batch{runs: emptied(b.runs), receipts: emptied(b.receipts), contents: emptied(b.contents), times: b.times[:0], chunks: emptied(b.chunks)}
+	b.shortener.Reset()
+	*b = batch{
+		runs: emptied(b.runs), receipts: emptied(b.receipts), contents: emptied(b.contents), times: b.times[:0], chunks: emptied(b.chunks),
+		chainer: b.chainer, shortener: b.shortener, short: emptied(b.short),
+	}
 	batches.Put(b)
 }
 
@@ -97,21 +111,24 @@ func (b *batch) receiptFor(outcome uplink.Outcome) receipt {
 	return r
 }
 
-// chain fills in the runs' chain hashes. It is apart from add so that it can run
-// on another goroutine.
-func (b *batch) chain() {
-	var chainer history.Chainer
-	for i := range b.runs {
-		run, chain := &b.runs[i], b.receipts[i].chain
-		checkpoints := run.Checkpoints
-		run.Prev, run.Chain = *chain, *chain
-		for j, content := range run.Contents {
-			pos := run.First + history.Pos(j)
-			run.Chain = chainer.Next(run.Chain, pos, content)
-			if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
-				checkpoints[0].Chain, checkpoints = run.Chain, checkpoints[1:]
-			}
-		}
-		*chain = run.Chain
+// chain fills in the runs' chain hashes, and shortens them if the nodes take that. It is apart from
+// fill so that it can run on another goroutine. A log's batches must come here in order.
+func (b *batch) chain(link *uplink.Link) (short uplink.Shortened) {
+	shortens, lap := link.Shortens(), link.Lap()
+	if shortens {
+		short = uplink.Shortened{Runs: b.short[:0], Bases: make([]*pack.Basis, 0, len(b.runs)), At: time.Now()}
 	}
+	for i := range b.runs {
+		run, sent := &b.runs[i], b.receipts[i].sent
+		run.Link(&b.chainer, sent.chain)
+		if sent.chain = run.Chain; !shortens {
+			continue
+		}
+		if sent.basis == nil {
+			sent.basis = new(pack.Basis)
+		}
+		short.Runs, short.Bases = append(short.Runs, b.shortener.Shorten(run, sent.basis, short.At, lap)), append(short.Bases, sent.basis)
+	}
+	b.short = short.Runs
+	return short
 }

@@ -12,7 +12,7 @@ import (
 // encoder is what it takes to turn a run's next entries into chained records.
 type encoder struct {
 	tracker
-	chain history.ChainHash
+	sent
 	wrote bool
 
 	seen     history.Pos // the highest of the entries that were read
@@ -94,7 +94,7 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
-	b.receipts = append(b.receipts, receipt{from: w, chain: &w.chain, first: run.First, pos: run.Last(), lastTag: w.lastTag, offset: w.unread, bytes: size, restore: restore})
+	b.receipts = append(b.receipts, receipt{from: w, sent: &w.sent, first: run.First, pos: run.Last(), lastTag: w.lastTag, offset: w.unread, bytes: size, restore: restore})
 	return true
 }
 

@@ -126,8 +126,7 @@ func (s *sender) ship(ride *uplink.Ride) {
 	leftAt := time.Now()
 	s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
 	s.running.Go(func() {
-		b.chain()
-		err := s.link.Prepare(b.runs).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
+		err := s.link.Prepare(b.runs, b.chain(s.link)).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
 			s.post(func() { s.land(b, outcomes) })
 		})
 		if err == nil {

@@ -109,9 +109,9 @@ func (s *stream) launch() {
 		if before != nil {
 			<-before.chained
 		}
-		b.chain()
+		short := b.chain(s.link)
 		close(f.chained)
-		shipment := s.link.Prepare(b.runs)
+		shipment := s.link.Prepare(b.runs, short)
 		f.err = before.wait()
 		if f.err != nil {
 			return
