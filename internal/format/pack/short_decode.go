@@ -13,8 +13,8 @@ import (
 	"example.com/splitpoint/internal/format/short"
 )
 
-// maxStatedBytes bounds what a short pack's records say that they take when whole. Each may overstate that: see short.Size.
-const maxStatedBytes = 2*MaxBytes + 256*MaxRecords
+// maxStatedBytes bounds what a run's short records say that they take when whole, so that one block can hold them.
+const maxStatedBytes = 64 << 20
 
 // printSeed is secret, so that nobody can choose two bodies with one fingerprint.
 var printSeed = rand.Uint64()
@@ -82,30 +82,41 @@ func (d *Decoder) readShortRun(r *Run, in *shortReader) bool {
 func (d *Decoder) checkShort(pack []byte) error {
 	count := len(d.contents)
 	d.bodies, d.prints = slices.Grow(d.bodies[:0], count)[:count], d.prints[:0]
-	sum, start, stated := binary.LittleEndian.Uint64(pack[1:]), 0, 0
+	sum, start := binary.LittleEndian.Uint64(pack[1:]), 0
 	for i := range d.runs {
 		r := &d.runs[i]
 		end := start + len(r.Contents)
 		r.Bodies, start = d.bodies[start:end:end], end
-		if r.startsAstray() {
-			return ErrChain
+		if err := d.checkShortRun(r); err != nil {
+			return err
 		}
-		for n, content := range r.Contents {
-			if !(short.Is(content) && short.Check(content)) && !d.takesWhole(r, r.First+history.Pos(n), content) {
-				return r.malformedAt(r.First + history.Pos(n))
-			}
-			body, _ := history.SplitContent(content)
-			r.Bodies[n], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[n])
-			stated += short.Size(content)
-		}
-		r.madeSum = r.sum()
 		sum ^= r.madeSum
-	}
-	if stated > maxStatedBytes {
-		return fmt.Errorf("%w: its records would take %d bytes", ErrMalformed, stated)
 	}
 	if sum != 0 {
 		return fmt.Errorf("%w: its records don't match their sum", ErrMalformed)
 	}
+	return nil
+}
+
+func (d *Decoder) checkShortRun(r *Run) error {
+	if r.startsAstray() {
+		return ErrChain
+	}
+	stated := 0
+	for i, content := range r.Contents {
+		var isSound bool
+		if short.Is(content) {
+			stated += short.Size(content)
+			isSound = short.Check(content) && stated <= maxStatedBytes
+		} else {
+			isSound = d.takesWhole(r, r.First+history.Pos(i), content)
+		}
+		if !isSound {
+			return r.malformedAt(r.First + history.Pos(i))
+		}
+		body, _ := history.SplitContent(content)
+		r.Bodies[i], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[i])
+	}
+	r.madeSum = r.sum()
 	return nil
 }
