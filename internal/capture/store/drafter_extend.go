@@ -56,9 +56,11 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 			sink += r.noted.Load()
 		}
 	}
-	bodies := in.Bodies()
-	for i := range bodies {
-		sink += dr.models.bucket(&bodies[i]).filled.Load()
+	if len(runs) > 0 && !runs[0].Short { // or else the decoder has just read them
+		bodies := in.Bodies()
+		for i := range bodies {
+			sink += dr.models.bucket(&bodies[i]).filled.Load()
+		}
 	}
 	in.sink, in.sizes = sink, in.sizes[:0]
 	record := 0

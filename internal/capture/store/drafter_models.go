@@ -28,6 +28,14 @@ func (m models) bucket(body *history.BodyHash) *modelBucket {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
+// Recall implements pack.Recent. It has no branch to guess, so its cache misses overlap.
+func (m *models) Recall(known []bool, bodies []history.BodyHash) {
+	for i := range bodies {
+		slots, low := &m.bucket(&bodies[i]).slots, binary.LittleEndian.Uint64(bodies[i][:])
+		known[i] = min(slots[0][0].Load()^low, slots[1][0].Load()^low, slots[2][0].Load()^low) == 0
+	}
+}
+
 // find returns the number of a draft's model with this body, or else numbers a new one.
 func (m models) find(d *draft, body *history.BodyHash) (model uint16, known bool) {
 	bucket, low, high := m.bucket(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])

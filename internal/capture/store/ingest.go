@@ -189,7 +189,7 @@ func (g *ingest) checkAndDraft(packed []byte, of logged, show Onlooker) (refused
 	if expanded <= largePack {
 		defer intakes.Put(in)
 	}
-	in.Memo = g.memo
+	in.Memo, in.Recent = g.memo, &g.drafter.models
 	runs, invalid := in.Decode(packed)
 	if invalid != nil && pack.IsShort(packed) {
 		return g.refuseSpoilt(packed, invalid), nil, nil

@@ -20,6 +20,8 @@ import (
 type Decoder struct {
 	// Memo, if set, spares it the bodies that it or another Decoder has just checked.
 	Memo *Memo
+	// Recent, if set, does that for short records.
+	Recent Recent
 
 	body     []byte
 	runs     []Run
@@ -28,6 +30,7 @@ type Decoder struct {
 	chains   []history.ChainHash
 	bodies   []history.BodyHash
 	prints   []uint64
+	repeats  []bool
 	record   history.Record
 	chainer  history.Chainer
 }
@@ -52,10 +55,8 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 // Bodies returns the Bodies of all the last pack's runs.
 func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
 
-// IsRepeat reports whether the memo knew the body of the last pack's record with some number.
-func (d *Decoder) IsRepeat(record int) bool {
-	return record < len(d.prints) && d.prints[record] == recalled
-}
+// IsRepeat reports whether the body of the last pack's record with some number was known.
+func (d *Decoder) IsRepeat(record int) bool { return d.repeats[record] }
 
 // envelope is what lies outside a pack's compressor.
 type envelope struct {
@@ -235,6 +236,10 @@ func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	count := len(d.contents)
 	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
 	d.prints = memo.recall(d.prints[:0], d.contents, d.bodies)
+	d.repeats = d.repeats[:0]
+	for _, fingerprint := range d.prints {
+		d.repeats = append(d.repeats, fingerprint == recalled)
+	}
 	start := 0
 	for i := range d.runs {
 		r := &d.runs[i]

@@ -78,27 +78,45 @@ func (d *Decoder) readShortRun(r *Run, in *shortReader) bool {
 	return r.readCheckpoints(&in.columns[checkpointsColumn], checkpoints)
 }
 
-// checkShort checks the form and the sum of the runs from readShort, and fingerprints their bodies.
+// Recent knows the fingerprints of some bodies that have passed a Decoder's checks.
+type Recent interface {
+	// Recall reports, for each fingerprint, whether it is known.
+	Recall(known []bool, prints []history.BodyHash)
+}
+
+// checkShort checks the sum and the form of the runs from readShort, and fingerprints their bodies.
 func (d *Decoder) checkShort(pack []byte) error {
 	count := len(d.contents)
-	d.bodies, d.prints = slices.Grow(d.bodies[:0], count)[:count], d.prints[:0]
+	d.bodies, d.repeats = slices.Grow(d.bodies[:0], count)[:count], slices.Grow(d.repeats[:0], count)[:count]
 	sum, start := binary.LittleEndian.Uint64(pack[1:]), 0
 	for i := range d.runs {
 		r := &d.runs[i]
 		end := start + len(r.Contents)
 		r.Bodies, start = d.bodies[start:end:end], end
-		if err := d.checkShortRun(r); err != nil {
-			return err
+		for n, content := range r.Contents {
+			body, _ := history.SplitContent(content)
+			r.Bodies[n], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[n])
 		}
+		r.madeSum = r.sum()
 		sum ^= r.madeSum
 	}
 	if sum != 0 {
 		return fmt.Errorf("%w: its records don't match their sum", ErrMalformed)
 	}
+	if clear(d.repeats); d.Recent != nil {
+		d.Recent.Recall(d.repeats, d.bodies)
+	}
+	repeats := d.repeats
+	for i := range d.runs {
+		if err := d.checkShortRun(&d.runs[i], repeats); err != nil {
+			return err
+		}
+		repeats = repeats[len(d.runs[i].Contents):]
+	}
 	return nil
 }
 
-func (d *Decoder) checkShortRun(r *Run) error {
+func (d *Decoder) checkShortRun(r *Run, repeats []bool) error {
 	if r.startsAstray() {
 		return ErrChain
 	}
@@ -107,16 +125,13 @@ func (d *Decoder) checkShortRun(r *Run) error {
 		var isSound bool
 		if short.Is(content) {
 			stated += short.Size(content)
-			isSound = short.Check(content) && stated <= maxStatedBytes
+			isSound = (repeats[i] || short.Check(content)) && stated <= maxStatedBytes
 		} else {
 			isSound = d.takesWhole(r, r.First+history.Pos(i), content)
 		}
 		if !isSound {
 			return r.malformedAt(r.First + history.Pos(i))
 		}
-		body, _ := history.SplitContent(content)
-		r.Bodies[i], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[i])
 	}
-	r.madeSum = r.sum()
 	return nil
 }

@@ -47,7 +47,7 @@ func BenchmarkAStoreTakesTheDay(b *testing.B) {
 	packs := mapDayPacks(b, *dayPacks)
 	bulk.UseHugePages(2 << 30) // these two as in a node
 	go bulk.KeepUnder(b.Context(), 1500<<20)
-	s := Must(store.Open(store.Options{Dir: b.TempDir()}))
+	s := Must(store.Open(store.Options{Dir: b.TempDir(), Level: uint8(*dayLevel)}))
 	defer s.Close()
 	appendAll(s, packs[:len(packs)/2])
 
