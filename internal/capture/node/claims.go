@@ -77,8 +77,8 @@ func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 	}
 	defer n.wear.Note()
 	err := n.store.Claim(updates)
+	n.silence.NoteClaims(claims, err == nil)
 	for _, c := range claims {
-		n.silence.NoteClaim(c.Log.Room)
 		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
 			var held protocol.Holding
 			if held, err = n.rooms.Holding(c.Log.Room, &c.Log.Replica); err == nil {

@@ -95,3 +95,27 @@ func TestAnErasedRoomLeavesThePatrolsPlace(t *testing.T) {
 		Equal(t, "and after", isNamed(), false)
 	})
 }
+
+func TestARestartReadsNoClosedRoomButThePatrolsPage(t *testing.T) {
+	withIdleRooms(t, func(r *rig) {
+		killed := r.recorder("killed")
+		r.save(killed, "open", 1, 10, "x")
+		crash(killed)
+		time.Sleep(2 * time.Minute)
+		r.kill("n0")
+		r.start("n0")
+		time.Sleep(30 * time.Second)
+		n0 := r.hosts["n0"].node
+		const patrolled = 2 * 8192 // a page for each peer
+		if reads := n0.Store().Stats().RoomReads; reads > patrolled+100 {
+			t.Errorf("it has read %d rooms", reads)
+		}
+		Equal(t, "its silent logs", n0.Status().SilentLogs, 1)
+
+		isNamed := func() bool { return bytes.Contains(Must(n0.Store().Meta("open rooms")), []byte("open")) }
+		Equal(t, "named before its erasure", isNamed(), true)
+		r.editAsAdmin(membership.Erase("open"))
+		time.Sleep(5 * time.Second)
+		Equal(t, "and after", isNamed(), false)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/node/liveness"
 	"example.com/splitpoint/internal/cluster"
@@ -58,7 +59,8 @@ func (n *Node) readRegistry(ctx context.Context, _ *wire.Session, query protocol
 func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.rollFile = n.roll.Load(liveness.FileOptions{FS: fs, Dir: dir, Disk: n.wear, Index: n.store, HeardAllPeers: n.standing.heardAllPeers, Logger: n.log})
 	n.silence = liveness.NewSilence(liveness.SilenceOptions{
-		Name: n.name, Roll: n.roll, Rooms: n.rooms, RefusesWrites: n.store.Refuses, Nodes: n.cluster, Gate: n.schedule.Reading(schedule.Repair), Logger: n.log,
+		Name: n.name, Roll: n.roll, Rooms: n.rooms, Bookmark: n.rooms.NewBookmark(meta.OpenRooms, n.view),
+		RefusesWrites: n.store.Refuses, Nodes: n.cluster, Gate: n.schedule.Reading(schedule.Repair), Logger: n.log,
 	})
 	n.workers.Go(func() { n.rollFile.Keep(ctx) })
 	n.workers.Go(func() { n.roll.Tend(ctx, n.cluster, n.name, n.standing.sinceAllAnswered) })

@@ -40,6 +40,12 @@ func (d *damage) setRooms(damaged []string) {
 	d.damaged = damaged
 }
 
+func (d *damage) surveyed() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.damaged
+}
+
 // in leaves out superseded records. They are no part of any log, and no peer may have them.
 // Those that have merely lapsed are no fault to report, though repair has to look for their floor.
 func (d *damage) in(name string, room store.Room, lapsed bool) (found []protocol.Damage) {
@@ -72,10 +78,7 @@ func (d *damage) superseded(room, replica string, epoch uint64) succession.Set {
 
 // list returns what is still damaged in the rooms that the survey found, until it has enough.
 func (d *damage) list(lapsed bool, enough int) (found []protocol.Damage) {
-	d.mu.Lock()
-	damaged := d.damaged
-	d.mu.Unlock()
-	for _, name := range damaged {
+	for _, name := range d.surveyed() {
 		if len(found) >= enough {
 			break
 		}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"strings"
 	"time"
@@ -70,8 +71,10 @@ func (f *follower) resumePatrol() {
 	f.patrol.isResumed = f.patrol.from != ""
 }
 
-// ForgetErased takes the erased rooms' names out of the patrols' stored places.
-func (r *Repairer) ForgetErased() error { return r.notePatrols(nil) }
+// ForgetErased takes the erased rooms' names out of the stored places of the patrols and the survey.
+func (r *Repairer) ForgetErased() error {
+	return errors.Join(r.notePatrols(nil), r.survey.bookmark.ForgetErased())
+}
 
 // notePatrols stores the places of some peers' patrols.
 func (r *Repairer) notePatrols(moved map[string]string) error {

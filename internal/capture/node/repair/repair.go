@@ -28,6 +28,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/diskid"
 	"example.com/splitpoint/internal/capture/node/internal/holdings"
+	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
@@ -115,7 +116,7 @@ func New(o Options) *Repairer {
 		schedule: o.Schedule,
 	}
 	r.damage = &damage{store: o.Store, rooms: o.Rooms}
-	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}}
+	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}, bookmark: o.Rooms.NewBookmark(meta.Surveyed, view)}
 	r.survey.strayCount.Store(-1)
 	return r
 }

@@ -2,9 +2,12 @@ package repair
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -18,6 +21,7 @@ type survey struct {
 	local
 	damage   *damage
 	onDamage func()
+	bookmark *holdings.Bookmark
 
 	// Only step uses these.
 	cursor        protocol.Cursor
@@ -66,6 +70,7 @@ func (s *survey) step(ctx context.Context) {
 	}
 	s.strayCount.Store(int64(len(s.strays)))
 	s.surveyedMap.Store(m.Version)
+	s.bookmark.Keep(m, func() []string { return slices.AppendSeq(slices.Clone(s.damage.surveyed()), maps.Keys(s.strays)) })
 }
 
 func (s *survey) warnUnlessStopping(ctx context.Context, message string, err error) {
@@ -75,15 +80,11 @@ func (s *survey) warnUnlessStopping(ctx context.Context, message string, err err
 }
 
 // inspect adds to strays, and from the zero cursor also lists the damaged rooms.
-func (s *survey) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Cursor, strays strays) (protocol.Cursor, error) {
+func (s *survey) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Cursor, strays strays) (next protocol.Cursor, err error) {
 	full := cursor == protocol.Cursor{}
 	var damaged []string
-	for more := true; more; more = cursor.From != "" {
-		rooms, next, err := s.rooms.Changed(cursor)
-		if cursor = next; err != nil {
-			return cursor, err
-		}
-		err = schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(name string) error {
+	visit := func(rooms []string) error {
+		return schedule.InSteps(ctx, s.schedule.Reading(schedule.Repair), rooms, func(name string) error {
 			_, known := strays[name]
 			suspect := !known && !m.IsHome(cluster.PartitionOf(name), s.name)
 			if !suspect && !full {
@@ -98,15 +99,17 @@ func (s *survey) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Cu
 			}
 			return err
 		})
-		if err != nil {
-			return cursor, err
-		}
 	}
-	if full {
-		s.damage.setRooms(damaged)
+	if full && s.damagedBlocks == 0 {
+		next, err = s.bookmark.Resume(m, visit)
+	} else {
+		next, err = s.rooms.EachChanged(cursor, visit)
+	}
+	if err == nil && full {
+		s.damage.setRooms(slices.Compact(slices.Sorted(slices.Values(damaged))))
 		if len(damaged) > 0 {
 			s.onDamage()
 		}
 	}
-	return cursor, nil
+	return next, err
 }

@@ -33,3 +33,22 @@ func (r *Rooms) Changed(since protocol.Cursor) (rooms []string, next protocol.Cu
 	}
 	return rooms, next, err
 }
+
+// EachChanged gives visit each page of the rooms that have changed since a cursor, and returns where that leaves off.
+func (r *Rooms) EachChanged(since protocol.Cursor, visit func(rooms []string) error) (protocol.Cursor, error) {
+	for {
+		rooms, next, err := r.Changed(since)
+		if err == nil {
+			err = visit(rooms)
+		}
+		if since = next; err != nil || next.From == "" {
+			return next, err
+		}
+	}
+}
+
+// present returns the cursor that only later changes follow.
+func (r *Rooms) present() protocol.Cursor {
+	_, now, _ := r.store.Changed(store.Cursor{})
+	return protocol.Cursor{Life: now.Life, Serial: now.Serial}
+}

@@ -19,6 +19,8 @@ const (
 	Witness    = "witness/"   // and a peer's name; protocol.Wear: the most that the peer has shown
 	Swept      = "swept"      // from level 1, a list: how far sweepers have followed this node's feed
 	Patrols    = "patrols"    // from level 1, a map: the room at which repair's patrol of each peer goes on
+	OpenRooms  = "open rooms" // from level 3, a holdings.Bookmark: the rooms with runs that are open, or only sealed
+	Surveyed   = "surveyed"   // from level 3, another: the rooms that are damaged, or belong elsewhere
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
 )
 
