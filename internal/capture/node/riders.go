@@ -126,7 +126,7 @@ func (n *Node) look(ctx context.Context, c *protocol.LogClaim) protocol.RiderRep
 	if err != nil || !n.speaksAsHome(c.Log.Room, held.Standing) {
 		return protocol.RiderReply{}
 	}
-	opening := &protocol.Opening{Log: c.Log, Epoch: c.Claim.Epoch, Follows: since}
+	opening := &protocol.Opening{Log: c.Log, Epoch: c.Claim.Epoch, Follows: since, Restores: c.Claim.Restored > 0}
 	return succession.Look(ctx, holdings.FindLog(held, c.Log.Replica), opening, func(run *succession.Run) (tail protocol.Tail, err error) {
 		tail.Since, tail.At, err = n.store.Tail(holdings.RunID(c.Log, run.Epoch), run.Last.From, run.Last.To, riderTailBytes)
 		return tail, err

@@ -39,7 +39,8 @@ const (
 	Tell
 )
 
-// Rider is one log's errand. The claim of a Look has only its epoch, and none has more than FewMembersBytes of members.
+// Rider is one log's errand. No claim has more than FewMembersBytes of members.
+// That of a Look has only its epoch, and a Restored of 1 for Opening.Restores.
 type Rider struct {
 	_        struct{} `cbor:",toarray"`
 	Errand   Errand

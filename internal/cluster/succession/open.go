@@ -83,7 +83,9 @@ func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, every
 			opened.After++
 		}
 	}
-	opened.Tail, err = view.progressAt(ctx, store, tail.To, everyone)
+	if based || !o.NeedsNoTail(opened.End) {
+		opened.Tail, err = view.progressAt(ctx, store, tail.To, everyone)
+	}
 	opened.Tail.Pos, opened.Tail.Chain = opened.Base.Pos, opened.Base.Chain
 	if last > own.start() && err == nil {
 		tail, opened.Tail.Pos = Piece{Run: own, From: own.start() + 1, To: last}, last

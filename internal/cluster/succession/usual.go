@@ -36,10 +36,11 @@ func Look(ctx context.Context, held protocol.Log, o *protocol.Opening, tail func
 	if spent := l.Spent(); spent.Oldest > l.oldest || spent.Before > 0 { // only a coordinator may say so
 		return reply
 	}
-	last := l.Pieces[len(l.Pieces)-1].Run
-	var err error
-	if last.Tail, err = tail(last); err != nil {
-		return reply
+	if last := l.Pieces[len(l.Pieces)-1].Run; !o.Restores {
+		var err error
+		if last.Tail, err = tail(last); err != nil {
+			return reply
+		}
 	}
 	opened, _, err := l.Begin(ctx, NoReads{}, o, false, 1)
 	if reply.Done = err == nil; reply.Done {

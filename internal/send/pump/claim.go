@@ -12,17 +12,18 @@ import (
 
 // claimant is what a run asks for its place with.
 type claimant struct {
-	tag      uint64    // random, and its name before it has an epoch
-	epoch    uint64    // the one that it asks for, and then the one that it was granted
-	began    time.Time // when the host opened the log, unless it is recovered
-	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
-	follows  uint64    // the epoch of this recorder's run before it
-	herald   *writer   // that run, while it waits for this one to claim the log
-	claimed  bool      // it has done so
-	atEnd    bool      // that run has gone past all that it found
-	hostTime bool      // the epoch is by the host's clock, which has yet to be compared with the nodes'
-	asked    bool      // it has sent an opening
-	waits    uint8     // how often it has waited for the run before it to end
+	tag       uint64    // random, and its name before it has an epoch
+	epoch     uint64    // the one that it asks for, and then the one that it was granted
+	began     time.Time // when the host opened the log, unless it is recovered
+	opening   uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
+	follows   uint64    // the epoch of this recorder's run before it
+	herald    *writer   // that run, while it waits for this one to claim the log
+	claimed   bool      // it has done so
+	atEnd     bool      // that run has gone past all that it found
+	hostTime  bool      // the epoch is by the host's clock, which has yet to be compared with the nodes'
+	asked     bool      // it has sent an opening
+	opensWith opener
+	waits     uint8 // how often it has waited for the run before it to end
 	// overtaken asks the nodes to place it at its own epoch, even if later runs exist.
 	overtaken bool
 }
@@ -116,7 +117,8 @@ func (r *round) open(w *writer, n *news) bool {
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
-		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
+		Undated:  w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
+		Restores: w.tag != 0 && !w.based() && r.reader.beginsWithRestore(w),
 	}
 	if r.rideToOpen(w, n, &opening) {
 		return true
@@ -219,6 +221,8 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	}
 	if opened.Tail.Pos > opened.Base.Pos {
 		w.resumed, w.end, w.wrote = opened.Tail.Pos, opened.Tail.Pos, true
+	} else {
+		w.lacksTail = asked.NeedsNoTail(opened.End)
 	}
 	if !w.recovered {
 		w.log.recorder.doubts.inherit(w.log)

@@ -28,6 +28,8 @@ type tracker struct {
 	progress history.Progress
 	cut      history.Cut
 	origins  history.Origins
+	// lacksTail says that the progress is unknown until a restore, as in protocol.Opening.NeedsNoTail.
+	lacksTail bool
 }
 
 func (t *tracker) resume(at history.Checkpoint) error {
@@ -76,10 +78,10 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 			run.First, run.Gap = pos, uint64(pos-progress.Pos-1)
 		}
 		if r.record.Kind == history.Restore && restore == 0 {
-			restore = pos
+			restore, w.lacksTail = pos, false
 		}
 		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
-		if progress.CheckpointDue(&r.record, interval) || lapped {
+		if !w.lacksTail && (progress.CheckpointDue(&r.record, interval) || lapped) {
 			w.checkpointed, lapped = now, false
 			checkpoint := progress.Checkpoint(history.ChainHash{})
 			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)

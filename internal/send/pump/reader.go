@@ -90,6 +90,45 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 	}
 }
 
+// beginsWithRestore reports whether the first entry of a run that has sent none is a sound restore. It leaves it unread.
+func (r *reader) beginsWithRestore(w *writer) bool {
+	if w.opensWith == unseen {
+		w.opensWith = r.peek(w)
+	}
+	return w.opensWith == aRestore
+}
+
+// opener is what a run's first entry is.
+type opener uint8
+
+const (
+	unseen opener = iota
+	aRestore
+	somethingElse
+)
+
+func (r *reader) peek(w *writer) opener {
+	view, _ := w.log.view(w.unread)
+	if view.Size() == 0 {
+		return unseen
+	} else if view.FirstSize() > largeEntry {
+		return somethingElse
+	}
+	read, _, skipped := view.Read(r.read, 1)
+	r.read = read
+	for raw := range spool.Entries(read) {
+		e := readEntry(raw)
+		if skipped || e.flags&EntryIfFirst != 0 || r.record.ReadContent(e.content) != nil || r.record.Kind != history.Restore {
+			break
+		}
+		if _, err := r.canonical(w.position(e.number), &e, w.rounding()); err == nil {
+			return aRestore
+		}
+		break
+	}
+	return somethingElse
+}
+
 // noteLoss tells of the records up to a position that the spool has lost, unless they were saved before.
 func (r *reader) noteLoss(w *writer, last history.Pos) (lost bool) {
 	before := max(w.seen, w.progress.Pos, history.Pos(w.offset()))

@@ -3,6 +3,7 @@ package pump
 import (
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
 )
@@ -95,7 +96,8 @@ func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 	}
 	p := r.pump
 	if w.sighted == nil {
-		r.board(w, protocol.Look, protocol.LogClaim{Log: o.Log, Claim: protocol.Claim{Epoch: o.Epoch}}, func(reply protocol.RiderReply) { p.looked(w, reply) })
+		look := protocol.LogClaim{Log: o.Log, Claim: protocol.Claim{Epoch: o.Epoch, Restored: history.Pos(bit(o.Restores))}}
+		r.board(w, protocol.Look, look, func(reply protocol.RiderReply) { p.looked(w, reply) })
 		return true
 	}
 	c.Claim.Base, c.Claim.After, c.Since = w.sighted.opened.Base, w.sighted.opened.After, w.sighted.since

@@ -28,7 +28,13 @@ func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[
 		if isBulky(logs, func(o *protocol.Opening) protocol.Members { return o.Members }) {
 			return nil, wire.ErrTooLarge
 		}
-		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), protocol.OpenRequest{Session: request.Session, Logs: logs, Waiting: request.Waiting})
+		some := protocol.OpenRequest{Session: request.Session, Logs: logs, Waiting: request.Waiting}
+		for i := range logs {
+			if logs[i].Restores {
+				some.Restoring = append(some.Restoring, logs[i].Tag)
+			}
+		}
+		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), some)
 		return reply.Logs, err
 	}, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
 }
