@@ -121,6 +121,8 @@ func (w *writer) landed(r receipt) {
 	if n := w.log.look(); w.covers(&n) && !w.log.doubted.Load() { // as most have, and the next round needn't visit them again
 		w.busy = false
 		p.unsettled.remove(w)
+	} else if n.ending == closed && !w.told.numbered {
+		p.goOnSooner(w)
 	} else {
 		p.resume(w)
 	}

@@ -16,6 +16,9 @@ const (
 	// riderInterval is the longest that a run waits for a round between two of its errands. An early round cuts
 	// all other logs' records short, so only intervals that a host has chosen or a huge fleet has stretched are longer.
 	riderInterval = 250 * time.Millisecond
+	// Where rounds are far apart, an errand that follows from a round's answers leaves between two, with no records.
+	// It waits errandDelay for others, and stays for the round if that is due within nearRound.
+	errandDelay, nearRound = 20 * time.Millisecond, 100 * time.Millisecond
 )
 
 // riding is a run's part in that.
@@ -84,6 +87,14 @@ func (p *pump) goOn(w *writer) {
 	p.resume(w)
 }
 
+// goOnSooner is goOn for a run whose next step is an errand that records wait for: its own, or its successor's.
+func (p *pump) goOnSooner(w *writer) {
+	if p.errandsDue.IsZero() && p.rest() > nearRound {
+		p.errandsDue = time.Now().Add(errandDelay)
+	}
+	p.goOn(w)
+}
+
 // rideToOpen takes a run's next step toward its place, and reports false if that takes a coordinator.
 func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 	c := protocol.LogClaim{Log: o.Log, Claim: o.Claim(r.session)}
@@ -115,7 +126,7 @@ func (p *pump) looked(w *writer, reply protocol.RiderReply) {
 			w.sighted.opened = *reply.Opened
 		}
 		w.sighted.opened.Epoch = w.epoch
-		p.goOn(w)
+		p.goOnSooner(w)
 	case reply.Unended && w.mayWait():
 		w.waits++
 		p.resumeLater([]*writer{w})

@@ -14,12 +14,21 @@ type round struct {
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[declaration]
 	passengers   passengers
+	holdsRecords bool
 }
 
 // round starts the next step of each ready log. Those for which there is no room stay first in line.
 func (p *pump) round() {
-	r, ready := round{pump: p, now: time.Now(), reader: newReader()}, p.ready
-	p.ready, p.ridersDue = p.spare, time.Time{}
+	p.ridersDue = time.Time{}
+	p.takeSteps(false)
+}
+
+// runErrands is a round that leaves all records for the next.
+func (p *pump) runErrands() { p.takeSteps(true) }
+
+func (p *pump) takeSteps(holdsRecords bool) {
+	r, ready := round{pump: p, now: time.Now(), reader: newReader(), holdsRecords: holdsRecords}, p.ready
+	p.ready, p.errandsDue = p.spare, time.Time{}
 	for _, w := range ready {
 		w.listed = false
 		if !r.step(w) {
@@ -46,7 +55,7 @@ func (r *round) act(w *writer, n *news) bool {
 	case doOpen:
 		return r.open(w, n)
 	case doSend:
-		return r.write(w, n.end-max(w.unread, n.start))
+		return !r.holdsRecords && r.write(w, n.end-max(w.unread, n.start))
 	case doTell:
 		return r.declare(w, n, protocol.Claim{})
 	case doEnd:
