@@ -51,9 +51,15 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		if i < len(request.Since) {
 			since = request.Since[i]
 		}
-		if isOfOneRoom && request.Retired != nil {
+		switch {
+		case isOfOneRoom && request.Retired != nil:
 			reply.Rooms[i], reply.IsShort, err = n.rooms.HoldingWithout(room, request.Retired)
-		} else {
+		case since == protocol.LastRuns && only != nil:
+			isHome := n.view.Map().IsHome(cluster.PartitionOf(room), n.name)
+			if reply.Rooms[i], since, err = n.rooms.HoldingToOpen(protocol.LogID{Room: room, Replica: *only}, isHome); since > 0 {
+				reply.Shortened = append(reply.Shortened, i)
+			}
+		default:
 			reply.Rooms[i], err = n.rooms.HoldingSince(room, only, since)
 		}
 		if err != nil || ctx.Err() != nil {

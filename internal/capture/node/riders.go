@@ -122,7 +122,7 @@ func (n *Node) speaksAsHome(room string, s protocol.Standing) bool {
 }
 
 func (n *Node) look(ctx context.Context, c *protocol.LogClaim) protocol.RiderReply {
-	held, since, err := n.rooms.HoldingToOpen(c.Log)
+	held, since, err := n.rooms.HoldingToOpen(c.Log, true) // or its answer counts for nothing
 	if err != nil || !n.speaksAsHome(c.Log.Room, held.Standing) {
 		return protocol.RiderReply{}
 	}

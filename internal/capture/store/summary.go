@@ -59,23 +59,6 @@ func (s *Store) LogSince(name, replica string, epoch uint64) (Room, error) {
 	return s.partOf(name, func(r *room) Room { return r.log(replica, epoch) })
 }
 
-// longLog is the number of runs above which LogToOpen leaves out the earlier ones.
-const longLog = 16
-
-// LogToOpen is Log, or for a log of many runs LogSince its newest, whose epoch it then returns too. That
-// one must have records. So that spent runs are still found, it is the whole log once half of those have expired.
-func (s *Store) LogToOpen(name, replica string) (log Room, since uint64, err error) {
-	log, err = s.partOf(name, func(r *room) Room {
-		if runs := r.runsSince(replica, 0); len(runs) > longLog {
-			if newest := &runs[len(runs)-1]; newest.held.last() != nil && runs[len(runs)/2].held.Expired == 0 {
-				since = newest.epoch
-			}
-		}
-		return r.log(replica, since)
-	})
-	return log, since, err
-}
-
 func (s *Store) partOf(name string, part func(*room) Room) (Room, error) {
 	if err := s.calls.enter(); err != nil {
 		return Room{}, err

@@ -34,7 +34,7 @@ func (c *Client) begin(ctx context.Context, v *view, o *protocol.Opening) (proto
 		}
 	}
 	opened, tail, err := log.Begin(ctx, roomStore{c, v.room}, o, heard == everyone, c.Map().SaveCount())
-	if partial && (err != nil || opened.Tail.Gapped) { // the last checkpoint may lie in an earlier run
+	if partial && (err != nil || opened.Tail.Gapped && !log.IsToldAt(tail.To)) { // the last checkpoint may lie in an earlier run
 		if err = widen(heard); err == nil {
 			opened, tail, err = log.Begin(ctx, roomStore{c, v.room}, o, heard == everyone, c.Map().SaveCount())
 		}

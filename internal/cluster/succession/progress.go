@@ -52,6 +52,12 @@ func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, ever
 	return progress.Checkpoint(history.ChainHash{}), err
 }
 
+// IsToldAt reports whether a run's Tail says where the log stands after a position, so that no earlier run bears on that.
+func (l *Log) IsToldAt(pos history.Pos) bool {
+	_, holds := l.toldAt(pos)
+	return holds
+}
+
 // toldAt returns a run's Tail, if that ends at a position and all that it rests on holds for the log too.
 func (l *Log) toldAt(pos history.Pos) (at history.Checkpoint, holds bool) {
 	p := l.pieceAt(pos)

@@ -53,9 +53,9 @@ func (r *Rooms) HoldingSince(room string, only *string, epoch uint64) (protocol.
 }
 
 // HoldingToOpen is HoldingSince the epoch that it returns, as store.LogToOpen chooses.
-func (r *Rooms) HoldingToOpen(log protocol.LogID) (_ protocol.Holding, since uint64, _ error) {
+func (r *Rooms) HoldingToOpen(log protocol.LogID, isHome bool) (_ protocol.Holding, since uint64, _ error) {
 	standing := r.standing(cluster.PartitionOf(log.Room))
-	stored, since, err := r.store.LogToOpen(log.Room, log.Replica)
+	stored, since, err := r.store.LogToOpen(log.Room, log.Replica, isHome)
 	if err != nil {
 		return protocol.Holding{}, 0, err
 	}
