@@ -49,6 +49,6 @@ func (r *Rooms) EachChanged(since protocol.Cursor, visit func(rooms []string) er
 
 // present returns the cursor that only later changes follow.
 func (r *Rooms) present() protocol.Cursor {
-	_, now, _ := r.store.Changed(store.Cursor{})
+	now := r.store.FeedEnd()
 	return protocol.Cursor{Life: now.Life, Serial: now.Serial}
 }
