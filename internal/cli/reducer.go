@@ -32,6 +32,7 @@ type reducerFlags struct {
 	shared    bool // as in process.Options
 	discreet  bool // others read its name and errors
 	apart     bool // a Go reducer runs in processes of its own
+	eager     bool // the command starts at once, while the nodes are asked
 	copies    int  // as in process.Options
 }
 
@@ -79,7 +80,10 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 	}
 	_, builtIn := r.app.Reducer.(kv.Reducer)
 	if chosen = r.app.Reducer; r.command != "" {
-		chosen = run(r.command)
+		command := run(r.command)
+		if chosen = command; r.eager {
+			command.StartAll()
+		}
 	} else if r.apart && !builtIn {
 		chosen = namedProcess{run(ownReducerCommand()), chosen.Name()}
 	}
