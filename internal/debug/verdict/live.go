@@ -55,8 +55,8 @@ func BisectLive(ctx context.Context, src source.Source, q Query) (*report.Report
 // isRunning is Log.Running, also for a local folder, which only says that a log has a writer.
 func isRunning(l source.Log) bool { return l.Running || l.Tail == source.Live && !l.Inherited }
 
-// runningAmong lists the running replicas that have a state, among some or, if none is named, among all.
-func runningAmong(head source.Head, named []string) (replicas []string) {
+// RunningAmong lists the running replicas that have a state, among some or, if none is named, among all.
+func RunningAmong(head source.Head, named []string) (replicas []string) {
 	for _, l := range head.Logs {
 		if isRunning(l) && l.End > l.Expired && (len(named) == 0 || slices.Contains(named, l.Replica)) {
 			replicas = append(replicas, l.Replica)
@@ -71,7 +71,7 @@ func (in *inquiry) takeRunningStates(head source.Head) (_ source.Head, err error
 	hasNoLog := func(replica string) bool {
 		return !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica })
 	}
-	running := runningAmong(head, in.live.among)
+	running := RunningAmong(head, in.live.among)
 	if len(running) < 2 || slices.ContainsFunc(in.live.among, hasNoLog) { // the room's verdict says what is wrong with that name
 		return head, errNoRunningPair
 	}
@@ -83,7 +83,7 @@ func (in *inquiry) takeRunningStates(head source.Head) (_ source.Head, err error
 
 // takeSavedStates makes the running replicas' last states in a head those of the query.
 func (in *inquiry) takeSavedStates(head source.Head) error {
-	running := runningAmong(head, in.live.among)
+	running := RunningAmong(head, in.live.among)
 	if len(running) < 2 {
 		return errNoRunningPair
 	}
