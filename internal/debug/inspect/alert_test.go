@@ -175,3 +175,26 @@ func TestSettle(t *testing.T) {
 		Equal(t, "alert", fmt.Sprint(alert.Meaning, " ", alert.Hashes[0].Ahead, alert.Hashes[1].Ahead), c.want)
 	}
 }
+
+func TestAHashThatIsNowhereWaitsOnlyForAReplicaThatMayBeLoading(t *testing.T) {
+	for hash, want := range map[string]time.Duration{"a=none": 0, "none": 0, "b=none": time.Second, "c=none": time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			src, asked := &memory.Source{}, time.Now()
+			Check(src.Append("room", "a", owned(1, 1, "a1")))
+			Check(src.Append("room", "b", owned(1, 1, "b1")))
+			src.SetTail("room", "a", source.Live)
+			_, err := FindHashes(t.Context(), soleMember{src}, AlertQuery{Room: "room", Hashes: [2]string{"a=a1", hash}, Grace: time.Second})
+			Equal(t, "it fails", err != nil, true)
+			Equal(t, hash, time.Since(asked), want)
+		})
+	}
+}
+
+// soleMember has the first log running, with no other member.
+type soleMember struct{ *memory.Source }
+
+func (s soleMember) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	head.Logs[0].Running, head.Logs[0].Members = true, []string{head.Logs[0].Replica}
+	return head, err
+}

@@ -13,7 +13,7 @@ import (
 )
 
 // glimpseAfter is how long a question waits for recorders or a late parent before it gets a glimpse. Most waits are over sooner.
-const glimpseAfter = 250 * time.Millisecond
+const glimpseAfter = 100 * time.Millisecond
 
 // glimpseIfKeptWaiting tells Query.Glimpse of the split that the saved records show, once the question has had to wait.
 // The function that it returns abandons that. Nothing is told afterwards.
@@ -44,7 +44,7 @@ func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
 	defer in.replayer.Close()
 	in.asRead = true
 	head, _, err := in.readBookAndHead(nil)
-	if err == nil && !q.endsEarly() && len(runningAmong(head, q.Replicas)) >= 2 {
+	if err == nil && !q.endsEarly() && len(RunningAmong(head, q.Replicas)) >= 2 {
 		in.live = &liveQuestion{among: q.Replicas}
 		err = in.takeSavedStates(head)
 	}
