@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -396,4 +397,43 @@ func TestAServerWithNoRegistryIsAskedByItself(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASilentRegisteredServerMayGoOnPastASeal(t *testing.T) {
+	for wentOn, truth := range map[bool]string{false: "agree", true: "misapplied u:2 on b"} {
+		withProduct(t, func(p *product) {
+			p.members = nil
+			home := p.host("home")
+			a, c, b := p.load(home, "a", firstStored), p.load(home, "c", firstStored), p.load(p.host("away"), "b", firstStored)
+			p.cutOnceSettled()
+			time.Sleep(time.Minute)
+			Check(p.reader.SealGone(p.soon(), Must(p.reader.FindGone(p.soon(), protocol.MaxLag)), func(_ protocol.LogID, _ history.Pos, err error) error { return err }))
+			time.Sleep(15 * time.Second)
+			later := verdict.Query{Since: verdict.Bound{Time: time.Now()}}
+			time.Sleep(15 * time.Second)
+			a.apply(2, 0)
+			if c.apply(2, 0); wentOn {
+				b.apply(2, 50)
+			}
+			Equal(p.T, "the answer after the seal", p.ask(p.reader, later), "agree")
+			p.heal()
+			time.Sleep(15 * time.Second)
+			Equal(p.T, "once the server is back", p.ask(p.reader, later), truth)
+		})
+	}
+}
+
+func TestAHashForAPageHasItsPosition(t *testing.T) {
+	withProduct(t, func(p *product) {
+		home := p.host("home")
+		snapshot := p.load(home, "a", firstStored).unload()
+		a := p.load(home, "a", snapshot)
+		Check(home.Flush(p.soon()))
+		a.apply(2, 0)
+		Equal(p.T, "in a second run", a.ForPage("5e1f"), "a:4=5e1f")
+		numbered := p.open(home, "b")
+		Equal(p.T, "with no record", numbered.ForPage("5e1f"), "b=5e1f")
+		Check(numbered.AppendRecord(&history.Record{Pos: 7, Kind: history.Check, Extra: &history.Extra{}}))
+		Equal(p.T, "with its own positions", numbered.ForPage("5e1f"), "b:7=5e1f")
+	})
 }

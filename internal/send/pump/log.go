@@ -123,6 +123,19 @@ func (l *Log) LastCounted() history.Counted {
 	return history.Counted{Replica: l.id.Replica, Run: l.writer.tag, Number: l.lastGiven}
 }
 
+// LastPos is the position of the last record that the host gave, or zero if that isn't known yet.
+func (l *Log) LastPos() history.Pos {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case !l.counted:
+		return history.Pos(l.lastGiven)
+	case l.offset == 0 || l.lastGiven == 0:
+		return 0
+	}
+	return history.Pos(l.offset - 1 + l.lastGiven)
+}
+
 // Offset is 1 plus the position that the run's automatic ones follow, or zero until the nodes have told that.
 func (l *Log) Offset() uint64 {
 	l.mu.Lock()
