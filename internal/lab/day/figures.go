@@ -114,15 +114,19 @@ func (all outcomes) graded(grade fleet.Grade) outcomes {
 	return all.where(func(o fleet.Outcome) bool { return o.Grade == grade })
 }
 
-// pages are those that nothing excuses: no sick server holds their room, and they wait for no late parent.
+// pages are those that nothing excuses: no sick server holds their room, and they are about no skip under 10 s old.
 func (all outcomes) pages() outcomes {
 	return all.where(func(o fleet.Outcome) bool { return o.Form != "" && !o.Young && !o.Touched })
 }
 
 func (all outcomes) times() Times {
+	return all.timesBy(func(o fleet.Outcome) time.Duration { return o.Took })
+}
+
+func (all outcomes) timesBy(measure func(fleet.Outcome) time.Duration) Times {
 	var took []time.Duration
 	for _, o := range all {
-		took = append(took, o.Took)
+		took = append(took, measure(o))
 	}
 	return timesOf(bench.SpreadOf(took))
 }

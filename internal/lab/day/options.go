@@ -64,7 +64,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Sick, "sick", 0.01, "the share of the servers that is sick; unless it is 0, one always is")
 	flags.Float64Var(&o.Pages, "pages", 1, "pages a second, and as many questions about healthy rooms")
 	fleet.AddFormsFlag(flags, &o.Forms)
-	fleet.AddRegistryFlag(flags, &o.Registry)
+	fleet.AddRegistryFlag(flags, &o.Registry, true) // as docs/registry.md advises for a fleet of this size
 	flags.DurationVar(&o.Deploy, "deploy", 10*time.Minute, "how long it takes to deploy all servers; 0 for never")
 	flags.BoolVar(&o.NodeDown, "node-down", true, "kill a node half way, and start it again after a quarter of the day")
 	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")

@@ -120,7 +120,7 @@ func (r *run) addWaits(p *Phase) {
 	}
 	p.Pages = r.figures.outcomes.pages().where(func(o fleet.Outcome) bool {
 		at := o.Asked.Sub(r.began)
-		return at >= p.from && at < p.to
+		return at >= p.from && at < p.to && !o.AwaitedParent
 	}).times()
 }
 

@@ -118,9 +118,10 @@ func (f *Figures) printSummary(w io.Writer) {
 	f.printCapture(w)
 	f.printCosts(w)
 	listed, absent := f.listed()
-	young := f.outcomes.where(func(o fleet.Outcome) bool { return o.Young && !o.Touched }).times()
-	fmt.Fprintf(w, "Splits: %d of %d listed, sweeper's lag %.0f s. %d answers waited for a late parent, up to %.1f s\n",
-		listed.Count-absent, listed.Count, f.worst(func(p *Phase) float64 { return p.SweeperLag }), young.Count, young.Max/1e3)
+	young := f.outcomes.where(func(o fleet.Outcome) bool { return o.AwaitedParent && !o.Touched }).times()
+	loads := f.outcomes.where(func(o fleet.Outcome) bool { return o.AwaitedLoad && !o.Touched }).times()
+	fmt.Fprintf(w, "Splits: %d of %d listed, sweeper's lag %.0f s. %d answers waited for a late parent, up to %.1f s, and %d for a load, up to %.1f s\n",
+		listed.Count-absent, listed.Count, f.worst(func(p *Phase) float64 { return p.SweeperLag }), young.Count, young.Max/1e3, loads.Count, loads.Max/1e3)
 	if len(f.Limits) > 0 {
 		fmt.Fprintf(w, "NOT ONLY THE CLUSTER WAS THE LIMIT: %s\n", strings.Join(f.Limits, "; "))
 	}

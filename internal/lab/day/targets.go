@@ -62,6 +62,8 @@ func (f *Figures) addAnswerTargets() {
 		}
 		f.share(form+": right", asked.graded(fleet.Right), asked, 99.5)
 	}
+	waited := all.where(func(o fleet.Outcome) bool { return o.AwaitedParent && !o.Touched })
+	f.measured("a skip's first word, p99", waited.timesBy(func(o fleet.Outcome) time.Duration { return o.ToFirstWord }).P99, 500, "ms")
 	healthy := all.where(func(o fleet.Outcome) bool { return o.Healthy && !o.Touched })
 	f.share("healthy: agree", healthy.graded(fleet.Right), healthy, 99)
 	f.measured("agree p99", healthy.graded(fleet.Right).times().P99, 500, "ms")

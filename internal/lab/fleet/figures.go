@@ -236,7 +236,15 @@ func (f *Figures) addTargets(all answers) {
 	shareRight("pages right, other", pages.in(otherRooms), 95)
 	shareRight("healthy rooms agree, guide", healthy.in(guideRooms), 99)
 	shareRight("healthy rooms agree, other", healthy.in(otherRooms), 95)
-	atMost("p99 to a page's answer", pages, pages.milliseconds().P99, milliseconds(pageGoal), "ms")
+	prompt := pages.where(func(a *answer) bool { return !a.AwaitedParent })
+	atMost("p99 to a page's answer", prompt, prompt.milliseconds().P99, milliseconds(pageGoal), "ms")
+	if waited := asked.in(guideRooms, otherRooms).where(func(a *answer) bool { return a.AwaitedParent }); len(waited) > 0 {
+		var times []float64
+		for _, a := range waited {
+			times = append(times, milliseconds(a.toFirstWord()))
+		}
+		atMost("p99 to a skip's first word", waited, bench.SpreadOf(times).P99, milliseconds(liveGoal), "ms")
+	}
 	atMost("p99 to agree at a live end", live, live.milliseconds().P99, milliseconds(liveGoal), "ms")
 	atMost("longest refusal, in any room", refusals, refusals.milliseconds().Max, 11_000, "ms")
 }

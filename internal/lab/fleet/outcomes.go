@@ -7,16 +7,20 @@ import (
 
 // Outcome is one graded question or finding, for a caller that has figures of its own.
 type Outcome struct {
-	Form    string // of a page; otherwise empty
-	Young   bool   // the page is about a skip whose parent may yet come, so its answer has to wait
-	Healthy bool   // it asks about a healthy room
-	Live    bool   // that room is loaded
-	Touched bool   // a sick server held a log or a record of the room
+	Form  string // of a page; otherwise empty
+	Young bool   // the page is about a skip whose parent may yet come, so its answer has to wait
+	// AwaitedParent is for a skip of any age whose answer did wait. Its records may not prove that it is 10 s old.
+	AwaitedParent bool
+	AwaitedLoad   bool // it waited for a replica that was between two servers
+	Healthy       bool // it asks about a healthy room
+	Live          bool // that room is loaded
+	Touched       bool // a sick server held a log or a record of the room
 
-	Grade   Grade
-	HasLead bool // which was the fault, unless the grade is Wrong
-	Asked   time.Time
-	Took    time.Duration
+	Grade       Grade
+	HasLead     bool // which was the fault, unless the grade is Wrong
+	Asked       time.Time
+	Took        time.Duration
+	ToFirstWord time.Duration // until a split was printed, though the question went on
 }
 
 // Listing is how long a fault took to show in `splits`, or had not shown when the sweepers were judged.
@@ -36,7 +40,8 @@ func (f *Fleet) Results() (*Figures, []Outcome) {
 	for _, a := range d.onCall.answers {
 		o := Outcome{
 			Healthy: a.Topic == healthyLive || a.Topic == healthyClosed, Live: a.Topic == healthyLive, Touched: a.Rooms == touchedRooms,
-			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(),
+			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(), ToFirstWord: a.toFirstWord(),
+			AwaitedParent: a.AwaitedParent, AwaitedLoad: a.waitedFor("a replica that may be loading"),
 		}
 		if i := slices.IndexFunc(pageForms, func(f pageForm) bool { return a.Topic == f.topic || a.Topic == f.young }); i >= 0 {
 			o.Form, o.Young = pageForms[i].name, a.Topic == pageForms[i].young

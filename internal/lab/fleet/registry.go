@@ -17,8 +17,8 @@ import (
 const commitTakes = 2 * time.Millisecond
 
 // AddRegistryFlag adds the flag for Options.Registry.
-func AddRegistryFlag(flags *pflag.FlagSet, on *bool) {
-	flags.BoolVar(on, "registry", false, "give the servers a registry: a table in memory whose calls take 2 ms, and which sick servers still reach")
+func AddRegistryFlag(flags *pflag.FlagSet, on *bool, byDefault bool) {
+	flags.BoolVar(on, "registry", byDefault, "give the servers a registry: a table in memory whose calls take 2 ms, and which sick servers still reach")
 }
 
 // registry is the product's, with what its loads have waited.
