@@ -161,6 +161,20 @@ func (r *Room) hasTwoStatesAtOneCut(now time.Time) bool {
 	return false
 }
 
+// End is the last record of a log that a room has taken.
+type End struct {
+	history.Place
+	Epoch uint64 // of its run
+}
+
+// Ends returns each log's.
+func (r *Room) Ends() (ends []End) {
+	for _, l := range r.lanes {
+		ends = append(ends, End{history.Place{Replica: l.replica, Pos: l.pos}, l.epoch})
+	}
+	return ends
+}
+
 // Bytes is about the memory that the room takes.
 func (r *Room) Bytes() int {
 	const perRoom, perLane, perOrigin = 512, 160, 48

@@ -109,16 +109,24 @@ func (r *Room) giveBit(l *lane) {
 }
 
 // Excuse ends the wait for the logs that have been still, and have lacked some event, since before a time.
-// It is for when a visit has since found that no replica in use is behind.
-func (r *Room) Excuse(before time.Time) {
+// It is for when a visit has since found the room clear. Those that it has listed as behind are still waited for.
+func (r *Room) Excuse(before time.Time, behind []string) {
 	for _, l := range r.lanes {
-		if !l.heard.Before(before) {
+		if !l.heard.Before(before) || slices.Contains(behind, l.replica) {
 			continue
 		}
 		if since := r.lacksSince(l); !since.IsZero() && since.Before(before) {
 			l.excused = true
 		}
 	}
+}
+
+// WaitsFor reports whether WaitsSince would tell if some logs stayed behind.
+func (r *Room) WaitsFor(replicas []string) bool {
+	return !slices.ContainsFunc(replicas, func(replica string) bool {
+		l := r.laneOf(replica)
+		return l == nil || l.stateless || l.retired || l.excused
+	})
 }
 
 // noteClosed takes the ends of some closed logs.
@@ -144,7 +152,9 @@ func (r *Room) HasAllOf(head source.Head) bool {
 	for _, log := range head.Logs {
 		l := r.laneOf(log.Replica)
 		isWhole := len(log.Missing) == 0 && log.Expired == 0 && log.Tail != source.Sealed
-		if l == nil || l.pos != log.End || l.chain != log.Chain || !isWhole {
+		if l == nil && log.End == 0 && isWhole {
+			continue
+		} else if l == nil || l.pos != log.End || l.chain != log.Chain || !isWhole {
 			return false
 		}
 		l.closed = log.Tail == source.Closed

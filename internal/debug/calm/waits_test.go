@@ -33,7 +33,7 @@ func TestAnExcusedLogIsComparedIfItComesBackSoon(t *testing.T) {
 		for ; events < int(c.away/blockEvery); events++ {
 			s.apply("ab", fmt.Sprint("x:", events+1))
 			Must(s.send())
-			s.room.Excuse(s.now)
+			s.room.Excuse(s.now, nil)
 		}
 		Equal(t, "nothing waits", s.room.WaitsSince().IsZero(), true)
 		s.applyAs("c", 1, 1+c.off, "x:1")

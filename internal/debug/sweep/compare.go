@@ -79,13 +79,12 @@ type debt struct {
 
 func (c *comparer) compare(ctx context.Context, b protocol.StreamBlock, filed time.Time) {
 	c.mu.Lock()
-	r, w, excused := c.watchOf(b.Room)
+	r, w := c.watchOf(b.Room)
 	c.mu.Unlock()
 	if w == nil {
 		return
 	}
 	c.use(ctx, r, w, filed, func(replays *calm.Replays) (calm.Outcome, error) {
-		w.room.Excuse(excused)
 		return w.room.Take(calm.Arrival{Block: b.Data, At: filed, Logs: b.Logs, Closed: b.Closed}, replays)
 	})
 }
@@ -147,8 +146,14 @@ func (c *comparer) settle(ctx context.Context, prefix string) {
 		if i < checked {
 			err = <-results
 		}
-		if c.status.Replayed += uint64(d.owed.Len()); err != nil && d.room.watch == d.watch {
+		c.status.Replayed += uint64(d.owed.Len())
+		switch {
+		case d.room.watch != d.watch:
+		case err != nil:
 			c.endWatch(d.room, err, now)
+		default:
+			d.room.debts--
+			c.markIfDue(d.room, now)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (s *Sweeper) glance(ctx context.Context, r *room) {
 	reading, done := context.WithTimeout(ctx, callTimeout)
 	defer done()
 	head, err := s.options.Watcher.Source.Head(reading, r.name)
-	hasAll := false
+	hasAll := w == nil && err == nil && new(calm.Room).HasAllOf(head) // its logs are open, and empty
 	if w != nil && err == nil {
 		w.mu.Lock()
 		if hasAll = w.room != nil && w.room.HasAllOf(head); hasAll {

@@ -55,8 +55,8 @@ func NewExaminer(src source.Source, writer source.MarkWriter, reducers Reducers,
 // Visit is for Options.Visit. Where the reducer fails, it returns the splits
 // that the records alone show with the error, since the event that breaks a
 // reducer is often the one that split the room.
-func (e *Examiner) Visit(ctx context.Context, room string) (visit.Swept, error) {
-	swept, err := e.sweeperOf(room).Sweep(ctx, room)
+func (e *Examiner) Visit(ctx context.Context, room string, brief visit.Brief) (visit.Swept, error) {
+	swept, err := e.sweeperOf(room).Visit(ctx, room, brief)
 	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
 		found, failure := e.unaided.Sweep(ctx, room) // the room is failing already
 		swept.Splits, swept.Withdrawn, swept.Unexplained, swept.Due = found.Splits, found.Withdrawn, found.Unexplained, found.Due

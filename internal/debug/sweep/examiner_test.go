@@ -42,9 +42,9 @@ func TestUnderAnyWrongReducerItListsWhatTheRecordsShow(t *testing.T) {
 			Check(src.Append("r", string(rune('a'+i)), log...))
 		}
 		examiner := NewExaminer(&src, &src, map[string]reducer.Reducer{"": wrong}, 0)
-		swept, err := examiner.Visit(t.Context(), "r")
+		swept, err := examiner.Visit(t.Context(), "r", visit.Brief{})
 		for swept.Behind {
-			swept, err = examiner.Visit(t.Context(), "r")
+			swept, err = examiner.Visit(t.Context(), "r", visit.Brief{})
 		}
 		var listed []string
 		for _, c := range swept.Splits {
@@ -67,7 +67,7 @@ func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
 		examiner := NewExaminer(&src, &src, map[string]reducer.Reducer{"": wrongReducer(func([]history.Change) error { return errors.New("no") })}, 0)
 		var swept visit.Swept
 		for range 4 {
-			swept, err = examiner.Visit(t.Context(), "r")
+			swept, err = examiner.Visit(t.Context(), "r", visit.Brief{})
 			time.Sleep(10 * time.Second)
 		}
 		if err == nil || len(swept.Splits) != 1 || swept.Splits[0].Kind != report.Skipped {

@@ -1,10 +1,13 @@
 package sweep
 
 import (
+	"context"
 	"runtime"
 	"runtime/metrics"
 	"slices"
 	"time"
+
+	"example.com/splitpoint/internal/base/wait"
 )
 
 // maxGivingWay is how long a quiet room that is due gives way to busy ones.
@@ -94,6 +97,18 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 		return !givesWay && !crowded()
 	}
 	return !givesWay || now.Sub(l.queue[0].due) >= maxGivingWay
+}
+
+// giveWay waits a little while alarmed rooms do.
+func (s *Sweeper) giveWay(ctx context.Context) {
+	for range maxGivingWay / beat {
+		s.mu.Lock()
+		someWait := len(s.alarmed.queue) > 0
+		s.mu.Unlock()
+		if !someWait || wait.For(ctx, beat) != nil {
+			return
+		}
+	}
 }
 
 // crowded reports whether goroutines wait for the cores, so that more visits at once would only make each slower.

@@ -68,11 +68,11 @@ func (l *Local) examine(ctx context.Context, room string) (visit.Swept, error) {
 		return listCase(ctx, c)
 	}
 	for {
-		swept, err := l.examiner.Visit(ctx, room)
+		swept, err := l.examiner.Visit(ctx, room, visit.Brief{})
 		if err != nil {
 			return swept, err
 		} else if !swept.Behind {
-			return l.examiner.Visit(ctx, room)
+			return l.examiner.Visit(ctx, room, visit.Brief{})
 		}
 	}
 }

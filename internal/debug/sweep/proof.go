@@ -33,6 +33,7 @@ func (a *Archivist) prove(ctx context.Context, split *Finding, withCase bool) (p
 		}
 	}()
 	err = inPlace(ctx, a.proving, func() error {
+		a.sweeper.giveWay(ctx)
 		ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 		defer cancel()
 		query := verdict.Query{Room: split.Room, Incident: split.Name(), Reducer: a.reducerOf(split.Room)}

@@ -238,7 +238,7 @@ func TestANewSweeperMissesNothingAndThenLeavesRoomsToTheStream(t *testing.T) {
 
 func TestARoomThatTheStreamHasNotSeenIsVisitedWhileRecordsWaitInIt(t *testing.T) {
 	withStreams(t, func(w *world, rooms []string, _ func()) {
-		w.change("stuck", func(r *counters) { r.found = visit.Swept{Again: true, Clearance: visit.Unmatched} })
+		w.change("stuck", func(r *counters) { r.found = visit.Swept{Again: true} })
 		w.count(rooms, 3*blockEvery)
 		if visits := w.visitsTo("stuck"); visits < 5 {
 			t.Errorf("it had %d visits", visits)

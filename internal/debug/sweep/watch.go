@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/debug/calm"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -59,7 +60,7 @@ type watching struct {
 	unwatched bool
 	// doubted is when it last needed a visit that finds it clear, or zero once it has had one.
 	doubted time.Time
-	cleared time.Time // when the last visit began all of whose records have been found so
+	debts   int // blocks whose replays are still to be made
 
 	deferred     time.Time   // since when a change has waited for its block
 	covered      time.Time   // until when a feed's news is of the last block
@@ -123,7 +124,7 @@ func (s *Sweeper) doubt(r *room, l *lane, why string, now time.Time) {
 func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	wasWatched, l := !r.unwatched, &s.quiet
 	s.watchBytes -= r.watchBytes
-	r.watch, r.watchBytes, r.waitsSince, r.lacks, r.unwatched = nil, 0, time.Time{}, nil, true
+	r.watch, r.watchBytes, r.waitsSince, r.lacks, r.debts, r.unwatched = nil, 0, time.Time{}, nil, 0, true
 	if !errors.Is(why, calm.ErrUnseeded) {
 		r.nextSeed = now.Add(reseedAfter << min(r.alarms, mostReseedDoublings))
 		r.alarms++
@@ -144,11 +145,7 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 		s.watchBytes -= r.watchBytes
 		r.watching = watching{}
 	case st == nil:
-		if r.watch != nil {
-			s.endWatch(r, calm.ErrUnseeded, now)
-		} else if !r.deferred.IsZero() {
-			s.visitSoon(r, &s.quiet, "no node streams it", now)
-		}
+		s.doWithoutStream(r, now)
 	case !r.unwatched && st.isOverdue(r.waitsSince):
 		r.unwatched = true
 		s.doubt(r, &s.quiet, "an event waits for some log", now)
@@ -156,8 +153,6 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	case !s.leavesToStream(r):
 		s.visitSoon(r, &s.quiet, "it needs visits", now)
 	case !st.isOverdue(r.deferred):
-	case r.watch == nil:
-		s.visitSoon(r, &s.quiet, "it has had no block", now)
 	default:
 		select {
 		case s.errands <- func(ctx context.Context) { s.glance(ctx, r) }:
@@ -167,28 +162,76 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	}
 }
 
-// noteVisit takes in a visit that succeeded. It needs s.mu.
-func (r *room) noteVisit(began time.Time, clearance visit.Clearance) {
-	switch clearance {
-	case visit.Unclear:
-		r.doubted = later(r.doubted, began)
-	case visit.Unmatched:
-	case visit.ClearBefore:
-		r.cleared = r.visited
-	case visit.Clear:
-		r.cleared = began
+// doWithoutStream keeps a room's watch for as long as a stream that resumes could go on with it. It needs s.mu.
+func (s *Sweeper) doWithoutStream(r *room, now time.Time) {
+	if !r.deferred.IsZero() || !r.unwatched && !r.waitsSince.IsZero() {
+		r.unwatched = r.unwatched || !r.waitsSince.IsZero()
+		s.doubt(r, &s.quiet, "no node streams it", now)
 	}
-	if r.cleared.After(r.doubted) {
+	if hasMissedBlocks := r.watch != nil && r.changed.After(r.covered) && now.Sub(r.covered) > streamBack; hasMissedBlocks {
+		r.unwatched = true // its changes since have had their visits
+		s.endWatch(r, calm.ErrUnseeded, now)
+	}
+}
+
+// briefOn is for a visit that is about to begin.
+func (s *Sweeper) briefOn(r *room) (brief visit.Brief) {
+	s.mu.Lock()
+	w := r.watch
+	s.mu.Unlock()
+	if w != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	brief.InDoubt = !r.doubted.IsZero() && s.files[r.name] == nil
+	if isVouchedFor := w != nil && w == r.watch && w.room != nil && r.debts == 0 && s.leavesToStream(r); isVouchedFor {
+		brief.Calm = w.room.Ends()
+	}
+	return brief
+}
+
+// noteVisit takes in a visit that succeeded. It needs s.mu.
+func (r *room) noteVisit(began time.Time, swept *visit.Swept) {
+	switch findsSomething := len(swept.Splits) > 0 || !swept.Due.IsZero(); {
+	case swept.Clear && began.After(r.doubted):
 		r.doubted = time.Time{}
+	case findsSomething:
+		r.doubted = later(r.doubted, began)
 	}
 	r.visited, r.failures, r.unmarked, r.replays = began, 0, 0, 0
 }
 
-// watchOf returns a room's watch, if it has one, and the time for calm.Room.Excuse. It needs s.mu.
-func (s *Sweeper) watchOf(name string) (r *room, _ *watch, excused time.Time) {
+// handBack tells a room's watch of a visit that has found the room clear. It reports false if visits must go on to follow a replica that lags.
+func (s *Sweeper) handBack(r *room, began time.Time, lagging []report.Behind) bool {
+	s.mu.Lock()
+	w, st := r.watch, s.streamFor(r)
+	if st != nil {
+		began = began.Add(-st.patience()) // a log's newer records may only be on their way
+	}
+	s.mu.Unlock()
+	if w == nil || st == nil {
+		return len(lagging) == 0 || w == nil
+	}
+	var behind []string
+	for _, b := range lagging {
+		behind = append(behind, b.Replica)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.room == nil {
+		return false
+	}
+	w.room.Excuse(began, behind)
+	return s.noteOutcome(r, w, began, calm.Outcome{}, nil) && w.room.WaitsFor(behind)
+}
+
+// watchOf returns a room's watch, if it has one. It needs s.mu.
+func (s *Sweeper) watchOf(name string) (*room, *watch) {
 	r, known := s.find(name)
 	if s.streamFor(r) == nil || !s.owned[r.partition] {
-		return nil, nil, excused
+		return nil, nil
 	}
 	now := time.Now()
 	if !known {
@@ -203,10 +246,7 @@ func (s *Sweeper) watchOf(name string) (r *room, _ *watch, excused time.Time) {
 		default: // its next block asks again
 		}
 	}
-	if !r.cleared.IsZero() && r.unwatched {
-		excused = r.cleared.Add(-s.streamFor(r).patience())
-	}
-	return r, r.watch, excused
+	return r, r.watch
 }
 
 // noteOutcome acts on what a room's watch has made of some blocks, and reports whether it goes on. It needs w.mu.
@@ -258,7 +298,15 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 		r.deferred = later(r.deferred, filed)
 	}
 	r.unmarked, r.replays = r.unmarked+out.Records, r.replays+out.Owed.Len()
-	if s.leavesToStream(r) && r.unswept.IsZero() && s.owesMarks(r, now) {
+	if out.Owed.Len() > 0 {
+		r.debts++
+	}
+	s.markIfDue(r, now)
+}
+
+// markIfDue waits for a room's replays, which spare the visit its own. It needs s.mu.
+func (s *Sweeper) markIfDue(r *room, now time.Time) {
+	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && s.owesMarks(r, now) {
 		s.visitSoon(r, &s.quiet, "its marks are due", now)
 	}
 }

@@ -203,7 +203,7 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
 		Prefix:  connection.View().Config().Prefix,
-		Visit: func(_ context.Context, name string) (visit.Swept, error) {
+		Visit: func(_ context.Context, name string, _ visit.Brief) (visit.Swept, error) {
 			w.mu.Lock()
 			down := w.down
 			w.mu.Unlock()
@@ -268,7 +268,7 @@ func (w *world) visit(by *Sweeper, name string) (visit.Swept, error) {
 		}
 	}
 	if len(swept.Splits) == 0 && !swept.Behind && !swept.Again && w.streams != nil {
-		swept.Clearance = visit.Clear
+		swept.Clear = true
 	}
 	cores, delay, failure := w.cores, w.delay, r.failure
 	w.mu.Unlock()

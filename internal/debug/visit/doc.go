@@ -13,6 +13,8 @@
 //	retention  Drop the marks of what has expired, and take its content out of the rest.
 //	listing    Have the room listed again, if that may show something new and is worth its cost.
 //
+// Where the stream has compared the room's blocks, its brief spares the replays that it has made (brief.go).
+//
 // Last it saves the book, if enough has changed (room.go). A Sweeper keeps rooms in memory between visits, but may
 // lose any of them at any time: the next visit then begins from the stored book.
 //

@@ -15,7 +15,7 @@ import (
 
 const (
 	// relistAfter is how stale the listing of a live room may get.
-	relistAfter = 10 * time.Second
+	relistAfter, mostRelistDoublings = 10 * time.Second, 2
 	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
 	quickListing = time.Second
 )
@@ -36,7 +36,8 @@ type listed struct {
 	reducerDoubted bool      // the reducer had failed on most records, so it was tried
 	overdue        time.Time // as Swept.Overdue
 	savedPending   int
-	clearance      Clearance // as far as the pass tells
+	isClear        bool // as far as the pass tells
+	repeats        int  // how many listings in a row have had nothing new
 	// partial says that the last listing was made amid a backlog.
 	partial bool
 }
@@ -56,8 +57,24 @@ func lastListed(book *marks.Book) listed {
 	return readListed(book.Listing)
 }
 
+// showsOnlyLag is IsBlank, but for the newest events that some replica of a live room always lacks.
+func (l *listed) showsOnlyLag() bool {
+	rest := l.Listed
+	rest.Lagging = nil
+	return rest.IsBlank()
+}
+
+// staleAfter is how long a listing stands while the pass finds nothing new. It is longer where the logs have only
+// gained events that all replicas take, and the last listings have repeated each other.
+func (l *listed) staleAfter(isSteady bool) time.Duration {
+	if !isSteady {
+		return relistAfter
+	}
+	return relistAfter << min(l.repeats, mostRelistDoublings)
+}
+
 // list ends a copy of the pass, if that may show something new. It reports whether it did.
-func (r *room) list(grew, behind bool) (changed bool, err error) {
+func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 	l := &r.listed
 	stir, suspense := r.Stir()
 	if r.book().Head != nil {
@@ -71,10 +88,10 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	newlySuspected := reducerDoubted && !l.WrongReducer && !l.reducerDoubted
 	news := stir != l.Stir || len(r.Gauges) != l.Gauges || newlySuspected
 	showsSomething := stir != 0 || !l.IsBlank()
-	onlyAnEndWouldTell := suspense && stuck
+	onlyAnEndWouldTell := suspense && (stuck || r.brief.InDoubt)
 	due := news || showsSomething || onlyAnEndWouldTell
 	l.oldest, l.owed = oldest, due || suspense && grew
-	l.clearance = l.clearanceOf(due, suspense, oldest)
+	l.isClear = !due && !suspense
 	l.overdue = time.Time{}
 	switch since := time.Since(l.at); {
 	case !due:
@@ -86,7 +103,7 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 			l.overdue = l.at.Add(relistAfter)
 		}
 		return false, nil
-	case grew && since < relistAfter && stir == l.Stir && !l.holeIsDue():
+	case grew && since < l.staleAfter(followed && !(suspense && stuck)) && !r.brief.InDoubt && stir == l.Stir && !l.holeIsDue():
 		return false, nil
 	}
 	if err := r.work.addKeys(r.ctx, r.Weight()); err != nil { // a listing copies the pass, and analyzes all that it has found
@@ -102,9 +119,7 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	}
 	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
 	l.owed, l.reducerDoubted = !l.HoleDue.IsZero(), reducerDoubted
-	if stir == 0 {
-		l.clearance = Clear
-	}
+	l.isClear = stir == 0
 	if behind {
 		l.Stir++ // so that it is listed again
 	} else {
@@ -117,23 +132,10 @@ func (r *room) list(grew, behind bool) (changed bool, err error) {
 	r.book().FormerListing = nil
 	r.book().Listing, err = json.Marshal(l)
 	now := readListed(r.book().Listing)
+	if l.repeats++; news || !reflect.DeepEqual(was.Splits, now.Splits) {
+		l.repeats = 0
+	}
 	return endsBacklog || !reflect.DeepEqual(was.Listed, now.Listed), err
-}
-
-// clearanceOf is given whether a listing is due, whether any step waits, and the oldest that do.
-func (l *listed) clearanceOf(due, suspense bool, oldest []history.Place) Clearance {
-	wasRead := func(step history.Place) bool {
-		return slices.ContainsFunc(l.lanes, func(read history.Place) bool { return read.Replica == step.Replica && read.Pos >= step.Pos })
-	}
-	switch {
-	case due:
-		return Unclear
-	case !suspense:
-		return Clear
-	case l.visited.IsZero() || slices.ContainsFunc(oldest, wasRead):
-		return Unmatched
-	}
-	return ClearBefore
 }
 
 // restAfterListing holds a room's listings to a tenth of the time. But on an overloaded

@@ -41,6 +41,7 @@ type room struct {
 
 	ctx    context.Context // of this visit
 	work   *booking        // the same
+	brief  Brief           // the same
 	logs   []source.Sequel // where each log goes on, if the pass has read all of them
 	listed listed
 	// unwatched is as in Swept. Only what follow leaves to advance can change it.
@@ -82,7 +83,7 @@ func (s *Sweeper) visit(r *room) (swept Swept, err error) {
 	}
 	r.dirty, r.replays = r.dirty || grew, r.replays+r.Replays()
 	swept.Examined, swept.Replayed = max(r.Examined-before.Examined, 0), r.Replays()
-	changed, err := r.list(grew, swept.Behind)
+	changed, err := r.list(grew, followed, swept.Behind)
 	if err != nil {
 		return Swept{}, err
 	}
@@ -101,9 +102,7 @@ func (s *Sweeper) visit(r *room) (swept Swept, err error) {
 	swept.Listing, swept.Again, swept.Due = r.listed.Listing, r.dirty || r.listed.owed || r.owesRedaction || r.indexesLag, cmp.Or(r.listed.HoleDue, r.listed.VouchDue)
 	swept.Unwatched, swept.Overdue = r.unwatched, r.listed.overdue
 	workIsLeft := swept.Behind || !swept.Due.IsZero() || r.owesRedaction || r.indexesLag
-	if !workIsLeft && r.listed.IsBlank() && r.unwatched == "" {
-		swept.Clearance = r.listed.clearance
-	}
+	swept.Clear = !workIsLeft && r.listed.isClear && r.listed.showsOnlyLag() && r.unwatched == ""
 	return swept, err
 }
 
@@ -128,7 +127,7 @@ func (r *room) visitOptions(hints *pass.Hints) pass.Options {
 	options.Patience, options.Growing = 2*r.book().Stride, true
 	suspect := func(at history.Place) { r.book().Suspect(at.Replica, at.Pos, at.Pos) }
 	options.Evidence = &pass.Evidence{Reducer: r.reducer, Exam: &r.book().Exam, Suspect: suspect}
-	options.Collators = r.collators
+	options.Collators, options.Cleared = r.collators, r.cleared()
 	options.Jumped = func(first history.Place, times []int64) { r.book().Clock(first.Replica).NoteAll(first.Pos, times) }
 	return options
 }

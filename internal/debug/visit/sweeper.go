@@ -63,19 +63,9 @@ type Swept struct {
 	Unaided            bool      // the reducer has failed, and the listing is all that the records alone show
 	Unwatched          string    // says which replica can't be compared since a gap
 	Examined, Replayed int64
-	Clearance          Clearance
+	// Clear says that nothing in all that it has read will be listed, but for the replicas in Lagging.
+	Clear bool
 }
-
-// Clearance says how far a room is known to hold nothing that will be listed, and no replica in use that is stuck behind the others.
-type Clearance uint8
-
-// Each says more than the last.
-const (
-	Unclear     Clearance = iota // something is amiss, or work is left
-	Unmatched                    // nothing is so far, but records wait for a match
-	ClearBefore                  // only those do that the last visit hadn't read
-	Clear                        // it holds for all that this visit has read
-)
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer. With no writer it keeps its work in memory.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
@@ -83,7 +73,12 @@ func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) 
 }
 
 // Sweep advances one room's marks.
-func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err error) {
+func (s *Sweeper) Sweep(ctx context.Context, name string) (Swept, error) {
+	return s.Visit(ctx, name, Brief{})
+}
+
+// Visit is Sweep, with a brief.
+func (s *Sweeper) Visit(ctx context.Context, name string, brief Brief) (swept Swept, err error) {
 	defer func() { tap.Note("listing", &swept, err) }()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -97,7 +92,7 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 			watch: verdict.NewWatch(ctx, s.src, name, s.reducer, s.Pace), roll: &s.roll, opened: time.Now(),
 		}
 	}
-	r.ctx, r.work = ctx, work
+	r.ctx, r.work, r.brief = ctx, work, brief
 	defer r.watch.Begin(ctx)()
 	// Retention may only have moved on during the visit, and the marks know what the records no longer show.
 	if swept, err = s.visit(r); verdict.Overtaken(err) && r.Pass != nil {

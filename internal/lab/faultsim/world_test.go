@@ -235,7 +235,7 @@ func (w *world) sweepUntil(ctx context.Context) {
 	examiner.Pace = pace
 	options := sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Delivery: sweep.Delivery{Receivers: []sweep.Receiver{w.checkFinding}},
-		Visit: examiner.Sweep,
+		Visit: examiner.Visit,
 	}
 	if w.streaming {
 		options.Watcher = &sweep.Watcher{Source: nodes, Reducers: sweep.Reducers{"": kv.Reducer{}}}

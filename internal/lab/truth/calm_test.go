@@ -32,7 +32,10 @@ type stream struct {
 	given   map[string]history.Pos
 	encode  func(room string, spans []history.Span) ([]byte, error)
 
-	doubted, visited time.Time
+	doubted time.Time
+	// Both markers visit whenever the stream vouches for the room. Only the first is told so.
+	markers [2]*visit.Sweeper
+	spared  int64 // replays
 }
 
 // newSpans returns what the logs have gained, in any order of replicas.
@@ -122,17 +125,42 @@ func (s *stream) vouches(ctx context.Context, patience time.Duration) bool {
 	}
 	time.Sleep(time.Millisecond)
 	if began := time.Now(); !s.doubted.IsZero() {
-		swept, err := s.sweeper.Sweep(ctx, roomName)
-		cleared := map[visit.Clearance]time.Time{visit.Clear: began, visit.ClearBefore: s.visited}[swept.Clearance]
-		if s.visited = began; err == nil && cleared.After(s.doubted) {
-			s.watch.Excuse(cleared.Add(-patience))
-			s.doubted = time.Time{}
+		swept, err := s.sweeper.Visit(ctx, roomName, visit.Brief{InDoubt: true})
+		if err == nil && swept.Clear {
+			var behind []string
+			for _, b := range swept.Lagging {
+				behind = append(behind, b.Replica)
+			}
+			if s.watch.Excuse(began.Add(-patience), behind); s.watch.WaitsFor(behind) {
+				s.doubted = time.Time{}
+			}
 		}
 	}
 	return s.doubted.IsZero() && !s.watch.Warming() && s.watch.WaitsSince().IsZero()
 }
 
-type streamCounts struct{ flawless, vouched atomic.Int64 }
+type streamCounts struct{ flawless, vouched, spared atomic.Int64 }
+
+func (s *stream) mark(ctx context.Context, counts *streamCounts) {
+	if s.watch != nil && !s.watch.Warming() && s.doubted.IsZero() {
+		briefed, _ := s.markers[0].Visit(ctx, roomName, visit.Brief{Calm: s.watch.Ends()}) // compareMarkers meets any lasting failure
+		plain, _ := s.markers[1].Sweep(ctx, roomName)
+		s.spared += plain.Replayed - briefed.Replayed
+		counts.spared.Add(plain.Replayed - briefed.Replayed)
+	}
+}
+
+// compareMarkers demands that the replays which the stream has spared a visit change nothing that is listed later.
+func (s *stream) compareMarkers(ctx context.Context) *failure {
+	if s.spared == 0 {
+		return nil
+	}
+	briefed, plain := describeListing(expect.Must(listingOf(ctx, s.markers[0]))), describeListing(expect.Must(listingOf(ctx, s.markers[1])))
+	if briefed != plain {
+		return fail(s.room, s.whole, "stream: its brief changes a listing", "%s, and not %s", briefed, plain)
+	}
+	return nil
+}
 
 // examineStream demands that a sweeper which visits every room lists nothing in one that the stream vouches for.
 func (t *trial) examineStream(ctx context.Context, seeded, short bool, counts *streamCounts) *failure {
@@ -142,6 +170,10 @@ func (t *trial) examineStream(ctx context.Context, seeded, short bool, counts *s
 		s.encode = new(packtest.Shelver).Block
 	}
 	s.sweeper = visit.NewSweeper(s.src, nil, t.room.Reducer)
+	for i, pace := 0, t.anyPace(); i < len(s.markers); i++ {
+		s.markers[i] = visit.NewSweeper(s.src, nil, t.room.Reducer)
+		s.markers[i].Pace = pace
+	}
 	rounds, seedRound, sent := pick(t.plan, 1, 2, 5, 20, 60), 0, map[string]int{}
 	if seeded {
 		seedRound = 1 + t.IntN(1+rounds/3)
@@ -159,14 +191,17 @@ func (t *trial) examineStream(ctx context.Context, seeded, short bool, counts *s
 			t.showStream(alarm)
 			s.watch, seedRound = nil, round+1+t.IntN(1+rounds/5)
 		}
+		s.mark(ctx, counts)
 		time.Sleep(between)
 		s.vouches(ctx, patience)
+	}
+	if failed := s.compareMarkers(ctx); failed != nil {
+		return failed
 	}
 	if failed := t.examinePatience(ctx, s, patience); failed != nil {
 		return failed
 	}
 	time.Sleep(2 * time.Minute)
-	s.vouches(ctx, patience) // it can take two visits to clear a room
 	if !s.vouches(ctx, patience) {
 		t.showStream("visits go on")
 		return nil
@@ -204,6 +239,8 @@ func TestTheStreamIsNeverCalmWhereAVisitListsSomething(t *testing.T) {
 	t.Cleanup(func() {
 		if flawless, vouched := counts.flawless.Load(), counts.vouched.Load(); flawless >= 40 && vouched < flawless/5 {
 			t.Errorf("the stream vouched for %d rooms, though %d are flawless", vouched, flawless)
+		} else if flawless >= 40 && counts.spared.Load() <= 0 {
+			t.Error("the stream spared visits no replay")
 		}
 	})
 	examineAll(t, map[string]aspect{
