@@ -138,7 +138,7 @@ func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
 	return queue, m.publish(out, changes)
 }
 
-// join reads some rooms' blocks, and returns each room's new ones. It takes a quarter of the cores at most.
+// join reads some rooms' blocks, and returns each room's new ones. It takes three quarters of the cores at most, as far as it gets turns.
 func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 	s := m.store
 	if !s.hasRoomToMerge(m.unread) {
@@ -154,7 +154,7 @@ func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {
 	}
 	joined := make([][]joinedBlock, len(rooms))
 	var joiners errgroup.Group
-	joiners.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	joiners.SetLimit(max(runtime.GOMAXPROCS(0)*3/4, 1))
 	for i := range rooms {
 		joiners.Go(func() (err error) {
 			joined[i], err = m.joinRoom(rooms[i].room, stored[i])

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"reflect"
@@ -46,6 +47,7 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 	var h hand
 	defer h.close()
 	sp := s.spelling(room, &h)
+	defer sp.release()
 	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
 		group := used[:fitInOne(used)]
 		var made []joinedBlock
@@ -157,6 +159,7 @@ func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error)
 	memory := joinMemory.Get().(*block.Memory)
 	defer joinMemory.Put(memory)
 	defer memory.Reset()
+	defer sp.recycle()
 	parts, err := decodeEntries(sp, group, memory)
 	if err != nil {
 		return joined, err
@@ -188,13 +191,14 @@ func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error)
 	return joined, nil
 }
 
-// decodeEntries returns the blocks' entries in order of run and position.
+// decodeEntries returns the blocks' entries in order of run and position. It checks the chains that no merge has.
 func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (parts []entrySpan, _ error) {
 	for _, b := range blocks {
 		spans, err := sp.shelved(b.Opened, b.at, memory)
 		if err != nil {
 			return nil, err
 		}
+		isChecked := b.isShort() || sp.store.shelf.isMerged(b.at.file)
 		for _, e := range b.entries {
 			from := min(max(e.From, sp.floorOf(e.run)+1), e.To)
 			i := slices.IndexFunc(spans, func(s history.Span) bool {
@@ -203,7 +207,13 @@ func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (part
 			if i < 0 {
 				return nil, errors.New("a block lacks what the index says of it")
 			}
-			parts = append(parts, entrySpan{e, block.Trim(&spans[i], from, e.To)})
+			part := block.Trim(&spans[i], from, e.To)
+			if parts = append(parts, entrySpan{e, part}); !isChecked {
+				err = errors.Join(err, block.VerifySpans([]history.Span{part}))
+			}
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(parts, func(a, b entrySpan) int {
@@ -230,19 +240,33 @@ func concatenate(parts []entrySpan) (span history.Span, entries []entry) {
 	return span, entries
 }
 
-// checkHolds decodes a new block. Its chains vouch for the records' content, and the rest is compared.
+// checkHolds decodes a new block, and compares it with what it was made of.
 func checkHolds(b *block.Block, want []history.Span, memory *block.Memory) error {
 	got, err := b.SpansIn(memory)
 	if err != nil {
 		return err
 	}
 	same := slices.EqualFunc(got, want, func(got, want history.Span) bool {
-		sameTimes := slices.EqualFunc(got.Records, want.Records, func(a, b history.Record) bool { return a.Time == b.Time })
+		sameRecords := len(got.Records) == len(want.Records)
+		for i := 0; i < len(got.Records) && sameRecords; i++ {
+			sameRecords = sameRecord(&got.Records[i], &want.Records[i])
+		}
 		got.Records, want.Records = nil, nil
-		return sameTimes && reflect.DeepEqual(got, want)
+		return sameRecords && reflect.DeepEqual(got, want)
 	})
 	if !same {
 		return errors.New("a new block doesn't hold what it was made of")
 	}
-	return block.VerifySpans(got)
+	return nil
+}
+
+func sameRecord(a, b *history.Record) bool {
+	if a.Pos != b.Pos || a.Time != b.Time || a.Stamped != b.Stamped || a.Kind != b.Kind || a.ID != b.ID {
+		return false
+	}
+	sameChange := func(a, b history.Change) bool {
+		return a.Key == b.Key && bytes.Equal(a.Before, b.Before) && bytes.Equal(a.After, b.After)
+	}
+	sameExtra := a.Extra == b.Extra || reflect.DeepEqual(a.Extra, b.Extra)
+	return sameExtra && bytes.Equal(a.Payload, b.Payload) && slices.Equal(a.Parents, b.Parents) && slices.EqualFunc(a.Changes, b.Changes, sameChange)
 }

@@ -55,7 +55,9 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 	defer s.calls.leave()
 	var h hand
 	defer h.close()
-	return s.read(s.spelling(room, &h), wants, maxBytes)
+	sp := s.spelling(room, &h)
+	defer sp.release()
+	return s.read(sp, wants, maxBytes)
 }
 
 // Newer narrows a want to what follows its first blocks, those whose periods had ended by some time. That may be nothing.

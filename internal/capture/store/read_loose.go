@@ -35,6 +35,7 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loo
 	var h hand
 	defer h.close()
 	sp := s.spelling(room, &h)
+	defer sp.release()
 	blocks, maxBytes, err := s.readShelved(shelf, sp, wants, views, maxBytes)
 	if err != nil {
 		return err

@@ -160,17 +160,22 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 }
 
 // decodeReaching decodes a block, unless its header shows all the run's records to be before a time.
-func decodeReaching(data []byte, id RunID, nanoseconds int64) (decodedBlock, error) {
+func decodeReaching(data []byte, id RunID, nanoseconds int64) (decoded decodedBlock, _ error) {
 	opened, err := block.Open(data)
 	if err != nil {
 		return decodedBlock{}, err
 	}
 	for _, span := range opened.Extents {
 		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.MaxTime >= nanoseconds {
-			return decodeBlock(opened)
+			if opened.IsShort() {
+				decoded.batch, err = opened.Batch()
+			} else {
+				decoded.spans, err = opened.Spans()
+			}
+			break
 		}
 	}
-	return decodedBlock{}, nil
+	return decoded, err
 }
 
 // eachTime visits the times of a run's records, which need no spelling out.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
@@ -16,13 +17,64 @@ import (
 
 // spelling serves one call's reads of one room. While a run's spans come in order, it looks back once.
 type spelling struct {
-	store   *Store
-	room    string
-	hand    *hand
+	store *Store
+	room  string
+	hand  *hand
+	runs  map[RunID]*spelledRun
+	// It has no memory until it meets a short record.
+	*spellingMemory
+}
+
+// spellingMemory holds all that a spelling has decoded and spelled out.
+type spellingMemory struct {
 	speller short.Speller
-	runs    map[RunID]*spelledRun
 	decoded map[location]*decodedBlock // which a look back may need, for this run or another
 	weight  int                        // of those
+	batches []*block.BatchMemory
+	used    int // of those
+	records block.Memory
+}
+
+var spellingMemories = sync.Pool{New: func() any { return &spellingMemory{decoded: map[location]*decodedBlock{}} }}
+
+func (sp *spelling) needMemory() {
+	if sp.spellingMemory == nil {
+		sp.spellingMemory = spellingMemories.Get().(*spellingMemory)
+	}
+}
+
+// release ends the spelling, and the life of its spans. One that isn't released only leaves garbage.
+func (sp *spelling) release() {
+	const mostBatchesKept = 64
+	if m := sp.spellingMemory; m != nil && m.weight < source.ReadBytes {
+		m.reset()
+		m.batches = slices.Delete(m.batches, min(len(m.batches), mostBatchesKept), len(m.batches))
+		spellingMemories.Put(m)
+	}
+	sp.runs, sp.spellingMemory = nil, nil
+}
+
+func (m *spellingMemory) reset() {
+	m.speller.Reset()
+	m.records.Reset()
+	clear(m.decoded)
+	m.weight, m.used = 0, 0
+}
+
+// recycle may end the life of the spans so far, which bounds the memory of a long read.
+func (sp *spelling) recycle() {
+	const worthIt = 2 << 20
+	if sp.spellingMemory == nil || sp.weight < worthIt {
+		return
+	}
+	for _, run := range sp.runs {
+		if run.next == short.Earliest(run.next) {
+			run.next = 0
+		} else {
+			run.left = run.left.Clone()
+		}
+	}
+	sp.reset()
 }
 
 // spelledRun is how far a run has been spelled out.
@@ -53,6 +105,7 @@ func (sp *spelling) whole(b Block, at location) (Block, error) {
 	if err != nil {
 		return Block{}, err
 	}
+	defer sp.recycle()
 	spans, err := sp.shelved(opened, at, nil)
 	if len(spans) == 0 || err != nil {
 		return Block{}, err
@@ -103,6 +156,7 @@ func (sp *spelling) drafted(x *expander, v view) (spans []history.Span, _ error)
 // spell returns what is sound of a span, and whether that is all that hasn't expired.
 // It asks where the run's floor lies only after a failure, and gives up once it has failed twice with the same.
 func (sp *spelling) spell(b *short.Batch, span short.Span) (sound []history.Span, complete bool, _ error) {
+	sp.needMemory()
 	id := RunID{sp.room, span.Replica, span.Epoch}
 	run := sp.runs[id]
 	if run == nil {
@@ -223,6 +277,7 @@ func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock) 
 	if err != nil || e.To == 0 {
 		return found, err
 	}
+	sp.needMemory()
 	decoded := sp.decoded[e.at]
 	if decoded == nil {
 		b, now, err := sp.store.fetchAndLocate(sp.hand, id, e)
@@ -257,26 +312,23 @@ func (d *decodedBlock) spanAt(id RunID, pos history.Pos) storedSpan {
 	return storedSpan{}
 }
 
-func (sp *spelling) decode(b *block.Block, at location) (*decodedBlock, error) {
+func (sp *spelling) decode(b *block.Block, at location) (_ *decodedBlock, err error) {
+	sp.needMemory()
 	if known := sp.decoded[at]; known != nil {
 		return known, nil
 	}
-	decoded, err := decodeBlock(b)
-	if err != nil {
-		return nil, err
-	}
-	if sp.decoded == nil || sp.weight > source.ReadBytes {
-		sp.decoded, sp.weight = map[location]*decodedBlock{}, 0
-	}
-	sp.decoded[at], sp.weight = &decoded, sp.weight+b.Weight()
-	return &decoded, nil
-}
-
-func decodeBlock(b *block.Block) (decoded decodedBlock, err error) {
+	decoded := new(decodedBlock)
 	if b.IsShort() {
-		decoded.batch, err = b.Batch()
+		if sp.used == len(sp.batches) {
+			sp.batches = append(sp.batches, new(block.BatchMemory))
+		}
+		decoded.batch, err = b.BatchIn(sp.batches[sp.used])
+		sp.used++
 	} else {
-		decoded.spans, err = b.Spans()
+		decoded.spans, err = b.SpansIn(&sp.records)
+	}
+	if err == nil {
+		sp.decoded[at], sp.weight = decoded, sp.weight+b.Weight()
 	}
 	return decoded, err
 }

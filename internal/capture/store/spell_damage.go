@@ -105,6 +105,7 @@ func (s *Store) soundParts(b *block.Block) (parts []block.Extent, _ error) {
 	var h hand
 	defer h.close()
 	sp := s.spelling(b.Room, &h)
+	defer sp.release()
 	for _, span := range batch.Spans {
 		sound, _, err := sp.spell(batch, span)
 		if err != nil {

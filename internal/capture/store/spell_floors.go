@@ -35,6 +35,7 @@ func (s *Store) findFloorValues(room string, floors Floors) (map[RunID]floorValu
 	var h hand
 	defer h.close()
 	sp, found := s.spelling(room, &h), map[RunID]floorValues{}
+	defer sp.release()
 	for id, cuts := range floors {
 		run, floor := held.run(id), cuts[len(cuts)-1].Pos
 		if err == nil && floor > run.Expired {
@@ -78,16 +79,18 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 		}
 	}
 	run := spelledRun{since: floor + 1, left: short.Values{}, floor: held.Expired}
-	kept.values = run.left
-	return kept, sp.lookBack(id, &run, &lacking)
+	defer sp.recycle()
+	err = sp.lookBack(id, &run, &lacking)
+	kept.values = run.left.Clone()
+	return kept, err
 }
 
 // mayBeShort spares the decoding of whole blocks, and even the reading of merged ones. The zero entry stands for a draft.
 func (sp *spelling) mayBeShort(id RunID, e entry) (bool, error) {
-	if e.To == 0 || sp.decoded[e.at] != nil {
+	if sp.needMemory(); e.To == 0 || sp.decoded[e.at] != nil {
 		return true, nil
 	}
-	if f, present := sp.store.shelf.lookUp(e.at.file); present && f.series != 0 {
+	if sp.store.shelf.isMerged(e.at.file) {
 		return false, nil
 	}
 	b, err := sp.store.fetch(sp.hand, id, e)

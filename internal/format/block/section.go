@@ -38,7 +38,6 @@ const (
 	zstdFromBytes     = 2048
 	// On short strings zstd takes three times as long as a Huffman code, and needs many to save a tenth.
 	zstdFromPhraseBytes = 16 << 10
-	zstdFromOpaqueBytes = 256
 	longTextBytes       = 512
 )
 
@@ -49,7 +48,6 @@ const (
 	numbers contents = iota // varints
 	phrases                 // strings of less than longTextBytes each
 	anyText
-	opaque // bodies, in which repeats count for more than letters
 )
 
 // textCode is a huff0 table for English words among JSON's digits and
@@ -93,10 +91,7 @@ func (c *compressor) compress(plain []byte, kind contents) (method, []byte) {
 		c.own, c.text = &huff0.Scratch{Reuse: huff0.ReusePolicyNone}, &huff0.Scratch{Reuse: huff0.ReusePolicyMust}
 		c.text.TransferCTable(textTable())
 	}
-	if kind == opaque && len(plain) < zstdFromOpaqueBytes {
-		return asIs, plain
-	}
-	if len(plain) > huff0.BlockSizeMax || kind == opaque || kind == anyText && len(plain) >= zstdFromBytes || kind == phrases && len(plain) >= zstdFromPhraseBytes {
+	if len(plain) > huff0.BlockSizeMax || kind == anyText && len(plain) >= zstdFromBytes || kind == phrases && len(plain) >= zstdFromPhraseBytes {
 		return byZstd, c.byZstd(plain)
 	}
 	if kind != numbers && len(plain) >= textCodeFromBytes {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/short"
@@ -18,7 +20,7 @@ import (
 //	sizes    bodies, 0, 0 and the most bytes that the bodies take when whole, where version 2 has what Weight needs
 //	order    a section: for each record, span by span, how far its body's number is from the one after the last
 //	times    a section, as in columns.go
-//	bodies   a section: each as text
+//	bodies   a section as is, of one block of S2: each as text. Zstd would save a fifth of the block, for a fifth of a node's time
 
 // ErrShort reports a block that only a short.Speller can read.
 var ErrShort = errors.New("the block has short records, which must be spelled out")
@@ -60,8 +62,9 @@ func AppendShort(b []byte, room string, batch *short.Batch) ([]byte, error) {
 	b = appendHeader(append(b, shortVersion), room, e.extents)
 	b = e.appendCheckpoints(b, len(batch.Spans), func(i int) []history.Checkpoint { return batch.Spans[i].Checkpoints })
 	b = field.Uints(b, e.clock.word(), uint64(len(batch.Bodies)), 0, 0, uint64(whole))
-	b = e.appendSection(e.appendSection(e.appendSection(b, order, numbers), times, numbers), bodies, opaque)
-	return appendChecksum(b, start), nil
+	b = e.appendSection(e.appendSection(b, order, numbers), times, numbers)
+	e.out = s2.Encode(e.out[:cap(e.out)], bodies)
+	return appendChecksum(append(field.Uints(b, uint64(len(e.out))<<2|uint64(asIs)), e.out...), start), nil
 }
 
 // describeShort sets the extents and the clock.
@@ -130,8 +133,8 @@ func (b *Block) BatchIn(m *BatchMemory) (*short.Batch, error) {
 	in := field.NewReader(b.records)
 	c, count, _, _, _ := readClock(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	var sections [3]field.Reader
-	for i := range sections {
-		m.sections[i], err = readSection(&in).expand(m.sections[i])
+	for i, expand := range [...]func(section, []byte) ([]byte, error){section.expand, section.expand, expandBodies} {
+		m.sections[i], err = expand(readSection(&in), m.sections[i])
 		if sections[i] = field.NewReader(m.sections[i]); err != nil {
 			return nil, errMalformedShort
 		}
@@ -169,4 +172,12 @@ func (b *Block) BatchIn(m *BatchMemory) (*short.Batch, error) {
 		return nil, errMalformedShort
 	}
 	return batch, nil
+}
+
+func expandBodies(s section, buffer []byte) ([]byte, error) {
+	size, err := s2.DecodedLen(s.data)
+	if err != nil || size > MaxContentBytes {
+		return nil, errMalformedShort
+	}
+	return s2.Decode(slices.Grow(buffer[:0], size)[:size], s.data)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/field"
@@ -174,11 +175,11 @@ func (s *Speller) appendWhole(b []byte, m *model, limit int) (_ []byte, ok bool)
 
 // carve returns n items from the end of a slab or of a new one, or nil for none. They may have been used before.
 func carve[T any](slab *[]T, n int) []T {
-	const largestStep = 1 << 20
+	const largestBytes = 8 << 20
 	if n == 0 {
 		return nil
 	} else if cap(*slab)-len(*slab) < n {
-		*slab = make([]T, 0, n+min(2*cap(*slab)+64, largestStep))
+		*slab = make([]T, 0, n+min(2*cap(*slab)+64, largestBytes/int(unsafe.Sizeof(*new(T)))))
 	}
 	start := len(*slab)
 	*slab = (*slab)[:start+n]

@@ -13,6 +13,15 @@ type Values map[string][]byte
 // Get returns nil for a key that has none.
 func (v Values) Get(key string) []byte { return v[key] }
 
+// Clone returns values that share no memory with these.
+func (v Values) Clone() Values {
+	clone := make(Values, len(v))
+	for key, value := range v {
+		clone[strings.Clone(key)] = bytes.Clone(value)
+	}
+	return clone
+}
+
 // Spell appends a run's next content, whole, and notes what it leaves. It must be given every record since
 // the last that may be rested on. It checks no chain, which its caller must.
 func (v Values) Spell(b, content []byte) ([]byte, error) {
