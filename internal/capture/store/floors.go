@@ -51,16 +51,15 @@ func (s *Store) Expire(room string, floors Floors) error {
 
 // setFloors stores floors and expires their runs, in one write, since each holds the whole room.
 func (s *Store) setFloors(room string, floors Floors) error {
-	for len(floors) > 0 {
-		values, err := s.findFloorValues(room, floors)
-		if err == nil {
+	const mostTries = 8 // a pass of expiry needs two at most, and a peer's floors are offered again
+	err := errRunGrew
+	for try := 0; try < mostTries && errors.Is(err, errRunGrew); try++ {
+		var values map[RunID]floorValues
+		if values, err = s.findFloorValues(room, floors); err == nil && len(floors) > 0 {
 			err = s.putFloors(room, floors, values)
 		}
-		if !errors.Is(err, errRunGrew) {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
 var errRunGrew = errors.New("records that may rest on a floor have come meanwhile")
@@ -71,8 +70,8 @@ func (s *Store) putFloors(room string, floors Floors, values map[RunID]floorValu
 		return err
 	}
 	defer r.mu.Unlock()
-	for id, kept := range values {
-		if i, found := r.find(id.Replica, id.Epoch); found && kept.isStale(&r.runs[i].held) {
+	for id := range floors {
+		if i, found := r.find(id.Replica, id.Epoch); found && values[id].isStale(&r.runs[i].held) {
 			return errRunGrew
 		}
 	}

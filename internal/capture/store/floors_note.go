@@ -24,9 +24,12 @@ import (
 // and the next opening takes them in. After a crash in between, the expired records count as damaged until a peer's floors are adopted.
 //
 //	| version: 1 | the last period that has gone | for each floor: room, replica, epoch, checkpoint | xxh3 of the above: 8 |
+//
+// If some floor keeps values, which takes level 3, the version is 2, and each floor ends with its own as text (spell_floors.go).
 const (
 	floorFile, floorDraft = "floors", "floors.new"
 	floorNoteVersion      = 1
+	valuesNoteVersion     = 2
 )
 
 // floorNote is what that file has to say.
@@ -102,7 +105,7 @@ func (s *Store) removeWithNoRoom(files []blockFile, due int64) error {
 }
 
 func (s *Store) encodeFloorNote() ([]byte, error) {
-	note := field.Uints([]byte{floorNoteVersion}, uint64(s.floorNote.gone.Load()))
+	var noted, values [][]byte // for each floor
 	for _, room := range s.floorNote.unflushed() {
 		floors, err := loadFloors(s.index, room)
 		if err != nil {
@@ -110,9 +113,23 @@ func (s *Store) encodeFloorNote() ([]byte, error) {
 		}
 		for id, cuts := range floors {
 			for _, floor := range cuts {
+				kept, err := loadFloorValues(s.index, id, floor.Pos)
+				if err != nil {
+					return nil, err
+				}
 				encoded, _ := floor.AppendBinary(nil)
-				note = field.Text(field.Uints(field.Text(field.Text(note, id.Room), id.Replica), id.Epoch), encoded)
+				noted = append(noted, field.Text(field.Uints(field.Text(field.Text(nil, id.Room), id.Replica), id.Epoch), encoded))
+				values = append(values, appendValues(nil, kept))
 			}
+		}
+	}
+	note := field.Uints([]byte{floorNoteVersion}, uint64(s.floorNote.gone.Load()))
+	if slices.ContainsFunc(values, func(v []byte) bool { return len(v) > 0 }) {
+		note[0] = valuesNoteVersion
+	}
+	for i := range noted {
+		if note = append(note, noted[i]...); note[0] == valuesNoteVersion {
+			note = field.Text(note, values[i])
 		}
 	}
 	return binary.BigEndian.AppendUint64(note, xxh3.Hash(note)), nil
@@ -135,25 +152,29 @@ func (s *Store) writeFloorNote(note []byte) error {
 }
 
 // decodeFloorNote takes anything that isn't a whole note for one that says nothing.
-func decodeFloorNote(note []byte) (gone int64, rooms map[string]Floors) {
+func decodeFloorNote(note []byte) (gone int64, rooms map[string]Floors, values map[RunID]floorValues) {
 	end := len(note) - 8
-	if end < 1 || note[0] != floorNoteVersion || binary.BigEndian.Uint64(note[end:]) != xxh3.Hash(note[:end]) {
-		return 0, nil
+	if end < 1 || note[0] < floorNoteVersion || note[0] > valuesNoteVersion || binary.BigEndian.Uint64(note[end:]) != xxh3.Hash(note[:end]) {
+		return 0, nil, nil
 	}
 	in := field.NewReader(note[1:end])
-	gone, rooms = int64(in.Uint()), map[string]Floors{}
+	gone, rooms, values = int64(in.Uint()), map[string]Floors{}, map[RunID]floorValues{}
 	for !in.Done() {
 		var floor history.Checkpoint
 		id := RunID{Room: in.Text(), Replica: in.Text(), Epoch: in.Uint()}
-		if floor.UnmarshalBinary(in.Bytes()) != nil || in.Failed() {
-			return 0, nil
+		err, kept := floor.UnmarshalBinary(in.Bytes()), floorValues{replaces: true}
+		if note[0] == valuesNoteVersion {
+			kept.values = readValues(in.Bytes())
+		}
+		if values[id] = kept; err != nil || in.Failed() {
+			return 0, nil, nil
 		}
 		if rooms[id.Room] == nil {
 			rooms[id.Room] = Floors{}
 		}
 		rooms[id.Room][id] = append(rooms[id.Room][id], floor)
 	}
-	return gone, rooms
+	return gone, rooms, values
 }
 
 // takeInFloorNote moves what the file says into the index, if there is one, before the files that have gone are missed.
@@ -172,11 +193,11 @@ func (s *Store) takeInFloorNote() error {
 	if err != nil && !disk.Unreadable(err) {
 		return err
 	}
-	gone, rooms := decodeFloorNote(note)
+	gone, rooms, values := decodeFloorNote(note)
 	s.floorNote.gone.Store(gone)
 	for room, floors := range rooms {
 		if !s.options.Erased(room) {
-			if err := s.setFloors(room, floors); err != nil {
+			if err := s.putFloors(room, floors, values); err != nil {
 				return err
 			}
 		}

@@ -159,10 +159,10 @@ func FuzzFloorNote(f *testing.F) {
 	f.Add([]byte("\x05\x01r\x01a\x01\x00"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		note := append([]byte{floorNoteVersion}, body...)
-		if gone, rooms := decodeFloorNote(note); gone != 0 || rooms != nil {
+		if gone, rooms, _ := decodeFloorNote(note); gone != 0 || rooms != nil {
 			t.Error("a note with no checksum was read")
 		}
-		_, rooms := decodeFloorNote(binary.BigEndian.AppendUint64(note, xxh3.Hash(note)))
+		_, rooms, _ := decodeFloorNote(binary.BigEndian.AppendUint64(note, xxh3.Hash(note)))
 		for room, floors := range rooms {
 			for id, cuts := range floors {
 				if id.Room != room || len(cuts) == 0 {

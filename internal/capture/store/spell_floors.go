@@ -15,6 +15,8 @@ import (
 // been by. The floor then keeps the values that they left out. Those are part of records which are retained, so
 // nothing outlives its time, and nothing has to wait. They go when the floor moves on.
 //
+// A replay would refuse those records, as resting on expired ones, so the floor waits until they are in blocks.
+//
 // In the index they are the floor's position, and then each key and its value as text.
 
 // floorValues is what a run's new floor is to keep.
@@ -28,7 +30,7 @@ type floorValues struct {
 
 // findFloorValues returns those of the runs whose floors move on.
 func (s *Store) findFloorValues(room string, floors Floors) (map[RunID]floorValues, error) {
-	if !s.mayHoldShort() {
+	if len(floors) == 0 || !s.mayHoldShort() {
 		return nil, nil
 	}
 	held, err := s.summary(room)
@@ -56,11 +58,15 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 		kept.end, resting.To = extent.To, extent.To
 	}
 	var lacking short.LookBack
-	drafts := sp.draftsOf(id, resting.From, resting.To)
-	for pos := resting.From; pos <= resting.To; {
+	var drafts []*decodedBlock
+	for pos, hasShelved := resting.From, false; pos <= resting.To; {
 		e, err := sp.store.current(id, entry{Stretch: Stretch{From: pos, To: pos}})
 		if err != nil {
 			return kept, err
+		} else if e.To == 0 && !hasShelved {
+			sp.store.shelveShort(id, resting)
+			hasShelved, drafts = true, sp.draftsOf(id, pos, resting.To) // which are whole, or on a full disk
+			continue
 		}
 		found := storedSpan{Stretch: e.Stretch}
 		if isShort, err := sp.mayBeShort(id, e); err != nil {
@@ -73,7 +79,7 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 		if found.batch != nil {
 			lacking.Need(found.batch, found.short[pos-found.From:min(found.To, resting.To)+1-found.From], nil)
 		}
-		if pos = max(found.To, pos) + 1; e.checkpoint >= floor { // nothing rests on a record across that
+		if pos = found.To + 1; found.To == 0 || e.checkpoint >= floor { // nothing rests on a record across damage, or that
 			kept.end = 0
 			break
 		}
@@ -83,6 +89,20 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 	err = sp.lookBack(id, &run, &lacking)
 	kept.values = run.left.Clone()
 	return kept, err
+}
+
+// shelveShort has the drafts become blocks that may hold short records of a stretch, unless the store has failed.
+func (s *Store) shelveShort(id RunID, part Stretch) {
+	views, sealed := s.views(id.Room, Want{id.Replica, id.Epoch, part.From, part.To}), false
+	for _, v := range views {
+		if part.From <= part.To && new(expander).load(v) {
+			s.drafter.sealNow(v.draft, true)
+			sealed = true
+		}
+	}
+	if s.drafter.closeViews(views); sealed {
+		_ = s.backlog.awaitSealed(s.stopped, s.health.Context()) // a full disk must go on expiring
+	}
 }
 
 // mayBeShort spares the decoding of whole blocks, and even the reading of merged ones. The zero entry stands for a draft.
@@ -118,10 +138,17 @@ func appendValues(b []byte, values short.Values) []byte {
 // loadFloorValues returns none if the run's floor isn't at pos.
 func loadFloorValues(x *index.Index, id RunID, pos history.Pos) (short.Values, error) {
 	stored, err := x.Get(runPrefix(index.ValueKeys, id))
-	in, values := field.NewReader(stored), short.Values{}
-	for isAtPos := history.Pos(in.Uint()) == pos; isAtPos && len(in.Rest()) > 0; {
+	if in := field.NewReader(stored); history.Pos(in.Uint()) == pos {
+		return readValues(in.Rest()), err
+	}
+	return nil, err
+}
+
+func readValues(encoded []byte) short.Values {
+	values := short.Values{}
+	for in := field.NewReader(encoded); len(in.Rest()) > 0; {
 		key := in.View()
 		values[key] = in.Bytes()
 	}
-	return values, err
+	return values
 }

@@ -240,3 +240,32 @@ func TestShortRecordsThatBreakTheirChainReachNoReader(t *testing.T) {
 		})
 	}
 }
+
+// A replay refuses a run that rests on expired records, as the store would have when it came.
+func TestAFloorWaitsUntilWhatRestsOnItIsInBlocks(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 60)
+		s.shelve(l, 1, 20, 10)
+		s.send(l, 21, 60)
+		Check(s.Expire("r", Floors{idOf(l, 1): {l.After[15]}}))
+		Check(s.flushIndex())
+		Equal(t, "readable after a power cut", readable(t, openShort(t, fs.CrashClone(vfs.CrashCloneCfg{})).Store, l, 1)[16:], slices.Repeat([]bool{true}, 45))
+	})
+}
+
+func TestAFloorsValuesOutliveAStartOnAFullDisk(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := newSmall(1 << 30)
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 60)
+		s.shelve(l, 1, 20, 20)
+		Must(s.Append(t.Context(), noisy(0, 1<<20)))
+		time.Sleep(30 * time.Minute)
+		s.shelve(l, 21, 60, 40)
+		fs.size.Store(bytesUnder(fs, "data"))
+		time.Sleep(40 * time.Minute)
+		_ = s.Close()
+		fs.size.Store(1 << 30)
+		Equal(t, "readable", readable(t, openShort(t, fs).Store, l, 1)[20:], append([]bool{false}, slices.Repeat([]bool{true}, 40)...))
+	})
+}
