@@ -437,3 +437,14 @@ func TestAHashForAPageHasItsPosition(t *testing.T) {
 		Equal(p.T, "with its own positions", numbered.ForPage("5e1f"), "b:7=5e1f")
 	})
 }
+
+func TestAServerThatDiesSoonAfterItsStartHasNamedItsRegistry(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.table.Set(20*time.Millisecond, false)
+		home := p.host("home")
+		crash(p.host("away")) // after a second
+		p.load(home, "a", firstStored).unload()
+		p.load(home, "b", firstStored).unload()
+		p.expectBare("the answer", "agree")
+	})
+}

@@ -45,6 +45,7 @@ type Registrar struct {
 
 // New returns a registrar that lives as long as the context.
 func New(ctx context.Context, registry Registry, link *uplink.Link, warn func(error)) *Registrar {
+	link.ExpectPromise()
 	return &Registrar{ctx: ctx, registry: registry, link: link, warn: warn, news: make(chan struct{}, 1)}
 }
 

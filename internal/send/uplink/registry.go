@@ -14,6 +14,19 @@ const failedReadRest = time.Second / 2
 // Promise has the vouches name the recorder's registry, from when the runs that it has inherited are sent: those may have no rows.
 func (l *Link) Promise(registry protocol.RegistryID) { l.registry.Store(uint64(registry)) }
 
+// ExpectPromise says that the recorder has a registry, whose generation it is about to read.
+func (l *Link) ExpectPromise() { l.willPromise.Store(true) }
+
+// awaitPromise gives that a moment before the first echo. A node holds an echo for seconds, and until
+// the next one the recorder's silence would bear on all rooms.
+func (l *Link) awaitPromise(ctx context.Context) {
+	const longest, poll = 250 * time.Millisecond, 5 * time.Millisecond
+	mayCome := l.willPromise.Load() && l.to.Map().Level >= protocol.RegistryLevel
+	for began := time.Now(); mayCome && l.promised() == 0 && time.Since(began) < longest; {
+		mayCome = wait.For(ctx, poll) == nil
+	}
+}
+
 // promised returns the registry that a vouch names.
 func (l *Link) promised() protocol.RegistryID {
 	if l.Heritage.Load() == nil || l.to.Map().Level < protocol.RegistryLevel {
