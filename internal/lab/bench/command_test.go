@@ -66,7 +66,7 @@ func TestLimits(t *testing.T) {
 // It plays against the clock, and so runs alone.
 func TestWeek(t *testing.T) {
 	dir := t.TempDir()
-	output := program(t, "bench", "week", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
+	output := program(t, "bench", "week", "--registry=false", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
 	if strings.Count(output, " right, 0 wrong") != 2 {
 		t.Error(output)
 	}

@@ -133,6 +133,7 @@ func (p *page) judge() error {
 
 // suspectsBriefSkip reports whether a page was refused for a silence, with a real skip as its suspect that its replica's records show in under six of the hours.
 // Here those are a second or so, and too few steps of a clock to prove more, so a late parent would leave the same records.
+// Only a registry tells the two apart, so with one such a refusal counts as a miss.
 func (p *page) suspectsBriefSkip() bool {
 	c := p.report.Suspect
 	return p.report.Reason == source.Unflushed && c != nil && c.Kind == report.Skipped && slices.ContainsFunc(p.causes, func(f fault) bool {
@@ -168,7 +169,7 @@ func (o *onCall) report(out Output) (err error) {
 		case (p.report.Outcome == report.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
-		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
+		case !o.Registry && 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
 			brief++
 			continue
 		case p.report.Outcome != report.Refused:
