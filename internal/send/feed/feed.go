@@ -104,6 +104,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		return errors.Join(err, acks.close())
 	}
 	defer in.tally.Close()
+	defer in.watch()()
 	if f.host != nil {
 		hook.SetRelay(f.rec, pump.Relay{AskForCheck: acks.askForCheck})
 	} else {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,13 +33,14 @@ const (
 // input is record's standard input, which can tell when all that was written to it has been taken.
 type input struct {
 	*lines.Reader
-	source io.Reader
-	file   *os.File     // nil if the source is none
-	tally  *spool.Tally // nil unless its writer keeps one
-	size   int          // of the last read
-	carry  int          // of the reads just before, which had no room for more
-	alone  bool         // that wasn't the rest of a large write
-	marked bool         // that ended in its only empty line
+	source  io.Reader
+	file    *os.File        // nil if the source is none
+	watched syscall.RawConn // a copy of that, or nil if it isn't watched
+	tally   *spool.Tally    // nil unless its writer keeps one
+	size    int             // of the last read
+	carry   int             // of the reads just before, which had no room for more
+	alone   bool            // that wasn't the rest of a large write
+	marked  bool            // that ended in its only empty line
 
 	mu      sync.Mutex
 	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
@@ -78,7 +80,7 @@ func (in *input) Read(b []byte) (_ int, err error) {
 		in.prompt = true
 	}
 	in.mu.Unlock()
-	in.readable(-1)
+	in.await()
 	in.mu.Lock()
 	in.waiting, in.fed = false, time.Now()
 	in.mu.Unlock()
