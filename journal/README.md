@@ -162,3 +162,5 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Registered runs](registered-runs.md) | How is a room answered while some other server is silent? |
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |
+| [Recording an immutable reducer](recording-an-immutable-reducer.md) | How are a Redux event's keys found, when it copies a thousand cards to change one? |
+| [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |

@@ -1,4 +1,3 @@
-import { isSameJSON, toJSON } from "./json.js";
 import { own, restKey, type Branch, type Layout, type Part } from "./layout.js";
 import type { Outcome } from "./rehearsal.js";
 
@@ -21,10 +20,9 @@ export class Changes {
     this.#layout = layout;
   }
 
-  /** Reports whether an outcome is the later tree's, and has every key in which the two differ. */
+  /** Reports whether an outcome has every key in which two trees differ. */
   areAllIn(outcome: Outcome, before: unknown, after: unknown): boolean {
     const layout = this.#layout;
-    for (const [key, json] of outcome) if (!isSameJSON(json, toJSON(layout.get(after, key)))) return false;
     if (!outcome.has(restKey) && layout.rest(after) !== undefined) return false;
     return layout.parts.every((part) => {
       const [was, is] = [layout.at(before, part), layout.at(after, part)];

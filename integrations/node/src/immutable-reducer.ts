@@ -1,7 +1,7 @@
 import type { Readable, Writable } from "node:stream";
 import { isSameJSON, toJSON } from "./json.js";
-import { Layout, own, type Branch } from "./layout.js";
-import { allKeysMark, conversionsMark, datesMark, guess, instancesMark, Rejected, serveLines, sharingMark } from "./reducer.js";
+import { allKey, Layout, own, type Branch } from "./layout.js";
+import { conversionsMark, datesMark, guess, instancesMark, Rejected, serveLines, sharingMark } from "./reducer.js";
 import { rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
 import { member } from "./state.js";
 
@@ -40,7 +40,7 @@ class Replayer {
    */
   answer({ payload, before, build = "" }: Request): string {
     const action = JSON.stringify(payload);
-    const [replay, control] = build.includes(allKeysMark)
+    const [replay, control] = Object.hasOwn(before, allKey)
       ? [this.#onWhole(action, before), this.#onWhole(action, Object.fromEntries(Object.entries(before).reverse()))]
       : [this.#onFew(action, before, []), this.#onFew(action, before, Object.keys(before))];
     if (!replay) return `"after":{},"beyond":true`;

@@ -1,6 +1,6 @@
 import { Changes } from "./changes.js";
-import { toJSON } from "./json.js";
-import { Layout } from "./layout.js";
+import { isSameJSON, toJSON } from "./json.js";
+import { allKey, Layout } from "./layout.js";
 import { Log, type LogOptions } from "./log.js";
 import type { Recorder } from "./recorder.js";
 import { rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
@@ -50,7 +50,7 @@ export class ImmutableLog<Tree> extends Log {
   /** It throws if `keys` is malformed. */
   constructor(recorder: Recorder, options: ImmutableLogOptions<Tree>) {
     const view = new TreeView(new Layout(options.keys), options.state);
-    super(recorder, { ...options, state: () => view, ownHash: () => options.ownHash?.(view.tree) });
+    super(recorder, { ...options, isImmutable: true, state: () => view, ownHash: () => options.ownHash?.(view.tree) });
     this.#view = view;
     this.#changes = new Changes(view.layout);
   }
@@ -61,20 +61,20 @@ export class ImmutableLog<Tree> extends Log {
    */
   reduce<Action>(state: Tree, event: Event<Action>, reducer: ImmutableReducer<Tree, Action>): Tree {
     const view = this.#view;
-    const [outer, during] = [view.during, { tree: state }];
+    const outer = view.during;
     let next = state;
-    view.during = during;
+    view.during = { tree: state };
     try {
       this.track(event, (tracked) => {
-        const outcome = orGap(tracked, () => this.#readKeys(tracked, reducer as ImmutableReducer<unknown, unknown>, event.payload));
+        const outcome = orGap(tracked, () => this.#rehearse(tracked, reducer as ImmutableReducer<unknown, unknown>, event.payload));
+        let isExplained = false;
         try {
           next = reducer(state, event.payload);
-        } catch (thrown) {
-          orGap(tracked, () => this.#readAll(tracked, state));
-          throw thrown;
+          view.during = { tree: next };
+          isExplained = orGap(tracked, () => outcome && this.#explains(outcome, tracked, state)) ?? false;
+        } finally {
+          if (!isExplained) orGap(tracked, () => { this.#readAll(tracked, state); });
         }
-        orGap(tracked, () => (outcome && this.#changes.areAllIn(outcome, state, next)) || this.#readAll(tracked, next));
-        during.tree = next;
       });
     } finally {
       view.during = outer;
@@ -83,18 +83,31 @@ export class ImmutableLog<Tree> extends Log {
   }
 
   /** It comes before the real run, in which a faulty reducer may change those values in place. */
-  #readKeys(tracked: TrackedState<unknown>, reducer: ImmutableReducer<unknown, unknown>, payload: unknown): Outcome | undefined {
+  #rehearse(tracked: TrackedState<unknown>, reducer: ImmutableReducer<unknown, unknown>, payload: unknown): Outcome | undefined {
     const supply = { has: (key: string) => this.#view.get(key) !== undefined, read: (key: string) => tracked.getJSON(key) };
     const outcome = rehearse(this.#view.layout, supply, reducer, toJSON(payload));
     if (!outcome) this.#readAll(tracked, this.#view.tree);
     return outcome;
   }
 
-  /** Reads all keys that the state had, and those that the next one adds. */
-  #readAll(tracked: TrackedState<unknown>, next: Tree): true {
-    if (!tracked.hasAllKeys) for (const [key] of this.#view.entries()) tracked.get(key);
-    for (const [key] of this.#view.layout.entries(next)) tracked.noteAbsent(key);
-    return (tracked.hasAllKeys = true);
+  /** Reports whether the real run, from an earlier tree to the present one, did just what its rehearsal did. */
+  #explains(outcome: Outcome, tracked: TrackedState<unknown>, before: Tree): boolean {
+    for (const [key, json] of outcome) if (!isSameJSON(json, tracked.finalJSON(key) ?? "null")) return false;
+    return this.#changes.areAllIn(outcome, before, this.#view.tree);
+  }
+
+  /** Reads all the keys of an earlier tree, and notes those that the present one adds. */
+  #readAll(tracked: TrackedState<unknown>, before: Tree): void {
+    const view = this.#view;
+    const now = view.during;
+    view.during = { tree: before };
+    try {
+      if (!tracked.hasTouched(allKey)) for (const [key] of view.entries()) tracked.get(key);
+    } finally {
+      view.during = now;
+    }
+    tracked.get(allKey);
+    for (const [key] of view.entries()) tracked.noteAbsent(key);
   }
 }
 

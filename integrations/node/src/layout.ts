@@ -4,6 +4,12 @@ export type Branch = Record<string, unknown>;
 /** The key of all that no path covers. */
 export const restKey = "(rest)";
 
+/**
+ * A key that is always absent, and that a record lists with all the others. It is no mark on the build,
+ * since the debugger tries one replica's event on the keys that any has listed.
+ */
+export const allKey = "(all keys)";
+
 /** A place in the tree that `keys` names. */
 export interface Part {
   /** The fields that lead to it. */
@@ -102,7 +108,7 @@ function parsePath(text: string): Part {
   const fields = text.split(".");
   const isCollection = fields.at(-1) === "*";
   const path = isCollection ? fields.slice(0, -1) : fields;
-  if (text === restKey || path.some((field) => field === "" || field === "*")) throw new Error(`the path ${JSON.stringify(text)} must be fields joined by dots, of which only the last may be *`);
+  if (text === restKey || text === allKey || path.some((field) => field === "" || field === "*")) throw new Error(`the path ${JSON.stringify(text)} must be fields joined by dots, of which only the last may be *`);
   return { path, isCollection, name: isCollection ? text.slice(0, -1) : text };
 }
 

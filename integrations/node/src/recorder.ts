@@ -85,11 +85,18 @@ interface Debt {
 /** A service's stop signals the program too, which must go on reading while the server winds down. */
 const outlastStop = ["--stop-grace", "10m"];
 
-/** Lines go out together at the end of the event loop's turn, or once they are this long. */
+/**
+ * Lines go out together, after this time or once they are this long. Waking the program costs it and us far more than a line does.
+ * A line that somebody waits for, or that ends a log, takes the others along at the end of the event loop's turn.
+ */
+const lingerMs = 20;
 const batchLength = 64 << 10;
 
 /** Vital lines may take this much past the limit. A program that lets them is stuck, and is replaced. */
 const reserveBytes = 64 << 20;
+
+/** One reads lines and one sends them, which keeps up with an event loop. Each further one is only woken in vain. */
+const programThreads = "2";
 
 const firstPauseMs = 250;
 const longestPauseMs = 30_000;
@@ -98,6 +105,7 @@ const hashTimeoutMs = 3000;
 const drainingMs = 10;
 
 const encoder = new TextEncoder();
+const { setTimeout: setRealTimeout } = globalThis; // a host's tests may replace it later
 const steadyNanos = process.hrtime.bigint.bind(process.hrtime);
 const clockKind = process.platform === "linux" ? "monotonic" : "";
 const clock = (): string => String(steadyNanos() / 1000n);
@@ -131,6 +139,8 @@ export class Recorder implements Sink {
   #restart: NodeJS.Timeout | undefined;
   #pauseMs = firstPauseMs;
   #batch = "";
+  #linger: NodeJS.Timeout | undefined;
+  #hurry: NodeJS.Immediate | undefined;
   /** The batches that wait while no program runs. */
   #held: Uint8Array<ArrayBuffer>[] = [];
   #heldBytes = 0;
@@ -183,6 +193,7 @@ export class Recorder implements Sink {
     if (this.#closing) return false;
     this.#add(stamp(line));
     this.#lastHistoryLine = this.#lines;
+    if (vital) this.#flushSoon();
     if (this.#opening) this.#sendOpening();
     if (this.#exiting) this.#handOver();
     return true;
@@ -246,6 +257,7 @@ export class Recorder implements Sink {
   #hearOfLastLine(timeoutMs: number, isFinal: (notice: Notice) => boolean): Promise<Notice | undefined> {
     const line = this.lines;
     let newest: Notice | undefined;
+    this.#flushSoon();
     return new Promise((resolve) => {
       const hear = (notice?: Notice) => {
         newest = notice ?? newest;
@@ -344,10 +356,17 @@ export class Recorder implements Sink {
   }
 
   #add(line: string): void {
-    if (this.#batch === "") setImmediate(this.#flush);
+    if (this.#batch === "") (this.#linger ??= setRealTimeout(this.#flush, lingerMs).unref()).refresh();
     this.#batch += line + "\n";
     this.#lines++;
     if (this.#batch.length >= batchLength) this.#flush();
+  }
+
+  #flushSoon(): void {
+    this.#hurry ??= setImmediate(() => {
+      this.#hurry = undefined;
+      this.#flush();
+    });
   }
 
   readonly #flush = (): void => {
@@ -380,7 +399,7 @@ export class Recorder implements Sink {
     this.#formerTally?.close();
     this.#formerTally = this.#tally;
     this.#tally = tally;
-    const env = { ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path };
+    const env = { GOMAXPROCS: programThreads, ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path };
     const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {
@@ -427,6 +446,7 @@ export class Recorder implements Sink {
     const [oldestHold = Infinity] = this.#holds;
     for (const questions = this.#program?.questions ?? []; questions[0] && questions[0].lastHold < oldestHold; questions.shift()) {
       if (!this.#closing) this.#add(JSON.stringify({ answer: questions[0].number }));
+      this.#flushSoon();
     }
   }
 

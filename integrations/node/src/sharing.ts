@@ -19,13 +19,13 @@ export class Holders {
     }
   }
 
-  /** Takes a key off the objects that it shares, until it is noted again, and gives each of those with its other keys. */
-  release(key: string, value: unknown, onShared: (object: object, others: Iterable<string>) => void): void {
+  /** Takes a key off the objects that it shares, until it is noted again, and adds each of those to an event's, with its other keys. */
+  release(key: string, value: unknown, shared: SharedObjects): void {
     if (!this.#keys) return;
     eachObject(value, (object) => {
       const keys = this.#keys?.get(object);
       keys?.delete(key);
-      if (keys?.size) onShared(object, keys);
+      if (keys?.size) shared.add(object, keys);
     });
   }
 }
@@ -39,16 +39,17 @@ function eachObject(value: unknown, visit: (object: object) => void): void {
 
 /** The objects that one event has reached, and that other keys hold too, as it found them. */
 export class SharedObjects {
-  readonly #found = new Map<object, { json: string; others: Iterable<string> }>();
+  #found: Map<object, { json: string; others: Iterable<string> }> | undefined;
 
-  readonly add = (object: object, others: Iterable<string>): void => {
+  add(object: object, others: Iterable<string>): void {
+    this.#found ??= new Map();
     if (!this.#found.has(object)) this.#found.set(object, { json: JSON.stringify(object), others });
-  };
+  }
 
   /** Gives a value's JSON with those objects as they were found, or nothing if that is its JSON now. */
   asFound(value: unknown): string | undefined {
-    if (this.#found.size === 0 || value === undefined) return undefined;
     const found = this.#found;
+    if (!found || value === undefined) return undefined;
     const json = JSON.stringify(value, function (this: Record<string, object>, name, form: unknown) {
       const was = found.get(this[name] as object);
       return was ? (JSON.parse(was.json) as unknown) : form;
@@ -58,6 +59,7 @@ export class SharedObjects {
 
   /** Gives the other keys of those that have changed, or nothing if none has. */
   keysOfChanged(): string[] | undefined {
+    if (!this.#found) return undefined;
     const changed = [...this.#found].filter(([object, { json }]) => JSON.stringify(object) !== json);
     return changed.length > 0 ? changed.flatMap(([, { others }]) => [...others]) : undefined;
   }

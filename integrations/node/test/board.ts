@@ -76,6 +76,22 @@ const board = createSlice({
     newest(state) {
       state.name = Object.keys(state.cards).at(-1) ?? null;
     },
+    /** Its count makes no difference on a board with cards, and so isn't listed there. */
+    claimEmpty(state, { payload }: PayloadAction<string>) {
+      if (Object.keys(state.cards).length === 0) state.name = payload;
+    },
+    /** It counts Immer's copy, where nothing can see that. */
+    addFirst({ cards }, { payload: id }: PayloadAction<string>) {
+      cards[id] = newCard("later");
+      if (Object.keys(cards).length === 1) cards[id] = newCard("first");
+    },
+    /** It reads one card or another from the copy. */
+    either({ cards }, { payload: id }: PayloadAction<string>) {
+      const card = cards[id];
+      if (!card) return;
+      card.votes++;
+      if (!cards.n && cards.c0) card.done = true;
+    },
     christen(state, { payload }: PayloadAction<string>) {
       if (state.name !== null) throw new Error("it has a name");
       state.name = payload;

@@ -8,25 +8,33 @@ const cards = Number(process.env.CARDS ?? 1000);
 const recorder = new Recorder(process.argv.slice(2));
 const anyCard = () => `c${Math.floor(Math.random() * cards)}`;
 const kinds: [string, Reduce, () => UnknownAction, number][] = [
-  ["a vote, Immer", toolkit, () => actions.vote(anyCard()), 2000],
-  ["a vote, spread", spreading, () => actions.vote(anyCard()), 2000],
+  ["a vote, Immer", toolkit, () => actions.vote(anyCard()), 4000],
+  ["a vote, spread", spreading, () => actions.vote(anyCard()), 4000],
   ["a move in a list of all ids", toolkit, () => actions.move(anyCard()), 500],
   ["a count of all cards", toolkit, () => actions.count(), 100],
 ];
 
+const rounds = 4;
+
+async function time(payloads: UnknownAction[], apply: (payload: UnknownAction) => unknown): Promise<number> {
+  const began = performance.now();
+  for (const [n, payload] of payloads.entries()) {
+    apply(payload);
+    if (n % 10 === 0) await setImmediate();
+  }
+  return performance.now() - began;
+}
+
 for (const [kind, reducer, nextAction, events] of kinds) {
   let [bare, recorded] = [newRoot(cards), newRoot(cards)];
   const log = new ImmutableLog(recorder, { room: `cost-${crypto.randomUUID()}`, replica: "a", keys, state: () => recorded });
-  let [bareMs, recordedMs] = [0, 0];
-  for (let seq = 1; seq <= 2 * events; seq++) {
-    if (seq === events + 1) bareMs = recordedMs = 0; // the first half warms up
-    const [payload, began] = [nextAction(), performance.now()];
-    bare = reducer(bare, payload);
-    const between = performance.now();
-    recorded = log.reduce(recorded, { id: `a:${seq}`, payload }, reducer);
-    if (seq % 10 === 0) await setImmediate();
-    bareMs += between - began;
-    recordedMs += performance.now() - between;
+  let [bareMs, recordedMs, seq] = [0, 0, 0];
+  // The two take turns in long stretches, so that each pays for its own garbage. The first half warms up.
+  for (let round = 0; round < 2 * rounds; round++) {
+    if (round === rounds) bareMs = recordedMs = 0;
+    const payloads = Array.from({ length: events / rounds }, nextAction);
+    bareMs += await time(payloads, (payload) => (bare = reducer(bare, payload)));
+    recordedMs += await time(payloads, (payload) => (recorded = log.reduce(recorded, { id: `a:${++seq}`, payload }, reducer)));
   }
   log.close();
   const perEvent = (ms: number) => (ms / events).toFixed(3);

@@ -16,7 +16,6 @@ import { folder, newRoom, program, startCluster } from "./rig.js";
 interface Line {
   id: string;
   payload: unknown;
-  reducer?: string;
   before: Record<string, unknown>;
   after: Record<string, unknown>;
   restore?: { state: Record<string, unknown> };
@@ -35,7 +34,7 @@ function spied<Tree>(state: Tree, paths: string[], reducer: ImmutableReducer<Tre
   return { lines, errors, play, state: () => state };
 }
 
-const keysOf = ({ reducer, before }: Line): string => reducer ?? Object.keys(before).sort().join(" ");
+const keysOf = ({ before }: Line): string => ("(all keys)" in before ? "(all keys)" : Object.keys(before).sort().join(" "));
 
 function seeded(seed: number): (below: number) => number {
   return (below) => Math.floor(((seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647) * below);
@@ -48,9 +47,9 @@ function anyAction(random: (below: number) => number): UnknownAction {
   return all[random(all.length)] as UnknownAction;
 }
 
-async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: string[], lines: Pick<Line, "payload" | "before" | "reducer">[]) {
+async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: string[], lines: Pick<Line, "payload" | "before">[]) {
   const output = new PassThrough();
-  const requests = lines.map(({ payload, before, reducer: build }) => JSON.stringify({ payload, before, build }) + "\n");
+  const requests = lines.map(({ payload, before }) => JSON.stringify({ payload, before }) + "\n");
   const [answers] = await Promise.all([text(output), serveImmutableReducer(reducer, paths, Readable.from(requests), output)]);
   return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true });
 }
@@ -65,9 +64,9 @@ test("an event's record has the keys that it needed, and no others", () => {
       [actions.add({ id: "new", title: "t" }), "(rest) board.cards.new board.columns"],
       [actions.remove("c7"), "(rest) board.cards.c7"],
       [actions.say("hello"), "(rest) chat"],
-      [actions.inherit("c4"), "(with all keys)"],
-      [actions.sweep(), "(with all keys)"],
-      [actions.count(), "(with all keys)"],
+      [actions.inherit("c4"), "(all keys)"],
+      [actions.sweep(), "(all keys)"],
+      [actions.count(), "(all keys)"],
     ];
     assert.deepEqual([wanted.map(([action]) => keysOf(play(action))), errors], [wanted.map(([, listed]) => listed), []]);
   }
@@ -138,6 +137,35 @@ test("a replay that rests on what no record has is only a guess", async () => {
   const withPeersKey = { ...inherit, before: { ...inherit.before, "board.cards.c3": { votes: 5 } } };
   const answers = await replay(toolkit, keys, [newest, inherit, withPeersKey, { ...inherit, payload: actions.vote("c1") }, { ...inherit, payload: actions.sweep() }]);
   assert.deepEqual(answers.map(({ beyond }) => beyond), [true, false, true, true, true]);
+});
+
+test("no replica is blamed for an event whose reads were hidden, and its order is named", async () => {
+  const { add, addFirst, christen, claimEmpty, either, inherit, vote } = actions;
+  const newcomer = add({ id: "n", title: "t" });
+  const cases: [number, UnknownAction, UnknownAction][] = [
+    [5, christen("hers"), christen("his")],
+    [5, inherit("c4"), vote("c3")],
+    [0, claimEmpty("ann"), newcomer],
+    [0, addFirst("c"), newcomer],
+    [5, either("c2"), newcomer],
+  ];
+  for (const [n, [cards, x, y]] of cases.entries()) {
+    const room = newRoom(`hidden ${n}`);
+    const events = [{ id: "x:1", payload: x }, { id: "y:1", payload: y }];
+    for (const [replica, order] of Object.entries({ a: events, b: events.toReversed() })) {
+      let state = newRoot(cards);
+      const log = new ImmutableLog(room.recorder, { room: `hidden ${n}`, replica, keys, state: () => state });
+      for (const event of order) {
+        try {
+          state = log.reduce(state, event, toolkit);
+        } catch (thrown) {
+          assert.match(String(thrown), /it has a name/);
+        }
+      }
+    }
+    await room.recorder.close();
+    assert.equal(room.verdict("board.js"), "split order x:1", x.type);
+  }
 });
 
 test("own hashes are recorded, and show state that the keys lack", async () => {
