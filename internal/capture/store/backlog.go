@@ -103,7 +103,7 @@ func (b *backlog) oldestPin(next func() uint64) uint64 {
 func (b *backlog) enlist(d *draft, commit uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	d.pin = commit
+	d.pin, d.began = commit, b.clock.Load()
 	b.pins[commit]++
 	spread := b.horizon / 8
 	if !d.room.sealedOne {
@@ -126,6 +126,7 @@ func (b *backlog) repin(d *draft, commit uint64) {
 func (b *backlog) queue(d *draft) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	d.busy = d.records >= smallDraft && b.clock.Load()-d.began < b.horizon/2
 	b.ready, b.leaving, b.sealed = append(b.ready, d), b.leaving+d.counted, b.sealed+1
 	b.poke()
 }

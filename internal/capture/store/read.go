@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -49,15 +50,24 @@ func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, entry, error)
 // wants. They may hold other replicas and epochs too. It stops after passing
 // maxBytes, so their headers must be checked for what they cover. None is short.
 func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
+	blocks, _, err := s.ReadSome(room, wants, maxBytes, math.MaxInt)
+	return blocks, err
+}
+
+// ReadSome is Read, but also stops once the short records that it has spelled out pass a block.Weight, which it returns.
+// They take a hundred times as long as a block that is only copied.
+func (s *Store) ReadSome(room string, wants []Want, maxBytes, maxSpelled int) (_ []Block, spelled int, _ error) {
 	if err := s.calls.enter(); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer s.calls.leave()
 	var h hand
 	defer h.close()
 	sp := s.spelling(room, &h)
 	defer sp.release()
-	return s.read(sp, wants, maxBytes)
+	sp.allowance = maxSpelled
+	blocks, err := s.read(sp, wants, maxBytes)
+	return blocks, maxSpelled - sp.allowance, err
 }
 
 // Newer narrows a want to what follows its first blocks, those whose periods had ended by some time. That may be nothing.
@@ -128,6 +138,8 @@ func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []
 				}
 				if err != nil {
 					return nil, 0, err
+				} else if sp.allowance <= 0 {
+					maxBytes = 0
 				}
 				haveMoved := now.at != e.at // and so have the next ones, perhaps into this very block
 				if haveMoved || maxBytes <= 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -17,10 +18,11 @@ import (
 
 // spelling serves one call's reads of one room. While a run's spans come in order, it looks back once.
 type spelling struct {
-	store *Store
-	room  string
-	hand  *hand
-	runs  map[RunID]*spelledRun
+	store     *Store
+	room      string
+	hand      *hand
+	runs      map[RunID]*spelledRun
+	allowance int // what is left of the weight after which a read should stop
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }
@@ -93,7 +95,7 @@ type decodedBlock struct {
 
 // spelling begins one, which reads blocks with a hand that its caller closes.
 func (s *Store) spelling(room string, h *hand) *spelling {
-	return &spelling{store: s, room: room, hand: h}
+	return &spelling{store: s, room: room, hand: h, allowance: math.MaxInt}
 }
 
 // whole returns a stored block as readers get it. That has no data if none of its records can be spelled out.
@@ -106,6 +108,7 @@ func (sp *spelling) whole(b Block, at location) (Block, error) {
 		return Block{}, err
 	}
 	defer sp.recycle()
+	sp.allowance -= opened.Weight()
 	spans, err := sp.shelved(opened, at, nil)
 	if len(spans) == 0 || err != nil {
 		return Block{}, err
@@ -149,6 +152,18 @@ func (sp *spelling) drafted(x *expander, v view) (spans []history.Span, _ error)
 		if delete(sp.runs, id); !complete { // its keys lie in the expander
 			sp.store.doubtDraft(v.draft, id, Stretch{From: span.First, To: span.Last()})
 		}
+	}
+	return spans, nil
+}
+
+// all returns a batch's spans, or none unless all its records are sound. It notes no damage.
+func (sp *spelling) all(b *short.Batch) (spans []history.Span, _ error) {
+	for _, span := range b.Spans {
+		sound, _, err := sp.spell(b, span)
+		if err != nil || len(sound) != 1 || len(sound[0].Records) != len(span.Records) {
+			return nil, err
+		}
+		spans = append(spans, sound[0])
 	}
 	return spans, nil
 }

@@ -269,3 +269,30 @@ func TestAFloorsValuesOutliveAStartOnAFullDisk(t *testing.T) {
 		Equal(t, "readable", readable(t, openShort(t, fs).Store, l, 1)[20:], append([]bool{false}, slices.Repeat([]bool{true}, 40)...))
 	})
 }
+
+func TestOnlyABusyRoomsBlocksAreSpelledOutAtOnce(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := &shortStore{merging: &merging{Store: Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 16 << 20, Level: shortLevel}))}, t: t}, packtest.NewKeyedLog("r", "a", 1, 4096)
+		defer s.Close()
+		s.shelve(l, 1, 10, 10)
+		s.send(l, 11, 2048)
+		time.Sleep(time.Second)
+		Equal(t, "blocks, and short ones", []int{int(s.Stats().Blocks), s.shortBlocks()}, []int{2, 1})
+		s.send(l, 2049, 4000)
+		time.Sleep(time.Minute)
+		Equal(t, "with a slow one", []int{int(s.Stats().Blocks), s.shortBlocks()}, []int{3, 2})
+		s.send(l, 4001, 4096)
+		wantWhole(t, s.Store, l, 1)
+	})
+}
+
+func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 400)
+		s.shelve(l, 1, 300, 10)
+		s.send(l, 301, 400)
+		blocks, spelled, err := s.ReadSome("r", []Want{{"a", 1, 1, 400}}, math.MaxInt, 1)
+		Equal(t, "read", wantSpans(t, Must(blocks, err), l), history.Between(1, 10))
+		Equal(t, "it has passed the bound", spelled > 1, true)
+	})
+}
