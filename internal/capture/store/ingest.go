@@ -25,6 +25,7 @@ import (
 //   - Packs of over 8 MB once expanded, while they are checked: 144 MB.
 //   - The index's cache and write buffers: about 200 MB, and up to 384 MB more while writes fail.
 //   - Tables of recent bodies and of logs' ends: 112 MB.
+//   - Short blocks that were spelled out for readers: 64 MB.
 //   - Rooms that are being written to: about 5 KB each, with four replicas, and their `members` lines, of up
 //     to 100 MiB.
 //   - Holes, where it has missed packs that repair has yet to bring: two million, or about 1 GB.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -50,24 +49,28 @@ func (s *Store) fetchAndLocate(h *hand, id RunID, e entry) (Block, entry, error)
 // wants. They may hold other replicas and epochs too. It stops after passing
 // maxBytes, so their headers must be checked for what they cover. None is short.
 func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
-	blocks, _, err := s.ReadSome(room, wants, maxBytes, math.MaxInt)
-	return blocks, err
+	return s.readBy(s.spelling(room, new(hand)), wants, maxBytes)
 }
 
 // ReadSome is Read, but also stops once the short records that it has spelled out pass a block.Weight, which it returns.
-// They take a hundred times as long as a block that is only copied.
+// They take a hundred times as long as a block that is only copied. It may answer with what it has lately
+// spelled out, so unlike Read it doesn't prove that the records could be read again.
 func (s *Store) ReadSome(room string, wants []Want, maxBytes, maxSpelled int) (_ []Block, spelled int, _ error) {
+	sp := s.spelling(room, new(hand))
+	sp.allowance, sp.cache = maxSpelled, &s.spelled
+	blocks, err := s.readBy(sp, wants, maxBytes)
+	return blocks, maxSpelled - sp.allowance, err
+}
+
+// readBy is read for a call, and ends the spelling.
+func (s *Store) readBy(sp *spelling, wants []Want, maxBytes int) ([]Block, error) {
 	if err := s.calls.enter(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer s.calls.leave()
-	var h hand
-	defer h.close()
-	sp := s.spelling(room, &h)
+	defer sp.hand.close()
 	defer sp.release()
-	sp.allowance = maxSpelled
-	blocks, err := s.read(sp, wants, maxBytes)
-	return blocks, maxSpelled - sp.allowance, err
+	return s.read(sp, wants, maxBytes)
 }
 
 // Newer narrows a want to what follows its first blocks, those whose periods had ended by some time. That may be nothing.

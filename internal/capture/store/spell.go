@@ -22,7 +22,8 @@ type spelling struct {
 	room      string
 	hand      *hand
 	runs      map[RunID]*spelledRun
-	allowance int // what is left of the weight after which a read should stop
+	allowance int            // what is left of the weight after which a read should stop
+	cache     *spelledBlocks // nil unless it may answer from that
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }
@@ -103,6 +104,9 @@ func (sp *spelling) whole(b Block, at location) (Block, error) {
 	if !block.IsShort(b.Data) {
 		return b, nil
 	}
+	if known := sp.cache.get(at); known != nil {
+		return Block{Data: known, Arrived: b.Arrived}, nil
+	}
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return Block{}, err
@@ -114,6 +118,9 @@ func (sp *spelling) whole(b Block, at location) (Block, error) {
 		return Block{}, err
 	}
 	b.Data, err = block.Append(nil, sp.room, spans)
+	if err == nil && slices.EqualFunc(spans, opened.Extents, func(s history.Span, e block.Extent) bool { return len(s.Records) == e.Len() }) {
+		sp.cache.put(at, b.Data)
+	}
 	return b, err
 }
 

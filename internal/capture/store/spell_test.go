@@ -294,5 +294,7 @@ func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
 		blocks, spelled, err := s.ReadSome("r", []Want{{"a", 1, 1, 400}}, math.MaxInt, 1)
 		Equal(t, "read", wantSpans(t, Must(blocks, err), l), history.Between(1, 10))
 		Equal(t, "it has passed the bound", spelled > 1, true)
+		blocks, _, err = s.ReadSome("r", []Want{{"a", 1, 1, 400}}, math.MaxInt, 1)
+		Equal(t, "read again, with the first block at hand", wantSpans(t, Must(blocks, err), l), history.Between(1, 20))
 	})
 }
