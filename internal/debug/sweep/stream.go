@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"maps"
 	"runtime/pprof"
 	"time"
 
@@ -43,9 +44,9 @@ type stream struct {
 func (st *stream) patience() time.Duration { return st.within + blockGrace }
 
 // isOverdue goes by the stream's own progress, so that a sweeper which is behind doesn't add visits to its work.
-// One that makes none soon fails, and loses its share.
+// One that makes none soon fails, and loses its share. With no stream, all that waits is overdue.
 func (st *stream) isOverdue(since time.Time) bool {
-	return !since.IsZero() && st.through.Sub(since) > st.patience()
+	return !since.IsZero() && (st == nil || st.through.Sub(since) > st.patience())
 }
 
 // steerStreams gives each of our partitions to a home's stream, or to none. It needs s.mu.
@@ -59,11 +60,16 @@ func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
 	} else if s.streamOf == nil {
 		s.streamOf = new([cluster.Partitions]*stream)
 	}
+	ranks := s.rankStreams(m, now)
+	if s.streaming && s.steered.isFor(m, &s.owned, ranks) {
+		return
+	}
+	s.steered = steering{m, s.owned, ranks}
 	var moved protocol.Share
 	for p := range cluster.Partition(cluster.Partitions) {
 		var best *stream
 		if s.streaming && s.owned[p] {
-			best = s.bestStream(m.Homes(p), now)
+			best = s.bestStream(m.Homes(p), ranks)
 		}
 		if was := s.streamOf[p]; was != best {
 			if s.streamOf[p] = best; was != nil {
@@ -78,27 +84,45 @@ func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
 	}
 	s.awaitAgain(&moved, now)
 	if !s.streaming {
-		s.streamOf = nil
+		s.streamOf, s.steered = nil, steering{}
 	}
 }
 
-// bestStream prefers a steady home, and then one in the sweeper's zone.
-func (s *Sweeper) bestStream(homes []cluster.Node, now time.Time) (best *stream) {
-	const steady, near = 2, 1
-	bestRank := -1
-	for _, home := range homes {
-		f, rank := s.followers[home.Name], 0
+// steering is what the partitions were last given out by.
+type steering struct {
+	m     *cluster.Map
+	owned share
+	ranks map[*stream]int
+}
+
+func (g *steering) isFor(m *cluster.Map, owned *share, ranks map[*stream]int) bool {
+	return g.m == m && g.owned == *owned && maps.Equal(g.ranks, ranks)
+}
+
+// rankStreams prefers a steady node's, and then one in the sweeper's zone. It leaves out those that fail.
+func (s *Sweeper) rankStreams(m *cluster.Map, now time.Time) map[*stream]int {
+	const works, near, steady = 1, 1, 2
+	ranks := map[*stream]int{}
+	for _, node := range m.Nodes {
+		f, rank := s.followers[node.Name], works
 		if f == nil || f.stream.failing || !f.answers() {
 			continue
 		}
 		if !now.Before(f.stream.steadyAt) {
 			rank += steady
 		}
-		if s.options.Zone != "" && home.Zone == s.options.Zone {
+		if s.options.Zone != "" && node.Zone == s.options.Zone {
 			rank += near
 		}
-		if rank > bestRank {
-			best, bestRank = &f.stream, rank
+		ranks[&f.stream] = rank
+	}
+	return ranks
+}
+
+func (s *Sweeper) bestStream(homes []cluster.Node, ranks map[*stream]int) (best *stream) {
+	for _, home := range homes {
+		if f := s.followers[home.Name]; f != nil && ranks[&f.stream] > ranks[best] {
+			best = &f.stream
 		}
 	}
 	return best

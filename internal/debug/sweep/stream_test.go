@@ -189,6 +189,24 @@ func TestAChangeThatBringsNoRecordGetsNoVisit(t *testing.T) {
 	})
 }
 
+func TestRecordsThatFollowAnOpeningGetTheirOwnTimeForABlock(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.change("new", func(*counters) {})
+		w.count(rooms, blockEvery)
+		w.wantNoVisits(append(rooms, "new"), 3*blockEvery)
+	})
+}
+
+func TestALullEndsNoWatch(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		before := w.visitsTo(rooms...)
+		time.Sleep(time.Minute)
+		Equal(t, "visits", w.visitsTo(rooms...), before)
+		w.count(rooms, blockEvery)
+		w.wantNoVisits(rooms, 3*blockEvery)
+	})
+}
+
 func TestAReplicaThatIsOnlyBehindIsListedAsSoonAsByVisits(t *testing.T) {
 	withStreams(t, func(w *world, rooms []string, _ func()) {
 		w.mu.Lock()

@@ -63,6 +63,8 @@ type watching struct {
 	debts   int // blocks whose replays are still to be made
 
 	deferred     time.Time   // since when a change has waited for its block
+	resumed      time.Time   // when the first change came after a pause in that wait, whose records may be all that the block has
+	unstreamed   time.Time   // since when it has changed with no stream and no block
 	covered      time.Time   // until when a feed's news is of the last block
 	waitsSince   time.Time   // as in calm.Room
 	lacks        []calm.Lack // the same
@@ -89,14 +91,26 @@ func (s *Sweeper) streamFor(r *room) *stream {
 	return s.streamOf[r.partition]
 }
 
-// leavesToStream reports whether a room's changes need no visit. It needs s.mu.
-func (s *Sweeper) leavesToStream(r *room) bool {
-	needsVisits := r.unwatched || !r.doubted.IsZero() || r.failures > 0 || s.files[r.name] != nil
-	return !needsVisits && s.streamFor(r) != nil
+// needsVisits reports whether a room's changes need them even with a stream. It needs s.mu.
+func (s *Sweeper) needsVisits(r *room) bool {
+	return r.unwatched || !r.doubted.IsZero() || r.failures > 0 || s.files[r.name] != nil
 }
+
+// leavesToStream reports whether a room's changes need no visit. It needs s.mu.
+func (s *Sweeper) leavesToStream(r *room) bool { return s.streamFor(r) != nil && !s.needsVisits(r) }
 
 // awaitBlock has a room visited unless a block of it comes in time.
 func (r *watching) awaitBlock(now time.Time) { r.deferred = cmp.Or(r.deferred, now) }
+
+// noteChange takes a feed's news of a room that is left to the stream.
+func (r *room) noteChange(now time.Time) {
+	if isFirstAfterAPause := now.Sub(r.changed) > 2*feedDelay && !r.resumed.After(r.deferred); isFirstAfterAPause && !r.deferred.IsZero() {
+		r.resumed = now
+	}
+	if r.changed = now; now.After(r.covered) {
+		r.awaitBlock(now)
+	}
+}
 
 // visitSoon sees that a visit begins after now. It needs s.mu.
 func (s *Sweeper) visitSoon(r *room, l *lane, why string, now time.Time) {
@@ -138,39 +152,30 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	}
 }
 
-// reviewWatch has a room visited if the stream has kept it waiting, and forgets a watch that gets no blocks. It needs s.mu.
+// reviewWatch has a room looked at if the stream has kept it waiting. With no stream, nothing is worth a wait. It needs s.mu.
 func (s *Sweeper) reviewWatch(r *room, now time.Time) {
-	switch st := s.streamFor(r); {
+	st := s.streamFor(r)
+	// A stream that resumes goes back by streamBack, so the watch would wait for ever. These changes have had their visits.
+	hasMissedBlocks := st == nil && r.watch != nil && !r.unstreamed.IsZero() && now.Sub(r.unstreamed) > streamBack
+	switch {
 	case !s.owned[r.partition]:
 		s.watchBytes -= r.watchBytes
 		r.watching = watching{}
-	case st == nil:
-		s.doWithoutStream(r, now)
 	case !r.unwatched && st.isOverdue(r.waitsSince):
 		r.unwatched = true
 		s.doubt(r, &s.quiet, "an event waits for some log", now)
+	case r.deferred.IsZero() && hasMissedBlocks:
+		r.unwatched = true
+		s.endWatch(r, calm.ErrUnseeded, now)
 	case r.deferred.IsZero() || r.awaitsGlance:
-	case !s.leavesToStream(r):
-		s.visitSoon(r, &s.quiet, "it needs visits", now)
-	case !st.isOverdue(r.deferred):
-	default:
+	case s.needsVisits(r):
+		s.visitSoon(r, &s.quiet, "it has ceased to be calm", now)
+	case st.isOverdue(later(r.deferred, r.resumed)):
 		select {
 		case s.errands <- func(ctx context.Context) { s.glance(ctx, r) }:
 			r.awaitsGlance = true
 		default: // its next review asks again
 		}
-	}
-}
-
-// doWithoutStream keeps a room's watch for as long as a stream that resumes could go on with it. It needs s.mu.
-func (s *Sweeper) doWithoutStream(r *room, now time.Time) {
-	if !r.deferred.IsZero() || !r.unwatched && !r.waitsSince.IsZero() {
-		r.unwatched = r.unwatched || !r.waitsSince.IsZero()
-		s.doubt(r, &s.quiet, "no node streams it", now)
-	}
-	if hasMissedBlocks := r.watch != nil && r.changed.After(r.covered) && now.Sub(r.covered) > streamBack; hasMissedBlocks {
-		r.unwatched = true // its changes since have had their visits
-		s.endWatch(r, calm.ErrUnseeded, now)
 	}
 }
 
@@ -264,13 +269,10 @@ func (s *Sweeper) noteOutcome(r *room, w *watch, filed time.Time, out calm.Outco
 	if r.watch != w {
 		return false
 	}
-	st := s.streamFor(r)
 	s.streamed.records += uint64(out.Records)
 	s.watchBytes, r.watchBytes, r.waitsSince = s.watchBytes+bytes-r.watchBytes, bytes, waitsSince
 	switch {
 	case err != nil:
-	case st == nil:
-		err = calm.ErrUnseeded
 	case s.watchBytes > cmp.Or(s.options.Watcher.MemoryBytes, defaultWatchBytes):
 		err = errFull
 	case !waitsSince.IsZero() && filed.Sub(waitsSince) > watchStuck:
@@ -281,7 +283,7 @@ func (s *Sweeper) noteOutcome(r *room, w *watch, filed time.Time, out calm.Outco
 		return false
 	}
 	r.lacks = w.room.AppendLacks(r.lacks[:0])
-	if r.unwatched = isWarming || r.unwatched && st.isOverdue(waitsSince); out.Doubt != "" {
+	if r.unwatched = isWarming || r.unwatched && s.streamFor(r).isOverdue(waitsSince); out.Doubt != "" {
 		s.doubt(r, &s.quiet, string(out.Doubt), now)
 	}
 	if out.Records > 0 {
@@ -292,7 +294,7 @@ func (s *Sweeper) noteOutcome(r *room, w *watch, filed time.Time, out calm.Outco
 
 // noteBlock takes in a calm block with new records. It needs s.mu.
 func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time.Time) {
-	if r.covered = filed.Add(feedDelay); !r.changed.After(r.covered) {
+	if r.covered, r.unstreamed = filed.Add(feedDelay), (time.Time{}); !r.changed.After(r.covered) {
 		r.deferred = time.Time{}
 	} else if !r.deferred.IsZero() {
 		r.deferred = later(r.deferred, filed)
