@@ -2,7 +2,7 @@ import type { Readable, Writable } from "node:stream";
 import { isSameJSON, toJSON } from "./json.js";
 import { allKey, Layout, own, type Branch } from "./layout.js";
 import { conversionsMark, datesMark, guess, instancesMark, Rejected, serveLines, sharingMark } from "./reducer.js";
-import { rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
+import { namesIn, rehearse, type ImmutableReducer, type Outcome } from "./rehearsal.js";
 import { member } from "./state.js";
 
 interface Request {
@@ -34,30 +34,40 @@ class Replayer {
     readonly reducer: ImmutableReducer<unknown, unknown>,
   ) {}
 
-  /**
-   * Each event is replayed as it was recorded, and once more in a way that must make no difference.
-   * If it does, the outcome rests on something that no record has.
-   */
   answer({ payload, before, build = "" }: Request): string {
     const action = JSON.stringify(payload);
-    const [replay, control] = Object.hasOwn(before, allKey)
-      ? [this.#onWhole(action, before), this.#onWhole(action, Object.fromEntries(Object.entries(before).reverse()))]
-      : [this.#onFew(action, before, []), this.#onFew(action, before, Object.keys(before))];
+    const hasAllKeys = Object.hasOwn(before, allKey);
+    const replay = hasAllKeys ? this.#onWhole(action, before) : this.#onFew(action, before, []);
     if (!replay) return `"after":{},"beyond":true`;
     const after = `{${Array.from(replay.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
-    if (!control || !endAlike(replay, control, before) || disguises.some((mark) => build.includes(mark))) return guess(after);
+    if (disguises.some((mark) => build.includes(mark)) || (hasAllKeys && this.#goesByOrder(action, before, replay))) return guess(after);
     if (replay.thrown?.error instanceof Rejected) return `${member("rejected", replay.thrown.error.message)},"threw":true`;
-    return `"after":${after},"beyond":${String(replay.beyond ?? false)}${replay.thrown ? `,"threw":true` : ""}`;
+    const reached = !hasAllKeys && this.#reachesFurther(action, before, replay);
+    return `"after":${after},"beyond":${String(replay.beyond ?? false)}${replay.thrown ? `,"threw":true` : ""}${reached ? `,"reached":true` : ""}`;
+  }
+
+  /** No record keeps the order of a collection's members. */
+  #goesByOrder(action: string, before: Branch, replay: Replay): boolean {
+    return !endAlike(replay, this.#onWhole(action, Object.fromEntries(Object.entries(before).reverse())), before);
+  }
+
+  /**
+   * Reports whether it reads, from a copy of a collection, a member that one of its values names and that it wasn't given.
+   * That made no difference to the build that wrote the record, but may to this one.
+   */
+  #reachesFurther(action: string, before: Branch, replay: Replay): boolean {
+    const asAbsent = Object.fromEntries(Array.from(replay.after.keys(), (key) => [key, null])); // what it was seen to read
+    return !endAlike(replay, this.#onFew(action, { ...asAbsent, ...before }, namesIn(Object.values(before), [])), before);
   }
 
   /** Gives nothing if the event needs all keys. */
-  #onFew(action: string, before: Branch, first: string[]): Replay | undefined {
+  #onFew(action: string, before: Branch, decoys: string[]): Replay | undefined {
     let beyond = false;
     const read = (key: string): string => {
       beyond ||= !Object.hasOwn(before, key);
       return toJSON(own(before, key));
     };
-    const after = rehearse(this.layout, { has: (key) => own(before, key) !== undefined, read }, this.reducer, action, first);
+    const after = rehearse(this.layout, { has: (key) => own(before, key) !== undefined, read }, this.reducer, action, { keys: Object.keys(before), decoys });
     return after && { after, beyond };
   }
 
@@ -81,7 +91,8 @@ class Replayer {
   }
 }
 
-function endAlike(a: Replay, b: Replay, before: Branch): boolean {
+function endAlike(a: Replay, b: Replay | undefined, before: Branch): boolean {
+  if (!b) return false;
   const end = ({ after }: Replay, key: string): string => after.get(key) ?? toJSON(own(before, key));
   return !a.thrown === !b.thrown && [...a.after.keys(), ...b.after.keys()].every((key) => isSameJSON(end(a, key), end(b, key)));
 }

@@ -3,7 +3,7 @@
 // Such a reducer copies a whole collection to change one member, and nothing shows what it then reads of the copy.
 // So the copy holds only the members that the reducer asks for, or that the payload names, and a decoy for all the
 // others. If the reducer leaves the decoy alone, and the real run has the same outcome, those keys are enough.
-// The log and the reducer command both do just this, so a replay finds the keys and the outcome that were recorded.
+// The reducer command does the same on the recorded keys, and so gets the outcome that was recorded.
 import { toJSON } from "./json.js";
 import { put, restKey, type Branch, type Layout, type Part } from "./layout.js";
 
@@ -29,16 +29,24 @@ const decoyName = "(other keys)";
 /** Ends a run that can't count. It is made once, since a stack trace is slow. */
 const breakOff = new Error("splitpoint has broken off a trial run of this reducer");
 
-/** Gives nothing if the event needs all keys. The payload is JSON. The copy has the `first` keys from the start. */
-export function rehearse(layout: Layout, supply: Supply, reducer: ImmutableReducer<unknown, unknown>, payload: string, first: string[] = []): Outcome | undefined {
-  const read = new Map(first.map((key) => [key, supply.read(key)]));
+/** What a replay adds to a rehearsal. */
+interface Variation {
+  /** Keys that the copy has from the start. */
+  keys?: string[];
+  /** Names under which each collection has its decoy too, unless they have been read. */
+  decoys?: string[];
+}
+
+/** Gives nothing if the event needs all keys. The payload is JSON. */
+export function rehearse(layout: Layout, supply: Supply, reducer: ImmutableReducer<unknown, unknown>, payload: string, { keys = [], decoys = [] }: Variation = {}): Outcome | undefined {
+  const read = new Map(keys.map((key) => [key, supply.read(key)]));
   const names = namesIn(JSON.parse(payload), []);
   for (const { name: prefix } of layout.parts.filter((part) => part.isCollection)) {
     for (const name of names) if (supply.has(prefix + name)) read.set(prefix + name, supply.read(prefix + name));
   }
   if (!layout.partOf(restKey) && supply.has(restKey)) read.set(restKey, supply.read(restKey));
   for (let runs = 0; runs < maxRuns; runs++) {
-    const run = new Run(layout, supply, read);
+    const run = new Run(layout, supply, read, decoys);
     let outcome: Outcome | undefined;
     try {
       outcome = run.outcomeOf(reducer(run.tree, JSON.parse(payload)));
@@ -52,7 +60,7 @@ export function rehearse(layout: Layout, supply: Supply, reducer: ImmutableReduc
 }
 
 /** Gathers a value's texts, numbers and names of fields. */
-function namesIn(value: unknown, names: string[]): string[] {
+export function namesIn(value: unknown, names: string[]): string[] {
   if (typeof value === "string" || typeof value === "number") names.push(String(value));
   if (typeof value !== "object" || value === null) return names;
   for (const [field, inner] of Object.entries(value)) {
@@ -74,8 +82,10 @@ class Run {
   readonly #read: Map<string, string>;
   /** For each collection its decoy, and for each other part that hasn't been read what takes its place. */
   readonly #standIns = new Map<Part, object>();
+  readonly #moreDecoys: string[];
 
-  constructor(layout: Layout, supply: Supply, read: Map<string, string>) {
+  constructor(layout: Layout, supply: Supply, read: Map<string, string>, moreDecoys: string[]) {
+    this.#moreDecoys = moreDecoys;
     this.#layout = layout;
     this.#supply = supply;
     this.#read = read;
@@ -89,14 +99,18 @@ class Run {
       const found = this.#layout.at(next, part);
       if (!part.isCollection) {
         if (found !== standIn) this.#lack(part.name);
-      } else if (found[decoyName] === standIn) {
-        for (const name of Object.keys(found)) if (name !== decoyName) this.#noteWritten(part.name + name);
+      } else if (this.#decoyNames(part).every((name) => found[name] === standIn)) {
+        for (const name of Object.keys(found)) if (found[name] !== standIn) this.#noteWritten(part.name + name);
       } else {
         this.#needAll();
       }
     }
     if (this.#layout.rest(next) !== undefined) this.#noteWritten(restKey);
     return new Map(Array.from(this.#read.keys(), (key) => [key, toJSON(this.#layout.get(next, key))]));
+  }
+
+  #decoyNames(part: Part): string[] {
+    return [decoyName, ...this.#moreDecoys.filter((name) => !this.#read.has(part.name + name))];
   }
 
   #noteWritten(key: string): void {
@@ -121,11 +135,11 @@ class Run {
       if (json !== "null" && key.startsWith(part.name)) put(members, key.slice(part.name.length), JSON.parse(json));
     }
     const decoy = newStandIn(() => this.#needAll());
-    members[decoyName] = decoy;
+    for (const name of this.#decoyNames(part)) put(members, name, decoy);
     this.#standIns.set(part, decoy);
     let wasCopied = false;
     const ask = (name: string | symbol): string | symbol => {
-      if (typeof name === "symbol" || name === decoyName) return name;
+      if (typeof name === "symbol" || members[name] === decoy) return name;
       // Immer asks any object for its `__proto__`, which would give all events a key in common.
       if (name in Object.prototype && !this.#supply.has(part.name + name)) return name;
       if (!this.#fetch(part.name + name)) return name;

@@ -51,7 +51,7 @@ async function replay<Tree>(reducer: ImmutableReducer<Tree, never>, paths: strin
   const output = new PassThrough();
   const requests = lines.map(({ payload, before }) => JSON.stringify({ payload, before }) + "\n");
   const [answers] = await Promise.all([text(output), serveImmutableReducer(reducer, paths, Readable.from(requests), output)]);
-  return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true });
+  return answers.trimEnd().split("\n").map((answer) => JSON.parse(answer) as { after: Line["after"]; beyond: boolean; threw?: true; reached?: true });
 }
 
 test("an event's record has the keys that it needed, and no others", () => {
@@ -95,7 +95,8 @@ test("the records add up to the very state, and each replays to its outcome", as
       Object.assign(values, after);
       assert.deepEqual([state(), stateFromKeys(keys, values), errors], [unrecorded, unrecorded, []], `seed ${seed}`);
     }
-    assert.deepEqual(await replay(reducer, keys, lines.slice(1)), lines.slice(1).map(({ after }) => ({ after, beyond: false })), `seed ${seed}`);
+    const answers = (await replay(reducer, keys, lines.slice(1))).map(({ after, beyond, threw }) => ({ after, beyond, threw }));
+    assert.deepEqual(answers, lines.slice(1).map(({ after }) => ({ after, beyond: false, threw: undefined })), `seed ${seed}`);
   }
 });
 
@@ -131,12 +132,12 @@ test("a state of another shape, or a value that isn't JSON, is applied and leave
   for (const paths of [["a.*.b"], ["a..b"], ["a", "a.b"], ["a.b", "a.*"], ["*", "a"], ["a", "a"]]) assert.throws(() => spied({}, paths, (state) => state), /the path/);
 });
 
-test("a replay that rests on what no record has is only a guess", async () => {
+test("a replay that rests on what no record has says so", async () => {
   const { play } = spied(newRoot(5), keys, toolkit);
   const [newest, inherit] = [play(actions.newest()), play(actions.inherit("c4"))];
   const withPeersKey = { ...inherit, before: { ...inherit.before, "board.cards.c3": { votes: 5 } } };
   const answers = await replay(toolkit, keys, [newest, inherit, withPeersKey, { ...inherit, payload: actions.vote("c1") }, { ...inherit, payload: actions.sweep() }]);
-  assert.deepEqual(answers.map(({ beyond }) => beyond), [true, false, true, true, true]);
+  assert.deepEqual(answers.map(({ beyond, reached }) => (beyond ? "unknown" : (reached ?? false))), ["unknown", true, false, "unknown", "unknown"]);
 });
 
 test("no replica is blamed for an event whose reads were hidden, and its order is named", async () => {
@@ -165,6 +166,20 @@ test("no replica is blamed for an event whose reads were hidden, and its order i
     }
     await room.recorder.close();
     assert.equal(room.verdict("board.js"), "split order x:1", x.type);
+  }
+});
+
+test("a mended reducer that reads a further key rebuilds the right state", async () => {
+  const { finish, inherit, move, vote } = actions;
+  for (const [n, action] of [vote("c4"), finish("c4"), move("c4"), inherit("c4")].entries()) {
+    const room = newRoom(`mended ${n}`);
+    let state = toolkit(newRoot(6), vote("c3"));
+    const wanted = toolkit(state, action);
+    const log = new ImmutableLog(room.recorder, { room: `mended ${n}`, replica: "a", keys, state: () => state });
+    state = log.reduce(state, { id: "x:1", payload: action }, (broken) => toolkit(broken, vote("c4")));
+    await room.recorder.close();
+    const { stdout } = room.run("rebuild", "a", "--reducer-cmd", "node board.js");
+    assert.deepEqual(stateFromKeys(keys, (JSON.parse(stdout) as Line).restore?.state ?? {}), wanted, action.type);
   }
 });
 
