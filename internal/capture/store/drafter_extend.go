@@ -56,12 +56,6 @@ func (dr *drafter) findTips(in *intake, runs []pack.Run) {
 			sink += r.noted.Load()
 		}
 	}
-	if len(runs) > 0 && !runs[0].Short { // or else the decoder has just read them
-		bodies := in.Bodies()
-		for i := range bodies {
-			sink += dr.models.bucket(&bodies[i]).filled.Load()
-		}
-	}
 	in.sink, in.sizes = sink, in.sizes[:0]
 	record := 0
 	for i := range runs {
@@ -98,6 +92,11 @@ func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64, now time.
 		for _, i := range in.locked {
 			if p := in.tips[i]; p.isTip { // else its tape may have gone
 				sink += uint64(p.draft.tape.peek(in.sizes[i]))
+			}
+		}
+		for _, i := range in.locked { // this late, since a whole pack's pages would not stay in the TLB
+			for n := range runs[i].Bodies {
+				sink += dr.models.bucket(&runs[i].Bodies[n]).filled.Load()
 			}
 		}
 		in.sink += sink

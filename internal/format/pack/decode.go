@@ -52,9 +52,6 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 	return runs, nil
 }
 
-// Bodies returns the Bodies of all the last pack's runs.
-func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
-
 // IsRepeat reports whether the body of the last pack's record with some number was known.
 func (d *Decoder) IsRepeat(record int) bool { return d.repeats[record] }
 
