@@ -16,6 +16,7 @@
 //	healing_test.go                   a second fault, once the cluster has got over the first by itself
 //	cursors_test.go                   restarts on stored feeds and sweepers' places, and streams of blocks
 //	meetings_test.go, guest_test.go   ordinary things that meet, and the recorders that time them
+//	short_test.go                     nodes that miss short records, and recorders that send none
 //	stranger_test.go                  what a silent recorder may refuse, and what it must
 //	again_test.go                     an answer during a cut, against the one after it
 //	world_test.go, recovery_test.go   one schedule, from start to end
@@ -48,6 +49,8 @@
 //   - From 1,000,000,001, for `TestMeetingSchedules`: one of fifteen meetings in turn, and up to four random
 //     faults. They are aimed at the edge of retention, passing read errors, time bounds, emptied or rolled-back
 //     nodes beside a dead one, reboots, old cluster files, and commands that are interrupted or give up the zones.
+//   - From 2,000,000,001, for `TestShortSchedules`: a plain, an aimed, a runs' or a merging schedule, in which nodes also
+//     miss single packs, or get them spoilt. Most have few checkpoints, and in a third one recorder sends only whole records.
 //
 // With `-only-again` a schedule has no faults of
 // its own, and only asks again after a cut.

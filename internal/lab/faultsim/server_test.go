@@ -74,8 +74,8 @@ func (s *server) start() {
 			f()
 		}
 	}
-	s.recorder = Must(hook.Open(s.sabotage.destination(s.destination(p)), recorder.Options{
-		Name: s.name, Spool: s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
+	s.recorder = Must(hook.Open(s.sabotage.destination(s.meddled(s.destination(p))), recorder.Options{
+		Name: s.name, Spool: s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: s.checkpointInterval(), Now: s.clock.now,
 		OnSaved: func(log *recorder.Log, pos history.Pos) {
 			alive(func() {
 				p.noteSaved()

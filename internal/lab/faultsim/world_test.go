@@ -41,6 +41,7 @@ type world struct {
 
 	adminFile, recorderFile *cluster.Config
 	network                 *network
+	meddlers                meddlers
 	servers                 []*server
 	rooms                   []*room
 	liveRooms               []*liveRoom
