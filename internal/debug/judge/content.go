@@ -22,6 +22,11 @@ func (c *comparison) judgeContent(s *stretch, e *event, v *verdicts) {
 
 // judgeBuilds takes an event that two builds applied, in a stretch that ends unequal.
 func (c *comparison) judgeBuilds(s *stretch, e *event, v *verdicts) {
+	// Their fault would be shared, and so would count only for a key that has just come to differ.
+	if !s.novel && !s.last {
+		v.untried = true
+		return
+	}
 	// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
 	if split := c.contrast(e, Disputed); split != nil && len(c.apart(e, e.inputs[0])) > 0 && len(c.apart(e, e.inputs[1])) > 0 {
 		v.shared = append(v.shared, split)

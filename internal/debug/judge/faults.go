@@ -80,6 +80,14 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []s
 			keys, inputs, outputs = append(keys, e.keys[i]), append(inputs, input), append(outputs, output)
 		}
 	}
+	// A record's own replay is made once, however many lineages it is held against, and however often.
+	isItsOwn := step.Entry != nil && len(keys) == len(e.keys) && e.lists(side) && !c.whole()
+	if isItsOwn && step.Entry.Reproduced.Load() {
+		return nil
+	} else if isItsOwn && len(keys) == 1 && (step.Wrong || step.Entry.Refuted.Load()) {
+		v.untried = true
+		return names(keys)
+	}
 	if sameInputs && len(keys) == 1 && e.outputs(0)[0].differs(e.outputs(1)[0]) {
 		inputs[0], _ = c.borrow(inputs[0], e.inputs[1-side][0])
 	}
@@ -88,7 +96,12 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []s
 		return names(keys)
 	}
 	wrong := differing(keys, expected, outputs)
-	v.untried = v.untried || !slices.EqualFunc(expected, outputs, value.equals)
+	reproduced := slices.EqualFunc(expected, outputs, value.equals)
+	if v.untried = v.untried || !reproduced; isItsOwn && reproduced {
+		step.Entry.Reproduced.Store(true)
+	} else if isItsOwn && len(wrong) > 0 {
+		step.Entry.Refuted.Store(true)
+	}
 	if len(wrong) > 0 && !sameInputs && c.doubts(e, side) {
 		return nil
 	}
