@@ -22,6 +22,8 @@ const (
 	OpenRooms  = "open rooms" // from level 3, a holdings.Bookmark: the rooms with runs that are open, or only sealed
 	Surveyed   = "surveyed"   // from level 3, another: the rooms that are damaged, or belong elsewhere
 	Place      = "place/"     // and a peer's name: how far repair has followed that peer
+
+	Expectations = "expectations" // from level 3, protocol.Expectations
 )
 
 // Store is the part of a store that holds the values.
