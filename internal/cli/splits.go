@@ -29,6 +29,7 @@ func newSplits(app *App) *cobra.Command {
 drift's changed paths, with the servers at fault and a room to start from. Then it
 lists the newest splits, the replicas that have been behind for minutes, and the
 rooms that can't be swept.
+Splits that 'splitpoint expect' explains come last, one for each room and expectation.
 With ROOM it lists the first split of each of that room's incidents, earliest first.
 A proved incident stays listed for 90 days, without its keys once its records expire.
 
@@ -87,11 +88,11 @@ func printSplits(w io.Writer, summary sweep.Summary, all, grouped bool) error {
 	out := &tables{Writer: bufio.NewWriter(w), all: all}
 	if grouped {
 		printTable(out, "SPLITS\tROOMS\tKIND\tBUILDS\tPAYLOAD OR PATHS\tSERVERS\tFIRST FOUND\tSTART FROM", summary.Groups, func(g sweep.Group) []string {
-			return []string{comma(g.Splits), comma(g.Rooms), render.Kind(g.Kind, g.Readings), g.BuildsText(), shapeCell(g.Cause), g.ServersText(), timeCell(g.First), nameCell(g.Room)}
+			return []string{comma(g.Splits), comma(g.Rooms), g.KindText(g.Kind), g.BuildsText(), shapeCell(g.Cause), g.ServersText(), timeCell(g.First), nameCell(g.Room)}
 		})
 	}
 	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD OR PATHS\tSOUND AT\tKEYS", summary.Splits, func(f sweep.Finding) []string {
-		return []string{nameCell(f.Room), render.Kind(f.Kind, f.Readings), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), f.BuildsText(), shapeCell(f.Cause), soundCell(f), f.KeysText()}
+		return []string{nameCell(f.Room), f.KindText(f.Kind), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), f.BuildsText(), shapeCell(f.Cause), soundCell(f), f.KeysText()}
 	})
 	printTable(out, "ROOM\tREPLICA BEHIND\tEVENTS\tFIRST\tSINCE", summary.Behind, func(l sweep.Laggard) []string {
 		return []string{nameCell(l.Room), nameCell(l.Replica), comma(int(l.Events)), nameCell(l.First), timeCell(l.Since)}
@@ -145,8 +146,12 @@ func soundCell(f sweep.Finding) string {
 func (app *App) explainSweepers(summary sweep.Summary) error {
 	if len(summary.Sweepers) > 0 {
 		slowest := slices.MaxFunc(summary.Sweepers, func(a, b sweep.Status) int { return cmp.Compare(a.Lag, b.Lag) })
-		fmt.Fprintf(app.Stderr, "%s in %s; %s at work, %v behind.\n", render.Count(len(summary.Splits), "split"),
-			render.Count(summary.CountRooms(), "room"), render.Count(len(summary.Sweepers), "sweeper"), slowest.Lag.Round(time.Second))
+		expected := ""
+		if count := summary.CountExpected(); count > 0 {
+			expected = fmt.Sprintf(", %s of them expected", comma(count))
+		}
+		fmt.Fprintf(app.Stderr, "%s in %s%s; %s at work, %v behind.\n", render.Count(len(summary.Splits), "split"),
+			render.Count(summary.CountRooms(), "room"), expected, render.Count(len(summary.Sweepers), "sweeper"), slowest.Lag.Round(time.Second))
 	}
 	for _, caveat := range summary.Caveats() {
 		fmt.Fprintln(app.Stderr, caveat)

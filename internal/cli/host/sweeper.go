@@ -63,6 +63,8 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	}
 	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
 	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
+	expectations := sweep.NewExpectations(nodes)
+	examiner.Expect(expectations)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,
 		Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
@@ -75,6 +77,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	defer metrics.Close()
 	options.OnReady()
 	background.Go(func() { sweep.NewArchivist(sweeper, nodes, options.Reducers).Run(ctx) })
+	background.Go(func() { expectations.Follow(ctx, sweeper.Relist) })
 	sweeper.Run(ctx)
 	options.Log.Info("stopped")
 	return nil

@@ -1,11 +1,14 @@
 package serve
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"example.com/splitpoint/internal/debug/ask"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // questionForm is a question as it was typed, which may be wrong.
@@ -24,18 +27,44 @@ func (f *questionForm) page(*http.Request) (view, error) {
 	return view{Template: "ask", Title: "Ask about a room", Data: f}, nil
 }
 
-// askForm shows the form, and sends one that is filled in to its answer's address.
-func (s *Server) askForm(w http.ResponseWriter, r *http.Request) {
-	filled := url.Values{}
-	for name, values := range r.URL.Query() {
+// trimmed returns parameters without the white space that a paste leaves around them.
+func trimmed(params url.Values) url.Values {
+	bare := url.Values{}
+	for name, values := range params {
 		for _, value := range values {
-			if name != "room" { // whose name may end in a space
-				value = strings.TrimSpace(value)
-			}
+			bare.Add(name, strings.TrimSpace(value))
+		}
+	}
+	return bare
+}
+
+// withoutEmpty leaves out the fields that a form sends though nothing was typed in them.
+func withoutEmpty(params url.Values) url.Values {
+	filled := url.Values{}
+	for name, values := range params {
+		for _, value := range values {
 			if value != "" {
 				filled.Add(name, value)
 			}
 		}
+	}
+	return filled
+}
+
+// mayExist reports whether a room isn't known to be absent.
+func (s *Server) mayExist(ctx context.Context, room string) bool {
+	err := s.Ask(ctx, room, func(ctx context.Context, asker *ask.Asker) error {
+		_, err := asker.Source.Head(ctx, room)
+		return err
+	})
+	return !errors.Is(err, source.ErrNoRoom)
+}
+
+// askForm shows the form, and sends one that is filled in to its answer's address.
+func (s *Server) askForm(w http.ResponseWriter, r *http.Request) {
+	filled := withoutEmpty(trimmed(r.URL.Query()))
+	if typed := r.URL.Query().Get("room"); typed != filled.Get("room") && s.mayExist(r.Context(), typed) { // a name may end in a space
+		filled.Set("room", typed)
 	}
 	if !filled.Has("room") {
 		s.write(w, r, http.StatusOK, formOf(filled))

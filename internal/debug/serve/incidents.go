@@ -18,36 +18,34 @@ import (
 )
 
 // A page's size doesn't grow with the number of incidents. The JSON has them all.
-const incidentsOnAPage, mostCauses, mostOtherRooms = 50, 12, 20
+const incidentsOnAPage, mostCauses, otherRoomsOnAPage = 50, 12, 20
+
+// The parameters that turn the pages of the incidents, and of the other rooms.
+const incidentsPageParam, othersPageParam = "page", "others"
 
 // incidentList is the answer of splits.
 type incidentList struct {
 	sweep.Summary
-	params url.Values // those that aren't empty
-	number int        // of the page, from 1
+	params url.Values     // those that aren't empty
+	pages  map[string]int // their numbers, from 1, by parameter
 	links  sweep.Pointers
 }
 
 func (s *Server) incidents(r *http.Request) (answer, error) {
-	params := r.URL.Query()
-	maps.DeleteFunc(params, func(_ string, values []string) bool { return slices.Equal(values, []string{""}) }) // as a form sends them
-	list := incidentList{params: params, number: 1, links: sweep.Pointers{Serve: s.Root(r.Host)}}
-	var filter sweep.Filter
-	var known []string
-	for _, field := range filter.Fields() {
-		known = append(known, field.Name)
-		if !params.Has(field.Name) {
-			continue
-		}
-		if err := field.Set(params.Get(field.Name)); err != nil {
-			return nil, ask.WrongCallf("%s %q: %w", field.Name, params.Get(field.Name), err)
-		}
-	}
+	given := r.URL.Query()
+	list := incidentList{params: withoutEmpty(given), pages: map[string]int{}, links: sweep.Pointers{Serve: s.Root(r.Host)}}
 	var age time.Duration
+	var pageParams []string
 	if !wantsJSON(r) {
-		known, age = append(known, "page"), pageListAge
+		list.params, pageParams, age = withoutEmpty(trimmed(given)), []string{incidentsPageParam, othersPageParam}, pageListAge
 	}
-	if err := errors.Join(ask.CheckParams(params, known), ask.ParseParam(params, "page", parsePage, &list.number)); err != nil {
+	filter, err := parseFilter(list.params, pageParams)
+	for _, name := range pageParams {
+		var number int
+		err = errors.Join(err, ask.ParseParam(list.params, name, parsePage, &number))
+		list.pages[name] = number
+	}
+	if err != nil {
 		return nil, err
 	}
 	all, err := s.keeper.get(r.Context(), age)
@@ -55,8 +53,32 @@ func (s *Server) incidents(r *http.Request) (answer, error) {
 	if isCached && s.Annals != nil && s.Annals.MayShowErased(r.Context(), all) {
 		all, err = s.keeper.get(r.Context(), 0)
 	}
+	// White space around a name came with a paste, unless some incident has it too.
+	for name, field := range map[string]*string{"prefix": &filter.Prefix, "build": &filter.Build} {
+		if bare := *field; given.Get(name) != bare {
+			if *field = given.Get(name); len(filter.Apply(all).Splits) > 0 {
+				list.params.Set(name, *field)
+			} else {
+				*field = bare
+			}
+		}
+	}
 	list.Summary = filter.Apply(all)
 	return list, err
+}
+
+// parseFilter fails for a parameter that is no filter, nor one of some others.
+func parseFilter(params url.Values, known []string) (filter sweep.Filter, _ error) {
+	for _, field := range filter.Fields() {
+		known = append(known, field.Name)
+		if !params.Has(field.Name) {
+			continue
+		}
+		if err := field.Set(params.Get(field.Name)); err != nil {
+			return filter, ask.WrongCallf("%s %q: %w", field.Name, params.Get(field.Name), err)
+		}
+	}
+	return filter, ask.CheckParams(params, known)
 }
 
 func parsePage(text string) (int, error) {
@@ -98,7 +120,7 @@ type filterForm struct {
 }
 
 func (l incidentList) form() *filterForm {
-	form := &filterForm{Params: l.params, Filtered: l.with("page", "") != "./"}
+	form := &filterForm{Params: l.params, Filtered: l.with(incidentsPageParam, "") != "./"}
 	form.UnhealedOnly, _ = strconv.ParseBool(l.params.Get("unhealed"))
 	if l.params.Has("group") {
 		form.AllCauses = l.with("group", "")
@@ -116,12 +138,24 @@ type incidentsPage struct {
 	CauseCount int
 	Axis       []string
 
-	Incidents      []*sweep.Finding
-	First, Last    int    // their places in the whole list
-	Previous, Next string // addresses
+	Incidents  excerpt[*sweep.Finding]
+	OtherRooms excerpt[otherRoom]
 
-	OtherRooms     []otherRoom
-	OtherRoomCount int
+	Expected     int // of Total
+	Expectations []expectation
+}
+
+// excerpt is one page of a list.
+type excerpt[Row any] struct {
+	Rows               []Row
+	First, Last, Total int    // their places in the whole list, and its length
+	Previous, Next     string // addresses
+}
+
+// expectation is one of the cluster's, with the rooms in which it explains a listed split.
+type expectation struct {
+	sweep.Expectation
+	Rooms int
 }
 
 // healing counts the incidents that aren't known to have healed.
@@ -151,9 +185,12 @@ type otherRoom struct {
 func (l incidentList) page(*http.Request) (view, error) {
 	page := incidentsPage{
 		filterForm: l.form(), Caveats: l.Caveats(), Total: len(l.Splits), Rooms: l.CountRooms(), CauseCount: len(l.Groups),
+		Expected: l.CountExpected(), Expectations: l.expectations(),
 	}
 	for i := range l.Splits {
-		page.count(&l.Splits[i])
+		if !l.Splits[i].Expected { // or they would raise the alarm
+			page.count(&l.Splits[i])
+		}
 	}
 	groups := l.Groups[:min(len(l.Groups), mostCauses)]
 	drawn := chartOf(groups, l.Splits)
@@ -161,35 +198,48 @@ func (l incidentList) page(*http.Request) (view, error) {
 	for _, g := range groups {
 		page.Causes = append(page.Causes, cause{g, l.with("group", g.Group), drawn.courses[g.Group]})
 	}
-	l.turnTo(&page)
-	others := l.otherRooms()
-	page.OtherRooms, page.OtherRoomCount = others[:min(len(others), mostOtherRooms)], len(others)
-	return view{Template: "incidents", Title: "Incidents", Data: page}, nil
-}
-
-// turnTo fills in the incidents of the page that was asked for, or of the nearest that there is.
-func (l incidentList) turnTo(page *incidentsPage) {
-	pages := (len(l.Splits) + incidentsOnAPage - 1) / incidentsOnAPage
-	number := max(min(l.number, pages), 1)
-	page.First, page.Last = (number-1)*incidentsOnAPage+1, min(number*incidentsOnAPage, len(l.Splits))
 	newestFirst := make([]*sweep.Finding, len(l.Splits))
 	for i := range l.Splits {
 		newestFirst[i] = &l.Splits[i]
 	}
-	slices.SortStableFunc(newestFirst, func(x, y *sweep.Finding) int { return y.Began().Compare(x.Began()) })
-	page.Incidents = newestFirst[page.First-1 : page.Last]
-	if number > 1 {
-		page.Previous = l.with("page", strconv.Itoa(number-1))
-	}
-	if number < pages {
-		page.Next = l.with("page", strconv.Itoa(number+1))
-	}
+	slices.SortStableFunc(newestFirst, func(x, y *sweep.Finding) int { return sweep.NewestFirst(x, y, (*sweep.Finding).Began) })
+	page.Incidents = turnTo(l, incidentsPageParam, newestFirst, incidentsOnAPage)
+	page.OtherRooms = turnTo(l, othersPageParam, l.otherRooms(), otherRoomsOnAPage)
+	return view{Template: "incidents", Title: "Incidents", Data: page}, nil
 }
 
-// with returns the address of the list's first page with one parameter changed, or dropped if the value is empty.
+// turnTo returns the page of some rows that a parameter asks for, or the nearest that there is.
+func turnTo[Row any](l incidentList, param string, rows []Row, onAPage int) excerpt[Row] {
+	pages := (len(rows) + onAPage - 1) / onAPage
+	number := max(min(l.pages[param], pages), 1)
+	e := excerpt[Row]{First: (number-1)*onAPage + 1, Last: min(number*onAPage, len(rows)), Total: len(rows)}
+	if e.Rows = rows[e.First-1 : e.Last]; number > 1 {
+		e.Previous = l.with(param, strconv.Itoa(number-1))
+	}
+	if number < pages {
+		e.Next = l.with(param, strconv.Itoa(number+1))
+	}
+	return e
+}
+
+func (l incidentList) expectations() (list []expectation) {
+	for _, e := range l.Expectations {
+		rooms := 0
+		for _, g := range l.Groups {
+			if g.Expected && g.Build == e.Build && g.Paths[0] == e.Path {
+				rooms += g.Rooms
+			}
+		}
+		list = append(list, expectation{e, rooms})
+	}
+	return list
+}
+
+// with returns the address of the lists' first pages with one parameter changed, or dropped if the value is empty.
 func (l incidentList) with(name, value string) string {
 	params := maps.Clone(l.params)
-	params.Del("page")
+	params.Del(incidentsPageParam)
+	params.Del(othersPageParam)
 	params.Del(name)
 	if value != "" {
 		params.Set(name, value)

@@ -46,13 +46,29 @@ func TestThePagesOfAListShowEachIncidentOnceAndKeepItsFilters(t *testing.T) {
 	list := incidentList{Summary: sweep.Summary{Splits: spread(rand.New(rand.NewPCG(1, 2)), 2*incidentsOnAPage+1, time.Hour)}, params: url.Values{"prefix": {"a&b"}}}
 	shown, newer := map[string]bool{}, noon.Add(time.Hour)
 	for i, next := range []string{"./?page=2&prefix=a%26b", "./?page=3&prefix=a%26b", ""} {
-		list.number = i + 1
+		list.pages = map[string]int{incidentsPageParam: i + 1}
 		page := Must(list.page(nil)).Data.(incidentsPage)
-		Equal(t, "the next page", page.Next, next)
-		for _, split := range page.Incidents {
+		Equal(t, "the next page", page.Incidents.Next, next)
+		for _, split := range page.Incidents.Rows {
 			Equal(t, "shown twice, or out of order", shown[split.Room] || split.Time.After(newer), false)
 			shown[split.Room], newer = true, split.Time
 		}
 	}
 	Equal(t, "shown", len(shown), len(list.Splits))
+}
+
+func TestTheOtherRoomsComeInPagesToo(t *testing.T) {
+	list, shown := incidentList{params: url.Values{"prefix": {"a"}}}, []string{}
+	for i := range 2*otherRoomsOnAPage + 1 {
+		list.WrongReducer = append(list.WrongReducer, fmt.Sprint("a", i))
+	}
+	for i, next := range []string{"./?others=2&prefix=a", "./?others=3&prefix=a", ""} {
+		list.pages = map[string]int{othersPageParam: i + 1}
+		others := Must(list.page(nil)).Data.(incidentsPage).OtherRooms
+		Equal(t, "the next page", others.Next, next)
+		for _, row := range others.Rows {
+			shown = append(shown, row.Room)
+		}
+	}
+	Equal(t, "shown", shown, list.WrongReducer)
 }

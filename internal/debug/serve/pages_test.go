@@ -30,7 +30,7 @@ func recorded(t *testing.T, lines string) (folder string) {
 
 func TestASlipIsNamedInPlainWordsBesideItsForm(t *testing.T) {
 	s := startServe(t, "--local", examples(t))
-	s.get("ask?room=doc-42+", 404, "white space around it.*<form")
+	s.get("bisect?room=doc-42+", 404, "white space around it.*<form")
 	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=a=+"+hashOfA, 422, "a space or a colon")
 	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=a:+"+hashOfA, 422, "a space or a colon")
 	s.get("ask?room=doc-42&hash="+hashOfB+"&hash=BEEF", 422, "capitals")
@@ -86,4 +86,13 @@ func TestASuggestedCommandCanNameARoomWithANUL(t *testing.T) {
 	folder := recorded(t, counting("a", 1)+counting("b", 1)+strings.ReplaceAll(counting("a", 1)+counting("b", 2), `"r"`, `"r\u0000x"`))
 	startServe(t, "--local", folder).get("api/v1/bisect?room=r%00x", http.StatusOK, regexp.QuoteMeta(`$'r\\300\\200x'`))
 	command(t, 1, "", "diff", "r\300\200x", "a", "b", "--local", folder)
+}
+
+func TestAPasteIsTrimmedUnlessANameHasItsSpace(t *testing.T) {
+	s := startServe(t, "--local", examples(t, `"doc-44"`, `"doc-4 "`))
+	s.get("ask?room=+doc-42%09", 200, "Replica b misapplied event a:4")
+	s.get("ask?room=doc-4+", 200, "Events a:2 and b:1 don&#39;t commute")
+	s.get("./?prefix=+doc-42+&build=v1.9+&since=+2026-01-01T00:00:00Z+", 200, `value="doc-42".*value="v1.9".*1–1 of 1.*doc-42`)
+	s.get("./?prefix=doc-4+", 200, `value="doc-4 ".*1–1 of 1`)
+	Equal(t, "a bot's incidents, whose prefix is as it is given", len(s.incidents("prefix=doc-42+")), 0)
 }

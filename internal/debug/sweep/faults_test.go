@@ -363,6 +363,17 @@ func TestAListSaysWhenTooFewNodesAnswerForNewSplits(t *testing.T) {
 	})
 }
 
+func TestAListSaysWhenTwoNodesOfFiveAreDown(t *testing.T) {
+	withNodes(t, 5, func(w *world) {
+		w.startSweeper()
+		for caveats, stop := range w.stop[:2] {
+			stop()
+			time.Sleep(promise)
+			Equal(t, "caveats", len(w.survey().Caveats()), caveats)
+		}
+	})
+}
+
 func TestAListNamesItsFailingRoomsWhileMostNodesAreDown(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

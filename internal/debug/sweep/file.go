@@ -225,13 +225,14 @@ func (s *Sweeper) fileCondition(r *room, swept visit.Swept, now time.Time) (revi
 		}
 	}
 	r.laggards = lagging
-	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer || swept.Unexplained != "" || swept.Unwatched != "" {
+	if s.files[r.name] != nil || len(listed)+len(swept.Expected) > 0 || swept.WrongReducer || swept.Unexplained != "" || swept.Unwatched != "" {
 		f := s.open(r.name)
 		if swept.WrongReducer && !f.WrongReducer {
 			s.warnings.Do(func() { s.options.Log.Warn("the reducer is not the one that a room's replicas ran", "room", r.name) })
 		}
 		f.stale = false
-		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
+		explained := expectedOf(r.name, swept.Listing, f.Expected, now)
+		f.Report = Report{Splits: f.Splits, Expected: explained, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
 		if s.publish(f); f.answers && !swept.Behind {
 			f.answers = false
 			s.issue(f, f.notice.Report)

@@ -17,6 +17,7 @@ import (
 // Report is what is amiss in one room.
 type Report struct {
 	Splits       []Finding // in order of rank
+	Expected     []Finding `cbor:",omitempty"` // the first split that each expectation explains
 	Behind       []Laggard
 	WrongReducer bool
 	Failure      string // why it can't be swept
@@ -26,7 +27,7 @@ type Report struct {
 }
 
 func (r Report) empty() bool {
-	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == "" && r.Unwatched == ""
+	return len(r.Splits)+len(r.Expected)+len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == "" && r.Unwatched == ""
 }
 
 // Laggard is a replica that has lacked an event for minutes.
@@ -108,6 +109,8 @@ type Cause struct {
 	// Readings lists, the kind first, what may have happened if the kind isn't sure. A Group has those of any of its findings.
 	// They are no part of the digest, since one bad deploy is a minority in some rooms and a majority in others.
 	Readings []report.Reading `json:"readings,omitempty"`
+	// Expected says that an expectation explains it, whose build and path these are.
+	Expected bool `json:"expected,omitempty"`
 }
 
 const maxFindingKeys, maxFindingPaths, maxFindingBuilds = 4, 4, 16
@@ -261,7 +264,7 @@ type Tally struct {
 	Room   string    `json:"room"`  // of the first: the one to start from
 }
 
-// groupsOf returns the largest group first.
+// groupsOf returns the largest group first, and the expected ones last.
 func groupsOf(findings []Finding) []Group {
 	groups := []Group{}
 	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
@@ -273,7 +276,9 @@ func groupsOf(findings []Finding) []Group {
 		slices.SortFunc(g.Servers, func(a, b Server) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Replica, b.Replica)) })
 		groups = append(groups, g)
 	}
-	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Group, b.Group)) })
+	slices.SortFunc(groups, func(a, b Group) int {
+		return cmp.Or(expectedLast(a.Cause, b.Cause), b.Splits-a.Splits, cmp.Compare(a.Group, b.Group))
+	})
 	return groups
 }
 

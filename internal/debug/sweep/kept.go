@@ -157,11 +157,13 @@ func (a *Annals) Survey(ctx context.Context, room string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	stored, now, _ := a.nodes.Expectations(ctx) // if too few nodes answer, the past is incomplete too
+	summary.Expectations = InForce(stored, now)
 	past := summary.sortOutUnlisted(markKept(summary.Splits, kept), a.nodes.Map().Retention)
 	all := append(summary.Splits, past...) // a group has the payload's shape if its first finding has
 	summary.Groups, summary.PastIncomplete, summary.erasures = groupsOf(all), !whole, erasures
 	if room == "" {
-		slices.SortStableFunc(all, func(a, b Finding) int { return b.Found.Compare(a.Found) })
+		slices.SortStableFunc(all, byFinding)
 		summary.Splits = all
 	} else {
 		slices.SortStableFunc(past, func(a, b Finding) int { return a.Began().Compare(b.Began()) })

@@ -121,17 +121,22 @@ func (s *Sweeper) bequeath(ctx context.Context, files []*file) {
 	_ = writing.Wait() // they return no error
 }
 
+// reachesMostHomes reports whether a partition's rooms can be read without some nodes.
+func reachesMostHomes(m *cluster.Map, p cluster.Partition, unreached []string) bool {
+	reached := m.HomeCount()
+	for _, node := range unreached {
+		if m.IsHome(p, node) {
+			reached--
+		}
+	}
+	return reached >= m.Majority()
+}
+
 // owner returns the heaviest of the sweepers that reach most of a partition's homes, or of all if none does.
 func (r reaches) owner(m *cluster.Map, p cluster.Partition) (owner string) {
 	ownerIsAble := false
 	for name, unreached := range r {
-		reached := m.HomeCount()
-		for _, node := range unreached {
-			if m.IsHome(p, node) {
-				reached--
-			}
-		}
-		if able := reached >= m.Majority(); owner == "" || able && !ownerIsAble || able == ownerIsAble && p.Weight(name) > p.Weight(owner) {
+		if able := reachesMostHomes(m, p, unreached); owner == "" || able && !ownerIsAble || able == ownerIsAble && p.Weight(name) > p.Weight(owner) {
 			owner, ownerIsAble = name, able
 		}
 	}

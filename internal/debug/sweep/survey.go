@@ -52,11 +52,14 @@ type Summary struct {
 	WrongReducer []string  `json:"wrong_reducer"` // rooms
 	Failing      []Failure `json:"failing"`
 	Sweepers     []Status  `json:"sweepers"` // those at work, by name
+	// Expectations are the cluster's, as far as the nodes that answered know them.
+	Expectations []Expectation `json:"expectations,omitempty"`
 	// PastIncomplete says that too few nodes answered to list all the incidents that they keep.
 	PastIncomplete bool `json:"past_incomplete,omitempty"`
 
 	all      map[string]narrowSweeper // by name; those in Sweepers have no prefix here
 	cutOff   bool                     // no sweeper reaches a quorum of the nodes
+	unswept  int                      // the partitions most of whose homes no sweeper reaches
 	erasures int                      // the rooms that were known to be erased when Annals began it
 }
 
@@ -84,11 +87,22 @@ func Survey(ctx context.Context, client *wire.Client, room string) (Summary, err
 		summary, err := summarize(notices, sweepers, room == "")
 		hasQuorum := func(s Status) bool { return m.IsQuorum(cluster.Without(m.Nodes, s.Unreached...)) }
 		summary.cutOff = len(summary.Sweepers) > 0 && !slices.ContainsFunc(summary.Sweepers, hasQuorum)
-		if summary.cutOff {
+		if summary.unswept = summary.countUnswept(m, room); summary.cutOff {
 			summary.addOutOfReach()
 		}
 		return summary, err
 	}
+}
+
+// countUnswept looks at one room's partition or, if that is empty, at all. Two nodes of five leave a quorum, but are most homes of some rooms.
+func (summary Summary) countUnswept(m *cluster.Map, room string) (count int) {
+	for p := range cluster.Partition(cluster.Partitions) {
+		isSurveyed := room == "" || p == cluster.PartitionOf(room)
+		if isSurveyed && !slices.ContainsFunc(summary.Sweepers, func(s Status) bool { return reachesMostHomes(m, p, s.Unreached) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // addOutOfReach lists the failing rooms that only the sweepers' statuses name.
@@ -110,7 +124,7 @@ func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, ne
 		if err != nil {
 			return Summary{}, fmt.Errorf("the report on room %q: %w", room, err)
 		}
-		s.Splits, s.Behind = append(s.Splits, report.Splits...), append(s.Behind, report.Behind...)
+		s.Splits, s.Behind = append(append(s.Splits, report.Splits...), report.Expected...), append(s.Behind, report.Behind...)
 		if report.WrongReducer {
 			s.WrongReducer = append(s.WrongReducer, room)
 		}
@@ -119,7 +133,7 @@ func summarize(notices map[subject]notice, sweepers map[string]narrowSweeper, ne
 		}
 	}
 	if s.Groups = groupsOf(s.Splits); newestFirst {
-		slices.SortStableFunc(s.Splits, func(a, b Finding) int { return b.Found.Compare(a.Found) })
+		slices.SortStableFunc(s.Splits, byFinding)
 	}
 	slices.SortStableFunc(s.Behind, func(a, b Laggard) int { return a.Since.Compare(b.Since) })
 	s.all = sweepers
@@ -151,6 +165,9 @@ func jointReport(notices []notice) (joint Report, _ error) {
 		joint.Splits = append(joint.Splits, slices.DeleteFunc(r.Splits, func(f Finding) bool {
 			return slices.ContainsFunc(joint.Splits, func(known Finding) bool { return f.restates(known.Incident) })
 		})...)
+		if len(joint.Expected) == 0 {
+			joint.Expected = r.Expected
+		}
 		if len(joint.Behind) == 0 {
 			joint.Behind = r.Behind
 		}

@@ -29,6 +29,14 @@ func (f *Finding) KeysText() string {
 	return render.Names(f.Keys)
 }
 
+// KindText gives a kind with its readings, or with the word that it is expected.
+func (c Cause) KindText(kind report.Kind) string {
+	if c.Expected {
+		return "expected (" + string(kind) + ")"
+	}
+	return render.Kind(kind, c.Readings)
+}
+
 // BuildsText puts the build at fault first.
 func (c Cause) BuildsText() string {
 	others := render.Names(slices.DeleteFunc(slices.Clone(c.Builds), func(build string) bool { return build == c.Build }))
@@ -89,6 +97,8 @@ func (summary Summary) Caveats() (caveats []string) {
 	}
 	if summary.cutOff {
 		add("The list may lack new splits: too few nodes answer for rooms to be saved and swept.")
+	} else if summary.unswept > 0 {
+		add("The list may lack new splits: some rooms can't be swept, since most of their nodes don't answer. 'splitpoint status' says which are down.")
 	}
 	if summary.PastIncomplete {
 		add("The list may lack past incidents: too many nodes are down, or still catching up.")

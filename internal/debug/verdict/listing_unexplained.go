@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // The sweeper pages for replicas that differ though no split can be named. It goes only by a key, or by hashes that
@@ -61,21 +62,26 @@ func (e *end) lacksPreludeOf(late *end) bool {
 
 // lastValuesDiffer reports whether two lineages leave a key unequal, though each has the other's last event on it.
 func (f *findings) lastValuesDiffer(x, y *end, key string) bool {
-	settled := func(e, other *end) (hash uint64, known bool) {
-		left, err := f.extent.Left(key, e.place())
-		if err != nil || !left.Known || f.hashMayHideAChange(left.At, e) {
-			return 0, false
-		}
-		last, err := f.retained(left.At)
-		inFlight := last != nil && last.Kind == history.Event && !other.cut.Has(last.Dot)
-		return left.Hash, err == nil && last != nil && !inFlight
-	}
+	ours, ourRecord := f.settledValue(key, x, y)
+	theirs, theirRecord := f.settledValue(key, y, x)
+	return ourRecord != nil && theirRecord != nil && ours != theirs
+}
+
+// settledValue returns the hash of what a lineage holds in a key, and the record that left it.
+// That is nil if it is unknown, or is of an event which another lineage lacks.
+func (f *findings) settledValue(key string, e, other *end) (hash uint64, _ *timeline.Entry) {
 	if strings.HasPrefix(key, anyKey) {
-		return false
+		return 0, nil
 	}
-	ours, known := settled(x, y)
-	theirs, alsoKnown := settled(y, x)
-	return known && alsoKnown && ours != theirs
+	left, err := f.extent.Left(key, e.place())
+	if err != nil || !left.Known || f.hashMayHideAChange(left.At, e) {
+		return 0, nil
+	}
+	last, err := f.retained(left.At)
+	if inFlight := last != nil && last.Kind == history.Event && !other.cut.Has(last.Dot); inFlight || err != nil {
+		return 0, nil
+	}
+	return left.Hash, last
 }
 
 // hashMayHideAChange reports whether a lineage has stated a hash since some record, and its records don't account for that hash.

@@ -37,6 +37,8 @@ func (r *lister) followUp(last Listing) {
 		case was.Healed == report.Unhealed && r.extent.hasLost(was) && !isBlind() && r.endsEqualAfter(was):
 			mended := outlineOf(was)
 			mended.Healed, l.Mended = report.Healed, append(l.Mended, mended)
+		case !isOver(was) && slices.ContainsFunc(r.excused, concerning(was)):
+			l.Withdrawn = append(l.Withdrawn, outlineOf(was))
 		case was.Healed == report.Healed, isOver(was):
 		case !behind && !slices.ContainsFunc(r.all, concerning(was)) && r.hasArrived(was):
 			l.Withdrawn = append(l.Withdrawn, outlineOf(was))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
@@ -107,6 +108,7 @@ type Occasion struct {
 	Pass          func() *pass.Pass // returns a copy of the room's, which the listing ends
 	InBacklog     bool              // that has yet to read some records
 	DoubtsReducer bool              // as the function of that name says of its tally
+	Expected      expected.Set      // the room's expectations
 	// A hole that the lanes had passed at the last visit is as old as that.
 	LastVisit time.Time
 	LastLanes []history.Place

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -90,6 +91,14 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 	showsSomething := stir != 0 || !l.IsBlank()
 	onlyAnEndWouldTell := suspense && (stuck || r.brief.InDoubt)
 	due := news || showsSomething || onlyAnEndWouldTell
+	var rules expected.Set
+	if due && r.expected != nil {
+		if rules, err = r.expected(r.ctx, r.name); err != nil {
+			return false, err
+		}
+	}
+	rulesAreNew := rules.Digest() != l.Expectations
+	isAsListed := stir == l.Stir && !l.holeIsDue() && !rulesAreNew
 	l.oldest, l.owed = oldest, due || suspense && grew
 	l.isClear = !due && !suspense
 	l.overdue = time.Time{}
@@ -98,12 +107,12 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case since < r.restAfterListing(grew, news):
+	case since < r.restAfterListing(grew, news || rulesAreNew):
 		if since > relistAfter {
 			l.overdue = l.at.Add(relistAfter)
 		}
 		return false, nil
-	case grew && since < l.staleAfter(followed && !(suspense && stuck)) && !r.brief.InDoubt && stir == l.Stir && !l.holeIsDue():
+	case grew && since < l.staleAfter(followed && !(suspense && stuck)) && !r.brief.InDoubt && isAsListed:
 		return false, nil
 	}
 	if err := r.work.addKeys(r.ctx, r.Weight()); err != nil { // a listing copies the pass, and analyzes all that it has found
@@ -111,7 +120,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 	}
 	began, before := time.Now(), r.book().Listing
 	l.waited = 0
-	if err := r.listAgain(reducerDoubted, behind); errors.Is(err, pass.ErrWrongGuess) {
+	if err := r.listAgain(rules, reducerDoubted, behind); errors.Is(err, pass.ErrWrongGuess) {
 		r.logs, r.dirty, r.misguessed, l.owed = nil, true, true, true
 		return false, nil // the next visit's pass goes back, with the hint
 	} else if err != nil {
@@ -163,12 +172,12 @@ func (r *room) copyOfPass() *pass.Pass {
 }
 
 // listAgain opens the room if need be, and has the stages of a verdict list it as far as the pass has come.
-func (r *room) listAgain(reducerDoubted, behind bool) error {
+func (r *room) listAgain(rules expected.Set, reducerDoubted, behind bool) error {
 	if _, err := r.forest(); err != nil {
 		return err
 	}
 	return r.watch.List(&r.listed.Listed, verdict.Occasion{
-		Driver: driver{r}, Pass: r.copyOfPass, InBacklog: behind, DoubtsReducer: reducerDoubted,
+		Driver: driver{r}, Pass: r.copyOfPass, InBacklog: behind, DoubtsReducer: reducerDoubted, Expected: rules,
 		LastVisit: r.listed.visited, LastLanes: r.listed.lanes,
 	})
 }

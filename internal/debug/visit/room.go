@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
@@ -33,11 +34,12 @@ type room struct {
 	*pass.Pass // nil until the room has been opened
 	watch      *verdict.Watch
 
-	name    string
-	src     source.Source
-	reducer reducer.Reducer
-	pace    uint64
-	roll    *rollThrottle
+	name     string
+	src      source.Source
+	reducer  reducer.Reducer
+	pace     uint64
+	roll     *rollThrottle
+	expected func(context.Context, string) (expected.Set, error) // as in Sweeper
 
 	ctx    context.Context // of this visit
 	work   *booking        // the same

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/tap"
@@ -39,6 +40,8 @@ type Sweeper struct {
 	MemoryBytes uint64
 
 	Pace uint64 // as in verdict.Query
+	// Expected, if set, returns a room's expectations. It is asked only about a room with something to list.
+	Expected func(ctx context.Context, room string) (expected.Set, error)
 
 	src     source.Source
 	writer  source.MarkWriter
@@ -89,7 +92,7 @@ func (s *Sweeper) Visit(ctx context.Context, name string, brief Brief) (swept Sw
 	if r == nil {
 		r = &room{
 			name: name, src: s.src, reducer: s.reducer, pace: cmp.Or(s.Pace, pass.DefaultPace),
-			watch: verdict.NewWatch(ctx, s.src, name, s.reducer, s.Pace), roll: &s.roll, opened: time.Now(),
+			watch: verdict.NewWatch(ctx, s.src, name, s.reducer, s.Pace), roll: &s.roll, expected: s.Expected, opened: time.Now(),
 		}
 	}
 	r.ctx, r.work, r.brief = ctx, work, brief

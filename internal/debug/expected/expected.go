@@ -1,0 +1,178 @@
+// Package expected says whether two values differ only where an operator has said that a build is meant to differ.
+// It decides who is paged, and no verdict may depend on it.
+package expected
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// anyPart stands in a path for any one key, field or index.
+const anyPart = "*"
+
+// Rule says that a build is meant to differ from others at a path, and below it.
+type Rule struct {
+	Build string    `json:"build"`
+	Path  string    `json:"path"`  // a key and its fields, joined by dots
+	Until time.Time `json:"until"` // it is for the records through then
+}
+
+// CheckPath fails for a path that is likely to be a slip.
+func CheckPath(path string) error {
+	for part := range strings.SplitSeq(path, ".") {
+		if part == "" {
+			return errors.New("want a key and its fields, joined by dots, such as cards.*.edited")
+		}
+	}
+	return nil
+}
+
+// Set is the rules of one room. Its methods don't change it.
+type Set []Rule
+
+// Digest tells sets apart. That of an empty one is zero.
+func (s Set) Digest() (digest uint64) {
+	for _, r := range s {
+		digest += xxh3.HashString(fmt.Sprintf("%q %q %d", r.Build, r.Path, r.Until.Unix()))
+	}
+	return digest
+}
+
+// Where returns the rules for which something holds.
+func (s Set) Where(holds func(Rule) bool) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(r Rule) bool { return !holds(r) })
+}
+
+// Pair is two values of a key, as canonical JSON. An absent one is empty.
+type Pair struct {
+	Key  string
+	X, Y []byte
+}
+
+// Explain reports whether each difference in some pairs lies at the path of a rule. It returns the first rule that it needs, or nil if nothing differs.
+func (s Set) Explain(pairs ...Pair) (first *Rule, wholly bool) {
+	w := walk{}
+	for _, p := range pairs {
+		if !w.differsWithin(step(s.trails(), p.Key), p.X, p.Y) {
+			return nil, false
+		}
+	}
+	return w.first, true
+}
+
+// trail is a rule whose path has been followed so far.
+type trail struct {
+	rule  *Rule
+	rest  string
+	ended bool
+}
+
+func (s Set) trails() []trail {
+	trails := make([]trail, len(s))
+	for i := range s {
+		trails[i] = trail{rule: &s[i], rest: s[i].Path}
+	}
+	return trails
+}
+
+// step returns the trails that go on through a name. One that has dots may be one part of a path, or as many as it has.
+func step(trails []trail, name string) (next []trail) {
+	for _, t := range trails {
+		if part, rest, more := strings.Cut(t.rest, "."); part == anyPart || part == name {
+			next = append(next, trail{t.rule, rest, !more})
+		}
+		if !strings.Contains(name, ".") {
+			continue
+		}
+		if t, follows := t.through(name); follows {
+			next = append(next, t)
+		}
+	}
+	return next
+}
+
+func (t trail) through(dotted string) (_ trail, follows bool) {
+	for name := range strings.SplitSeq(dotted, ".") {
+		if t.ended { // the name lies below the path
+			break
+		}
+		part, rest, more := strings.Cut(t.rest, ".")
+		if part != anyPart && part != name {
+			return t, false
+		}
+		t.rest, t.ended = rest, !more
+	}
+	return t, true
+}
+
+// walk goes through two values side by side, as far as some path does.
+type walk struct{ first *Rule }
+
+func (w *walk) differsWithin(trails []trail, x, y []byte) bool {
+	if bytes.Equal(x, y) {
+		return true
+	}
+	if i := slices.IndexFunc(trails, func(t trail) bool { return t.ended }); i >= 0 {
+		if w.first == nil {
+			w.first = trails[i].rule
+		}
+		return true
+	}
+	if len(trails) == 0 || !areAlikeInKind(x, y) {
+		return false
+	}
+	others := partsOf(y)
+	unmatched := make(map[string][]byte, len(others))
+	for _, p := range others {
+		unmatched[p.name] = p.value
+	}
+	within := func(name string, x, y []byte) bool {
+		return bytes.Equal(x, y) || w.differsWithin(step(trails, name), x, y)
+	}
+	for _, p := range partsOf(x) {
+		if !within(p.name, p.value, unmatched[p.name]) {
+			return false
+		}
+		delete(unmatched, p.name)
+	}
+	return !slices.ContainsFunc(others, func(p part) bool { return !within(p.name, nil, unmatched[p.name]) })
+}
+
+// areAlikeInKind reports whether two values differ only in their parts. An absent one is like a value that has some, as when a build adds the object for its new field.
+func areAlikeInKind(x, y []byte) bool {
+	if len(x) == 0 {
+		x, y = y, x
+	}
+	if len(y) == 0 {
+		return len(partsOf(x)) > 0
+	}
+	return canon.IsObject(x) && canon.IsObject(y) || canon.IsArray(x) && canon.IsArray(y)
+}
+
+// part is a field of an object, or an item of an array.
+type part struct {
+	name  string
+	value []byte
+}
+
+func partsOf(value []byte) (parts []part) {
+	if canon.IsObject(value) {
+		for name, field := range canon.Members(value) {
+			parts = append(parts, part{string(name), field})
+		}
+	} else if canon.IsArray(value) {
+		for item := range canon.Elements(value) {
+			parts = append(parts, part{strconv.Itoa(len(parts)), item})
+		}
+	}
+	return parts
+}

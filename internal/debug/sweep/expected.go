@@ -1,0 +1,161 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// A split that an expectation explains is in a Report's Expected, and in no ledger. So it is listed, and never posted, counted or kept.
+
+// Expectation is a cluster's rule, for the rooms with some prefix.
+type Expectation struct {
+	expected.Rule
+	Prefix cluster.Prefix `json:"prefix,omitempty"`
+	// Ended says that its time is up. It still explains the splits from before then.
+	Ended bool `json:"ended"`
+}
+
+// InForce returns those of some expectations that haven't been withdrawn.
+func InForce(stored protocol.Expectations, now time.Time) []Expectation {
+	list := []Expectation{}
+	for _, e := range stored {
+		if until := time.Unix(e.Until, 0).UTC(); !e.Withdrawn {
+			list = append(list, Expectation{expected.Rule{Build: e.Build, Path: e.Path, Until: until}, e.Prefix, now.After(until)})
+		}
+	}
+	return list
+}
+
+// Expectations is a sweeper's copy of its cluster's.
+type Expectations struct {
+	nodes *client.Client
+
+	mu      sync.Mutex
+	stored  protocol.Expectations
+	inForce []Expectation
+	asked   time.Time     // when the last reading began that has ended, however well
+	renewed chan struct{} // is closed once the next has
+}
+
+// NewExpectations returns a copy that is empty until it Follows.
+func NewExpectations(nodes *client.Client) *Expectations {
+	return &Expectations{nodes: nodes, renewed: make(chan struct{})}
+}
+
+// Follow keeps the copy fresh until ctx ends, and calls changed after each change. With too few nodes
+// in reach it goes by what it has heard, since a page too many is better than none.
+func (x *Expectations) Follow(ctx context.Context, changed func()) {
+	for ok := true; ok; ok = wait.For(ctx, protocol.ExpectationsLag/3) == nil {
+		asked := time.Now()
+		heard, now, _ := x.nodes.Expectations(ctx)
+		x.mu.Lock()
+		all := x.stored.With(heard...).Kept(x.nodes.Map(), now)
+		isNews := !slices.Equal(all, x.stored)
+		close(x.renewed)
+		x.stored, x.inForce, x.asked, x.renewed = all, InForce(all, now), asked, make(chan struct{})
+		x.mu.Unlock()
+		if isNews {
+			changed()
+		}
+	}
+}
+
+// Of returns a room's rules, as of at most protocol.ExpectationsLag ago.
+func (x *Expectations) Of(ctx context.Context, room string) (rules expected.Set, _ error) {
+	for due := time.Now().Add(-protocol.ExpectationsLag); ; {
+		x.mu.Lock()
+		inForce, asked, renewed := x.inForce, x.asked, x.renewed
+		x.mu.Unlock()
+		if asked.After(due) {
+			for _, e := range inForce {
+				if e.Prefix.Covers(room) {
+					rules = append(rules, e.Rule)
+				}
+			}
+			return rules, nil
+		}
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Expect has the rooms' listings go by some expectations. It must be called before the first visit.
+func (e *Examiner) Expect(x *Expectations) {
+	e.unaided.Expected = x.Of
+	for _, sweeper := range e.sweepers {
+		sweeper.Expected = x.Of
+	}
+}
+
+// Relist has each room visited that lists or suspects a split, as after a change of expectations.
+func (s *Sweeper) Relist() {
+	var rooms []string
+	s.mu.Lock()
+	for room, f := range s.files {
+		if len(f.Splits)+len(f.Expected) > 0 || f.Unexplained != "" {
+			rooms = append(rooms, room)
+		}
+	}
+	s.mu.Unlock()
+	s.note(rooms, true)
+}
+
+// expectedOf returns a listing's expected splits, each with the time at which it was first listed. An expectation is their cause.
+func expectedOf(room string, listing verdict.Listing, former []Finding, now time.Time) (findings []Finding) {
+	for _, e := range listing.Expected {
+		f := findingOf(room, e.Split)
+		f.Cause = Cause{Group: fmt.Sprintf("%012x", xxh3.HashString(fmt.Sprintf("%q %q %q", f.Kind, e.Build, e.Path))>>16), Build: e.Build, Paths: []string{e.Path}, Expected: true}
+		if i := slices.IndexFunc(former, func(was Finding) bool { return was.Group == f.Group }); i >= 0 {
+			f.Found = former[i].Found
+		}
+		f.Found = cmp.Or(f.Found, now.Truncate(time.Second))
+		findings = append(findings, f)
+	}
+	return findings
+}
+
+// expectedLast orders causes so that what nobody meant comes first.
+func expectedLast(a, b Cause) int {
+	switch {
+	case a.Expected == b.Expected:
+		return 0
+	case a.Expected:
+		return 1
+	}
+	return -1
+}
+
+// NewestFirst orders findings by one of their times, with the expected ones last.
+func NewestFirst(a, b *Finding, when func(*Finding) time.Time) int {
+	return cmp.Or(expectedLast(a.Cause, b.Cause), when(b).Compare(when(a)))
+}
+
+func byFinding(a, b Finding) int {
+	return NewestFirst(&a, &b, func(f *Finding) time.Time { return f.Found })
+}
+
+// CountExpected counts the listed splits that expectations explain.
+func (summary Summary) CountExpected() (count int) {
+	for i := range summary.Splits {
+		if summary.Splits[i].Expected {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,248 @@
+package sweep
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/debug/visit"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/reducer"
+)
+
+// cardReducer adds to a card's count, in a key that holds many cards. Build v2 also marks the card.
+type cardReducer struct{ build string } // if it is empty, each event's own
+
+type cardEvent struct{ Key, Card string }
+
+type cards map[string]map[string]int
+
+func (r cardReducer) Name() string { return "cards " + r.build }
+
+func (r cardReducer) Apply(e reducer.Event, keys []history.Change) error {
+	var event cardEvent
+	Check(json.Unmarshal(e.Payload, &event))
+	for i := range keys {
+		if keys[i].Key == event.Key {
+			keys[i].After = changeCard(keys[i].Before, event.Card, 1, r.build == "v2" || r.build == "" && e.Build == "v2")
+		}
+	}
+	return nil
+}
+
+func changeCard(value []byte, card string, by int, marks bool) []byte {
+	all := cards{}
+	if len(value) > 0 {
+		Check(json.Unmarshal(value, &all))
+	}
+	if all[card] == nil {
+		all[card] = map[string]int{}
+	}
+	if all[card]["count"] += by; marks {
+		all[card]["edited"] = 1
+	}
+	return Must(json.Marshal(all))
+}
+
+// rollout is a room whose replicas move from v1 to v2, one by one, while two origins write.
+type rollout struct {
+	memory.Source
+	random *rand.Rand
+	keys   int
+	live   []*cardReplica
+	cut    map[string]int
+	now    time.Time
+}
+
+type cardReplica struct {
+	name, build string
+	pos         int
+	state       map[string]json.RawMessage
+}
+
+func newRollout(seed uint64, replicas, keys int) *rollout {
+	r := &rollout{random: rand.New(rand.NewPCG(seed, 1)), keys: keys, cut: map[string]int{}, now: time.Unix(1e9, 0)}
+	for i := range replicas {
+		r.live = append(r.live, &cardReplica{name: fmt.Sprint("old-", i), build: "v1", state: map[string]json.RawMessage{}})
+		r.record(r.live[i], map[string]any{"restore": map[string]any{"cut": r.cut, "state": r.live[i].state}})
+	}
+	return r
+}
+
+func (r *rollout) record(on *cardReplica, line map[string]any) {
+	on.pos++
+	maps.Copy(line, map[string]any{"room": "r", "replica": on.name, "pos": on.pos, "reducer": on.build, "time": r.now})
+	Check(r.Append("r", on.name, Must(new(lines.Parser).Parse(Must(json.Marshal(line)))).Record))
+}
+
+// deploy replaces a replica. With migrates, the new one marks every card as it loads them.
+func (r *rollout) deploy(i int, migrates bool) {
+	old := r.live[i]
+	r.record(old, map[string]any{"check": map[string]any{"cut": r.cut, "state": old.state}})
+	r.live[i] = &cardReplica{name: fmt.Sprint("new-", i), build: "v2", state: old.state}
+	for key, value := range old.state {
+		var all cards
+		Check(json.Unmarshal(value, &all))
+		for card := range all {
+			old.state[key] = changeCard(old.state[key], card, 0, migrates)
+		}
+	}
+	r.record(r.live[i], map[string]any{"restore": map[string]any{"cut": r.cut, "state": old.state, "from": map[string]any{"replica": old.name, "pos": old.pos}}})
+}
+
+// write applies pairs of concurrent events, in either order. The replica at fault, if any, gets the first wrong, and write returns that.
+func (r *rollout) write(pairs int, atFault *cardReplica) (wrong string) {
+	for range pairs {
+		r.now = r.now.Add(time.Second)
+		var parents []string
+		for origin, seq := range r.cut {
+			parents = append(parents, fmt.Sprint(origin, ":", seq))
+		}
+		events := map[string]cardEvent{}
+		for _, origin := range []string{"p", "q"} {
+			r.cut[origin]++
+			events[fmt.Sprint(origin, ":", r.cut[origin])] = cardEvent{fmt.Sprint("cards", r.random.IntN(r.keys)), fmt.Sprint("c", r.random.IntN(30))}
+		}
+		ids := slices.Sorted(maps.Keys(events))
+		if wrong == "" {
+			wrong = ids[0]
+		}
+		for _, on := range r.live {
+			if r.random.IntN(4) == 0 {
+				slices.Reverse(ids)
+			}
+			for _, id := range ids {
+				event, by := events[id], 1
+				if on == atFault && id == wrong {
+					by = 100
+				}
+				before := on.state[event.Key]
+				on.state[event.Key] = changeCard(before, event.Card, by, on.build == "v2")
+				r.record(on, map[string]any{"id": id, "parents": parents, "payload": event,
+					"before": map[string]any{event.Key: before}, "after": map[string]any{event.Key: on.state[event.Key]}})
+			}
+		}
+	}
+	return wrong
+}
+
+// watcher sweeps a rollout, and keeps all that it would have paged for.
+type watcher struct {
+	*Examiner
+	rules expected.Set
+	last  visit.Swept
+	pages map[string]bool
+}
+
+var marksCards = expected.Rule{Build: "v2", Path: "*.*.edited", Until: time.Unix(2e9, 0)}
+
+func newWatcher(r *rollout, build string, rules ...expected.Rule) *watcher {
+	w := &watcher{Examiner: NewExaminer(r, r, map[string]reducer.Reducer{"": cardReducer{build}}, 0), rules: rules, pages: map[string]bool{}}
+	w.unaided.Expected = func(context.Context, string) (expected.Set, error) { return w.rules, nil }
+	w.sweepers[""].Expected = w.unaided.Expected
+	return w
+}
+
+func (w *watcher) sweep(t *testing.T) {
+	for range 2 { // a listing may be put off until the room is idle
+		w.last = Must(w.Visit(t.Context(), "r", visit.Brief{}))
+	}
+	for _, c := range w.last.Splits {
+		w.pages[fmt.Sprint(c.ID)] = true
+	}
+	if w.last.Suspect != nil {
+		w.pages[fmt.Sprint(w.last.Suspect.Split.ID)] = true
+	} else if w.last.Unexplained != "" {
+		w.pages[w.last.Unexplained] = true
+	}
+}
+
+func (w *watcher) paged() string { return strings.Join(slices.Sorted(maps.Keys(w.pages)), " ") }
+
+func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
+	for _, build := range []string{"v1", "v2", ""} {
+		for _, fault := range []string{"none", "on the old build", "on the new build", "after the rollout"} {
+			for seed := range uint64(8) {
+				t.Run(fmt.Sprintf("reducer %s, %s, seed %d", build, fault, seed), func(t *testing.T) {
+					t.Parallel()
+					replicas := 2 + int(seed%2)
+					r := newRollout(seed, replicas, 1+int(seed/2%2)*5)
+					w, want := newWatcher(r, build, marksCards, expected.Rule{Build: "one that never ran", Path: "*", Until: marksCards.Until}), ""
+					write := func(when string, on int) {
+						if r.write(10, nil); fault == when {
+							want = r.write(10, r.live[on])
+						}
+						w.sweep(t)
+					}
+					write("", 0)
+					r.deploy(0, seed >= 4)
+					write("on the old build", 1)
+					write("on the new build", 0)
+					for i := 1; i < replicas; i++ {
+						r.deploy(i, false)
+						write("", 0)
+					}
+					write("after the rollout", 1)
+					Equal(t, "pages", w.paged(), want)
+					Equal(t, "expected splits", len(w.last.Expected), 1)
+				})
+			}
+		}
+	}
+}
+
+func TestAnExpectationIsOfOneBuildPathAndTime(t *testing.T) {
+	for name, change := range map[string]func(*expected.Rule){
+		"build": func(r *expected.Rule) { r.Build = "v3" },
+		"path":  func(r *expected.Rule) { r.Path = "*.*.count" },
+		"time":  func(r *expected.Rule) { r.Until = time.Unix(1e9+5, 0) },
+	} {
+		r, rule := newRollout(1, 2, 1), marksCards
+		change(&rule)
+		w := newWatcher(r, "v1", rule)
+		r.deploy(0, false)
+		r.write(10, nil)
+		w.sweep(t)
+		Equal(t, "splits with another "+name, len(w.last.Splits), 1)
+	}
+}
+
+func TestOneBuildIsNotMeantToDifferFromItself(t *testing.T) {
+	r := newRollout(1, 2, 1)
+	r.deploy(0, false)
+	r.deploy(1, false)
+	for i, on := range r.live {
+		r.record(on, map[string]any{"id": "p:1", "payload": cardEvent{"k", "c"}, "before": map[string]any{"k": nil}, "after": map[string]any{"k": cards{"c": {"count": 1, "edited": 1 + i}}}})
+	}
+	w := newWatcher(r, "v2", marksCards)
+	w.sweep(t)
+	Equal(t, "pages", w.paged(), "p:1")
+}
+
+func TestAnExpectationComesAndGoesAndChangesNoVerdict(t *testing.T) {
+	r := newRollout(1, 3, 1)
+	r.write(10, nil)
+	r.deploy(0, false)
+	r.write(10, nil)
+	culprit := func() string {
+		return string(Must(json.Marshal(Must(verdict.Bisect(t.Context(), r, verdict.Query{Room: "r", Reducer: cardReducer{"v1"}})).Culprit)))
+	}
+	w, unswept := newWatcher(r, "v1"), culprit()
+	for _, rules := range []expected.Set{nil, {marksCards}, nil} {
+		w.rules = rules
+		w.sweep(t)
+		Equal(t, "splits, expected and withdrawn", []int{len(w.last.Splits), len(w.last.Expected), len(w.last.Withdrawn)}, []int{1 - len(rules), len(rules), len(rules)})
+		Equal(t, "the culprit", culprit(), unswept)
+	}
+}
