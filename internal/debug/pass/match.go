@@ -46,7 +46,7 @@ type event struct {
 	blocked      bool
 	uncleared    bool
 
-	sound *judge.Step // the first that the reducer is known to give
+	sound [2]*judge.Step // the last that the reducer is known to give: in a rollout, one of each build
 
 	// For thinning: the lanes that have lost it, and those that have gone on past it.
 	lost, passed                   int32
@@ -403,11 +403,15 @@ func (l *lane) noteTies(step *judge.Step) {
 
 // vouch spares the judge the replay of a record that is the same as a sound one.
 func (e *event) vouch(step *judge.Step) {
-	if twin := e.sound; twin == nil && step.Sound {
-		e.sound = step
-	} else if twin != nil && !e.odd && twin.Entry != nil && step.Entry != nil && twin.Entry.Build() == step.Entry.Build() && !step.Entry.Whole() {
-		step.Sound = step.Sound || slices.EqualFunc(twin.Uses, step.Uses, func(x, y judge.Use) bool { return x.Before == y.Before && x.After == y.After })
+	if step.Sound {
+		e.sound = [...]*judge.Step{step, e.sound[0]}
+		return
 	}
+	step.Sound = slices.ContainsFunc(e.sound[:], func(twin *judge.Step) bool {
+		areAtHand := twin != nil && twin.Entry != nil && step.Entry != nil
+		return areAtHand && !e.odd && !step.Entry.Whole() && twin.Entry.Build() == step.Entry.Build() &&
+			slices.EqualFunc(twin.Uses, step.Uses, func(x, y judge.Use) bool { return x.Before == y.Before && x.After == y.After })
+	})
 }
 
 // keep gives the waiting steps memory of their own, so that they hold on to nothing that was read.

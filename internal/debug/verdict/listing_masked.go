@@ -19,7 +19,7 @@ import (
 // So many of a key's records are read back for where it came to differ so, and so many from there on are replayed.
 const maskedSearch, maskedReplays = 4096, 16
 
-// sighted is two records that left a key after the same events.
+// sighted is a key, as of an incident's last match.
 type sighted struct {
 	key string
 	at  [2]history.Place
@@ -46,6 +46,10 @@ func (r *lister) listMasked() error {
 			continue
 		}
 		for _, key := range incident.Damage {
+			seen := sighted{key, incident.By}
+			if l.confined[seen] = sound[seen]; l.confined[seen] {
+				continue
+			}
 			last, err := r.lastMatchOn(key, incident, ends)
 			if err != nil {
 				return err
@@ -55,8 +59,7 @@ func (r *lister) listMasked() error {
 			m := masking{r, key, r.Expected.Where(func(rule expected.Rule) bool {
 				return slices.ContainsFunc(r.damagers(key), func(i *judge.Incident) bool { return expects(i)[rule.Build] })
 			})}
-			seen := sighted{key, [2]history.Place{placeOfEntry(last[0]), placeOfEntry(last[1])}}
-			if l.confined[seen] = sound[seen] || m.leaveAsExpected(last); !l.confined[seen] {
+			if l.confined[seen] = m.leaveAsExpected(last); !l.confined[seen] {
 				return m.suspect(last)
 			}
 		}
