@@ -80,11 +80,11 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []s
 			keys, inputs, outputs = append(keys, e.keys[i]), append(inputs, input), append(outputs, output)
 		}
 	}
-	// A record's own replay is made once, however many lineages it is held against, and however often.
+	// What a record's own replay has shown holds against every lineage, and each time that a listing ends a copy of the pass.
 	isItsOwn := step.Entry != nil && len(keys) == len(e.keys) && e.lists(side) && !c.whole()
 	if isItsOwn && step.Entry.Reproduced.Load() {
 		return nil
-	} else if isItsOwn && len(keys) == 1 && (step.Wrong || step.Entry.Refuted.Load()) {
+	} else if isItsOwn && len(keys) == 1 && c.isKnownWrong(step) {
 		v.untried = true
 		return names(keys)
 	}
@@ -97,15 +97,19 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []s
 	}
 	wrong := differing(keys, expected, outputs)
 	reproduced := slices.EqualFunc(expected, outputs, value.equals)
-	if v.untried = v.untried || !reproduced; isItsOwn && reproduced {
-		step.Entry.Reproduced.Store(true)
-	} else if isItsOwn && len(wrong) > 0 {
-		step.Entry.Refuted.Store(true)
+	if v.untried = v.untried || !reproduced; isItsOwn && c.final { // matches are judged side by side, and mustn't depend on each other
+		step.Entry.Reproduced.Store(reproduced)
+		step.Entry.Refuted.Store(len(wrong) > 0)
 	}
 	if len(wrong) > 0 && !sameInputs && c.doubts(e, side) {
 		return nil
 	}
 	return wrong
+}
+
+// isKnownWrong reports whether a step's record needs no replay to be wrong. A judge whose stretches are kept as evidence takes only its own pass's word.
+func (c *comparison) isKnownWrong(step *Step) bool {
+	return step.Wrong || c.Judged == nil && step.Entry.Refuted.Load()
 }
 
 // doubts reports whether a side's record of a whole state is replayed from a snapshot that may be at fault itself.
