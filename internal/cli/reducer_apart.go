@@ -27,8 +27,6 @@ func newServeReducer(app *App) *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			// It does one thing at a time, and there is a copy for each core. More threads would only spin between requests.
-			runtime.GOMAXPROCS(1)
 			return process.Serve(app.Reducer, app.Stdin, os.NewFile(answersFD, "answers"))
 		},
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // leastBatch is how many calls are worth a goroutine to write them.
-const leastBatch = 4
+const leastBatch = 2
 
 // ApplyAll implements reducer.Batcher. It writes all the requests to one copy before their answers come.
 // Once that has failed it asks one at a time, which ties any failure to its event.

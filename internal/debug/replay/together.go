@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -13,8 +14,8 @@ import (
 // Seats is how many of Together's tasks are under way at a time, and so the largest batch.
 const Seats = 128
 
-// leastTasks is the fewest that are worth a batch.
-const leastTasks = 8
+// leastTasks is the fewest that are worth a batch. Waking another process costs as much as twenty replays in it.
+const leastTasks = 2
 
 // Together does some tasks that replay keyed events, each through the replayer that it is given.
 //
@@ -61,6 +62,23 @@ func (r *Replayer) applyInBatch(event reducer.Event, keys []history.Change) erro
 		return errors.New("another task has panicked")
 	}
 	return call.Err
+}
+
+// CheckAll returns Check for each of some records, by its index. A reducer that takes batches gets the keyed ones in one.
+func (r *Replayer) CheckAll(entries []*timeline.Entry) func(int) (Verdict, []Value, error) {
+	if _, batches := r.reducer.(reducer.Batcher); !batches || slices.ContainsFunc(entries, (*timeline.Entry).Whole) {
+		return func(i int) (Verdict, []Value, error) { return r.Check(entries[i]) }
+	}
+	verdicts, values := make([]Verdict, len(entries)), make([][]Value, len(entries))
+	var failure error
+	r.Together(len(entries), func(r *Replayer, _, i int) {
+		if failure == nil {
+			var err error
+			verdicts[i], values[i], err = r.Check(entries[i])
+			failure = cmp.Or(failure, err)
+		}
+	})
+	return func(i int) (Verdict, []Value, error) { return verdicts[i], values[i], failure }
 }
 
 // VerifyAll is Verify for many records. One that a batch doesn't reproduce is judged by a replay of its own.
