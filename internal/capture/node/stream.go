@@ -29,7 +29,7 @@ func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.
 			Continues: found.Continues, Behind: found.Behind, Within: found.Within,
 		}
 		for i, b := range found.Blocks {
-			page.Blocks[i] = protocol.StreamBlock{Room: b.Room, Data: b.Data, Age: b.Age, Logs: b.Logs, Closed: closedEnds(b.Ends)}
+			page.Blocks[i] = protocol.StreamBlock{Room: b.Room, Data: b.Data, Age: b.Age, Logs: b.Logs, Others: b.Others, Closed: closedEnds(b.Ends)}
 		}
 		return err
 	})

@@ -51,11 +51,12 @@ func (l *newlyFiled) after(since Cursor, back time.Duration) (_ []filedBlock, fr
 
 // NewBlock is a block that has just been filed, with its room's logs as they are now.
 type NewBlock struct {
-	Room string
-	Data []byte
-	Age  time.Duration
-	Logs int      // that the room has
-	Ends []LogEnd // of those that the block has records of
+	Room   string
+	Data   []byte
+	Age    time.Duration
+	Logs   int      // that the room has
+	Others int      // of those, the ones with records, and none in the block
+	Ends   []LogEnd // of those that the block has records of
 }
 
 // LogEnd is where a log's newest run ends, or zero if that has no record here.
@@ -141,6 +142,8 @@ func (s *Store) describeLogs(b *NewBlock) (err error) {
 				end.Pos = last.To
 			}
 			b.Ends = append(b.Ends, end)
+		} else if run.held.last() != nil {
+			b.Others++
 		}
 	}
 	return nil

@@ -43,6 +43,7 @@ type StreamBlock struct {
 	Data   []byte
 	Age    time.Duration
 	Logs   int             // with or without records
+	Others int             // of those, the ones with records, and none in the block
 	Closed []history.Place // the ends of those in the block that are closed
 }
 

@@ -104,6 +104,10 @@ func TestALostBlockWaits(t *testing.T) {
 	if _, err := take(new(Room), a[1], kv.Reducer{}); !errors.Is(err, ErrUnseeded) {
 		t.Errorf("with no first block: %v", err)
 	}
+	a[0].Others = 1
+	if _, err := take(new(Room), a[0], kv.Reducer{}); !errors.Is(err, ErrUnseeded) {
+		t.Errorf("with an earlier log: %v", err)
+	}
 }
 
 func TestALogThatNoBlockHasShownWaits(t *testing.T) {

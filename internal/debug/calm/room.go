@@ -69,6 +69,7 @@ type Arrival struct {
 	Block  []byte
 	At     time.Time
 	Logs   int             // that the room has, with or without records
+	Others int             // of those, the ones with records, and none in the block
 	Closed []history.Place // the ends of those in the block that are closed
 
 	taken []int // by span, the records that need no more work
@@ -101,6 +102,9 @@ func (o *Outcome) doubtIf(holds bool, doubt Doubt) {
 
 // Take compares a block's new records, and those of earlier blocks that waited for them. After an error the room is of no more use.
 func (r *Room) Take(a Arrival, replays *Replays) (out Outcome, err error) {
+	if hasAPast := len(r.lanes) == 0 && !r.awaitsSeed && r.seeded.IsZero() && a.Others > 0; hasAPast {
+		return out, ErrUnseeded
+	}
 	r.held, r.heldBytes = append(r.held, &a), r.heldBytes+len(a.Block)
 	if !r.awaitsSeed {
 		if out, err = r.takeHeld(a.At, a.Closed, replays); err != nil {

@@ -85,7 +85,7 @@ func (c *comparer) compare(ctx context.Context, b protocol.StreamBlock, filed ti
 		return
 	}
 	c.use(ctx, r, w, filed, func(replays *calm.Replays) (calm.Outcome, error) {
-		return w.room.Take(calm.Arrival{Block: b.Data, At: filed, Logs: b.Logs, Closed: b.Closed}, replays)
+		return w.room.Take(calm.Arrival{Block: b.Data, At: filed, Logs: b.Logs, Others: b.Others, Closed: b.Closed}, replays)
 	})
 }
 

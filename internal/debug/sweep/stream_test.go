@@ -109,6 +109,11 @@ func (w *world) makeBlocks() {
 				ranges = ranges[:1]
 			}
 			spans := Must(st.src.Read(w.t.Context(), room, ranges))
+			for i, span := range spans { // a read may begin earlier than it was asked to
+				if span.First() < from {
+					spans[i].Prev, spans[i].Records, spans[i].Checkpoints = span.ChainAt(from-1), span.Records[from-span.First():], nil
+				}
+			}
 			st.blocks, st.filed = append(st.blocks, protocol.StreamBlock{Room: room, Data: Must(block.Append(nil, room, spans)), Logs: 2}), append(st.filed, time.Now())
 			st.sealed[room] = int(to)
 		}
@@ -194,6 +199,19 @@ func TestRecordsThatFollowAnOpeningGetTheirOwnTimeForABlock(t *testing.T) {
 		w.change("new", func(*counters) {})
 		w.count(rooms, blockEvery)
 		w.wantNoVisits(append(rooms, "new"), 3*blockEvery)
+	})
+}
+
+func TestARoomThatWakesIsSeededAtItsFirstBlock(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		time.Sleep(watchIdle + time.Minute)
+		w.count(rooms[1:], 2*blockEvery)
+		before := w.visitsTo(rooms[0])
+		w.count(rooms, 2*blockEvery)
+		if visits := w.visitsTo(rooms[0]) - before; visits < 1 || visits > 2 { // on this clock the first begins at the very moment of its doubt
+			t.Errorf("it had %d visits", visits)
+		}
+		w.wantNoVisits(rooms, 2*blockEvery)
 	})
 }
 

@@ -27,6 +27,8 @@ const (
 	watchIdle, watchStuck = 30 * time.Minute, 2 * time.Minute
 	// reseedAfter doubles with each alarm of a room, up to mostReseedDoublings times.
 	reseedAfter, mostReseedDoublings = 15 * time.Second, 7
+	// seedWait is how long a visit waits for a seed that has been asked for.
+	seedWait = 3 * time.Second
 	// errandWorkers read seeds and heads.
 	errandWorkers     = 16
 	defaultWatchBytes = 2 << 30
@@ -147,8 +149,29 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	if isRecordsAlarm {
 		l, r.isAlarmed = &s.alarmed, true
 	}
-	if wasWatched || isRecordsAlarm {
+	switch {
+	case wasWatched && errors.Is(why, calm.ErrUnseeded) && s.askForSeed(r, now):
+		// A seed ends in a doubt of its own, mostly at once. One visit then does for both.
+		r.doubted, r.heardOf, r.unswept, r.deferred = now, now, cmp.Or(r.unswept, r.deferred, now), time.Time{}
+		if r.timer == nil || r.due.Sub(now) > seedWait {
+			s.schedule(r, l, now.Add(seedWait))
+		}
+	case wasWatched || isRecordsAlarm:
 		s.doubt(r, l, why.Error(), now)
+	}
+}
+
+// askForSeed reports whether a room that has no watch is to get one soon. It needs s.mu.
+func (s *Sweeper) askForSeed(r *room, now time.Time) bool {
+	if now.Before(r.nextSeed) || r.failures > 0 || s.files[r.name] != nil {
+		return false
+	}
+	select {
+	case s.errands <- func(ctx context.Context) { s.seed(ctx, r) }:
+		r.nextSeed = now.Add(reseedAfter)
+		return true
+	default: // its next block asks again
+		return false
 	}
 }
 
@@ -244,12 +267,8 @@ func (s *Sweeper) watchOf(name string) (*room, *watch) {
 	}
 	if r.watch == nil && !r.unwatched {
 		r.watch = &watch{began: now, room: new(calm.Room)}
-	} else if r.watch == nil && now.After(r.nextSeed) && r.failures == 0 && s.files[name] == nil {
-		select {
-		case s.errands <- func(ctx context.Context) { s.seed(ctx, r) }:
-			r.nextSeed = now.Add(reseedAfter)
-		default: // its next block asks again
-		}
+	} else if r.watch == nil {
+		s.askForSeed(r, now)
 	}
 	return r, r.watch
 }

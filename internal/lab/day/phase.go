@@ -38,6 +38,7 @@ type Phase struct {
 
 	Nodes     []float64 `json:"nodes"`
 	Sweeper   float64   `json:"sweeper"`
+	Reducer   float64   `json:"reducer"` // the part of Sweeper that its reducer's processes take
 	Senders   float64   `json:"senders"`
 	Questions float64   `json:"questions"`
 	Others    float64   `json:"others"` // on the same cores: other processes, and the kernel's threads
@@ -166,7 +167,7 @@ func timeOversleeping(ctx context.Context) Times {
 
 // usage is what the operating system has counted so far.
 type usage struct {
-	nodes, sweepers                  []bench.Usage
+	nodes, sweepers, sweepersAlone   []bench.Usage
 	senders, questions, busy, stolen time.Duration
 }
 
@@ -175,7 +176,7 @@ func (r *run) readUsage() (u usage) {
 		u.nodes = append(u.nodes, bench.UsageIn(node.Dir))
 	}
 	for _, sweeper := range r.cluster.Sweepers {
-		u.sweepers = append(u.sweepers, bench.FamilyUsageIn(sweeper.Dir))
+		u.sweepers, u.sweepersAlone = append(u.sweepers, bench.FamilyUsageIn(sweeper.Dir)), append(u.sweepersAlone, bench.UsageIn(sweeper.Dir))
 	}
 	u.senders, u.questions = cpuOf(syscall.RUSAGE_SELF), cpuOf(syscall.RUSAGE_CHILDREN)
 	proc, err := procfs.NewDefaultFS()
@@ -210,6 +211,7 @@ func (p *Phase) noteUsage(before, after usage) {
 		p.Nodes, p.NodeMemory = append(p.Nodes, since(before.nodes[i], node)), max(p.NodeMemory, node.PeakMemory)
 	}
 	for i, sweeper := range after.sweepers {
+		p.Reducer += max(0, since(before.sweepers[i], sweeper)-since(before.sweepersAlone[i], after.sweepersAlone[i]))
 		p.Sweeper, p.SweeperMemory = p.Sweeper+since(before.sweepers[i], sweeper), max(p.SweeperMemory, sweeper.PeakMemory)
 	}
 	p.Senders, p.Questions = cores(after.senders-before.senders), cores(after.questions-before.questions)

@@ -72,6 +72,7 @@ func (f *Figures) printPhases(w io.Writer) {
 	row("sweeper's longest lag, s", "%.1f", func(p *Phase) any { return p.SweeperLag })
 	row("cores: nodes", "%.2f", func(p *Phase) any { return p.Nodes })
 	row("cores: sweeper", "%.2f", func(p *Phase) any { return p.Sweeper })
+	row("  of which its reducer", "%.2f", func(p *Phase) any { return p.Reducer })
 	row("cores: senders", "%.2f", func(p *Phase) any { return p.Senders })
 	row("cores: questions", "%.2f", func(p *Phase) any { return p.Questions })
 	row("cores: other work, stolen", "%.2f", func(p *Phase) any { return []float64{p.Others, p.Stolen} })

@@ -108,6 +108,7 @@ func (f *Figures) addCostTargets() {
 		sweeper += ", at least"
 	}
 	f.measured(sweeper, f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper })), goal, "µs")
+	f.measured("  less its reducer", f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper - p.Reducer })), goal, "µs")
 	f.measured("nodes' work for it", 100*ratio(f.Work[sweeperWork], f.nodeCores()), 5, "%")
 	f.measured("a record in a pack", f.Bytes.InPacks, 80, "B")
 	f.measured("index, of the blocks", 100*f.Bytes.IndexShare, 10, "%")
