@@ -98,8 +98,9 @@ func (t *roomTable) forget(r *room) {
 }
 
 // residents lists the rooms in memory, in order of name.
-func (t *roomTable) residents() []*room {
-	rooms := t.feed.residents()
+func (t *roomTable) residents() []*room { return byName(t.feed.residents()) }
+
+func byName(rooms []*room) []*room {
 	slices.SortFunc(rooms, func(a, b *room) int { return strings.Compare(a.name, b.name) })
 	return rooms
 }
