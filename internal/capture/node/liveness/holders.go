@@ -42,7 +42,7 @@ type claimNews struct {
 	key     uint64
 	session protocol.Session // or zero
 	closes  bool
-	isUsual bool // it bears on no other run, and neither moves its own to another recorder nor seals it
+	isUsual bool // it reopens no other run, and neither moves its own to another recorder nor seals it
 }
 
 // NoteClaims takes in claims that the store was given. If it failed, it may have taken any of them.
@@ -52,8 +52,7 @@ func (s *Silence) NoteClaims(claims []protocol.LogClaim, areSaved bool) {
 	for i := 0; i < len(claims) && s.isWatching; i++ {
 		log, c := claims[i].Log, &claims[i].Claim
 		changesHands := c.Drained || c.Adopted > 0
-		bearsOnOthers := c.Late || c.Fencing || c.Concludes
-		isUsual := areSaved && !changesHands && !bearsOnOthers && !c.Sealed
+		isUsual := areSaved && !changesHands && !c.Late && !c.Sealed
 		s.heard = append(s.heard, claimNews{log.Room, keyOf(log.Replica, c.Epoch), c.Session, c.Closed, isUsual})
 	}
 }

@@ -23,6 +23,8 @@ const (
 	maxRoundPause = time.Minute
 	// restPerRoom keeps comparing to a small share of one core, however many rooms change.
 	restPerRoom = time.Millisecond
+	// restPerRun does so however many runs they have, where each is compared.
+	restPerRun = 200 * time.Microsecond
 	// A round that has taken this long catches up. Where recorders keep sending two copies, the third must not fall ever further behind.
 	overdue = 30 * time.Second
 	// inFlight is how long a record that a peer has may still be on its way here.
@@ -72,8 +74,9 @@ type round struct {
 
 	peerUnready bool
 	listing
-	compared int   // rooms
-	holes    int64 // that the store had counted when the round began
+	compared     int          // rooms
+	comparedRuns atomic.Int64 // of the rooms whose summaries were unclear
+	holes        int64        // that the store had counted when the round began
 }
 
 // Follow repairs the node from one peer until ctx ends.
@@ -178,7 +181,8 @@ func (f *follower) failed(err error, first bool) {
 // has rounds of its own, and they share one budget.
 func (r *round) rest() time.Duration {
 	peers := time.Duration(len(r.m.Nodes) - 1)
-	rest := min(restPerRoom*time.Duration(r.compared)*peers/2, maxRoundPause)
+	earned := restPerRoom*time.Duration(r.compared) + restPerRun*time.Duration(r.comparedRuns.Load())
+	rest := min(earned*peers/2, maxRoundPause)
 	return max(minRoundPause, minRoundPause*peers/4, rest)
 }
 
