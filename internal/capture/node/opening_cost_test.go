@@ -120,3 +120,23 @@ func TestAnOpeningAndAMoveTakeOneRoundLess(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadSpoolsThatRepeatEachOtherAreComparedWithNoCall(t *testing.T) {
+	for letter, want := range map[string][]int{"x": {18, 1}, "y": {17, 2}} { // of the last life, which may contradict the others
+		withCluster(t, 3, func(r *rig) {
+			spool := r.TempDir()
+			r.record("r", 1, 10, "x")
+			for life := 1; life <= 8; life++ {
+				r.cut("looping", "*")
+				rec := r.recorderOn("looping", spool)
+				give(rec, "r", 6, 10+life, map[bool]string{false: "x", true: letter}[life == 8])
+				time.Sleep(time.Second)
+				crash(rec)
+			}
+			r.heal()
+			r.flush(r.recorderOn("looping", spool))
+			time.Sleep(time.Second)
+			Equal(r.T, "the records, and the comparisons", []int{r.holds("n0", "r"), int(r.work(protocol.Compare.Method).Calls)}, want)
+		})
+	}
+}

@@ -57,6 +57,7 @@ func (p *pump) handBack(w *writer) {
 func (p *pump) announce(w *writer) {
 	w.busy, w.next.herald, p.hurry = true, w, true
 	w.next.follows, w.next.atEnd = w.epoch, w.wrote && w.end > w.found
+	w.bequeathRecall()
 	p.resume(w.next)
 }
 
@@ -119,6 +120,9 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated:  w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 		Restores: w.tag != 0 && !w.based() && r.reader.beginsWithRestore(w),
+	}
+	if w.recall.holds(n.first) { // so it fills no gap, and the nodes needn't look for one
+		opening.First, opening.Restores = w.recall.end(), false
 	}
 	if r.rideToOpen(w, n, &opening) {
 		return true
@@ -227,6 +231,7 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if !w.recovered {
 		w.log.recorder.doubts.inherit(w.log)
 	}
+	w.beginRecall()
 	w.state, w.riding = w.state.placed(), riding{}
 	if w.told.based {
 		w.rememberBase()

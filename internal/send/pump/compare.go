@@ -53,6 +53,19 @@ func (r *reader) comparison(w *writer) (c comparison) {
 	return c
 }
 
+// compareWithSaved asks the nodes, unless the run recalls the records.
+func (w *writer) compareWithSaved(c *comparison) (protocol.CompareReply, error) {
+	if !c.Filling && w.recall.has(c.From, c.Digests) {
+		return protocol.CompareReply{Same: len(c.Digests)}, nil
+	}
+	p := w.log.recorder.pump
+	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
+	for i := reply.Expired; err == nil && w.recall != nil && !c.Filling && i < min(reply.Same, len(c.Digests)); i++ {
+		w.recall.note(c.From+history.Pos(i), c.Digests[i])
+	}
+	return reply, err
+}
+
 // compare checks the next entries against what is saved. If one fails, w.unread is past it.
 func (w *writer) compare(s *stream) error {
 	p, c := w.log.recorder.pump, comparison{}
@@ -62,7 +75,7 @@ func (w *writer) compare(s *stream) error {
 		w.repeats = false
 		return nil
 	}
-	reply, err := p.link.Compare(p.ctx, c.CompareRequest)
+	reply, err := w.compareWithSaved(&c)
 	w.repeats = false
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/send/spool"
 )
@@ -19,6 +20,8 @@ type encoder struct {
 	lastTag  uint64      // what AppendTagged gave the last of them, if its position is automatic
 	rejoin   history.Pos // unless zero, the next entry is at this position, and needs a new run
 	compared history.Pos // up to here the log holds nothing but what the run gives
+
+	recall *recall
 
 	checkpointed time.Time // when it last wrote one, or else its first record
 }
@@ -86,6 +89,9 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 			checkpoint := progress.Checkpoint(history.ChainHash{})
 			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
 		}
+		if w.recall != nil {
+			w.recall.note(pos, protocol.DigestOf(content))
+		}
 		size += bytesOfRecord + len(content)
 		b.contents, b.times = append(b.contents, b.keep(content)), append(b.times, r.record.Time)
 		return true
@@ -141,7 +147,7 @@ func (w *writer) acknowledge(r receipt) {
 	if w.restored == 0 {
 		w.restored = r.restore
 	}
-	w.adrift = w.adrift && r.pos == 0
+	w.adrift, w.metExpiry = w.adrift && r.pos == 0, w.metExpiry || r.lapsed > 0
 	if !r.repeat {
 		w.end = max(w.end, r.pos)
 		p.reportExpired(w)

@@ -17,12 +17,13 @@ type writer struct {
 	placing
 	riding
 
-	told     told
-	closed   bool        // the nodes have heard of its close
-	adrift   bool        // its last record was dropped as expired, short of the log's end, so the replica may have started over
-	restored history.Pos // its first restore that is saved
-	end      history.Pos // the last of its own positions that is saved or declared lost
-	released uint64      // the spool offset before which all is saved
+	told      told
+	closed    bool        // the nodes have heard of its close
+	adrift    bool        // its last record was dropped as expired, short of the log's end, so the replica may have started over
+	metExpiry bool        // a node has said that some of its positions have lapsed
+	restored  history.Pos // its first restore that is saved
+	end       history.Pos // the last of its own positions that is saved or declared lost
+	released  uint64      // the spool offset before which all is saved
 
 	cursor
 	encoder
