@@ -20,15 +20,25 @@ type Block struct {
 // Import durably stores other nodes' blocks as they are, of any rooms. It
 // mends damage, and passes over blocks that hold nothing new.
 // It checks their checksums and how they link to what is held; their chains
-// were checked by the node that made them.
+// were checked by the node that made them. A short one's is checked as it is read,
+// and it is passed over too unless the store can spell it out (copy_short.go).
 func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.enterToWrite(); err != nil {
 		return err
 	}
 	defer s.calls.leave()
 	var size int64
-	for _, b := range blocks {
-		size += int64(len(b.Data))
+	blocks = slices.Clone(blocks)
+	for i := range blocks {
+		b := &blocks[i]
+		if size += int64(len(b.Data)); b.Opened == nil {
+			if b.Opened, err = block.Open(b.Data); err != nil {
+				return err
+			}
+		}
+	}
+	if blocks, err = s.founded(blocks); err != nil {
+		return err
 	}
 	done, err := s.space.Book(size)
 	if err != nil {
@@ -44,11 +54,6 @@ func (s *Store) Import(blocks []Block) (err error) {
 	var entry, framed []byte
 	var young []shelved
 	for _, b := range blocks {
-		if b.Opened == nil {
-			if b.Opened, err = block.Open(b.Data); err != nil {
-				return err
-			}
-		}
 		if needed, err := s.needs(b.Opened); err != nil {
 			return err
 		} else if !needed {

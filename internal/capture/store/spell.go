@@ -24,6 +24,8 @@ type spelling struct {
 	runs      map[RunID]*spelledRun
 	allowance int            // what is left of the weight after which a read should stop
 	cache     *spelledBlocks // nil unless it may answer from that
+	// leavesShort has reads give blocks as they are stored.
+	leavesShort bool
 	// It has no memory until it meets a short record.
 	*spellingMemory
 }
@@ -101,7 +103,7 @@ func (s *Store) spelling(room string, h *hand) *spelling {
 
 // whole returns a stored block as readers get it. That has no data if none of its records can be spelled out.
 func (sp *spelling) whole(b Block, at location) (Block, error) {
-	if !block.IsShort(b.Data) {
+	if !block.IsShort(b.Data) || sp.leavesShort {
 		return b, nil
 	}
 	if known := sp.cache.get(at); known != nil {

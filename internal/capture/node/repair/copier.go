@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -70,16 +69,18 @@ func errGone(peer string, gone []protocol.Part) error {
 }
 
 // refill is copy over all the lanes at once.
-func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part, maxAge time.Duration) ([]protocol.Part, error) {
+func (c *copier) refill(ctx context.Context, peer string, request protocol.CopyRequest) ([]protocol.Part, error) {
 	var gone [lanes][]protocol.Part
 	streams, ctx := errgroup.WithContext(ctx)
-	for lane, share := range deal(parts) {
+	for lane, share := range deal(request.Parts) {
+		request := request
+		request.Parts, request.CatchesUp = share, true
 		streams.Go(func() (err error) {
 			if err := c.streams.Acquire(ctx, 1); err != nil {
 				return err
 			}
 			defer c.streams.Release(1)
-			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), protocol.CopyRequest{Parts: share, CatchesUp: true, MaxAge: maxAge})
+			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), request)
 			return err
 		})
 	}
@@ -117,7 +118,9 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, request protocol.Cop
 	saver.SetLimit(1)
 	for count := leastPartsPerRead; len(parts) > 0; {
 		asked := parts[:min(len(parts), count)]
-		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent, CatchesUp: request.CatchesUp, MaxAge: request.MaxAge})
+		page := request
+		page.Parts = asked
+		blocks, answered, err := c.read(ctx, peer, page)
 		if err != nil {
 			return nil, errors.Join(saver.Wait(), err)
 		}

@@ -76,12 +76,27 @@ func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, er
 	if err := r.prepare(ctx, g); err != nil {
 		return nil, err
 	}
-	parts := r.parts[g]
-	r.parts[g], r.copied[g] = nil, append(r.copied[g], roomsOf(parts)...)
-	if r.urgent {
-		return r.copier.refill(ctx, r.peer.Name(), parts, 0)
+	r.copied[g] = append(r.copied[g], roomsOf(r.parts[g])...)
+	// Short blocks cost the peer next to nothing, but the store may pass over some. So they prove nothing, and it is asked again.
+	if r.m.Level >= protocol.ShortLevel && len(r.parts[g]) > 0 {
+		if _, err := r.fetch(ctx, protocol.CopyRequest{Parts: slices.Clone(r.parts[g]), AsStored: true}); err != nil {
+			return nil, err
+		}
+		if err := r.recheck(ctx, g); err != nil {
+			return nil, err
+		}
 	}
-	return r.copier.copy(ctx, r.peer, protocol.CopyRequest{Parts: parts, CatchesUp: r.catchesUp()})
+	parts := r.parts[g]
+	r.parts[g] = nil
+	return r.fetch(ctx, protocol.CopyRequest{Parts: parts})
+}
+
+func (r *round) fetch(ctx context.Context, request protocol.CopyRequest) (gone []protocol.Part, _ error) {
+	if r.urgent {
+		return r.copier.refill(ctx, r.peer.Name(), request)
+	}
+	request.CatchesUp = r.catchesUp()
+	return r.copier.copy(ctx, r.peer, request)
 }
 
 func roomsOf(parts []protocol.Part) (rooms []string) {

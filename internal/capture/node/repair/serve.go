@@ -73,7 +73,7 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 	step := func() error {
 		size, began, now := 0, time.Now(), s.store.Now()
 		for room, wants := range holdings.WantsByRoom(request.Parts) {
-			blocks, err := s.read(room, wants, request.MaxAge, copyBytes-size)
+			blocks, err := s.read(room, wants, &request, copyBytes-size)
 			if err != nil {
 				return err
 			}
@@ -101,13 +101,15 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 	return reply, err
 }
 
-func (s *server) read(room string, wants []store.Want, maxAge time.Duration, maxBytes int) ([]store.Block, error) {
-	if maxAge == 0 {
+func (s *server) read(room string, wants []store.Want, request *protocol.CopyRequest, maxBytes int) ([]store.Block, error) {
+	if request.AsStored {
+		return s.store.ReadAsStored(room, wants, maxBytes)
+	} else if request.MaxAge == 0 {
 		return s.store.Read(room, wants, maxBytes)
 	}
 	var newer []store.Want
 	for _, w := range wants {
-		w, err := s.store.Newer(room, w, s.store.Now().Add(-maxAge))
+		w, err := s.store.Newer(room, w, s.store.Now().Add(-request.MaxAge))
 		if err != nil {
 			return nil, err
 		}
