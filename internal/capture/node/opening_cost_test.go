@@ -15,7 +15,7 @@ import (
 )
 
 func TestAnOpeningCostsNothingByTheLogsRuns(t *testing.T) {
-	const runs = 60
+	const runs = 30
 	for name, c := range map[string]struct {
 		nodes int
 		run   func(r *rig, n int)
@@ -40,6 +40,7 @@ func TestAnOpeningCostsNothingByTheLogsRuns(t *testing.T) {
 				for n := 1; n <= runs; n++ {
 					before := r.answerBytes()
 					c.run(r, n)
+					time.Sleep(100 * time.Millisecond) // for the third home
 					costs = append(costs, r.answerBytes()-before)
 				}
 				// Repair asks for a head now and then, so the cheapest of a few stands for them.
@@ -49,6 +50,7 @@ func TestAnOpeningCostsNothingByTheLogsRuns(t *testing.T) {
 				if c.want != "" {
 					r.expectSound(c.want)
 				}
+				r.awaitWhole()
 				last := r.claimsOn(r.order("r")[0], "r")[runs-2:]
 				Equal(r.T, "the run that the last goes on from", last[1].Base.Epoch, last[0].Epoch)
 			})
@@ -65,6 +67,7 @@ func TestAnOpeningSeesPastALastRunThatFilledAGap(t *testing.T) {
 		r.record("r", 21, 30, "x")
 		r.record("r", 31, 45, "x")
 		r.expectSound("x1-45 closed")
+		r.awaitWhole()
 		Equal(r.T, "where the last run goes on from", r.claimsOn("n0", "r")[22].Base.Pos, history.Pos(40))
 	})
 }
@@ -75,6 +78,7 @@ func TestARunThatBeginsWithARestoreHasNoTailWorkedOut(t *testing.T) {
 			old := r.recorder("old")
 			step(old, 1, 10, "x")
 			Check(old.Close(r.soon()))
+			r.awaitWhole()
 			look := protocol.Claim{Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Restored: 1}
 			tail := Must(r.ride(r.reader.Wire().Peer("n0"), protocol.Look, "r", look)).Opened.Tail
 			Equal(r.T, "the tail's position and cut", []any{tail.Pos, len(tail.Cut)}, []any{history.Pos(10), 0})

@@ -313,6 +313,7 @@ func (r *rig) reopen(rec *recorder.Recorder, from, to int, letter string) {
 		stayFor(rec, n, n, letter)
 		r.flush(rec)
 	}
+	time.Sleep(time.Second) // for the third home, whose commit may wait for the clock
 }
 
 func TestAnOpeningLooksOnlyAtTheLastOfManyRuns(t *testing.T) {
