@@ -140,6 +140,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The capture benchmark](capture-benchmark.md) | How does one machine offer the peak to three nodes and a sweeper, with real payloads? |
 | [One home opens](one-home-opens.md) | What keeps answers true while two of three nodes only log a record? |
 | [Taking packs cheaply](taking-packs-cheaply.md) | Where does a node's CPU go on a busy day, and why did bundles go? |
+| [Spelling short records out](spelling-short-records.md) | Who turns them back into records, and what do reads, expiry and the merge pay? |
 | [Data paths that lost](data-paths-that-lost.md) | What did cells, deltas and rough blocks cost, and why aren't they built? |
 | [Installing](installing.md) | What shapes the image and the chart, and how are they checked with no containers? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
