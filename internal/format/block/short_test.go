@@ -67,7 +67,7 @@ func describe(o *block.Outline) (lines []string) {
 		line := fmt.Sprint(cell, e.OutlineDot, o.ParentsOf(e), e.Spans, string(o.Bytes(e.Payload)))
 		for _, id := range o.KeysOf(e) {
 			k, use := o.Keys[id], uses[0]
-			line += fmt.Sprint(id, k.Name, k.Hash, k.Spans, k.Found, o.Bytes(use.Before), o.Hash(use.Before), o.Bytes(use.After), o.Hash(use.After))
+			line += fmt.Sprint(id, k.Name, k.Hash, k.Spans, k.Found, string(o.Bytes(use.Before)), o.Hash(use.Before), string(o.Bytes(use.After)), o.Hash(use.After))
 			uses = uses[1:]
 		}
 		lines = append(lines, line)

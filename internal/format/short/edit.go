@@ -78,11 +78,12 @@ func (e *event) appendEdit(b, before, after []byte) []byte {
 	return b
 }
 
+// appendText appends a stepText, which is kind 0.
 func appendText(b, text []byte) []byte {
 	if len(text) == 0 {
 		return b
 	}
-	return append(field.Uints(b, uint64(len(text))<<2|stepText), text...)
+	return append(field.Uints(b, uint64(len(text))<<2), text...)
 }
 
 func (e *event) appendID(b []byte) []byte {
