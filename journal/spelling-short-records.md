@@ -10,7 +10,7 @@ Unless it says otherwise, a figure is from one run on four cores of a machine wh
 | --- | --- | --- |
 | Code that must know | The client's reads, scans and follower, the outline, exports, expiry, tails, the merge | The store, and the sweeper's stream |
 | Readers of 98968dba | Need a refusal | Get whole records |
-| A copy by repair | Rests on what its receiver may lack | Stands alone |
+| A copy by repair | Rests on what its receiver may lack | Can stand alone |
 | What went wrong | Scans took six times the CPU, the outline never jumped, and a merge hashed marks as values | A verdict reads a room several times, and each time cost the nodes |
 
 The node can, because it takes a short record only if it holds what that rests on. The stream is the exception. It passes every record, so a look back for each block would cost the nodes more than capture does. The sweeper keeps the values instead: once for all of a room's logs, and only since the last multiple of 1,024. It trusts none of them, since a wrong one breaks the chain and raises an alarm.

@@ -57,7 +57,8 @@ func (s *Store) foundedInRoom(waiting []Block) (founded []Block, _ error) {
 		before = len(founded)
 		waiting = slices.DeleteFunc(waiting, func(b Block) bool {
 			isYoung := b.Arrived.IsZero() || b.Arrived.After(oldest)
-			if b.Opened.IsShort() && !(takesShort && isYoung && f.bearsAll(b.Opened)) {
+			isFounded := !b.Opened.IsShort() || takesShort && isYoung && f.bearsAll(b.Opened)
+			if !isFounded {
 				return false
 			}
 			f.add(b.Opened)

@@ -12,7 +12,8 @@ import (
 )
 
 // Drafts and fresh blocks may hold short records. The store takes one only if it holds what that rests on, so it can
-// spell out all of its own, and it does so here for every reader: what leaves it is whole, with its chain checked.
+// spell out all of its own, and it does so here for every reader: what it returns is whole, with its chain checked.
+// Only those who can do the same get short blocks: a sweeper's stream (newblocks.go), and peers (copy_short.go).
 // Two things could break that later. Expiry keeps the values that are still needed (spell_floors.go), and
 // what damage leaves without its values counts as damaged too (spell_damage.go).
 
