@@ -19,8 +19,8 @@ import (
 
 func TestOnlySoManyWorkOrWaitHoweverLongTheirWorkHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const atOnce, asking = 2, 30
-		var begun atomic.Int64
+		const atOnce, asking = 2, 300
+		var begun, asked atomic.Int64
 		read := newTurns(atOnce).limit(func(*http.Request) (answer, error) {
 			begun.Add(1)
 			time.Sleep(time.Hour) // deaf to its context
@@ -32,7 +32,7 @@ func TestOnlySoManyWorkOrWaitHoweverLongTheirWorkHangs(t *testing.T) {
 			failures := make(chan error)
 			for range asking {
 				go func() {
-					_, err := read(httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+					_, err := read(httptest.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint("/", asked.Add(1)), nil))
 					failures <- err
 				}()
 			}
@@ -54,6 +54,40 @@ func TestOnlySoManyWorkOrWaitHoweverLongTheirWorkHangs(t *testing.T) {
 			time.Sleep(40 * time.Minute)
 		}
 		time.Sleep(time.Hour)
+	})
+}
+
+func TestAStormOfQuestionsIsAnsweredAndRepeatsHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slowReadings atomic.Int64
+		read := newTurns(8).limit(func(r *http.Request) (answer, error) {
+			began, takes := time.Now(), 100*time.Millisecond
+			if r.URL.Path == "/slow" {
+				slowReadings.Add(1)
+				takes = 10 * time.Second
+			}
+			time.Sleep(takes)
+			return began, nil
+		})
+		var askers sync.WaitGroup
+		ask := func(path string, within time.Duration) {
+			askers.Go(func() {
+				asked := time.Now()
+				began, err := read(httptest.NewRequest(http.MethodGet, path, nil))
+				if err != nil || began.(time.Time).Before(asked) || time.Since(asked) > within {
+					t.Errorf("%s, asked at %v: read from %v, answered after %v, error %v", path, asked, began, time.Since(asked), err)
+				}
+			})
+		}
+		for range 200 {
+			ask("/slow", 20*time.Second)
+			time.Sleep(time.Millisecond)
+		}
+		for room := range 200 {
+			ask(fmt.Sprint("/", room), 3*time.Second)
+		}
+		askers.Wait()
+		Equal(t, "readings of the slow question", int(slowReadings.Load()), 2)
 	})
 }
 
