@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/base/container"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/cluster/client"
@@ -132,8 +131,7 @@ func (s *serveCall) run(ctx context.Context) error {
 // watchMemory keeps garbage from taking the heap to half of what serve may use, so that only its questions can.
 func watchMemory(ctx context.Context) (isShort func() bool) {
 	const most = 4 << 30
-	allowed, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if it isn't known
-	memory := int64(min(cmp.Or(allowed, most), most))
+	memory := min(container.Memory(), most)
 	if os.Getenv("GOGC") == "" {
 		go bulk.KeepUnder(ctx, memory*3/8)
 	}

@@ -96,7 +96,7 @@ func New(ctx context.Context, options Options) *Reducer {
 	if options.Unflushed != nil {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
-	copies := cmp.Or(options.Copies, min(runtime.NumCPU(), maxCopies))
+	copies := cmp.Or(options.Copies, min(runtime.GOMAXPROCS(0), maxCopies))
 	options.Label = cmp.Or(options.Label, options.Command)
 	r := &Reducer{options: options, name: "cmd " + options.Label, slots: make(chan struct{}, copies)}
 	r.ctx, r.kill = context.WithCancelCause(ctx)

@@ -3,24 +3,15 @@ package host
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/base/container"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/debug/sweep"
-)
-
-const (
-	// sweeperFloor counts as heap, but is never touched and so costs no memory.
-	sweeperFloor = 512 << 20
-	// Past sweeperMemory, as in a long partition, the heap may grow by little between collections.
-	sweeperMemory = 2 << 30
 )
 
 // SweeperOptions configure RunSweeper.
@@ -50,25 +41,22 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 		defer release()
 	}
 
-	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
-	heapFloor := make([]byte, sweeperFloor)
+	size := sweeperSizes(container.Memory())
+	heapFloor := make([]byte, size.floor)
 	defer runtime.KeepAlive(heapFloor)
-	bulk.UseHugePages(sweeperMemory)
+	bulk.UseHugePages(size.hugePages)
+	defer container.Confine(size.usualHeap, size.mostHeap)()
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if os.Getenv("GOGC") == "" {
-		background.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
-	}
-	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
-	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
+	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, uint64(size.state))
 	expectations := sweep.NewExpectations(nodes)
 	examiner.Expect(expectations)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,
 		Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
-		Watcher: &sweep.Watcher{Source: nodes, Reducers: options.Reducers, MemoryBytes: memory / 8}, Zone: options.Zone,
+		Watcher: &sweep.Watcher{Source: nodes, Reducers: options.Reducers, MemoryBytes: uint64(size.state) / 4}, Zone: options.Zone,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

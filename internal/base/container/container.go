@@ -1,0 +1,45 @@
+// Package container sizes a process by the memory that it may use. Go itself goes by a limit on its CPU.
+package container
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"os"
+	"runtime/debug"
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"example.com/splitpoint/internal/base/bulk"
+)
+
+// Memory returns how much memory the process may use: its container's or else the machine's, or GOMEMLIMIT if that is less.
+func Memory() int64 {
+	const unknown = 8 << 30
+	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if it isn't known
+	allowed := int64(min(cmp.Or(bytes, unknown), math.MaxInt64))
+	if os.Getenv("GOMEMLIMIT") != "" {
+		allowed = min(allowed, debug.SetMemoryLimit(-1))
+	}
+	return allowed
+}
+
+// Confine has the collector aim at the usual bytes until free is called. Near the most, it takes what cores
+// it must and gives memory back at once, since the alternative is to be killed. GOGC and GOMEMLIMIT take their places.
+func Confine(usual, most int64) (free func()) {
+	before := debug.SetMemoryLimit(-1)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(most)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	var keeping sync.WaitGroup
+	if os.Getenv("GOGC") == "" {
+		keeping.Go(func() { bulk.KeepUnder(ctx, usual) })
+	}
+	return func() {
+		stop()
+		keeping.Wait()
+		debug.SetMemoryLimit(before)
+	}
+}
