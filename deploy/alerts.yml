@@ -88,6 +88,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A recorder is more than 10 seconds behind, so queries about its rooms are refused.
+      - alert: SplitpointPastCapacity
+        expr: quantile by (namespace) (0.5, splitpoint_node_shed_ratio) > 0.01
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster is past its capacity, so some rooms wait in the recorders' spools. Add nodes before those fill.
       - alert: SplitpointSilentRecorder
         expr: max by (namespace) (splitpoint_node_silent_logs) > 0
         for: 2m

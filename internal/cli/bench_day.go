@@ -35,7 +35,7 @@ answer, a lost record or a crash fails the run. A cluster that falls behind does
 		Example: `  splitpoint bench day
   splitpoint bench day --scale 0.03 --duration 40s --profiles ./profiles
   splitpoint bench day --scale 0.1 --payloads json --program ./splitpoint-old --forms hashes,bare --json
-  splitpoint bench day --scale 0.5 --surge 2 --duration 2m --storm 0 --node-down=false`,
+  splitpoint bench day --scale 0.1 --overload`,
 		Args: cobra.NoArgs,
 	}
 	b, flags := &benchDayCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
@@ -46,7 +46,13 @@ answer, a lost record or a crash fails the run. A cluster that falls behind does
 	b.setup.recorders.Spool, spools.DefValue, spools.Usage = "/dev/shm", "/dev/shm", "make the recorders' temporary spools in `DIR`"
 	flags.StringVar(&b.program, "program", "", "run the nodes, sweepers and queries from the splitpoint at `PATH`")
 	flags.BoolVar(&b.json, "json", false, "print the figures as one line of JSON, and their text to standard error")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return b.run(cmd.Context()) }
+	applyOverload := day.AddOverloadFlag(flags)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := applyOverload(); err != nil {
+			return err
+		}
+		return b.run(cmd.Context())
+	}
 	return cmd
 }
 

@@ -32,6 +32,7 @@ CAPTURE LAG is the age of the oldest vouch from a connected recorder. REPAIR LAG
 how long ago the node last held all that its peers had for it. LEVEL is the highest
 that its program knows: see "admin upgrade". FULL IN is when the disk will be full at
 the last day's traffic. A node that is ten times slower than the others is named.
+Past its capacity, the cluster says how many of its rooms wait in the recorders' spools.
 
 A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
 that it has left open. Their rooms refuse as "unflushed". Even with none open, it keeps
@@ -59,7 +60,7 @@ nodes, so it doesn't change the exit code.`,
 		if err != nil {
 			return err
 		}
-		status := clusterStatus{Health: health}
+		status := clusterStatus{Health: health, ShedPercent: shedPercent(health.Nodes)}
 		if err := status.addSilent(cmd.Context(), c); err != nil {
 			return err
 		}
@@ -79,11 +80,12 @@ nodes, so it doesn't change the exit code.`,
 
 type clusterStatus struct {
 	client.Health
-	SilentLogs int               `json:"silent_logs"`
-	Silent     []*silentRecorder `json:"silent_recorders"`
-	SealAfter  time.Duration     `json:"seal_after_ns,omitempty"`
-	NotSealing string            `json:"not_sealing,omitempty"` // why, though SealAfter is set
-	Undecided  []string          `json:"undecided,omitempty"`   // the change of the map that nodes have accepted, and that isn't in force
+	ShedPercent int               `json:"shed_percent,omitempty"`
+	SilentLogs  int               `json:"silent_logs"`
+	Silent      []*silentRecorder `json:"silent_recorders"`
+	SealAfter   time.Duration     `json:"seal_after_ns,omitempty"`
+	NotSealing  string            `json:"not_sealing,omitempty"` // why, though SealAfter is set
+	Undecided   []string          `json:"undecided,omitempty"`   // the change of the map that nodes have accepted, and that isn't in force
 	healing
 }
 
@@ -158,7 +160,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		if node.Status != nil {
 			printDamage(w, node.Status.Damage)
 		}
-		if node.Status != nil && node.Status.Stalled > 0 {
+		if node.Status != nil && node.Status.Stalled > 0 && health.ShedPercent == 0 {
 			fmt.Fprintf(w, "%s: recorders that are connected, but over 10 s behind: %d. One that is so on every node counts as cut off.\n", render.Name(node.Name), node.Status.Stalled)
 		}
 		if node.Status != nil && node.Status.Ready && node.Status.MapInDoubt {
@@ -167,6 +169,9 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		if node.Status != nil && node.Status.Erasing {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))
 		}
+	}
+	if health.ShedPercent > 0 {
+		fmt.Fprintf(w, "the cluster is past its capacity: %d%% of the rooms wait in the recorders' spools, and the others are current. A question has its room saved first. Add nodes, or lower the load.\n", health.ShedPercent)
 	}
 	health.printHealing(w)
 	printLevel(w, health.Health)
@@ -192,6 +197,17 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		fmt.Fprintf(w, "and %d more\n", more)
 	}
 	return err
+}
+
+// shedPercent is how many of the rooms recorders keep waiting, rounded up.
+func shedPercent(nodes []client.NodeHealth) int {
+	var words []protocol.Shedding
+	for _, node := range nodes {
+		if node.Status != nil {
+			words = append(words, protocol.Shedding{Partitions: node.Status.Shed})
+		}
+	}
+	return (100*protocol.AgreedShedding(words).Partitions + cluster.Partitions - 1) / cluster.Partitions
 }
 
 func fullIn(disk *protocol.Disk) string {

@@ -382,7 +382,6 @@
 - [A bound before a late parent that a restart claims exits 2](bound-before-a-claimed-late-parent-exits-2.md)
 - [A bound in another replica's gap gave a partial answer](bound-in-another-logs-gap-gives-partial-answer.md)
 - [A bounded export refused if a replica joined after the range](bounded-export-refuses-after-later-join.md)
-- [After a folder was full for a moment, a Node server saved nothing](briefly-full-folder-stops-a-node-server-saving.md)
 - [No case could be written for an `order` split across a move](case-of-an-order-split-across-a-move-cannot-be-written.md)
 - [`cat` and `export` say "no such replica" for one whose recorder is silent](cat-and-export-deny-a-replica-on-a-silent-recorder.md)
 - [`cat` and `replay` called an expired range reversed](cat-calls-an-expired-range-a-wrong-call.md)
@@ -475,7 +474,6 @@
 - [SIGQUIT killed `record`](record-dies-on-hocuspocus-sigquit.md)
 - [A live `record` with no `end` line left a reloaded replica's log closed](record-stopped-after-members-closes-the-log.md)
 - [A reload after a gap made a late parent a skip](reload-after-a-gap-makes-a-late-parent-a-skip.md)
-- [After a broken line, a repeated position made the log pass for up to date](repeat-after-broken-line-vouches.md)
 - [`replay` and `cat` differed after a check in a `whole` log](replay-differs-from-cat-after-a-whole-check.md)
 - [`replay` forgot a restored key named `*`](replay-forgets-a-restored-key-named-star.md)
 - [`replay` gave wrong hashes for a late log that opens with a check](replay-gives-wrong-hashes-if-a-late-log-opens-with-a-check.md)
@@ -483,7 +481,6 @@
 - [`bisect` exits 2 if a replica stops at the cut that another's restore claims](restore-that-claims-a-late-parent-is-a-last-word.md)
 - [`bisect` agreed on bounds in the wrong order, and suggested them](reversed-range-agrees-and-bisect-suggests-one.md)
 - [A restore from before a late parent that it claims is held against the state after it](rollback-to-before-a-claimed-parent-blames-a-healthy-replica.md)
-- [A run that waited for `record` to start was laid after its successor](runs-written-while-record-starts-are-dated-late.md)
 - [Seal turns a lost tail into agree or a later culprit](seal-turns-a-lost-tail-into-agree-or-a-later-culprit.md)
 - [A seal makes a skip of a parent that was on its way](sealed-log-with-a-parent-in-flight-is-called-skipped.md)
 - [A second `end` line closed a log that had lost its last line](second-end-line-closes-a-log-in-doubt.md)
@@ -523,8 +520,6 @@
 - [`--until TIME` passed over a gap in which the clock had stepped back](until-passes-over-a-gap-in-which-the-clock-stepped-back.md)
 - [Any `--until` revived a wrong replica that had been replaced](until-revives-a-replica-that-was-replaced.md)
 - [`--until TIME` names a skip before a move with no `from` and a late parent](until-time-blames-a-move-with-no-from.md)
-- [`record` never vouched for a busy writer of whole pages](writer-of-whole-pages-is-never-vouched-for.md)
-- [A writer that flushed each line passed for one that buffers](writer-that-flushes-each-line-passes-for-buffered.md)
 - [A Yjs document was asked for no check once `record` had restarted](yjs-is-asked-no-check-after-record-restarts.md)
 
 ## Fixed, tested in `internal/cluster/client`
@@ -719,6 +714,7 @@
 - [A pinned address died when a late run arrived](pinned-address-dies-when-a-late-run-arrives.md)
 - [A second sign-in got a bare 405](second-sign-in-gets-a-bare-405.md)
 - [`serve` logged an export that was denied](serve-logs-an-export-that-was-denied.md)
+- [`serve` turned away most of a storm of questions](serve-turns-away-a-storm-of-questions.md)
 - [A token file with a byte order mark locked everyone out](token-file-with-a-byte-order-mark-locks-everyone-out.md)
 
 ## Fixed, tested in `internal/debug/sweep`
@@ -1100,6 +1096,14 @@
 - [An upgrade from the first release passed for a restore of all nodes](upgrade-passes-for-a-restore-of-all.md)
 - [A replica that moved during the upgrade got its runs in the wrong order](upgrade-reorders-moved-replica.md)
 
+## Fixed, tested in `internal/send/feed`
+
+- [After a folder was full for a moment, a Node server saved nothing](briefly-full-folder-stops-a-node-server-saving.md)
+- [After a broken line, a repeated position made the log pass for up to date](repeat-after-broken-line-vouches.md)
+- [A run that waited for `record` to start was laid after its successor](runs-written-while-record-starts-are-dated-late.md)
+- [`record` never vouched for a busy writer of whole pages](writer-of-whole-pages-is-never-vouched-for.md)
+- [A writer that flushed each line passed for one that buffers](writer-that-flushes-each-line-passes-for-buffered.md)
+
 ## Fixed, tested in `internal/send/spool`
 
 - [A server from the same disk image excused one that was cut off](cloned-disk-excuses-a-cut-off-server.md)
@@ -1125,6 +1129,7 @@
 - [A spool disk that was frozen at the start kept a recorder from saving anything](disk-frozen-at-the-start-stops-all-saving.md)
 - [Each gap held its log back for a whole round](each-gap-delays-log-by-a-round.md)
 - [New records at expired positions were acknowledged and thrown away](expired-positions-acknowledged-unsaved.md)
+- [A busy fleet that stopped at once was taken for silent](fleet-that-stops-at-once-is-taken-for-silent.md)
 - [Of several errors, `Flush` only ever returned the first](flush-forgets-every-error-but-the-first.md)
 - [An input couldn't fill a gap if its `members` line came a moment early](gap-fill-after-members-line-refused.md)
 - [An input that filled a gap wasn't compared with what lay beyond it](gap-filling-input-overwrites-unchecked.md)

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
@@ -22,20 +24,28 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 // Busy lists the rooms that may be getting many records.
 func (n *Node) Busy() []string { return n.store.Busy() }
 
+// followStep is how long one turn takes, of a call about thousands of rooms.
+const followStep = 5 * time.Millisecond
+
 func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowRequest, reply *protocol.FollowWriter) error {
 	if err := calls.CheckBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err
 	}
-	return n.schedule.Reading(schedule.Sweep).Do(ctx, func() error {
-		var memory store.RoomMemory
-		for i := 0; i < len(requests) && len(reply.Body) < calls.ReplyBytes && ctx.Err() == nil; i++ {
-			reply.Room()
-			if err := n.followRoom(&requests[i], &memory, reply); err != nil {
-				return err
+	var memory store.RoomMemory
+	hasMore := func() bool { return len(requests) > 0 && len(reply.Body) < calls.ReplyBytes }
+	for hasMore() {
+		err := n.schedule.Reading(schedule.Sweep).Do(ctx, func() (err error) {
+			for began := time.Now(); err == nil && hasMore() && time.Since(began) < followStep; requests = requests[1:] {
+				reply.Room()
+				err = n.followRoom(&requests[0], &memory, reply)
 			}
+			return cmp.Or(err, ctx.Err())
+		})
+		if err != nil {
+			return err
 		}
-		return ctx.Err()
-	})
+	}
+	return nil
 }
 
 func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMemory, reply *protocol.FollowWriter) error {

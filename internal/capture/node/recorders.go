@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
@@ -15,9 +16,12 @@ import (
 
 // vouch adds to the roll's reply what a recorder must know of the node.
 func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
+	if request.Yields && request.Echo != (protocol.Token{}) { // before an echo it may have heard no node
+		n.shedder.Heed(request.Shed, time.Now())
+	}
 	reply, err := n.roll.Vouch(ctx, from, request)
 	reply.Map, reply.Refuses = n.view.Map().Version, n.wear.Behind() && !n.standing.mayAcknowledge()
-	reply.Incarnations = n.wear.Incarnations()
+	reply.Incarnations, reply.Shedding = n.wear.Incarnations(), n.shedding()
 	if !n.store.Saturated() {
 		reply.Backlog = 0
 	}
@@ -37,10 +41,11 @@ func (n *Node) speaksForRoll(partition cluster.Partition) error {
 	return nil
 }
 
-func (n *Node) callRoll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (protocol.RollReply, error) {
+func (n *Node) callRoll(ctx context.Context, from *wire.Session, partition cluster.Partition) (protocol.RollReply, error) {
 	if err := n.speaksForRoll(partition); err != nil {
 		return protocol.RollReply{}, err
 	}
+	defer n.promote(from, partition)()
 	return n.roll.Call(ctx, partition, n.store.Saturated())
 }
 
@@ -48,7 +53,15 @@ func (n *Node) muster(ctx context.Context, from *wire.Session, request protocol.
 	if err := n.speaksForRoll(request.Partition); err != nil {
 		return protocol.MusterReply{}, err
 	}
+	defer n.promote(from, request.Partition)()
 	return n.roll.Muster(ctx, from, request)
+}
+
+func (n *Node) poke(ctx context.Context, from *wire.Session, request protocol.PokeRequest) (bool, error) {
+	if request.Partition != nil {
+		defer n.promote(from, *request.Partition)()
+	}
+	return n.roll.Poke(ctx, from, request)
 }
 
 func (n *Node) readRegistry(ctx context.Context, _ *wire.Session, query protocol.RegistryQuery) ([]protocol.Row, error) {

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -12,9 +14,31 @@ import (
 func (n *Node) load() (load schedule.Load) {
 	if s := n.loaded.Load(); s != nil {
 		load.Queue, load.PackTime = s.Waits()
+		load.IsPressed = s.IsPressed()
 	}
-	load.OpeningsQueue = n.cluster.IsBacklogged()
+	// The rooms of a fleet that starts are all new, and their first sweeps would take most of the node just then.
+	load.IsPressed = load.IsPressed || n.cluster.IsBacklogged()
+	// What has been shed must get the spare cores, and only a short queue tells that there are any.
+	load.IsPressed = load.IsPressed || n.shedder.IsOn()
 	return load
+}
+
+// shedding is the node's word on which rooms should wait.
+func (n *Node) shedding() protocol.Shedding {
+	var queue time.Duration
+	if n.roll.MostYield() { // or the few that do would lose nearly all their share to the rest
+		queue = n.load().Queue
+	}
+	return n.shedder.Word(queue, time.Now())
+}
+
+// promote has a partition saved during someone's call about it. A sweeper's would promote them all.
+func (n *Node) promote(from *wire.Session, p cluster.Partition) (leave func()) {
+	if classOf(from) != schedule.Page {
+		return func() {}
+	}
+	end := n.shedder.Promote(p, time.Now())
+	return func() { end(time.Now()) }
 }
 
 // Uses returns how each class of the node's work is faring.

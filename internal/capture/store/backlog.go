@@ -25,6 +25,7 @@ type backlog struct {
 
 	running atomic.Bool // not while the log is replayed: a quick start comes first
 	bytes   atomic.Int64
+	leaving atomic.Int64 // bytes of the drafts that are becoming blocks. It changes under mu
 	clock   atomic.Int64
 	wake    chan struct{} // tells the regrouper to look
 
@@ -32,7 +33,6 @@ type backlog struct {
 	waiting dueHeap
 	young   []youngDraft // in the order that they began (newblocks_drafts.go)
 	ready   []*draft
-	leaving int64          // bytes of the drafts that are becoming blocks
 	sealed  int            // drafts so far
 	gone    int            // of those; they go in the order that they were sealed
 	pins    map[uint64]int // commits that a draft or a call in progress depends on
@@ -127,7 +127,8 @@ func (b *backlog) queue(d *draft) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	d.busy = d.records >= smallDraft && b.clock.Load()-d.began < b.horizon/2
-	b.ready, b.leaving, b.sealed = append(b.ready, d), b.leaving+d.counted, b.sealed+1
+	b.ready, b.sealed = append(b.ready, d), b.sealed+1
+	b.leaving.Add(d.counted)
 	b.poke()
 }
 
@@ -135,11 +136,16 @@ func (b *backlog) queue(d *draft) {
 func (b *backlog) nextDue(now int64, all bool) *draft {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit*7/8) {
+	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving.Load() <= b.limit*7/8) {
 		return nil
 	}
 	return heap.Pop(&b.waiting).(due).draft
 }
+
+// pressure is how much sealed drafts take of the memory that is kept for them, from 0 to 1.
+func (b *backlog) pressure() float64 { return min(float64(b.leaving.Load())/float64(b.limit/8+1), 1) }
+
+func (b *backlog) isPressed() bool { return b.pressure() > 0.5 }
 
 // takeReady returns sealed drafts, of about the given size in all.
 func (b *backlog) takeReady(bytes int64) (drafts []*draft) {
@@ -158,7 +164,7 @@ func (b *backlog) discharge(drafts []*draft) {
 	defer b.mu.Unlock()
 	for _, d := range drafts {
 		b.release(d.pin)
-		b.leaving -= d.counted
+		b.leaving.Add(-d.counted)
 		b.bytes.Add(-d.counted)
 	}
 	b.gone += len(drafts)

@@ -9,20 +9,17 @@ import (
 // disk, and how long they have taken in all. Both are zero while no packs come. It is quick.
 func (s *Store) Waits() (queue, inAll time.Duration) {
 	g, now := s.ingest, time.Now()
-	queue = g.queued.mean(now, queueCounts)
-	if g.backlog.bytes.Load() >= g.backlog.limit { // no pack gets far enough to tell
-		queue = max(queue, fullMemoryWait)
-	}
-	return queue, g.took.mean(now, packTimeCounts)
+	return g.queued.mean(now, queueCounts), g.took.mean(now, packTimeCounts)
 }
+
+// IsPressed reports whether the making of blocks has fallen behind, so that packs will soon wait for memory. It is quick.
+func (s *Store) IsPressed() bool { return s.backlog.isPressed() }
 
 const (
 	// A measure counts for so long when no packs come.
 	queueCounts, packTimeCounts = 250 * time.Millisecond, time.Second
 	// About so many packs make a measure. That of the queue must follow it closely, since work is let in by it.
 	packsOfQueue, packsOfPackTime = 4, 32
-
-	fullMemoryWait = time.Second
 )
 
 // lately is a mean of times that forgets. An update that loses a race is no loss.

@@ -48,7 +48,7 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 	defer h.close()
 	sp := s.spelling(room, &h)
 	defer sp.release()
-	for rested := time.Now(); len(used) > 0; yieldAfter(&rested) {
+	for rested := time.Now(); len(used) > 0; yieldAfter(leastSpell, &rested) {
 		group := used[:fitInOne(used)]
 		var made []joinedBlock
 		var failure error

@@ -177,6 +177,8 @@ type Stretch struct {
 	Waits Spread[time.Duration]
 	// Behind is the age of the oldest unsaved record at the end.
 	Behind time.Duration
+	// Due counts the records that were due, and Prompt those of them that waited under two seconds.
+	Due, Prompt int64
 }
 
 // Between sums up what is known so far.
@@ -188,7 +190,10 @@ func (a *Acks) Between(from, to time.Duration) (sum Stretch) {
 	var waits []time.Duration
 	note := func(s *sample, waitedUntil time.Duration) {
 		if s.due >= from && s.due < to {
-			waits = append(waits, waitedUntil-s.due)
+			waits, sum.Due = append(waits, waitedUntil-s.due), sum.Due+s.records
+			if waitedUntil-s.due < 2*time.Second {
+				sum.Prompt += s.records
+			}
 		}
 		if waitedUntil >= to {
 			sum.Behind = max(sum.Behind, to-s.due)

@@ -165,7 +165,7 @@ func (r *run) stages(ctx context.Context, parts *sync.WaitGroup) []stage {
 func (r *run) narrate(ctx context.Context) {
 	for at := momentEvery; wait.For(ctx, at-time.Since(r.began)) == nil; at += momentEvery {
 		m := r.moment(at)
-		r.say("%4.0f s %9.0f saved a second, the oldest unsaved is %.1f s old", m.At, m.Saved, m.Behind)
+		r.say("%4.0f s %9.0f saved a second of %.0f, the oldest unsaved is %.1f s old%s", m.At, m.Saved, m.Offered, m.Behind, r.shedNote(ctx))
 	}
 }
 

@@ -3,6 +3,7 @@ package day
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -75,6 +76,21 @@ func (r *run) weigh(ctx context.Context) {
 		r.figures.Bytes.AtRest = ratio(float64(stored), float64(read.Records)*float64(r.cluster.Copies()))
 	}
 	r.figures.Bytes.IndexShare = ratio(index, blocks)
+}
+
+// shedNote says how many of the rooms each node sheds, if any does.
+func (r *run) shedNote(ctx context.Context) string {
+	if r.Surge == 1 {
+		return ""
+	}
+	var percents []float64
+	for _, node := range r.cluster.Nodes {
+		percents = append(percents, 100*scrape(ctx, node)["splitpoint_node_shed_ratio"])
+	}
+	if sum(percents) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", the nodes shed %.0f%%", percents)
 }
 
 // scrape returns nil for a process that doesn't answer soon.

@@ -76,6 +76,24 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`")
 }
 
+// overloadFlags are what --overload stands for. Only real recorders shed rooms, so the nodes must be small enough for those to overload them.
+var overloadFlags = map[string]string{
+	"surge": "2", "duration": "2m", "packed": "0", "node-cores": "1", "node-down": "false", "storm": "0", "sick": "0", "patience": "2m",
+}
+
+// AddOverloadFlag adds --overload. Call what it returns once the flags are parsed.
+func AddOverloadFlag(flags *pflag.FlagSet) (apply func() error) {
+	isSet := flags.Bool("overload", false, "offer twice the load for two minutes, all through real recorders, to nodes of one core; give the greatest --scale that those hold")
+	return func() (err error) {
+		for name, value := range overloadFlags {
+			if *isSet && !flags.Changed(name) {
+				err = errors.Join(err, flags.Set(name, value))
+			}
+		}
+		return err
+	}
+}
+
 // Validate says why there can be no such day.
 func (o *Options) Validate() error {
 	switch {

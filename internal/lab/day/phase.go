@@ -132,16 +132,22 @@ type Moment struct {
 	At     float64 `json:"at_s"`     // after the day's start
 	Saved  float64 `json:"saved"`    // records a second
 	Behind float64 `json:"behind_s"` // the age of the oldest unsaved record
+	// Offered is the records a second that were due, and Prompt the percentage of those that waited under two seconds.
+	Offered float64 `json:"offered"`
+	Prompt  float64 `json:"prompt"`
 }
 
 func (r *run) moment(at time.Duration) Moment {
 	m := Moment{At: (at - r.WarmUp).Seconds()}
+	var due, prompt int64
 	for _, acks := range []*bench.Acks{r.realAcks, r.packedAcks} {
 		if acks != nil {
 			s := acks.Between(at-momentEvery, at)
 			m.Saved, m.Behind = m.Saved+float64(s.Saved)/momentEvery.Seconds(), max(m.Behind, s.Behind.Seconds())
+			due, prompt = due+s.Due, prompt+s.Prompt
 		}
 	}
+	m.Offered, m.Prompt = float64(due)/momentEvery.Seconds(), 100*ratio(float64(prompt), float64(due))
 	return m
 }
 

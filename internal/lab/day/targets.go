@@ -23,7 +23,7 @@ func (f *Figures) measured(name string, value, goal float64, unit string) {
 // share is a target for how many of some answers are good. With none, it is left out.
 func (f *Figures) share(name string, good, all outcomes, goal float64) {
 	if value := good.percentOf(all); len(all) > 0 {
-		f.Targets = append(f.Targets, Target{Name: fmt.Sprintf("%s (%d)", name, len(all)), Value: value, Goal: goal, Unit: "%", Met: value >= goal})
+		f.atLeast(fmt.Sprintf("%s (%d)", name, len(all)), value, goal, "%")
 	}
 }
 
@@ -35,15 +35,31 @@ func (f *Figures) addCaptureTargets() {
 		f.atMost("longest ack", f.longestAck(), 2000, "ms")
 		return
 	}
-	// The usual load stands for the cluster's capacity.
-	usual, least := f.Options.Rate*f.Options.Scale, -1.0
+	f.addSurgeTargets()
+}
+
+func (f *Figures) atLeast(name string, value, goal float64, unit string) {
+	f.Targets = append(f.Targets, Target{Name: name, Value: value, Goal: goal, Unit: unit, Met: value >= goal})
+}
+
+// addSurgeTargets takes the usual load for the cluster's capacity, so --scale should be the greatest that it holds.
+func (f *Figures) addSurgeTargets() {
+	var saved, prompt, shrinking []float64
 	for _, m := range f.Timeline {
-		if m.At <= f.Options.Duration.Seconds() && (least < 0 || m.Saved < least) {
-			least = m.Saved
+		if m.At <= f.Options.Duration.Seconds() {
+			saved, prompt = append(saved, m.Saved), append(prompt, m.Prompt*m.Offered/100)
+		} else {
+			shrinking = append(shrinking, 100*ratio(m.Saved, m.Offered))
 		}
 	}
-	percent := 100 * max(least, 0) / usual
-	f.Targets = append(f.Targets, Target{Name: "least saved, of the usual", Value: percent, Goal: 90, Unit: "%", Met: percent >= 90})
+	usual := f.Options.Rate * f.Options.Scale
+	if len(saved) > 0 {
+		f.atLeast("least saved, of the usual", 100*slices.Min(saved)/usual, 90, "%")
+		f.atLeast("saved within 2 s, of the usual", 100*sum(prompt)/float64(len(prompt))/usual, 50, "%")
+	}
+	if len(shrinking) > 0 {
+		f.atLeast("least saved afterwards, of the offered", slices.Min(shrinking), 100, "%")
+	}
 }
 
 func (f *Figures) addAnswerTargets() {
@@ -122,6 +138,7 @@ func (f *Figures) addLimits() {
 		}
 	}
 	l := f.Layout
+	limit(f.Options.Surge > 1 && f.Options.Packed > 0, "packed senders can't shed rooms, as recorders do: use --overload")
 	limit(f.Stockouts > 0, "the packs ran out %d times", f.Stockouts)
 	limit(f.JoinWaitSeconds > f.Options.Duration.Seconds()/20, "late packs waited %.0f s for a core to be joined on", f.JoinWaitSeconds)
 	unmade := f.worst(func(p *Phase) float64 { return ratio(float64(p.Fleet.Unmade), float64(p.Fleet.Records+p.Fleet.Unmade)) })

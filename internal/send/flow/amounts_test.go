@@ -129,7 +129,7 @@ func TestStreamsShareTheirRoom(t *testing.T) {
 				}
 			}
 			r.Streamed(c.underWay)
-			if share := r.StreamShare(); begun != c.begun || share != c.share {
+			if share := r.StreamShare(time.Time{}); begun != c.begun || share != c.share {
 				t.Errorf("%d streams get %d bytes each, want %d and %d", begun, share, c.begun, c.share)
 			}
 		})

@@ -4,6 +4,7 @@
 //	When is the next round?        NextRound                 rounds.go
 //	How much of a log goes in it?  Hot, Allow                portion.go
 //	How much may be under way?     Full, StreamShare         window.go
+//	Which logs wait their turn?    Shedding                  shedding.go
 //	Which nodes get a run?         Plan                      plan.go
 //
 // The answers rest on two measures: how each node answers (node.go), and how
@@ -20,14 +21,16 @@ const RetryDelay = 50 * time.Millisecond
 
 // Flow is one recorder's flow control. Its zero value is ready, and it is safe for concurrent use.
 type Flow struct {
-	mu     sync.Mutex
-	rounds rounds
-	window window
-	strain strain
-	rush   rush
+	mu       sync.Mutex
+	rounds   rounds
+	window   window
+	strain   strain
+	rush     rush
+	shedding shedding
 
 	nodes      map[string]*node
 	answeredAt time.Time // when any node last answered a pack
+	reachedAt  time.Time // or a call of any kind
 
 	// What the nodes say of the cluster's other recorders.
 	recorders   int

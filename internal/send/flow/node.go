@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 const (
@@ -39,6 +41,9 @@ type node struct {
 
 	behindAt   time.Time
 	restsUntil time.Time
+
+	sheds   protocol.Shedding
+	shedsAt time.Time
 }
 
 // node needs f.mu.
@@ -87,11 +92,20 @@ func (f *Flow) Reached(name string, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := f.node(name)
-	n.answering = true
+	n.answering, f.reachedAt = true, now
 	if n.failing { // a node that is spared gets no pack with which to show that it is back
 		n.restart(now)
 	}
 }
+
+// IsInTouch reports whether some node has lately answered a call. Vouches are far more frequent than that.
+func (f *Flow) IsInTouch(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.isInTouch(now)
+}
+
+func (f *Flow) isInTouch(now time.Time) bool { return now.Sub(f.reachedAt) < protocol.MaxLag }
 
 // Missed notes that a call of any kind has failed, or is overdue.
 func (f *Flow) Missed(name string) {
@@ -157,8 +171,11 @@ func (f *Flow) TakesRiders(name string, now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := f.node(name)
-	isSpared := now.Sub(n.behindAt) < minBehind || now.Before(n.restsUntil)
-	return n.takesPacks(now) && !isSpared
+	return n.takesPacks(now) && !n.isSpared(now)
+}
+
+func (n *node) isSpared(now time.Time) bool {
+	return now.Sub(n.behindAt) < minBehind || now.Before(n.restsUntil)
 }
 
 // AnswerDue reports whether a prompt node has yet to answer a pack.

@@ -3,6 +3,7 @@ package flow
 import (
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -24,8 +25,9 @@ const (
 
 // Backlog is what a log has yet to send.
 type Backlog struct {
-	Bytes uint64
-	Since time.Time // about when the oldest of it came
+	Partition cluster.Partition
+	Bytes     uint64
+	Since     time.Time // about when the oldest of it came
 }
 
 // After returns the Since of what is left once some bytes are sent. It takes the records to have come evenly.
@@ -53,7 +55,8 @@ func (f *Flow) Allow(b Backlog, now time.Time) (bytes int, ok bool) {
 	defer f.mu.Unlock()
 	bytes = wholeBytes
 	if slice := f.slice(b, now); slice < b.Bytes {
-		bytes, f.rounds.sliced = int(slice), true
+		bytes = int(slice)
+		f.rounds.sliced = f.rounds.sliced || !f.shedding.releases(now) // those rounds have a pace of their own
 	}
 	return bytes, !f.Full()
 }
@@ -62,7 +65,12 @@ func (f *Flow) Allow(b Backlog, now time.Time) (bytes int, ok bool) {
 // of its distance from the others. Elsewhere slices grow with the backlog, since saving may just be slow. It needs f.mu.
 func (f *Flow) slice(b Backlog, now time.Time) uint64 {
 	waited := now.Sub(b.Since)
-	if waited <= leastSlice || !f.strain.overloaded(now) {
+	switch {
+	case waited <= leastSlice, f.shedding.agreed.Promotes(b.Partition):
+		return b.Bytes
+	case f.shedding.releases(now):
+		return min(max(uint64(float64(b.Bytes)*float64(f.releasedSlice(now))/float64(waited)), leastReleasedBytes), b.Bytes)
+	case !f.strain.overloaded(now):
 		return b.Bytes
 	}
 	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8)

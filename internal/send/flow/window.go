@@ -80,7 +80,11 @@ func (f *Flow) StreamSaved(took time.Duration, now time.Time) {
 }
 
 // StreamShare is how large the next run may be, of a stream that has begun.
-func (f *Flow) StreamShare() int {
-	even, free := (StreamBytes>>f.window.halvings.Load())/f.window.streams.Load(), StreamBytes-f.window.streamed.Load()
+func (f *Flow) StreamShare(now time.Time) int {
+	halvings := f.window.halvings.Load()
+	if !f.Shedding(now).IsZero() { // or an import would have the nodes shed ever more live rooms
+		halvings = mostHalvings
+	}
+	even, free := (StreamBytes>>halvings)/f.window.streams.Load(), StreamBytes-f.window.streamed.Load()
 	return int(max(min(even, free, maxRunBytes), minRunBytes))
 }

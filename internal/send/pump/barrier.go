@@ -18,6 +18,10 @@ type barrier struct {
 	flush  bool      // the host waits, so rounds don't, and recovered logs count in full
 	waits  []awaited // nil until it is raised
 	passed chan struct{}
+
+	// While the nodes shed, a vouch that a reader waits for comes as soon as the promoted logs are saved.
+	urged    []awaited
+	relieved chan struct{}
 }
 
 type awaited struct {
@@ -29,7 +33,7 @@ type awaited struct {
 // newBarrier marks all that was accepted before the call. Its cost grows with
 // the logs that have work left, not with idle ones.
 func (p *pump) newBarrier(ctx context.Context, flush bool, before func(), checks ...protocol.RoomDigest) *barrier {
-	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{})}
+	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{}), relieved: make(chan struct{})}
 	raise := func() {
 		if flush || !p.recorder.missed.Load() {
 			p.raise(b)
@@ -58,12 +62,16 @@ func (p *pump) vouchBarrier(ctx context.Context, awaited bool, checks []protocol
 			p.awaitedUntil = time.Now().Add(awaitedFor)
 		}
 	}, checks...)
+	relieved := b.relieved
 	return func(patience time.Duration) ([]cluster.Partition, error) {
-		answer := make(chan []cluster.Partition, 1)
+		answer := make(chan []cluster.Partition, 2)
 		for impatient := time.After(patience); ; {
 			select {
 			case <-b.passed:
 				return nil, nil
+			case <-relieved:
+				relieved = nil
+				p.post(func() { answer <- b.behind(p) })
 			case <-impatient:
 				p.post(func() { answer <- b.behind(p) })
 			case behind := <-answer:
@@ -141,6 +149,9 @@ func (p *pump) raise(b *barrier) {
 		}
 	}
 	p.barriers = append(p.barriers, b)
+	if time.Now().Before(p.awaitedUntil) {
+		p.urge(b)
+	}
 }
 
 func (p *pump) flushing() bool {
@@ -152,6 +163,7 @@ func (p *pump) passBarriers() {
 		for len(b.waits) > 0 && b.isPast(&b.waits[0]) {
 			b.waits = b.waits[1:]
 		}
+		p.relieve(b)
 		passed := len(b.waits) == 0 && p.hasRetold()
 		if passed {
 			for w := range p.suspects {

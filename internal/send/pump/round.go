@@ -10,6 +10,7 @@ import (
 type round struct {
 	*pump
 	now          time.Time
+	shed         shedRound
 	reader       *reader
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[declaration]
@@ -17,7 +18,7 @@ type round struct {
 	holdsRecords bool
 }
 
-// round starts the next step of each ready log. Those for which there is no room stay first in line.
+// round starts the next step of each ready log. Those that are shed, or for which there is no room, stay first in line.
 func (p *pump) round() {
 	p.ridersDue = time.Time{}
 	p.takeSteps(false)
@@ -28,10 +29,10 @@ func (p *pump) runErrands() { p.takeSteps(true) }
 
 func (p *pump) takeSteps(holdsRecords bool) {
 	r, ready := round{pump: p, now: time.Now(), reader: newReader(), holdsRecords: holdsRecords}, p.ready
-	p.ready, p.errandsDue = p.spare, time.Time{}
+	p.ready, p.errandsDue, r.shed = p.spare, time.Time{}, p.beginShedRound(holdsRecords, r.now)
 	for _, w := range ready {
 		w.listed = false
-		if !r.step(w) {
+		if r.isShed(w) || !r.step(w) {
 			p.list(w)
 		}
 	}

@@ -88,7 +88,7 @@ const (
 // offer has some of an outbox's unread bytes sent. Those that join a batch may wait for ship.
 func (s *sender) offer(o outbox, bytes uint64, r *reader, now time.Time) uptake {
 	c := o.offsets()
-	from, backlog := c.unread, flow.Backlog{Bytes: bytes, Since: c.waiting}
+	from, backlog := c.unread, flow.Backlog{Partition: c.partition, Bytes: bytes, Since: c.waiting}
 	if c.halted() || s.flow.Hot(backlog, now) {
 		return s.offerAlone(o)
 	}

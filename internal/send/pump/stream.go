@@ -77,10 +77,14 @@ func (s *stream) run() error {
 	return s.latest.wait()
 }
 
-func (s *stream) needed() bool { return s.cursor.halted() || s.flow.Hot(s.backlog(), time.Now()) }
+// needed leaves it to the next round whether a log that the nodes shed has to wait.
+func (s *stream) needed() bool {
+	now := time.Now()
+	return s.cursor.halted() || s.flow.Hot(s.backlog(), now) && !s.flow.Shedding(now).Holds(s.cursor.partition)
+}
 
 func (s *stream) backlog() flow.Backlog {
-	return flow.Backlog{Bytes: s.outbox.unsent().Size(), Since: s.cursor.waiting}
+	return flow.Backlog{Partition: s.cursor.partition, Bytes: s.outbox.unsent().Size(), Since: s.cursor.waiting}
 }
 
 // launch reads the next run, and hands it on.
@@ -88,7 +92,7 @@ func (s *stream) launch() {
 	b, c := newBatch(), s.cursor
 	var added bool
 	unread, backlog := c.unread, s.backlog()
-	share := s.flow.StreamShare()
+	share := s.flow.StreamShare(time.Now())
 	done := s.read(share, func(r *reader) {
 		s.flow.Streamed(share)
 		added = s.outbox.fill(b, r, share)

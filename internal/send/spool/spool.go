@@ -330,6 +330,13 @@ func (s *Spool) Bytes() int64 {
 	return int64(s.held) * pageBytes
 }
 
+// IsTight reports whether entries that wait much longer may be lost, for lack of room or of a sound disk.
+func (s *Spool) IsTight() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held > s.limit*3/4 || s.trouble.Load() != nil
+}
+
 // Trouble says why entries are less safe than they should be, if they are: the
 // disk's last failure, unless what failed has been written since, or the lack of shared memory.
 func (s *Spool) Trouble() error {

@@ -48,6 +48,7 @@ type session struct {
 	touched    moment
 	backlog    time.Duration
 	buffered   bool
+	yields     bool
 	checks     []protocol.RoomDigest // the room of each poke that waits for checks
 	prefix     *cluster.Prefix       // of its first call, or nil
 	connection context.Context       // nil if it has never called
@@ -140,7 +141,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
-	s.buffered = request.Buffered
+	s.buffered, s.yields = request.Buffered, request.Yields
 	issued := moment(request.Echo.Serial)
 	echoes := request.Echo.Life == r.life && issued > 0 && issued < s.touched
 	if echoes {
@@ -170,7 +171,8 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 	return reply, ctx.Err()
 }
 
-func (r *Roll) poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {
+// Poke answers protocol.Poke.
+func (r *Roll) Poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.session(request.Session)

@@ -28,9 +28,8 @@ type Load struct {
 	Queue time.Duration
 	// PackTime is how long they take in all, which shows a shortage of the disk's time too.
 	PackTime time.Duration
-	// OpeningsQueue says that more logs wait to be opened than a coordinator takes at once. The rooms
-	// of a fleet that starts are all new, and their first sweeps would take most of the node just then.
-	OpeningsQueue bool
+	// IsPressed says that capture has other work that has fallen behind: making blocks, opening logs, or the rooms that are shed.
+	IsPressed bool
 }
 
 type rule struct {
@@ -45,7 +44,7 @@ type rule struct {
 }
 
 func (r *rule) tolerates(l Load) bool {
-	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !l.OpeningsQueue)
+	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !l.IsPressed)
 }
 
 const (

@@ -5,7 +5,7 @@
 //   - At any load it gets its floor, so that nothing starves.
 //   - Where classes want the same core, floors come first, and then ranks.
 //
-// classes.go has the figures, and policy.go the decisions.
+// classes.go has the figures, and policy.go the decisions. If capture alone is too much, a [Shedder] has some rooms wait.
 package schedule
 
 import (

@@ -1,0 +1,79 @@
+package pump
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/flow"
+)
+
+// shedRound is which logs one round passes over.
+type shedRound struct {
+	protocol.Shedding
+	isEarly bool // it is only for promoted logs
+}
+
+func (p *pump) beginShedRound(holdsRecords bool, now time.Time) shedRound {
+	s := shedRound{Shedding: p.shedding(now)}
+	switch {
+	case s.IsZero():
+		p.fullRoundDue = time.Time{}
+	case holdsRecords: // errands are few, and a run needs several before its first records
+	case now.Before(p.fullRoundDue):
+		s.isEarly = true
+	default:
+		p.fullRoundDue = now.Add(flow.ShedInterval)
+	}
+	return s
+}
+
+// shedding returns which logs are to wait in the spool, so that the nodes can keep the others current.
+// None do while the host waits for all to be saved.
+func (p *pump) shedding(now time.Time) protocol.Shedding {
+	s := p.link.Flow.Shedding(now)
+	if s.IsZero() || p.flushing() || !p.recorder.yields() {
+		return protocol.Shedding{}
+	}
+	return s
+}
+
+// yields reports whether logs may wait. A full spool would hold up a host that waits for room, and with it all its rooms. Any other would lose records.
+func (r *Recorder) yields() bool { return !r.options.WaitWhenFull && !r.spool.IsTight() }
+
+// urge has the promoted logs saved at once that a reader's barrier waits for.
+func (p *pump) urge(b *barrier) {
+	s := p.shedding(time.Now())
+	for _, w := range b.waits {
+		if s.Promotes(w.partition) && !b.isPast(&w) {
+			b.urged, p.hurry = append(b.urged, w), true
+		}
+	}
+}
+
+// relieve takes each of their further steps at once too, and tells the barrier's vouch when they are done.
+func (p *pump) relieve(b *barrier) {
+	if len(b.urged) == 0 {
+		return
+	}
+	if b.urged = slices.DeleteFunc(b.urged, func(w awaited) bool { return b.isPast(&w) }); len(b.urged) == 0 {
+		close(b.relieved)
+	}
+	if slices.ContainsFunc(b.urged, func(w awaited) bool { return w.writer.listed }) {
+		p.urgedDue = true
+	}
+}
+
+// isShed reports whether a run is to take no step for now. Its opening waits too: the run
+// before it may not have closed, and an opening that can't go on from a close costs far more.
+func (r *round) isShed(w *writer) bool {
+	switch {
+	case !r.shed.Covers(w.partition) && !r.shed.isEarly, r.shed.Promotes(w.partition):
+		return false
+	case w.recovered || w.inherited: // until all those are sent, its dead recorder keeps other rooms from an answer
+		return false
+	case w.cover != nil: // the host may be waiting for its opening
+		return false
+	}
+	return w.state == claiming || w.state == writing
+}
