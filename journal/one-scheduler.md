@@ -1,0 +1,50 @@
+# One scheduler, and shedding
+
+## The problem
+
+A node had a dozen throttles. Five gates rested by how long packs took, two lines counted logs, sweepers had a rate limit while openings queued, and merging waited for idleness. None knew of another. Heads and marks passed none, and neither did repair once it was 30 s overdue, which is just when a node is busiest.
+
+Past capacity every room fell behind alike. Offered 500,000 records a second, three nodes of one core saved 87,000 to 256,000, and 3 of 47 pages were answered within 10 s.
+
+## The scheduler
+
+Each class takes what it likes while packs wait less than it tolerates, and otherwise has a floor. `internal/capture/node/internal/schedule` has the rules.
+
+| Design | Outcome |
+| --- | --- |
+| Shares that shrink while capture is late, counted from the recorders' backlog | A prototype. On a slow host it left a sweeper 79 s behind with cores to spare. |
+| Packs as the first class of one queue for the cores | Lost on paper. Packs wait in the wire's queue, where it can't see them, so on one core a pack and a long step would alternate. A pack that waits for memory would also hold the core that makes blocks. |
+| **Tolerances and floors, by the time from a pack's fsync to its turn** | Built. A slow disk no longer holds back work that needs only cores. |
+
+A step is charged its time on the clock, and at least 100 µs for its call. A sweeper's `follow` was one step of up to 8 MB, whose debt was mostly forgiven. It now takes turns of 5 ms.
+
+These stay, since they aren't turns for a core: the coordinator's bounds on calls that wait for other nodes, the pauses between repair's rounds and the silence watch's, the roll's lock for readers, and the bounds on memory. A question still becomes bulk past its allowance.
+
+## Shedding
+
+Nodes tell recorders how many partitions to keep in their spools, from the last down. The figures are single runs of `bench day --overload` on four shared cores, with the nodes on one. That core was slowed by busy loops in the first three rows, and by 3 µs of idle work a record in the rest. Rows differ in their commits and capacities, so only the trends count.
+
+| After | Thousands saved a second in the surge, of those offered | Afterwards | Pages' median |
+| --- | --- | --- | --- |
+| Shedding by a queue of 200 ms, and slices of 2 s in rounds back to back | 67 falling to 21, of 68 | 11 to 28, of 35 | 5.3 s |
+| Rounds 750 ms apart, promoted logs at once, and smaller batches of blocks | 42 to 82, of 84 | 37 to 59, of 43 | 2.3 s |
+| Each node keeps near the level in force | 22 to 77, of 84 | 26 to 53, of 43 | Over 5 s |
+| Gains from a model, and slices of twice a round | 44 to 67, of 84 | 31 to 43, of 42 | 2.2 s |
+| Other classes keep to their floors while rooms are shed, and a queue of 120 ms | 39 to 67, of 84 | 43 to 65, of 43 | 1.6 s |
+
+In the last row the floors were divided by three, since three nodes shared the core.
+
+**Wrong guess: a short queue costs nothing.** An overload that is left alone makes packs larger, and so cheaper. Shedding took that away, and the fixed costs of small packs filled the node however much it shed: 80% at the end. So records now gather in the recorder.
+
+**Wrong guess: the queue shows the load.** The makers of blocks yielded each millisecond, and packs each ten. In the first quarter of a surge blocks took 0.3 cores of three, and 0.9 later, while the nodes seemed to save a third more than they could. By the code, the memory then fills and packs stop for each batch of 32 MB; that was not traced. The makers now yield less as they fall behind, and a batch is 8 MB.
+
+**Wrong guess: a backlog can come at any pace, since the node will shed again.** A log could send 2 s of records in a round, or 8 KB, which for a quiet one is half a minute's. Releasing a hundredth of the partitions then added a third to the load, and the level swung from nothing to seven eighths. In a model with a delay of 0.5 to 1 s and a capacity that varies by a fifth, 324 settings were tried at 1.2 to 3 times the capacity. The best used 94% of the node, and kept three quarters as many rooms current as it could hold. Paces from 1.5 to 3 did about alike.
+
+**Only the middle node's word counts,** or one slow node would have all rooms wait. The other two then wound up to their limits, and were of no use when their turn came. So vouches say what is in force, and a busy node stays near that.
+
+| Not built | Why |
+| --- | --- |
+| Each recorder sends a share of its own traffic, in the partitions' order | Its gain is constant, but a hot log gives each recorder another cut-off. A room is current only if all its replicas are, and its backlog would be stored once for each. |
+| A lane for promoted packs in the node's queue | A pack doesn't say that it is promoted, and follows its sender's earlier ones. It would spare a page one or two waits in the queue. |
+| Two copies for as long as rooms are shed | It would keep more rooms current, but every node would then be needed for two thirds of them. Recorders still do so when saving turns slow. |
+| Packed senders that shed | They would have to take every pack apart, or own whole partitions, which a page would then promote by the sixty. They say that they don't yield, and with most recorders so the nodes shed nothing. |
