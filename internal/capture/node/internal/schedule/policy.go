@@ -75,7 +75,7 @@ func (p *policy) next(load Load, now time.Time) *step {
 			if !onFloor {
 				isDue = rule.tolerates(load)
 			}
-			if !isDue || !(hasCore || rule.isAwaited) {
+			if mayRun := hasCore || rule.isAwaited; !isDue || !mayRun {
 				continue
 			}
 			if s := p.firstOf(a); s != nil {
