@@ -133,7 +133,7 @@ func (p *page) judge() error {
 
 // suspectsBriefSkip reports whether a page was refused for a silence, with a real skip as its suspect that its replica's records show in under six of the hours.
 // Here those are a second or so, and too few steps of a clock to prove more, so a late parent would leave the same records.
-// Only a registry tells the two apart, so with one such a refusal counts as a miss.
+// Only a registry tells the two apart.
 func (p *page) suspectsBriefSkip() bool {
 	c := p.report.Suspect
 	return p.report.Reason == source.Unflushed && c != nil && c.Kind == report.Skipped && slices.ContainsFunc(p.causes, func(f fault) bool {
@@ -147,6 +147,12 @@ func (p *page) suspectIsRight() bool {
 	answered := *p
 	answered.report = report.Report{Culprit: p.report.Suspect}
 	return answered.judge() == nil
+}
+
+// hasSilentLog reports whether a killed pod held a page's board. Its lost tail may have taken over any replica's last state.
+func (o *onCall) hasSilentLog(p *page) bool {
+	head, err := o.cluster.Source.Head(o.ctx, p.args[1])
+	return err == nil && slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Tail == source.Silent })
 }
 
 // lostRecords reports whether a page rests on records that went with a killed pod's spool.
@@ -169,7 +175,7 @@ func (o *onCall) report(out Output) (err error) {
 		case (p.report.Outcome == report.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
-		case !o.Registry && 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
+		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight() && (!o.Registry || o.hasSilentLog(p)):
 			brief++
 			continue
 		case p.report.Outcome != report.Refused:
