@@ -448,3 +448,20 @@ func TestAServerThatDiesSoonAfterItsStartHasNamedItsRegistry(t *testing.T) {
 		p.expectBare("the answer", "agree")
 	})
 }
+
+func TestARefusalThatIsSureWaitsForNoOtherServer(t *testing.T) {
+	withProduct(t, func(p *product) {
+		home, other := p.hostWith(recorder.Options{Name: "home"}), p.hostWith(recorder.Options{Name: "other"})
+		p.hostWith(recorder.Options{Name: "away"})
+		p.hideNothing(home)
+		time.Sleep(time.Minute)
+		p.cut("other", "*")
+		defer crash(other)
+		time.Sleep(3 * time.Second)
+		asked := time.Now()
+		p.expectBare("the answer", "refused")
+		if took := time.Since(asked); took > 200*time.Millisecond {
+			p.Errorf("it took %v", took)
+		}
+	})
+}

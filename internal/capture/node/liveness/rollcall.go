@@ -48,20 +48,30 @@ func (c rollCall) givesUpOn(s *session, now moment) bool {
 	}
 }
 
+// isLongGone reports whether a session's silence decides every roll call: no node has heard it for long, and no registry speaks for it.
+func (s *session) isLongGone(now moment) bool {
+	isSilent := !s.connected() && now-s.last > protocol.MaxLag && time.Since(s.heard) > protocol.MaxLag
+	return s.awaited() && s.seat.Registry == 0 && isSilent
+}
+
 // Call answers protocol.Roll. A saturated node gives the recorders longer.
 func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated bool) (reply protocol.RollReply, err error) {
 	r.lockForReader()
 	defer r.mu.Unlock()
 	r.excuseSucceeded(r.heirs()...)
 	call, roll := r.newRollCall(partition, saturated), map[protocol.Session]*session{}
+	isLost := false // then one that is overdue isn't worth a wait
 	for id, s := range r.sessions {
 		if s.enrolled {
-			roll[id] = s
+			roll[id], isLost = s, isLost || s.isLongGone(call.began)
 			r.hurry(s, call.began)
 		}
 	}
 	for id, s := range roll {
 		for s.awaited() && !call.answeredBy(s) && !call.givesUpOn(s, r.now()) && ctx.Err() == nil {
+			if isLost && r.overdue(s, partition, r.now()) {
+				break
+			}
 			r.await(ctx, s, pokeAbsent/6)
 		}
 		switch {
