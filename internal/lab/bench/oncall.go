@@ -175,7 +175,7 @@ func (o *onCall) report(out Output) (err error) {
 		case (p.report.Outcome == report.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
-		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight() && (!o.Registry || o.hasSilentLog(p)):
+		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight() && (o.Registry == nil || o.hasSilentLog(p)):
 			brief++
 			continue
 		case p.report.Outcome != report.Refused:

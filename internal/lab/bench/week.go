@@ -43,7 +43,7 @@ type Week struct {
 	Boards         int
 	Hour           time.Duration // how long one lasts, at least
 	StableNames    bool          // a server keeps its name and its spool, where a pod loses both
-	Registry       bool          // the servers have one, in memory
+	Registry       *table.Table  // optional; weeks on one cluster share it
 	ExportMissedTo string
 }
 
@@ -62,19 +62,18 @@ type server struct {
 // fleet is a week under way.
 type fleet struct {
 	Week
-	cluster  *Cluster
-	random   *rand.Rand
-	servers  []*server
-	started  []*server // all that ever ran
-	boards   []*board
-	onCall   *onCall
-	hour     int
-	registry *table.Table
+	cluster *Cluster
+	random  *rand.Rand
+	servers []*server
+	started []*server // all that ever ran
+	boards  []*board
+	onCall  *onCall
+	hour    int
 }
 
 // Run lives through the week, and fails if a page got a wrong answer, or too many got none.
 func (w Week) Run(ctx context.Context, out Output, cluster *Cluster) (err error) {
-	f := &fleet{Week: w, cluster: cluster, random: rand.New(rand.NewPCG(w.Seed, 0)), servers: make([]*server, weekServers), registry: table.New()}
+	f := &fleet{Week: w, cluster: cluster, random: rand.New(rand.NewPCG(w.Seed, 0)), servers: make([]*server, weekServers)}
 	f.onCall = newOnCall(ctx, w, cluster)
 	defer func() {
 		f.onCall.wait()
@@ -130,8 +129,8 @@ func (f *fleet) start(i int, build string) (err error) {
 		s.name = fmt.Sprintf("server-%d", i)
 	}
 	options.Spool, options.TrackCuts = filepath.Join(options.Spool, s.name), true
-	if f.Registry {
-		options.Registry = f.registry
+	if f.Registry != nil {
+		options.Registry = f.Registry
 	}
 	if s.recorder, err = recorder.Open(options); err == nil {
 		f.servers[i], f.started = s, append(f.started, s)

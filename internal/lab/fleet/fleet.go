@@ -58,9 +58,11 @@ func (d *day) preload(ctx context.Context) error {
 		d.shares, d.slots = append(d.shares, sum), append(d.slots, &slot{day: d, rank: rank, rate: rate * LoadedShare})
 	}
 	for some := range slices.Chunk(d.slots, roomsForEachServer*len(d.servers)) {
+		var loading sync.WaitGroup
 		for _, s := range some {
-			s.preload()
+			loading.Go(s.preload) // with a registry, each load waits
 		}
+		loading.Wait()
 		if err := d.flushServers(ctx); err != nil {
 			return err
 		}
