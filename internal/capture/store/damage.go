@@ -17,6 +17,7 @@ import (
 type damage struct {
 	found   atomic.Int64 // blocks and commits
 	flushed atomic.Int64 // how many of those the durable index is known to have heard of
+	mended  atomic.Int64 // blocks that were taken back
 	// awaitedRepair is the uptime since which an erasure has met a file that it can't read, or zero.
 	awaitedRepair atomic.Int64
 	rereads       rereads
@@ -135,18 +136,11 @@ func (s *Store) leaveToScrub(id fileID) error {
 	return s.shelf.update(id, func(f *blockFile) { f.bad = max(f.bad, 1) })
 }
 
-// mendFrom adopts a sound block of a file that had damage, if its room still lacks something.
-func (s *Store) mendFrom(at location, b Block) error {
-	if err := s.tryToMend(at, b); !errors.Is(err, errUnspelled) {
-		return err
-	}
-	return nil
-}
-
+// errUnspelled says that a block has records that are lacking, and not what they rest on. That may yet come, so its file must stay.
 var errUnspelled = fmt.Errorf("%w: its short records can't be spelled out", frame.ErrDamaged)
 
-// tryToMend is mendFrom, but fails with errUnspelled if the block has what is lacking, and not what that rests on.
-func (s *Store) tryToMend(at location, b Block) error {
+// mendFrom adopts a sound block of a file that had damage, if its room still lacks something. It may mend a part, and fail with errUnspelled.
+func (s *Store) mendFrom(at location, b Block) error {
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return err
@@ -169,11 +163,16 @@ func (s *Store) tryToMend(at location, b Block) error {
 		return errUnspelled
 	}
 	defer s.log.noteBypass()
+	defer s.damage.mended.Add(1)
 	if err := s.journal.adopt(at, b); err != nil || !opened.IsShort() {
 		return err
 	}
 	var h hand
 	defer h.close()
-	_, err = s.spelling(opened.Room, &h).shelved(opened, at, nil) // which loses any other parts again
+	if _, err := s.spelling(opened.Room, &h).shelved(opened, at, nil); err != nil { // which loses any other parts again
+		return err
+	} else if held, err = s.summary(opened.Room); err == nil && slices.ContainsFunc(opened.Extents, mends) {
+		return errUnspelled
+	}
 	return err
 }

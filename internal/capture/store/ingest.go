@@ -59,7 +59,9 @@ type ingest struct {
 	cores     wait.Turn           // one for each pack that is being checked and drafted
 	expanding *semaphore.Weighted // the bytes of large packs
 
-	senders      senders
+	senders  senders
+	retrying bool // at the end of a replay, while nothing else comes
+
 	holes        holes
 	milestones   milestones
 	records      atomic.Int64 // since the store was opened

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/short"
 )
 
 // A store takes a short record only if it soundly holds all that the record may rest on. So it can spell out
@@ -19,7 +21,11 @@ var ErrUnfounded = errors.New("the node lacks the records that these rest on")
 // bears reports whether records of a locked room's run can rest on its positions since..from-1.
 // While the room is being cut, its floors are worked out without them.
 func (g *ingest) bears(r *room, run *run, since, from history.Pos) bool {
-	return since == from || run.held.soundSince(from-1) <= since && g.cutter.of(r.name) == nil
+	held := &run.held
+	if g.retrying { // the damage may be younger than the records' acknowledgement, and may pass
+		held = &Holding{Expired: held.Expired, Extents: held.Extents}
+	}
+	return since == from || held.soundSince(from-1) <= since && g.cutter.of(r.name) == nil
 }
 
 // soundSince returns the first position from which all up to pos are soundly held and unexpired, or else pos+1.
@@ -169,11 +175,20 @@ func setAside(runs []pack.Run, refused []Refusal, keep func(packed []byte)) {
 	}
 }
 
-// retry ends a replay. It counts the packs with runs that are dropped for damage here, and so may have been acknowledged.
-func (g *ingest) retry(d *deferredRuns) (undermined uint64, err error) {
+// retry ends a replay. It takes runs that rest on damage too, and so puts them in doubt. It counts the packs
+// with such runs that are dropped all the same, and may have been acknowledged.
+func (g *ingest) retry(d *deferredRuns, doubts *doubts) (undermined uint64, err error) {
+	g.retrying = true
+	defer func() { g.retrying = false }()
 	slices.SortFunc(d.packs, func(a, b deferredPack) int { return cmp.Compare(a.entry, b.entry) })
 	for _, p := range d.packs {
 		_, _, err := g.takeIn(logged{packs: [][]byte{p.packed}, pin: p.pin, replayed: true}, func(runs []pack.Run, refused []Refusal) {
+			for i := range runs {
+				if r := &runs[i]; g.restsOnDamage(r) {
+					id := RunID{strings.Clone(r.Room), strings.Clone(r.Replica), r.Epoch}
+					doubts.add(doubt{id, Stretch{From: short.Earliest(r.First), To: restingOn(r.First).To}})
+				}
+			}
 			if slices.ContainsFunc(refused, func(r Refusal) bool { return errors.Is(r.Err, ErrUnfounded) && g.restsOnDamage(&runs[r.Index]) }) {
 				undermined++
 			}

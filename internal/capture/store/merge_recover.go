@@ -48,8 +48,15 @@ func (s *Store) mendFromUnknown(f blockFile) error {
 	if err := s.shelf.update(f.id, func(f *blockFile) { f.durable = size }); err != nil {
 		return err
 	}
-	unread, err := s.shelf.scan(f.id, 0, size, s.mendFrom)
-	if unread > 0 {
+	waits := false // for what some of its blocks rest on
+	unread, err := s.shelf.scan(f.id, 0, size, func(at location, b Block) error {
+		if err := s.mendFrom(at, b); !errors.Is(err, errUnspelled) {
+			return err
+		}
+		waits = true
+		return nil
+	})
+	if unread > 0 || waits {
 		err = errors.Join(err, s.leaveToScrub(f.id))
 	}
 	return err

@@ -72,9 +72,12 @@ func (s *Store) rewrite(f blockFile, least int64) error {
 // It deletes the file only if it has read all of it.
 func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, error)) error {
 	var moves []copied
+	waits := false // for what some of its blocks rest on
 	unread, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 		if f.bad > 0 {
-			if err := s.mendFrom(at, b); err != nil {
+			if err := s.mendFrom(at, b); errors.Is(err, errUnspelled) {
+				waits = true
+			} else if err != nil {
 				return err
 			}
 		}
@@ -99,6 +102,8 @@ func (s *Store) moveBlocks(f blockFile, place func(location, Block) (location, e
 	}
 	if now, _ := s.shelf.lookUp(f.id); unread > 0 || now.losses > f.losses {
 		return s.keepUnread(f, unread)
+	} else if waits {
+		return s.keepUntilDue(f.id)
 	}
 	if err := s.flushIndex(); err != nil {
 		return err
@@ -117,7 +122,11 @@ func (s *Store) keepUnread(f blockFile, unread int64) error {
 	if err != nil || unread == 0 {
 		return err
 	}
-	return s.shelf.update(f.id, func(f *blockFile) { f.bad, f.earliest = max(f.bad, 1), f.id.period })
+	return s.keepUntilDue(f.id)
+}
+
+func (s *Store) keepUntilDue(id fileID) error {
+	return s.shelf.update(id, func(f *blockFile) { f.bad, f.earliest = max(f.bad, 1), f.id.period })
 }
 
 // users finds the entries that point at a block.

@@ -33,6 +33,12 @@ func (d *doubts) add(next doubt) {
 	}
 }
 
+func (d *doubts) isEmpty() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.due) == 0
+}
+
 func (d *doubts) take() (due []doubt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,6 +74,17 @@ func (s *Store) settleDoubts() error {
 		}
 	}
 	return nil
+}
+
+// settleReplayedDoubts comes before the store shows or acknowledges anything. Its first read ends the drafts, and its second finds the damage.
+func (s *Store) settleReplayedDoubts() error {
+	if s.damage.doubts.isEmpty() {
+		return nil
+	} else if err := s.settleDoubts(); err != nil {
+		return err
+	}
+	_ = s.backlog.awaitSealed(s.stopped, s.health.Context()) // on a full disk it acknowledges nothing anyway
+	return s.settleDoubts()
 }
 
 // loseUnspelled turns into damage all that the index has of a block's span, but for the parts that are sound.

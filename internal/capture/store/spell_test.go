@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -296,5 +297,62 @@ func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
 		Equal(t, "it has passed the bound", spelled > 1, true)
 		blocks, _, err = s.ReadSome("r", []Want{{"a", 1, 1, 400}}, math.MaxInt, 1)
 		Equal(t, "read again, with the first block at hand", wantSpans(t, Must(blocks, err), l), history.Between(1, 20))
+	})
+}
+
+// The damage is a read error that passes, and the records were acknowledged before it.
+func TestAReplayKeepsShortRecordsThatRestOnLaterDamage(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 60)
+		s.shelve(l, 1, 20, 10)
+		s.send(l, 21, 40)
+		s.send(l, 41, 60)
+		Check(errors.Join(s.lose(idOf(l, 1), entriesOf(s.Store, l)[0]), s.flushIndex()))
+		s = openShort(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(1, 60))
+		Must(s.Scrub(t.Context(), 0))
+		wantWhole(t, s.Store, l, 1)
+	})
+}
+
+// strandInTwoFiles leaves 1-10 in a file with a read error, and 11-30, which rest on those, in an earlier file.
+func strandInTwoFiles(t *testing.T) (s *shortStore, l *packtest.Log, base location, stranded blockFile) {
+	s, l = openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 30)
+	s.shelve(l, 1, 30, 10)
+	stranded, _ = s.shelf.lookUp(entriesOf(s.Store, l)[0].at.file)
+	s.spoil(entriesOf(s.Store, l)[0].at)
+	Must(s.Scrub(t.Context(), 0))
+	time.Sleep(2 * time.Minute)
+	Check(s.Import([]Block{blockOf(l, 1, 1, 10)}))
+	base = entriesOf(s.Store, l)[0].at
+	s.spoil(base)
+	Must(s.Scrub(t.Context(), 0))
+	s.damage.rereads.take() // as after a restart
+	Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(1, 30))
+	return s, l, base, stranded
+}
+
+func TestOneScrubTakesBackBlocksInAnyOrder(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l, base, _ := strandInTwoFiles(t)
+		s.spoil(base)
+		Must(s.Scrub(t.Context(), 0))
+		wantWhole(t, s.Store, l, 1)
+	})
+}
+
+func TestAFileStaysWhileItsBlocksWaitForWhatTheyRestOn(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l, base, stranded := strandInTwoFiles(t)
+		Check(s.shelf.blank(stranded.id, []location{{stranded.id, 0, int(Must(frame.Size(Must(s.options.FS.Open(s.shelf.path(stranded.id))), 0)))}}))
+		Must(s.Scrub(t.Context(), 0)) // which finds no bad byte in it any more
+		s.merge()
+		stranded, _ = s.shelf.lookUp(stranded.id)
+		s.shelf.finish(&stranded)
+		Check(s.rewrite(stranded, 0))
+		s.spoil(base)
+		Must(s.Scrub(t.Context(), 0))
+		wantWhole(t, s.Store, l, 1)
 	})
 }
