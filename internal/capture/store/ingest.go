@@ -65,6 +65,7 @@ type ingest struct {
 	holes        holes
 	milestones   milestones
 	records      atomic.Int64 // since the store was opened
+	unfounded    atomic.Int64 // likewise, as in Stats
 	worked       atomic.Int64 // the time that turns have taken since measureLoad
 	saturated    atomic.Bool
 	queued, took lately // see Store.Waits

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -28,6 +29,9 @@ func (g *ingest) draft(in *intake, runs []pack.Run, pin uint64, replayed bool) (
 		refusal, err := g.draftInRoom(&runs[i], in.logs[i], pin, replayed)
 		if err != nil {
 			return nil, err
+		}
+		if errors.Is(refusal.Err, ErrUnfounded) {
+			g.unfounded.Add(int64(len(runs[i].Contents)))
 		}
 		if refusal.Err != nil {
 			refusal.Index = i

@@ -30,6 +30,7 @@ func TestAShortRunIsTakenOnlyOnWhatItRestsOn(t *testing.T) {
 		Equal(t, "rooms", Must(s.Room("r")), Room{})
 		Check(offerShort(t, s, first))
 		Equal(t, "after a hole", offerShort(t, s, third), ErrUnfounded)
+		Equal(t, "the records turned down", s.Stats().Unfounded, int64(20))
 		put(t, s, l.Run(1, 21, 30))
 		Equal(t, "again, now that it is held", offerShort(t, s, third), nil)
 		fourth := sender.Shorten(l, 1, 31, 40)
