@@ -52,6 +52,9 @@ func (g *ingest) draftInRoom(arrived *pack.Run, log uint64, pin uint64, replayed
 	}
 	defer r.mu.Unlock()
 	last, refusal := g.take(r, arrived, pin)
+	if last == nil && errors.Is(refusal, ErrUnfounded) { // as are most runs at a node that has returned. The tips are checked on their next use.
+		return Refusal{Err: refusal}, nil
+	}
 	exposed := g.isExposed(r, arrived)
 	if last != nil && !exposed && !last.draft.sealed && last.to%windowPositions != 0 {
 		g.drafter.tips.set(log, last)
