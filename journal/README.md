@@ -140,6 +140,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
 | [The capture benchmark](capture-benchmark.md) | How does one machine offer the peak to three nodes and a sweeper, with real payloads? |
 | [One home opens](one-home-opens.md) | What keeps answers true while two of three nodes only log a record? |
+| [The day's tail](the-days-tail.md) | What delayed acknowledgements through a kill and a return, and which fixed costs were worth removing? |
 | [Taking packs cheaply](taking-packs-cheaply.md) | Where does a node's CPU go on a busy day, and why did bundles go? |
 | [Spelling short records out](spelling-short-records.md) | Who turns them back into records, and what do reads, expiry and the merge pay? |
 | [Data paths that lost](data-paths-that-lost.md) | What did cells, deltas and rough blocks cost, and why aren't they built? |

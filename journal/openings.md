@@ -63,7 +63,7 @@ So the recorder looks, and then claims the run with the base that most homes gav
 
 **A long log.** Past 16 runs a home looks only at the last, which lies past all others if it counts its positions and has records. If that run has been moved, the next is moved alike, and stays so until a coordinator opens the log. One does once half of the runs have expired, since only it names those that are spent. A room that isn't in memory is still read whole from the index, and written whole.
 
-**Cost.** A run's first record waits two more rounds. An early round for each rider would cut all other logs' records short, and cost more in packs than riders save.
+**Cost.** A run's first record waited two more rounds, and [now waits one](the-days-tail.md). An early round for each rider would cut all other logs' records short, and cost more in packs than riders save.
 
 **What may still go wrong.** A recorder dies with its claim on one node, which the next recorder's coordinator doesn't hear, and meanwhile a run with a time in the future has opened the log. The dead run then asks for another epoch, and its first claim stays open: the room is refused as `gap` until that is sealed. It takes wrong clocks on most nodes.
 
@@ -84,4 +84,4 @@ One run each of `bench day --scale 0.012 --loads 1000 --storm 15000 --duration 2
 
 **Tokens in packs' replies, and echoes in packs.** At half the day, vouch calls take about 0.03 of the nodes' 6.3 cores. Another 0.19 is the watch for silent logs, which goes over changed rooms and is the thing to mend. A quiet recorder would also still need its open call, by which a node pokes it. The envelope of riders can carry both: a token in each `RidersReply`, and the echo with the next round.
 
-**Openings by number** still go to a coordinator, and cost by the log's runs. A run by number needn't lie past the earlier ones, so the last one doesn't stand for all.
+**Openings by number** still go to a coordinator. A run by number needn't lie past the earlier ones, so the last one stands for all only where the homes see that it does.

@@ -9,7 +9,6 @@
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
-- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
@@ -96,6 +95,7 @@
 - [Logs that closed during an outage kept their host's memory](closed-logs-bloat-the-host-during-an-outage.md)
 - [A closed room that had shrunk is refused](closed-room-that-had-shrunk-is-refused.md)
 - [After all nodes' folders were copied, `bisect` agreed over a cut-off recorder's split](copying-all-nodes-folders-drops-the-roll-and-bisect-agrees.md)
+- [A server in a crash loop never caught up after an outage](crash-loop-never-catches-up.md)
 - [A crashed server's recorder has no name](crashed-servers-recorder-has-no-name.md)
 - [While a server was cut off, splits that it couldn't explain weren't posted in reopened rooms](cut-off-server-stops-the-posts-of-unrelated-splits.md)
 - [Damage in a spent run was never cleared](damage-in-a-spent-run-is-never-cleared.md)

@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** Each dead spool is a run of every log, with a few new records. None had a checkpoint, so each opening read all earlier runs, one call each. Each comparison read them so too, and again after it had renewed them: 19 reads in all for one comparison.
 
-**Fix.** A later run's first record has a checkpoint. A walk over short runs reads them in one call. A comparison is repeated only if the answers to its renewals show that something has expired. That leaves one read, and the server caught up in its fifth life.
+**Fix.** A later run's first record has a checkpoint. A walk over short runs reads them in one call. A comparison is repeated only if the answers to its renewals show that something has expired. That left one read, and the server caught up in its fifth life.
 
-**Test.** `TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne` in `internal/capture/node`.
+A dead recorder's run is now compared with the one before it, which the same recorder has just saved, and opened from that alone. So only a log's first and last runs ask the nodes, and the server catches up in its second life.
 
-**Cost.** Each such run still takes about 3.5 ms, which grows with [the log's runs](reopening-a-log-often-lags-for-minutes.md). A server that makes runs faster than that still falls behind, and the one above keeps up by a small margin.
+**Test.** `TestManyShortRunsAreGoneOnFromWithNoReadAndComparedInOne` and `TestDeadSpoolsThatRepeatEachOtherAreComparedWithNoCall` in `internal/capture/node`.
 
-Its script still showed beside other heavy work, so it stays among the known issues.
+**Cost.** Each such run still takes about 1.3 ms of the nodes and the recorder, so a server that makes runs faster than that falls behind. The one above makes one in 17 ms. Past 256 records a log that are given again, each run asks the nodes as before.

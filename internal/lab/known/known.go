@@ -4,7 +4,6 @@ package known
 // scripts has, by an open bug's name in journal/bugs, the folder of a script that shows it.
 var scripts = map[string]string{
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
-	"crash-loop-never-catches-up":                      "stress/crash-loop-never-catches-up-after-an-outage",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                         "known/acks-lag-after-an-outage",
 	"reads-of-one-room-starve-capture":                 "stalls/reads-of-one-room-starve-capture",
