@@ -164,6 +164,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A benchmark of the whole day](a-benchmark-of-the-whole-day.md) | How does the whole job fit one machine, and how much of it did 98968dba hold? |
 | [Registered runs](registered-runs.md) | How is a room answered while some other server is silent? |
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |
+| [The time to a page's answer](time-to-a-page.md) | Which waits made the p99, which are left, and may the chart seal registered servers? |
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |
 | [Recording an immutable reducer](recording-an-immutable-reducer.md) | How are a Redux event's keys found, when it copies a thousand cards to change one? |
 | [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |

@@ -57,4 +57,4 @@ In a small room on an idle cluster `--live` takes about 10 ms. On `bench day --s
 ## What is left
 
 - On the fleet above, the p99 was 7.1 s. All answers over 1.2 s were skips in quiet rooms, planted 11 to 14 s before. Their grace counts from the first descendant, and a few sparse records prove little of it.
-- A reducer command starts eight copies for a culprit's [64 replays](a-reducer-with-two-outcomes.md). With Python that took a small room from about 55 to 160 ms. Starting them before the question would hide one start, and cost every page that needs none of them. It wasn't built.
+- A reducer command starts eight copies for a culprit's [64 replays](a-reducer-with-two-outcomes.md). With Python that took a small room from about 55 to 160 ms. Starting them before the question would hide one start, and cost every page that needs none of them. It was [built later](time-to-a-page.md).

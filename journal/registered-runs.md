@@ -37,7 +37,7 @@ Single runs, on four cores that other work shared. The registry is a table in me
 | p50 and p99 to `agree` at a live end, ms | 251; 697 | 323; 1,573 |
 | A load's wait, p50 and p99, ms | 24; 80 | 28; 118 |
 
-The first had `--rooms 500 --rate 500 --pages 220 --healthy 220`, and the second `--rooms 1000 --rate 400 --deploy 15m --pages 100 --healthy 100`. **The p99 to `agree` misses its 500 ms**, and wasn't traced or run on a quiet machine. What the read beside the muster gains by itself wasn't measured. `bench day --registry --scale 0.01 --duration 20s` got all 27 pages and 10 healthy rooms, with a p99 to `agree` of 221 ms.
+The first had `--rooms 500 --rate 500 --pages 220 --healthy 220`, and the second `--rooms 1000 --rate 400 --deploy 15m --pages 100 --healthy 100`. **The p99 to `agree` missed its 500 ms**, which was [traced later](time-to-a-page.md). What the read beside the muster gains by itself wasn't measured. `bench day --registry --scale 0.01 --duration 20s` got all 27 pages and 10 healthy rooms, with a p99 to `agree` of 221 ms.
 
 ### Which to try first
 

@@ -1,0 +1,74 @@
+# The time to a page's answer
+
+## The problem
+
+On the day a page's p99 was 13 s, and 0.4 to 1 s without the waits for a skip. `agree` had a p99 of 0.7 to 1.6 s. The goals are 150 and 500 ms. Nobody had traced either.
+
+## Where the time went
+
+Each call of each question was logged with its start and its length. In milliseconds, on four cores that the nodes, the sweeper and 400 recorders shared, with a registry:
+
+| Stage | On an idle cluster | Median; 90th percentile before | After | What bounds it |
+| --- | --- | --- | --- | --- |
+| The program starts, and reads its file | 9 | 14; 40 | 8; 17 | Package initialisation, and page faults |
+| Three TLS handshakes, and a head | 4 | 14; 32 | 7; 16 | Signatures |
+| The room's recorders flush | 1 | 9; 29 | 7; 18 | A round trip to each, and an fsync |
+| The roll, for a bare question | 8 | 14; 86 | 13; 34 | A read of the registry, a head and a flush |
+| Reading and judging | 6 | 28; 74 | 22; 44 | |
+
+The "after" is from a later commit with other changes too, so only the roll's row is this entry's. A question alone takes about 25 ms and 32 ms of CPU. So the work was never the tail: that was waits.
+
+**A wrong guess:** that start-up was worth cutting. No huge pages, no cgo and one thread each moved it by less than the noise.
+
+## The waits, and what each change gains
+
+| Wait | Cause | Change | Before; after |
+| --- | --- | --- | --- |
+| A muster of the whole fleet | The registry stood in for a muster only if every recorder had one. A new server names its registry only in its second echo, after 2 s, and in a deploy one is always that young. | Up to 32 with none are asked one by one. | 550 ms; under 100, beside a server that has just stopped (`TestAServerWithNoRegistryIsAskedByItself`). In the fleet such musters took 0.5 to 1 s. |
+| The same, for good | A server that died in those 2 s never named it. | The first echo waits up to 250 ms for the generation. | Refused; answered |
+| 25 ms, and 400 hurried recorders | The muster went first. | Past 32 recorders the registry does, and the muster follows after 150 ms or a failure. | Not measured alone. It costs the database a read for each such question, as it nearly did before. |
+| A refusal beside a dead server | The roll call gave every other that had just stopped its time too. | With one long gone and unregistered, it waits for none that is overdue. | 0.5 s, and up to 1.5; under 0.2 |
+| A hash that is nowhere | A fixed second for a replica that may be loading | Only if its replica isn't running, and only until its log opens | 1 s; none |
+| A reducer command | One copy started after the flush, and seven once it had answered. | All eight start with the question, and plain requests stay on the copy that last answered. Repeats go in batches. | With Python, 115 to 134 ms; 80 to 95 (three rounds of 20, in turn). Eight starts on four cores and the question make 70. |
+| Until a skip is shown | The glimpse began after 250 ms. | 100 ms | The first word's p99 is 249 ms. |
+
+A Go reducer's child also wrote each answer by itself. It now writes a batch at once, and leaves out unchanged keys. That and the batches of repeats weren't measured apart.
+
+## What it answers
+
+`bench fleet --registry --servers 400 --rooms 1000 --rate 400 --keys 4 --deploy 15m`, once each, on four cores. Seed 7003 had 100 pages in 70 s, and seed 7005 had 200 in 140 s. No answer was wrong.
+
+| In rooms that no sick server held | Before, 7003 | After, 7005 |
+| --- | --- | --- |
+| Rooms that follow the guide: hashes; `--live`; bare | 79; 80; 80 of 80 | 137 of 137, each |
+| With no provenance, each form | 10 of 12 | 38 of 40 |
+| Healthy rooms that agree | 97 of 97 | 197 of 197 |
+| Median of a page | 108 to 125 ms | 60 to 84 ms |
+| Its p99, without waits for a skip | About 400 ms | 152 ms |
+| `agree` at a live end: the slowest; the next | 2.2 s; 1.0 s | 3.3 s; under 0.4 s |
+
+With no registry (seed 7004, 40 servers, before the witnesses below), two hashes got 290 of 296 and `--live` 292.
+
+**Witnesses.** One page in a hundred named no replica. Both had loaded one hash, and then first found different values in a key, which two logs can't settle. Two hashes now compare up to six other running replicas too, and take that verdict if it names one of the two for the same pair of values.
+
+**The week** has a registry too. Its brief skips count as misses again, except on a board that a killed pod held. Seed 7102 with pods' names: 667 right, 4 refused, 28 with lost records, and 15 brief skips on such boards. **We had hoped that the registry would end those, as numbered runs did.** But a dead pod's unsaved tail may have loaded the closed replica's last state and then got the parent, which any log may do. Numbered runs didn't ask that.
+
+## What is left
+
+- **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. Beside a silent server with no registry, stable names are refused too.
+- **A member that is loading** holds up a bare question and `agree` until its log opens, as the room's own list points to it. That is 1 to 4 s for a tenth of the fleet's loads, and about one question in a hundred, so it sets the p99 of `agree`. Two hashes and `--live` don't wait.
+- **A skip that is over 10 s old** still waits in a quiet room, up to 6 s, since its log's longest pause proves nothing. The nodes could say when each position arrived, but a store's fast path no longer touches a run for each pack. The benchmarks count these waits with the young skips'.
+- A node that is paused, and not dead, costs each muster half a second (read, not measured).
+
+## Sealing by default
+
+Sealing only registered recorders is no sounder. The registry tells of a cut-off server's new rooms, but not that it has stopped in those that it held. `TestASilentRegisteredServerMayGoOnPastASeal` plays the twins: after the seal `--since` agrees in both, and in one that replica had gone on and erred. With a registry a dead pod costs only its own rooms, where two hashes and `--live` answer.
+
+## Schedules
+
+Of 3,000 new ones of `TestARegisteredAnswerIsGivenAgainAfterTheCuts` (seeds 700000 to 702999), with registries that are slow, down, made anew or partly deployed, four changed an answer. Each does so at a6d1b1e4 too, and the test was left as it is.
+
+| Seeds | During the cut; after it | Why |
+| --- | --- | --- |
+| 700700, 701017, 702751 | `--until a:3` agrees; it names a split | A replica that had passed that cut went back to an older snapshot on a silent server, and erred inside it. The report lists that place as missing outside its range. A rollback that has yet to happen does the same, so this is [a limit](../docs/limits.md#if-you-are-on-call). |
+| 700505 | A drift with no replica; the same drift on `a` | A log that wasn't compared might have been the snapshot's source, until it came. |
