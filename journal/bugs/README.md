@@ -369,6 +369,10 @@
 - [A write that Pebble had stalled hung the store for good](stalled-index-write-hangs-the-store.md)
 - [`verify` passed a node whose index's files had been deleted](verify-passes-an-index-whose-files-are-gone.md)
 
+## Fixed, tested in `internal/cli/host`
+
+- [Small containers killed nodes and sweepers](small-containers-kill-nodes-and-sweepers.md)
+
 ## Fixed, tested in `internal/cli`
 
 - [`bisect --until TIME` agreed on a range that had wholly expired](agree-on-expired-time-range.md)
