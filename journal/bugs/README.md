@@ -22,7 +22,6 @@
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
 - [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
-- [Four queries of one room stopped capture for all](reads-of-one-room-starve-capture.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
@@ -62,6 +61,10 @@
 ## Fixed, tested in `internal/capture/node/internal/holdings`
 
 - [A sound run at the edge of retention was once refused as `chain`](rising-floor-reads-as-a-broken-chain.md)
+
+## Fixed, tested in `internal/capture/node/internal/readers`
+
+- [Four queries of one room stopped capture for all](reads-of-one-room-starve-capture.md)
 
 ## Fixed, tested in `internal/capture/node/keepsakes`
 

@@ -13,3 +13,5 @@ Status: open
 **Test:** `splitpoint bench load --cluster FILE --small --rooms 5000 --replicas 3 --rate 210000 --duration 3m` prints each second's longest acknowledgement, and gives the same load as the find's script, though this bug wasn't shown with it. As there, pin three nodes to one core, give them 70,000 events a second in 5,000 rooms of three replicas, pause all for 60 s, and time the next acknowledgements.
 
 **It is no starvation.** In one later run the nodes used 96% of their core while they caught up, and the worst wait was 6.5 s.
+
+**With short records** the script passes, at 6.9 s in one run. But its load now takes only 43% of the core, and the cause is unchanged. Where recorders [shed](../one-scheduler.md), some rooms are current sooner, and the last no sooner.

@@ -16,8 +16,8 @@ node: in one run acknowledgements took 2.6 s at most.
 
 **Cost.** A question that takes over a second of a node's time then has half its cores, and queues with exports.
 
-**Not done.** Heads and marks still pass no admission. A head is part of a poll, where a wait would read as a node that is down.
+**Since then** heads and marks take turns too, in [one scheduler](../one-scheduler.md).
 
 **Did capture get dearer?** The script's own load once proved too much for one core where eaa506e6 just held it. At a tenth of that rate, on the same two cores in turn, the nodes took 13.6 s of CPU in 30 s against 13.1, and the recorders 11.9 against 12.1. That is one run each, and shows no large change.
 
-**Listed as open again.** Its script has never been seen to pass at its full load. It mostly finds the machine too slow, and showed the bug once, on twelve cores that other tests shared.
+**At its full load** the script has now passed, in one run: 111,000 to 133,000 records saved a second, and acknowledgements within 1.5 s.

@@ -16,7 +16,8 @@ import (
 
 func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
 	if len(request.Rooms) == 1 { // every question begins so
-		defer n.promote(from, cluster.PartitionOf(request.Rooms[0]))()
+		_, leave := n.promote(ctx, from, cluster.PartitionOf(request.Rooms[0]))
+		defer leave()
 	}
 	gate := n.schedule.Reading(classOf(from))
 	if classOf(from) == schedule.Opening { // only its polls name replicas. Repair's calls have had their turns

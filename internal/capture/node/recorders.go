@@ -45,7 +45,8 @@ func (n *Node) callRoll(ctx context.Context, from *wire.Session, partition clust
 	if err := n.speaksForRoll(partition); err != nil {
 		return protocol.RollReply{}, err
 	}
-	defer n.promote(from, partition)()
+	ctx, leave := n.promote(ctx, from, partition)
+	defer leave()
 	return n.roll.Call(ctx, partition, n.store.Saturated())
 }
 
@@ -53,14 +54,17 @@ func (n *Node) muster(ctx context.Context, from *wire.Session, request protocol.
 	if err := n.speaksForRoll(request.Partition); err != nil {
 		return protocol.MusterReply{}, err
 	}
-	defer n.promote(from, request.Partition)()
+	ctx, leave := n.promote(ctx, from, request.Partition)
+	defer leave()
 	return n.roll.Muster(ctx, from, request)
 }
 
 func (n *Node) poke(ctx context.Context, from *wire.Session, request protocol.PokeRequest) (bool, error) {
-	if request.Partition != nil {
-		defer n.promote(from, *request.Partition)()
+	if request.Partition == nil { // it asks only for a sign of life
+		return n.roll.Poke(ctx, from, request)
 	}
+	ctx, leave := n.promote(ctx, from, *request.Partition)
+	defer leave()
 	return n.roll.Poke(ctx, from, request)
 }
 

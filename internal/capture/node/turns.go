@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
+	"example.com/splitpoint/internal/capture/node/liveness"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -32,13 +33,13 @@ func (n *Node) shedding() protocol.Shedding {
 	return n.shedder.Word(queue, time.Now())
 }
 
-// promote has a partition saved during someone's call about it. A sweeper's would promote them all.
-func (n *Node) promote(from *wire.Session, p cluster.Partition) (leave func()) {
+// promote has a partition saved first during someone's call about it. A sweeper's would promote them all.
+func (n *Node) promote(ctx context.Context, from *wire.Session, p cluster.Partition) (_ context.Context, leave func()) {
 	if classOf(from) != schedule.Page {
-		return func() {}
+		return ctx, func() {}
 	}
 	end := n.shedder.Promote(p, time.Now())
-	return func() { end(time.Now()) }
+	return liveness.Urgent(ctx), func() { end(time.Now()) }
 }
 
 // Uses returns how each class of the node's work is faring.

@@ -75,3 +75,29 @@ func TestAQueuedCallThatFailsGivesItsMemoryBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAPreferredSessionsCallsPassTheOthersInTheirOrder(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var sessions sync.Map
+		var order []byte
+		release := make(chan struct{})
+		r.server.HandleQueued(custom, func(from *Session, request []byte) (Job, error) {
+			name := request[0]
+			sessions.Store(name, from)
+			return job(func() []byte { <-release; order = append(order, name); return nil }), nil
+		})
+		r.serve()
+		other, awaited := r.peer(cluster.RoleRecorder), r.peer(cluster.RoleRecorder)
+		var calls sync.WaitGroup
+		for _, name := range []byte("abXcY") {
+			peer := map[bool]*Peer{true: other, false: awaited}[name >= 'a']
+			calls.Go(func() { Must(peer.Call(r.t.Context(), custom, []byte{name})) })
+			synctest.Wait()
+		}
+		session, _ := sessions.Load(byte('X'))
+		defer session.(*Session).Prefer()()
+		close(release)
+		calls.Wait()
+		Equal(r.t, "the order", string(order), "aXYbc")
+	})
+}

@@ -6,6 +6,5 @@ var scripts = map[string]string{
 	"neighbour-pod-takes-the-spool-without-its-memory": "capture-leads/neighbour-pod-takes-the-spool-without-its-memory",
 	"reopening-a-log-often-lags-for-minutes":           "stalls/each-load-costs-the-nodes-by-all-earlier-ones",
 	"acks-lag-after-an-outage":                         "known/acks-lag-after-an-outage",
-	"reads-of-one-room-starve-capture":                 "stalls/reads-of-one-room-starve-capture",
 	"until-inside-a-partition-replays-it-all":          "known/until-inside-a-partition-replays-it-all",
 }

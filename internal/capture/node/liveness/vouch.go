@@ -52,6 +52,7 @@ type session struct {
 	checks     []protocol.RoomDigest // the room of each poke that waits for checks
 	prefix     *cluster.Prefix       // of its first call, or nil
 	connection context.Context       // nil if it has never called
+	caller     *wire.Session         // likewise
 	changed    chan struct{}         // closed when a proof or poked moves
 	attendance
 }
@@ -141,7 +142,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
-	s.buffered, s.yields = request.Buffered, request.Yields
+	s.caller, s.buffered, s.yields = from, request.Buffered, request.Yields
 	issued := moment(request.Echo.Serial)
 	echoes := request.Echo.Life == r.life && issued > 0 && issued < s.touched
 	if echoes {
