@@ -16,7 +16,7 @@ Each class takes what it likes while packs wait less than it tolerates, and othe
 | Packs as the first class of one queue for the cores | Lost on paper. Packs wait in the wire's queue, where it can't see them, so on one core a pack and a long step would alternate. A pack that waits for memory would also hold the core that makes blocks. |
 | **Tolerances and floors, by the time from a pack's fsync to its turn** | Built. A slow disk no longer holds back work that needs only cores. |
 
-A step is charged its time on the clock, and at least 100 µs for its call. A sweeper's `follow` was one step of up to 8 MB, whose debt was mostly forgiven. It now takes turns of 5 ms.
+A step is charged its time on the clock, and at least 100 µs for its call. A sweeper's `follow` was one step of up to 8 MB, whose debt was mostly forgiven. It now takes turns of 5 ms. Its heads have a class of their own: in one line with its reads they timed out in an overload, and rooms were listed as failing.
 
 These stay, since they aren't turns for a core: the coordinator's bounds on calls that wait for other nodes, the pauses between repair's rounds and the silence watch's, the roll's lock for readers, and the bounds on memory. A question still becomes bulk past its allowance.
 

@@ -20,8 +20,12 @@ func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.He
 		defer leave()
 	}
 	gate := n.schedule.Reading(classOf(from))
-	if classOf(from) == schedule.Opening { // only its polls name replicas. Repair's calls have had their turns
+	switch classOf(from) {
+	case schedule.Opening: // only its polls name replicas. Repair's calls have had their turns
 		gate = gate.For(len(request.Replicas))
+	case schedule.Sweep:
+		gate = n.schedule.Reading(schedule.Poll)
+	default:
 	}
 	err = gate.Do(ctx, func() (err error) {
 		reply, err = n.findHead(ctx, request)

@@ -13,6 +13,7 @@ const (
 	Opening Class = iota // what a coordinator needs to open or close logs
 	Page                 // someone's question
 	CatchUp              // repair that a node needs to vote, that follows a loss, or that is overdue
+	Poll                 // a sweeper's heads. Behind its reads they would time out, and the node would seem to be down
 	Sweep
 	Bulk   // exports, and the rest of a question that has become a scan
 	Repair // third copies, and passes over the node's own rooms
@@ -57,7 +58,8 @@ var rules = [classes]rule{
 	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
 	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.25, isAwaited: true},
 	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.20},
-	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.06},
+	Poll:    {name: "poll", queue: 80 * ms, packTime: 2000 * ms, floor: 0.02},
+	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.05},
 	Bulk:    {name: "bulk", queue: 60 * ms, packTime: 250 * ms, floor: 0.02},
 	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.04},
 	Merge:   {name: "merge", queue: 40 * ms, packTime: 100 * ms, floor: 0.01},
