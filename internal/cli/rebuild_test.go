@@ -33,6 +33,8 @@ func TestRebuild(t *testing.T) {
 		"a duplicate":                     {"b: x1-5 x4 x6-9", "", nine},
 		"a drift":                         {"b: x1-5 drift x6-9 check", "", `0 no event made are left out, the first to key "x" by position 6.*"count":9}`},
 		"a skip":                          {"a: x1-9 \n b: x1-4 x6-9", "", `0 "except":\[\["x:5","x:5"\]\],"state":{"x":{"count":8}}`},
+		"a skip that a snapshot claims":   {"a: x1-4 x6 \n b: from=a:5 x7-9", "", `0 "except":\[\["x:5","x:5"\]\],"state":{"x":{"count":8}}`},
+		"one in a log that began late":    {"b: x1-2_ x3-4 x6 check x7-9", "", `3 running room`},
 		"a fault before --since":          {"b: y1 x1-2 x3! x4-6 x7! x8-9", "--since b:6", `0 "state":{"x":{"count":109},"y":{"count":1}}`},
 		"a time in the source's log":      {"a: x1 x2! x3-4 x5! x6 \n b: from=a:6 x7-9", "--since T4", `0 "count":109}`},
 		"a time after the end":            {"b: x1-8 x9!", "--since T9", nine},

@@ -19,7 +19,6 @@ type path struct {
 	root       *lineage.Life
 	legs       []leg // from the root on
 	start, end history.Place
-	cut        *history.Cut // at the end
 	// startsAtExpiry says that nothing but the end of retention has chosen the start.
 	startsAtExpiry bool
 	notes          []string
@@ -60,7 +59,7 @@ func findPath(room *timeline.Room, q Query) (*path, error) {
 	return p, p.requireWhole(bounds)
 }
 
-// trace finds the legs, and the cut at their end.
+// trace finds the legs, and fails unless the cut at their end is known.
 func (p *path) trace(log *timeline.Log) error {
 	if lacking := log.Lacks(max(log.End, 1), log.End+1); len(lacking) > 0 {
 		return inspect.Lacking(lacking)
@@ -79,7 +78,6 @@ func (p *path) trace(log *timeline.Log) error {
 	} else if last.Gapped {
 		return fmt.Errorf("no restore, and no check with a cut, says which events the replica has since a gap: %w", inspect.Lacking(log.Lacks(1, log.End)))
 	}
-	p.cut = last.Cut
 	return nil
 }
 

@@ -60,7 +60,7 @@ type rebuilder struct {
 	Query
 	Result
 	state      state
-	applied    *history.Cut
+	applied    *history.Cut // the events that the state holds. A snapshot's cut may claim one that was skipped.
 	firstBuild string
 	recorded   *lineage.State // what the records leave, which shows a change that no event made
 	drifted    bool
@@ -96,10 +96,10 @@ func Replica(room *timeline.Room, q Query) (*Result, error) {
 	if err := r.take(batch); err != nil {
 		return nil, err
 	}
-	if p.root.Attached && p.cut.HasHoles() {
+	if p.root.Attached && r.applied.HasHoles() {
 		return nil, fmt.Errorf("%w, and no restore or check with a cut says which events the replica had then", inspect.ErrLateStart)
 	}
-	r.Restore = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: p.cut.Bytes()}}
+	r.Restore = &history.Record{Kind: history.Restore, Extra: &history.Extra{Cut: r.applied.Bytes()}}
 	return &r.Result, r.state.fill(r.Restore)
 }
 
@@ -175,11 +175,28 @@ func (r *rebuilder) passState(e *timeline.Entry) error {
 	case err != nil:
 		return err
 	case r.root.Attached:
-		r.applied, r.cut = r.applied.Union(stated), r.cut.Union(stated)
+		r.applied = r.applied.Union(beforeFirsts(stated, r.applied))
 	case e.Kind == history.Restore && !r.applied.Filled().Contains(stated):
 		return fmt.Errorf("%w: the snapshot at position %d of replica %q has events that its source's records don't", ErrUnknown, e.Pos, e.Log.Replica)
 	}
 	return nil
+}
+
+// beforeFirsts returns the events of a cut that precede all that another has of their origins.
+func beforeFirsts(cut, other *history.Cut) *history.Cut {
+	firsts, earlier := map[uint32]uint64{}, history.NewCut(cut.Origins())
+	for first := range other.Firsts() {
+		firsts[first.Origin] = first.Seq
+	}
+	for top := range cut.Tops() {
+		if first, has := firsts[top.Origin]; has {
+			top.Seq = min(top.Seq, first-1)
+		}
+		if top.Seq > 0 {
+			earlier.AddThrough(top)
+		}
+	}
+	return earlier.Intersect(cut)
 }
 
 // noteDrift says once that a change is lost which no event made, since it may have been meant, as in a migration.
