@@ -36,6 +36,8 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Incidents that outlive their records](kept-incidents.md) | Where do past incidents lie, what is kept of them, and what goes first? |
 | [A drift's cause](drift-causes.md) | What makes one in-place sort in many rooms one group? |
 | [From the alert to the fix](on-call-walk.md) | Do the docs alone lead there, and what content outlives retention? |
+| [Finding and mending damaged rooms](compare-and-rebuild.md) | How is a record replayed once for all replicas, which difference is first, and when is a rebuilt state sure? |
+| [A change that is meant](expected-splits.md) | How does an intended split page nobody while a fault in its key does, and what does it cost? |
 | [Answers in a browser](serve.md) | How does `serve` share the commands' code, list 10,000 incidents in time, and mask values? |
 | [Two readings](two-readings.md) | What does it say where the event is sure and its kind isn't, and how far does an answer reach? |
 | [What the verdict's core costs](verdict-cost.md) | What made it linear, how is a stretch that never closes kept small, and where is it dearer than before? |

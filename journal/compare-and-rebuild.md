@@ -1,0 +1,33 @@
+# Finding and mending the rooms that a build has damaged
+
+## The problem
+
+After a buggy rollout, an adopter's ten rooms were all wrong on every replica. Five were listed, since replicas that are wrong alike are no split, and none could be mended, since the runbook said to copy a sound one.
+
+## `compare`
+
+**Which records are the same?** The plan was a block's outline, whose flags say so without decoding. That ties the command to one version of blocks, and misses a joiner, whose records lie at other positions. So it reads through `timeline.Skim`, and keeps 64-bit fingerprints of reproduced records in one table of 16 MB with no locks. A collision of slots costs a replay. The outline wasn't built, so what it would save is an estimate: at most half of the decoding, or a fifth of the time.
+
+| On four shared cores | Events | Replays | Time | CPU | Memory |
+| --- | --- | --- | --- | --- | --- |
+| One room of four replicas, `kv`, three runs | 4,000,000 | 5,170,000 | 4.2 to 4.7 s | 15.7 to 17.7 s | 460 MB |
+| 5,000 rooms in a folder, one run | 2,000,000 | 2,016,000 | 10.9 s | 32 s | 590 MB |
+| 2,000 rooms on three nodes that share those cores, a Python command, one run | 240,000 | 480,000 | 8.3 s | 13 s | |
+
+The target was two million events a second on 16 cores. The first row gives 0.85 million on four, and it wasn't run on 16. There 42% is decoding, 34% replays, 10% the table's cache misses and 8% fingerprints. Small rooms miss the target: a third of the second row is opening the folder's files.
+
+**Which event is first?** Each log's first difference isn't enough: a later one there may be the ancestor of another log's first. Keeping all differences takes unbounded memory. But an origin's events descend from each other, so one for each origin is enough, and its later events need no replay. That also makes a wrong reducer cheap.
+
+**What isn't reproduced?** A mended build often touches a key that the bug forgot. A write to a key that the record doesn't list therefore differs, and a read of one is `undecided`. A proved difference outweighs a gap, since the room needs mending either way. A log that never closed is refused, though `cat` only notes it: its end may hold the damage.
+
+## `rebuild`
+
+It needs every key at its start. It reads those back as `state` does, or else takes each from the first later record that gives it.
+
+An event that leaves its record's path is given all keys, unless the reducer says that it needs none. Taking that answer as it is would be wrong for a reducer that writes whatever it is given, as the one in the docs does. So it may change another key only if it was seen to reach for one, and is refused otherwise.
+
+Three wrong guesses:
+
+- That a restore with no source is a sound start. One that follows a gap may carry the gap's damage. It is now refused if any log's unknown place could hold its cut.
+- That the log's last cut is the state's. [A snapshot may claim a skipped event](bugs/rebuild-claims-a-skipped-event.md).
+- That loading the result is silent. It is a drift, rightly, and paged in the first test. The runbook has it [expected](expected-splits.md) first.
