@@ -9,6 +9,7 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - Two testers' random rooms with late parents, resyncs and rollbacks gave many skips that their models hadn't planted, on d583ae0 too. Some are the models' own mistakes, and the rest weren't read.
 - `TestRoomsThatAreSweptAsTheyExpire/many_faults`, seed 105: a drift that has healed is named with `healed` unknown.
+- The fault simulation's seed 57200259 fails its check of liveness, also at a6d1b1e4. A member closes, and its next server loses its spool before any node hears it. The room stays `unflushed`, since a peer lists that member. By reading, the refusal is right, and the checker takes a closed log for a whole one. Neither was changed.
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
 - The sweeper doesn't list the difference that `checkListings` refuses.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
 )
 
 // A muster waits half a second for a server that has only just stopped.
@@ -120,5 +122,22 @@ func TestALaterRollbackReopensARangeThatEndsAtAPosition(t *testing.T) {
 		b.apply(2, 50)
 		p.flush(home)
 		Equal(p.T, "after the rollback", p.ask(p.reader, early), "misapplied u:2 on b")
+	})
+}
+
+func TestARefusalNamesALoadThatNoLogLeadsTo(t *testing.T) {
+	withProduct(t, func(p *product) {
+		p.members = nil
+		home := p.host("home")
+		a, b := p.load(home, "a", firstStored), p.load(home, "b", firstStored)
+		a.apply(2, 0)
+		b.apply(2, 0)
+		b.unload()
+		c := p.load(home, "c", stored{events: 2, count: 7002})
+		a.apply(3, 0)
+		c.apply(3, 0)
+		r := Must(verdict.Bisect(p.soon(), p.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+		Equal(p.T, r.Detail, strings.Count(r.Detail, "loaded a snapshot"), 1)
+		Equal(p.T, r.Detail, strings.Contains(r.Detail, `At position 1 replica "c" loaded`), true)
 	})
 }
