@@ -74,6 +74,9 @@ func prepare(t *testing.T, name, dir string) (exchanges []exchange) {
 	return exchanges
 }
 
+// glimpse is what bisect prints once it has waited a tenth of a second, as it may on a busy machine.
+var glimpse = regexp.MustCompile(`(?m)^so far, unless what is on its way clears it: .*\n`)
+
 // converse runs the commands, and returns what each printed on either stream.
 func converse(t *testing.T, dir string, exchanges []exchange) []string {
 	const separator = "\036"
@@ -89,6 +92,9 @@ func converse(t *testing.T, dir string, exchanges []exchange) []string {
 		"CHECKOUT="+Must(filepath.Abs("../../..")), "GOWORK=off")
 	_ = shell.Run() // the document shows the exit codes that matter
 	outputs := strings.Split(output.String(), separator)
+	for i := range outputs {
+		outputs[i] = glimpse.ReplaceAllString(outputs[i], "")
+	}
 	if len(outputs) <= len(exchanges) {
 		t.Fatalf("the shell ended early:\n%s", &output)
 	}
