@@ -44,7 +44,7 @@ On a cluster that shared four cores with its load, 2,000 rooms all split on purp
 | Planted faults posted, and within | 8 of 8, 8 s | 8 of 8, 10 s | 5 of 5, 9 s |
 | Other posts | 0 | 0 | 0 |
 | Replays an event | Next to none | 2.2 | 3.2 |
-| Sweepers' CPU an event, without the reducer's | 10 µs | 145 µs | 190 µs |
+| Sweepers' CPU an event, without the reducer's | 12 µs | 145 µs | 190 µs |
 
 **That misses the target** of a whole fleet. 250,000 events a second would take about 35 cores of sweepers, and it wasn't run. A room that lists anything leaves the stream for visits, at 3 ms each, and stays so until its replicas are equal again.
 
