@@ -55,6 +55,9 @@ With no flags, expect lists the cluster's expectations.`,
 			return err
 		}
 		defer nodes.Close()
+		if err := nodes.RefreshMap(cmd.Context()); err != nil {
+			return err
+		}
 		stored, now, err := nodes.Expectations(cmd.Context())
 		if err == nil && changes {
 			stored, err = c.change(cmd.Context(), nodes, stored, now)

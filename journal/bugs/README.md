@@ -476,6 +476,7 @@
 - [A replica's predecessor passes for its successor](predecessor-passes-for-a-successor.md)
 - [`--quick` named a drift from before `--since`](quick-names-a-drift-that-an-event-before-since-found.md)
 - [`--quick --since` names a split from before the range](quick-names-a-split-from-before-since.md)
+- [`rebuild` claimed an event that its lineage had skipped](rebuild-claims-a-skipped-event.md)
 - [`record` and `dump --run` printed controls as they were](record-and-dump-print-raw-controls.md)
 - [`record` died of SIGPIPE when its host went](record-dies-of-sigpipe-with-its-host.md)
 - [SIGQUIT killed `record`](record-dies-on-hocuspocus-sigquit.md)

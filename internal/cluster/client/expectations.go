@@ -18,7 +18,11 @@ const listExpectationsTimeout, putExpectationTimeout = 2 * time.Second, 10 * tim
 
 // Expectations returns the cluster's, withdrawn ones too, and the nodes' time. If too few nodes that have
 // caught up answer, it fails with source.ErrUnavailable, and returns what the others have said all the same.
+// It goes by the level of the map at hand, so a new client must first RefreshMap.
 func (c *Client) Expectations(ctx context.Context) (list protocol.Expectations, now time.Time, err error) {
+	if c.Map().Level < protocol.ExpectationsLevel { // whose nodes may not know the call
+		return nil, now, nil
+	}
 	c.wire.View().UnderNewest(func(m *cluster.Map) {
 		var clocks []int64
 		err = askQuorum(ctx, c, m, listExpectationsTimeout, protocol.ListExpectations, protocol.None{}, func(reply protocol.ExpectationsReply) bool {
@@ -27,9 +31,6 @@ func (c *Client) Expectations(ctx context.Context) (list protocol.Expectations, 
 		})
 		if slices.Sort(clocks); len(clocks) > 0 {
 			now = time.Unix(clocks[len(clocks)/2], 0)
-		}
-		if m.Level < protocol.ExpectationsLevel { // whose nodes may not know the call
-			err = nil
 		}
 	})
 	return list, now, err

@@ -58,6 +58,7 @@ func NewExpectations(nodes *client.Client) *Expectations {
 // Follow keeps the copy fresh until ctx ends, and calls changed after each change. With too few nodes
 // in reach it goes by what it has heard, since a page too many is better than none.
 func (x *Expectations) Follow(ctx context.Context, changed func()) {
+	_ = x.nodes.RefreshMap(ctx) // a file's may be from before the upgrade. Check-ins bring the later ones.
 	for ok := true; ok; ok = wait.For(ctx, protocol.ExpectationsLag/3) == nil {
 		asked := time.Now()
 		heard, now, _ := x.nodes.Expectations(ctx)

@@ -98,6 +98,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 		}
 	}
 	rulesAreNew := rules.Digest() != l.Expectations
+	waitsInVain := suspense && stuck
 	isAsListed := stir == l.Stir && !l.holeIsDue() && !rulesAreNew
 	l.oldest, l.owed = oldest, due || suspense && grew
 	l.isClear = !due && !suspense
@@ -112,7 +113,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 			l.overdue = l.at.Add(relistAfter)
 		}
 		return false, nil
-	case grew && since < l.staleAfter(followed && !(suspense && stuck)) && !r.brief.InDoubt && isAsListed:
+	case grew && since < l.staleAfter(followed && !waitsInVain) && !r.brief.InDoubt && isAsListed:
 		return false, nil
 	}
 	if err := r.work.addKeys(r.ctx, r.Weight()); err != nil { // a listing copies the pass, and analyzes all that it has found
