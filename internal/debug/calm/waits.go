@@ -19,15 +19,15 @@ const (
 
 // Lack says since when a log has lacked some event.
 type Lack struct {
-	Replica string
-	Since   time.Time
+	history.Place // its last record that the room has taken
+	Since         time.Time
 }
 
 // AppendLacks appends one for each log that is waited for.
 func (r *Room) AppendLacks(lacks []Lack) []Lack {
 	for _, l := range r.lanes {
 		if since := r.lacksSince(l); !since.IsZero() && !l.excused {
-			lacks = append(lacks, Lack{l.replica, since})
+			lacks = append(lacks, Lack{history.Place{Replica: l.replica, Pos: l.pos}, since})
 		}
 	}
 	return lacks
@@ -109,10 +109,12 @@ func (r *Room) giveBit(l *lane) {
 }
 
 // Excuse ends the wait for the logs that have been still, and have lacked some event, since before a time.
-// It is for when a visit has since found the room clear. Those that it has listed as behind are still waited for.
-func (r *Room) Excuse(before time.Time, behind []string) {
-	for _, l := range r.lanes {
-		if !l.heard.Before(before) || slices.Contains(behind, l.replica) {
+// It is for when a visit has since found the room clear, as far as it has read. A log is still waited for
+// if that visit has found more of it, or has listed it as behind.
+func (r *Room) Excuse(before time.Time, read []history.Place, behind []string) {
+	for _, end := range read {
+		l := r.laneOf(end.Replica)
+		if l == nil || l.pos != end.Pos || !l.heard.Before(before) || slices.Contains(behind, l.replica) {
 			continue
 		}
 		if since := r.lacksSince(l); !since.IsZero() && since.Before(before) {

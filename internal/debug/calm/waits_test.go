@@ -33,7 +33,7 @@ func TestAnExcusedLogIsComparedIfItComesBackSoon(t *testing.T) {
 		for ; events < int(c.away/blockEvery); events++ {
 			s.apply("ab", fmt.Sprint("x:", events+1))
 			Must(s.send())
-			s.room.Excuse(s.now, nil)
+			s.room.Excuse(s.now, []history.Place{{Replica: "c", Pos: 1}}, nil)
 		}
 		Equal(t, "nothing waits", s.room.WaitsSince().IsZero(), true)
 		s.applyAs("c", 1, 1+c.off, "x:1")
@@ -43,6 +43,14 @@ func TestAnExcusedLogIsComparedIfItComesBackSoon(t *testing.T) {
 			t.Error("it is still excused")
 		}
 	}
+}
+
+func TestALogOfWhichAVisitHasFoundMoreIsNotExcused(t *testing.T) {
+	s := newScript("a", "b")
+	s.apply("a", "x:1")
+	Must(s.send())
+	s.room.Excuse(s.now.Add(time.Minute), []history.Place{{Replica: "b", Pos: 2}}, nil)
+	Equal(t, "logs that lack an event", len(s.room.AppendLacks(nil)), 1)
 }
 
 func TestARoomThatHasMovedHundredsOfTimesIsStillCalm(t *testing.T) {

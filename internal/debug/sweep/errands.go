@@ -3,9 +3,11 @@ package sweep
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/debug/calm"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // runErrands reads for watches what no stream brings, until ctx ends.
@@ -17,6 +19,16 @@ func (s *Sweeper) runErrands(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// sendErrand reports false if too many wait. Whoever needs it asks again.
+func (s *Sweeper) sendErrand(errand func(context.Context)) bool {
+	select {
+	case s.errands <- errand:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -75,5 +87,21 @@ func (s *Sweeper) glance(ctx context.Context, r *room) {
 		r.deferred = began
 	default:
 		r.deferred = time.Time{}
+	}
+}
+
+// sound is for a log that seems to be only behind. It may instead be the stream's node that lacks its records.
+func (s *Sweeper) sound(ctx context.Context, r *room) {
+	reading, done := context.WithTimeout(ctx, callTimeout)
+	defer done()
+	head, err := s.options.Watcher.Source.Head(reading, r.name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasGoneOn := func(lack calm.Lack) bool {
+		isLonger := func(log source.Log) bool { return log.Replica == lack.Replica && log.End > lack.Pos }
+		return s.streamFor(r).isOverdue(lack.Since) && (err != nil || slices.ContainsFunc(head.Logs, isLonger))
+	}
+	if slices.ContainsFunc(r.lacks, hasGoneOn) {
+		s.doubt(r, &s.quiet, "its node lacks a log's records", time.Now())
 	}
 }

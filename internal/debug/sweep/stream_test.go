@@ -32,6 +32,7 @@ type streams struct {
 	filed          []time.Time
 	withheld       string        // a room that gets no blocks
 	stuck          string        // a room whose replica b logs nothing
+	unheard        string        // one whose blocks lack that replica
 	hang           chan struct{} // if set, the reducer waits for it
 }
 
@@ -105,7 +106,7 @@ func (w *world) makeBlocks() {
 		for st.sealed[room] < st.counts[room] && room != st.withheld {
 			from, to := history.Pos(st.sealed[room]+1), history.Pos(st.counts[room])
 			ranges := []source.Range{{Replica: "a", From: from, To: to}, {Replica: "b", From: from, To: to}}
-			if room == st.stuck {
+			if room == st.stuck || room == st.unheard {
 				ranges = ranges[:1]
 			}
 			spans := Must(st.src.Read(w.t.Context(), room, ranges))
@@ -236,6 +237,17 @@ func TestAReplicaThatIsOnlyBehindIsListedAsSoonAsByVisits(t *testing.T) {
 		w.wantNoVisits(rooms, 6*blockEvery)
 		w.count(rooms, behindAfter-4*blockEvery)
 		Equal(t, "replicas behind", len(w.survey().Behind), 1)
+	})
+}
+
+func TestASplitInRecordsThatTheStreamsNodeLacksIsListedInTime(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.mu.Lock()
+		w.streams.unheard = rooms[0]
+		w.mu.Unlock()
+		w.misapply(rooms[0])
+		w.count(rooms, 3*blockEvery)
+		w.wantSplits(rooms[0])
 	})
 }
 

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/debug/calm"
-	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -71,6 +71,7 @@ type watching struct {
 	waitsSince   time.Time   // as in calm.Room
 	lacks        []calm.Lack // the same
 	awaitsGlance bool
+	sounded      time.Time // when it last asked whether the logs in lacks are still
 
 	unmarked, replays int // since its last visit
 	alarms            int
@@ -163,16 +164,12 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 
 // askForSeed reports whether a room that has no watch is to get one soon. It needs s.mu.
 func (s *Sweeper) askForSeed(r *room, now time.Time) bool {
-	if now.Before(r.nextSeed) || r.failures > 0 || s.files[r.name] != nil {
+	mayHaveOne := !now.Before(r.nextSeed) && r.failures == 0 && s.files[r.name] == nil
+	if !mayHaveOne || !s.sendErrand(func(ctx context.Context) { s.seed(ctx, r) }) {
 		return false
 	}
-	select {
-	case s.errands <- func(ctx context.Context) { s.seed(ctx, r) }:
-		r.nextSeed = now.Add(reseedAfter)
-		return true
-	default: // its next block asks again
-		return false
-	}
+	r.nextSeed = now.Add(reseedAfter)
+	return true
 }
 
 // reviewWatch has a room looked at if the stream has kept it waiting. With no stream, nothing is worth a wait. It needs s.mu.
@@ -187,6 +184,10 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	case !r.unwatched && st.isOverdue(r.waitsSince):
 		r.unwatched = true
 		s.doubt(r, &s.quiet, "an event waits for some log", now)
+	case !s.needsVisits(r) && len(r.lacks) > 0 && st.isOverdue(later(r.oldestLack(), r.sounded)):
+		if s.sendErrand(func(ctx context.Context) { s.sound(ctx, r) }) {
+			r.sounded = now
+		}
 	case r.deferred.IsZero() && hasMissedBlocks:
 		r.unwatched = true
 		s.endWatch(r, calm.ErrUnseeded, now)
@@ -194,12 +195,12 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	case s.needsVisits(r):
 		s.visitSoon(r, &s.quiet, "it has ceased to be calm", now)
 	case st.isOverdue(later(r.deferred, r.resumed)):
-		select {
-		case s.errands <- func(ctx context.Context) { s.glance(ctx, r) }:
-			r.awaitsGlance = true
-		default: // its next review asks again
-		}
+		r.awaitsGlance = s.sendErrand(func(ctx context.Context) { s.glance(ctx, r) })
 	}
+}
+
+func (r *watching) oldestLack() time.Time {
+	return slices.MinFunc(r.lacks, func(a, b calm.Lack) int { return a.Since.Compare(b.Since) }).Since
 }
 
 // briefOn is for a visit that is about to begin.
@@ -232,7 +233,7 @@ func (r *room) noteVisit(began time.Time, swept *visit.Swept) {
 }
 
 // handBack tells a room's watch of a visit that has found the room clear. It reports false if visits must go on to follow a replica that lags.
-func (s *Sweeper) handBack(r *room, began time.Time, lagging []report.Behind) bool {
+func (s *Sweeper) handBack(r *room, began time.Time, swept *visit.Swept) bool {
 	s.mu.Lock()
 	w, st := r.watch, s.streamFor(r)
 	if st != nil {
@@ -240,10 +241,10 @@ func (s *Sweeper) handBack(r *room, began time.Time, lagging []report.Behind) bo
 	}
 	s.mu.Unlock()
 	if w == nil || st == nil {
-		return len(lagging) == 0 || w == nil
+		return len(swept.Lagging) == 0 || w == nil
 	}
 	var behind []string
-	for _, b := range lagging {
+	for _, b := range swept.Lagging {
 		behind = append(behind, b.Replica)
 	}
 	w.mu.Lock()
@@ -251,7 +252,7 @@ func (s *Sweeper) handBack(r *room, began time.Time, lagging []report.Behind) bo
 	if w.room == nil {
 		return false
 	}
-	w.room.Excuse(began, behind)
+	w.room.Excuse(began, swept.Read, behind)
 	return s.noteOutcome(r, w, began, calm.Outcome{}, nil) && w.room.WaitsFor(behind)
 }
 

@@ -105,6 +105,11 @@ func (s *Sweeper) visit(r *room) (swept Swept, err error) {
 	swept.Unwatched, swept.Overdue = r.unwatched, r.listed.overdue
 	workIsLeft := swept.Behind || !swept.Due.IsZero() || r.owesRedaction || r.indexesLag
 	swept.Clear = !workIsLeft && r.listed.isClear && r.listed.showsOnlyLag() && r.unwatched == ""
+	if swept.Clear && r.brief.InDoubt {
+		for replica, anchor := range r.book().Anchors {
+			swept.Read = append(swept.Read, history.Place{Replica: replica, Pos: anchor.Pos})
+		}
+	}
 	return swept, err
 }
 

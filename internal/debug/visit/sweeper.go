@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
@@ -68,6 +69,7 @@ type Swept struct {
 	Examined, Replayed int64
 	// Clear says that nothing in all that it has read will be listed, but for the replicas in Lagging.
 	Clear bool
+	Read  []history.Place // where the logs ended, if it is Clear of a doubt
 }
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer. With no writer it keeps its work in memory.

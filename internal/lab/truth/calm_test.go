@@ -131,7 +131,7 @@ func (s *stream) vouches(ctx context.Context, patience time.Duration) bool {
 			for _, b := range swept.Lagging {
 				behind = append(behind, b.Replica)
 			}
-			if s.watch.Excuse(began.Add(-patience), behind); s.watch.WaitsFor(behind) {
+			if s.watch.Excuse(began.Add(-patience), swept.Read, behind); s.watch.WaitsFor(behind) {
 				s.doubted = time.Time{}
 			}
 		}
