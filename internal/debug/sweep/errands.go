@@ -81,8 +81,9 @@ func (s *Sweeper) glance(ctx context.Context, r *room) {
 	defer s.mu.Unlock()
 	switch r.awaitsGlance = false; {
 	case r.deferred.IsZero() || r.deferred.After(began): // a block or a visit has come since
+	case !hasAll && !s.streamFor(r).isOverdue(later(r.deferred, r.resumed)): // or records have, whose block is yet to come
 	case !hasAll:
-		s.visitSoon(r, &s.quiet, "a change has had no block", time.Now())
+		s.visitSoon(r, &s.quiet, noBlock, time.Now())
 	case r.changed.After(began):
 		r.deferred = began
 	default:
@@ -102,6 +103,6 @@ func (s *Sweeper) sound(ctx context.Context, r *room) {
 		return s.streamFor(r).isOverdue(lack.Since) && (err != nil || slices.ContainsFunc(head.Logs, isLonger))
 	}
 	if slices.ContainsFunc(r.lacks, hasGoneOn) {
-		s.doubt(r, &s.quiet, "its node lacks a log's records", time.Now())
+		s.doubt(r, &s.quiet, nodeLacks, time.Now())
 	}
 }

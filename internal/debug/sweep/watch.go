@@ -40,6 +40,15 @@ const (
 	errStuck  calm.Alarm = "something has waited for minutes"
 )
 
+// The reasons for a visit, besides an alarm or a doubt.
+const (
+	marksDue   = "its marks are due"
+	eventWaits = "an event waits for some log"
+	noBlock    = "a change has had no block"
+	ceasedCalm = "it has ceased to be calm"
+	nodeLacks  = "its node lacks a log's records"
+)
+
 // Watcher is what it takes to compare rooms' blocks.
 type Watcher struct {
 	Source      source.Source
@@ -183,7 +192,7 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 		r.watching = watching{}
 	case !r.unwatched && st.isOverdue(r.waitsSince):
 		r.unwatched = true
-		s.doubt(r, &s.quiet, "an event waits for some log", now)
+		s.doubt(r, &s.quiet, eventWaits, now)
 	case !s.needsVisits(r) && len(r.lacks) > 0 && st.isOverdue(later(r.oldestLack(), r.sounded)):
 		if s.sendErrand(func(ctx context.Context) { s.sound(ctx, r) }) {
 			r.sounded = now
@@ -193,7 +202,7 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 		s.endWatch(r, calm.ErrUnseeded, now)
 	case r.deferred.IsZero() || r.awaitsGlance:
 	case s.needsVisits(r):
-		s.visitSoon(r, &s.quiet, "it has ceased to be calm", now)
+		s.visitSoon(r, &s.quiet, ceasedCalm, now)
 	case st.isOverdue(later(r.deferred, r.resumed)):
 		r.awaitsGlance = s.sendErrand(func(ctx context.Context) { s.glance(ctx, r) })
 	}
@@ -329,7 +338,7 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 // markIfDue waits for a room's replays, which spare the visit its own. It needs s.mu.
 func (s *Sweeper) markIfDue(r *room, now time.Time) {
 	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && s.owesMarks(r, now) {
-		s.visitSoon(r, &s.quiet, "its marks are due", now)
+		s.visitSoon(r, &s.quiet, marksDue, now)
 	}
 }
 
