@@ -26,7 +26,25 @@ A node lists the blocks that it has just filed or imported, in memory and withou
 
 ## Results
 
-RESULTS
+`splitpoint bench day --scale 0.8 --duration 40s --registry=false --patience 20s` on 32 cores of an AMD EPYC, of which the sweeper has six. It is one program, from shortly before 4365e111, with the stream and with `DefaultStreamFrom` out of reach, three times each in turn. No answer was wrong.
+
+| | Visits | Stream | Goal |
+| --- | --- | --- | --- |
+| Splits listed, of about 1,100 | 196, 174, 220 | All but one, all but one, all | All |
+| A split is listed, p99, s | About 60, which was the end of the wait | 22.8, 22.1, 20.8 | 30 |
+| The sweeper, µs a record | At least 3.5, 3.3, 3.2, with most work undone | At least 5.6, 5.6, 5.4 | 0.7 |
+| Less its reducer's processes | | 4.1, 4.0, 4.0 | |
+| The nodes' work for it, % | 16.7, 16.4, 16.5 | 11.9, 12.2, 12.7 | 5 |
+| The nodes in all, µs a record | 8.3, 8.0, 8.0 | 7.7, 7.8, 7.7 | |
+| The index, % of the blocks | 15.4, 14.4, 14.7 | 11.5, 11.5, 11.8 | 10 |
+| Its longest lag, s | 61, 68, 60 | 67, 68, 67 | |
+| A page, p99, s | 4.1, 2.3, 3.0 | 2.7, 3.4, 2.9 | 0.15 |
+
+**It lists in time, but doesn't keep up.** Its cores were 85 to 98% busy, and the visits that no alarm asks for waited: only about 175 were even asked for marks. The lag dates from the opening of the logs. Some 9,000 rooms were then sent to visits, probably by a glance that came just before their first block. A glance now waits for that. The two splits that weren't listed weren't traced.
+
+Of its own process, comparing took 30%, the collector 17%, visits 13% and the goroutines that they start more, and sending replays 7%. One record in nine was replayed. In comparing, spelling short records out and checking their chains is over half. Comparing alone is past the goal, and so are the replays.
+
+The watches of 48,000 rooms had filled the 2 GB past which the collector runs at each quarter of growth, so that is now 4 GB. Neither change was measured at this scale.
 
 ### What each change gained
 
@@ -60,7 +78,7 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 
 ## How it was checked
 
-- `TestTheStreamIsNeverCalmWhereAVisitListsSomething` streams the campaign's rooms from their start or from a seed. It demands that a visit lists nothing where the stream ends calm, no split where it puts a visit off, and the same splits with a brief as without. CHECKED
+- `TestTheStreamIsNeverCalmWhereAVisitListsSomething` streams the campaign's rooms from their start or from a seed. It demands that a visit lists nothing where the stream ends calm, no split where it puts a visit off, and the same splits with a brief as without. It passed with `-rooms 60 -first 2000`, which is 8,040 rooms.
 - Eleven of the comparison's rules were broken on purpose, one at a time. That test, at its usual size, caught six. `TestEachRuleRaisesItsAlarm` and its neighbours were written for the other five, and catch them.
 - `TestStreamSchedules` runs the fault schedules with a sweeper that always streams, and demands every split that a new one finds.
 
@@ -69,6 +87,7 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 - **Every record of a long-lived room is still passed over twice:** by the stream, and by the visit that stores its marks after 16,384 records. That visit takes about 1.2 µs a record in the sweeper, and a node must spell the records out for it. A day of 40 s shows only a part of that, since only its busiest rooms get so far.
 - **Calm ranges aren't stored.** The pass could land anywhere in one from checkpoints, as it does after collating. But the same visit winds the clocks and extends the indexes, which read every record, so those must come from the stream first. Until then an upgrade of the marks redoes every room, and a new sweeper goes through each room's records since its last marks.
 - A run that follows an unclosed one raises an alarm, and so does a load from a snapshot older than the last block. A killed server causes one or the other in each of its rooms, and those visits are the largest part of what the sweeper still does.
+- About 285 rooms of each large run raised an alarm because their short records couldn't be spelled out. That wasn't traced.
 - A room that wakes after half an hour costs a seed and a visit or two. The day has none.
 - A split room is still visited at each change, at most every 15 s when it is quiet. Only its listings get rarer, up to 40 s apart while it merely grows.
 - A log that the streamed node has never heard of, or one that a visit has excused, is compared only once repair has brought its records there.
