@@ -209,17 +209,26 @@ func TestAQuietLogCanBeReadThroughAShortenedRetention(t *testing.T) {
 	})
 }
 
+// The two acknowledge records that rest on damage which they have yet to find. Only the third has those values, and
+// it may lack the new records, so they can be read once repair has brought the two together.
 func TestRecordsAfterDamageOnTwoNodesCanBeRead(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.retain(24 * time.Hour)
-		rec, _ := r.tappedRecorder()
-		r.save(rec, "r", 1, 10, "x")
-		r.awaitWhole()
-		r.rot(r.order("r")[0])
-		r.rot(r.order("r")[1])
-		r.save(rec, "r", 11, 20, "y")
-		r.expectRead(1, 20)
-	})
+	for _, thirdMisses := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(24 * time.Hour)
+			order, missing := r.order("r"), ""
+			rec, tap := r.tappedRecorder()
+			r.save(rec, "r", 1, 10, "x")
+			r.awaitWhole()
+			r.rot(order[0])
+			r.rot(order[1])
+			if thirdMisses {
+				missing = order[2]
+			}
+			tap.withhold(missing, func() { r.save(rec, "r", 11, 20, "y") })
+			time.Sleep(protocol.MaxLag)
+			r.expectRead(1, 20)
+		})
+	}
 }
 
 func TestAPackThatIsSpoiltInTheRecordersMemoryIsSentAgain(t *testing.T) {
@@ -264,6 +273,7 @@ func TestAThirdHomeThatHasMissedRecordsIsSentNoneWhole(t *testing.T) {
 		third, others := r.order("r")[2], r.order("r")[:2]
 		rec, tap := r.tappedRecorder()
 		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole()          // or another home might lack those
 		r.cut(third, others...) // so that repair doesn't fill the hole
 		tap.withhold(third, func() { r.save(rec, "r", 11, 11, "x") })
 		tap.take()
@@ -285,6 +295,8 @@ func TestAHomeThatHasMissedRecordsMakesTheSecondCopy(t *testing.T) {
 		order := r.order("r")
 		rec, tap := r.tappedRecorder()
 		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole()
+		epoch := r.newestEpoch()
 		r.cut(order[2], order[:2]...)
 		tap.withhold(order[2], func() { r.save(rec, "r", 11, 11, "x") })
 		r.kill(order[1])
@@ -293,7 +305,7 @@ func TestAHomeThatHasMissedRecordsMakesTheSecondCopy(t *testing.T) {
 			r.save(rec, "r", n, n, "y")
 		}
 		Equal(t, "whole runs", slices.DeleteFunc(tap.take(), func(run tappedRun) bool { return run.short }), []tappedRun{{node: order[2], first: 12}})
-		blocks := Must(r.hosts[order[2]].node.Store().Read("r", []store.Want{{Replica: "a", Epoch: r.claimsOn(order[2], "r")[0].Epoch, From: 15, To: 15}}, 1<<20))
+		blocks := Must(r.hosts[order[2]].node.Store().Read("r", []store.Want{{Replica: "a", Epoch: epoch, From: 15, To: 15}}, 1<<20))
 		spans := Must(block.Decode(blocks[0].Data))
 		last := spans[len(spans)-1].Records
 		Equal(t, "the value before, from that home alone", string(last[len(last)-1].Changes[0].Before), "14")
