@@ -62,6 +62,7 @@ type lane struct {
 	// These hold until its next record. Level says that it is only behind (waits.go), and excused that a visit has found so.
 	closed, level, excused bool
 	bit                    uint32 // in point.shownBy, or zero
+	valueBit               uint64 // in value.lanes, or zero
 }
 
 // Arrival is a new block, with what its node knows of the room.

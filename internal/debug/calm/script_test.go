@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/reducer"
 )
 
@@ -23,9 +24,10 @@ var adder = reducer.Func("adder", func(event reducer.Event, state reducer.State)
 
 // script writes a room with one key by hand, and streams it.
 type script struct {
-	room *Room
-	now  time.Time
-	logs map[string]*scriptLog
+	room    *Room
+	now     time.Time
+	logs    map[string]*scriptLog
+	shelver *packtest.Shelver // if its records are short
 }
 
 type scriptLog struct {
@@ -113,5 +115,8 @@ func (s *script) send() (Outcome, error) {
 		}
 	}
 	a.Block = Must(block.Append(nil, "room", spans))
+	if s.shelver != nil {
+		a.Block = Must(s.shelver.Block("room", spans))
+	}
 	return take(s.room, a, adder)
 }

@@ -2,7 +2,6 @@ package calm
 
 import (
 	"bytes"
-	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -68,7 +67,29 @@ func (v *values) compact() {
 	v.items, v.text = kept, v.text[:end]
 }
 
-func (r *Room) bitOf(l *lane) uint64 { return 1 << slices.Index(r.lanes, l) }
+// bitOf gives a lane its place in value.lanes. Once all are taken, the retired lanes give up theirs, and their values.
+func (r *Room) bitOf(l *lane) uint64 {
+	if l.valueBit != 0 {
+		return l.valueBit
+	}
+	var taken, retired uint64
+	for _, other := range r.lanes {
+		if taken |= other.valueBit; other.retired {
+			retired |= other.valueBit
+		}
+	}
+	if ^taken == 0 {
+		taken &^= retired
+		for _, other := range r.lanes {
+			other.valueBit &^= retired
+		}
+		for i := range r.values.items {
+			r.values.items[i].lanes &^= retired
+		}
+	}
+	l.valueBit = ^taken & (taken + 1)
+	return l.valueBit
+}
 
 // sowValues takes those of a seed.
 func (r *Room) sowValues(l *lane, left short.Values, known map[uint64]int) {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -55,10 +56,13 @@ func TestALogOfWhichAVisitHasFoundMoreIsNotExcused(t *testing.T) {
 
 func TestARoomThatHasMovedHundredsOfTimesIsStillCalm(t *testing.T) {
 	s, mover, events := newScript("a", "0"), "0", []string(nil)
+	s.shelver = new(packtest.Shelver)
 	for move := 1; move <= 200; move++ {
 		events = append(events, fmt.Sprint("x:", move))
 		s.applyAs("a", 1, 1, events[move-1])
 		s.applyAs(mover, 1, 1, events[move-1])
+		Must(s.send())
+		s.applyAs(mover, 1, 0, events[move-1]) // a harmless repeat, which rests on the last block
 		s.check(mover, move)
 		s.logs[mover].isClosed, mover = true, fmt.Sprint(move)
 		s.restore(mover, move, events...)
