@@ -71,6 +71,7 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 | A replay costs what its reducer does. | In a batch it takes 6 µs, of which 4 are the product's JSON. Waking the process takes about 130, and visits and proofs made most of those calls. One thread in it saved a fifth, but would hide a reducer that depends on a race. |
 | A visit that lists nothing clears a room. | Four of 4,020 generated rooms hid a drift from before their seed, whose step still waited for a match. A visit now says whether it is clear, and a seeded room's logs must have one hash at one cut. |
 | A replica that only lags can be left to the stream. | Not if its log had closed before the seed, since the stream has no cut for it. The generated rooms showed that. |
+| A room whose first blocks are whole has recorders that don't shorten, and needs no values kept. | A node writes a busy room's blocks whole, and those of its lulls short. That probably explains the 285 rooms of each large run whose short records couldn't be spelled out. Every room now keeps its values. |
 | Marks are due after 50 ms in the reducer. | On busy cores that was mostly waiting, and gave 650 visits in 50 s where a count gives about 50. |
 | A stream that stands still for 5 s has failed. | On busy cores it was only slow, and the visits that this began made it slower. |
 | After a node's restart its rooms need a look, for lost marks. | That was 2,500 first visits of calm rooms. Lost marks cost only time. |
@@ -87,7 +88,6 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 - **Every record of a long-lived room is still passed over twice:** by the stream, and by the visit that stores its marks after 16,384 records. That visit takes about 1.2 µs a record in the sweeper, and a node must spell the records out for it. A day of 40 s shows only a part of that, since only its busiest rooms get so far.
 - **Calm ranges aren't stored.** The pass could land anywhere in one from checkpoints, as it does after collating. But the same visit winds the clocks and extends the indexes, which read every record, so those must come from the stream first. Until then an upgrade of the marks redoes every room, and a new sweeper goes through each room's records since its last marks.
 - A run that follows an unclosed one raises an alarm, and so does a load from a snapshot older than the last block. A killed server causes one or the other in each of its rooms, and those visits are the largest part of what the sweeper still does.
-- About 285 rooms of each large run raised an alarm because their short records couldn't be spelled out. That wasn't traced.
 - A room that wakes after half an hour costs a seed and a visit or two. The day has none.
 - A split room is still visited at each change, at most every 15 s when it is quiet. Only its listings get rarer, up to 40 s apart while it merely grows.
 - A log that the streamed node has never heard of, or one that a visit has excused, is compared only once repair has brought its records there.

@@ -81,7 +81,6 @@ func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (
 	}
 	if a.taken == nil {
 		a.taken = make([]int, len(b.Extents))
-		c.values.noteBlock(b.IsShort())
 	}
 	if b.IsShort() {
 		return c.compareShort(b, a)
@@ -246,10 +245,7 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
 		l = &lane{replica: strings.Clone(x.Replica), epoch: x.Epoch, stateless: true, retired: true}
 		c.lanes = append(c.lanes, l)
 	}
-	keepsValues := c.values.areKept()
-	if keepsValues {
-		defer c.keepLeft(l)
-	}
+	defer c.keepLeft(l)
 	var sums []tally // of l
 	for ; *taken < x.Len(); at = c.next(at) {
 		var err error
@@ -259,9 +255,8 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
 		if l.epoch != x.Epoch {
 			l.epoch, l.formerEpoch, l.formerEnd = x.Epoch, l.epoch, l.pos
 		}
-		if l.pos, l.heard = l.pos+1, c.now; keepsValues {
-			c.noteLeft(l, at)
-		}
+		l.pos, l.heard = l.pos+1, c.now
+		c.noteLeft(l, at)
 		*taken++
 		c.out.Records++
 	}

@@ -81,10 +81,10 @@ func TestAWrongValueIsNeverSpelledIntoARecord(t *testing.T) {
 	}
 }
 
-func TestARoomOfWholeRecordsKeepsNoValues(t *testing.T) {
-	r := new(Room)
-	takeAll(t, r, arrivalsOf(sim.Config{Events: 1000}))
-	Equal(t, "bytes", r.values.bytes(), 0)
+// A node writes a busy room's blocks whole, and those of its lulls short.
+func TestAShortBlockMayFollowAnyNumberOfWholeOnes(t *testing.T) {
+	whole := arrivalsOf(sim.Config{Events: 1000, Keys: 20})
+	Equal(t, "records", takeAll(t, new(Room), slices.Concat(whole[:10], shortened(whole, 1000)[10:])).Records, 3000)
 }
 
 func BenchmarkTakeShort(b *testing.B) {

@@ -11,36 +11,18 @@ import (
 	"example.com/splitpoint/internal/format/short"
 )
 
-const (
-	maxValueBytes = 64 << 20
-	// A room whose first blocks are all whole has recorders that don't shorten, and keeps no more values.
-	wholeBlocksToTell = 4
-)
+const maxValueBytes = 64 << 20
 
 // values has what each log has left under each key since its last multiple of short.Reach, which its short records may
 // rest on. Logs that agree share a value. Nothing here is trusted, since what is spelled out must match its chain.
 type values struct {
 	items []value // in the order of their bytes
 	text  []byte
-
-	hasShort    bool
-	wholeBlocks int
 }
 
 type value struct {
 	key, lanes uint64 // its name's hash, and a bit for each lane that has it
 	from, to   uint32
-}
-
-func (v *values) areKept() bool { return v.hasShort || v.wholeBlocks <= wholeBlocksToTell }
-
-func (v *values) noteBlock(isShort bool) {
-	if v.hasShort = v.hasShort || isShort; !v.hasShort {
-		v.wholeBlocks++
-	}
-	if !v.areKept() {
-		v.items, v.text = nil, nil
-	}
 }
 
 func (v *values) bytes() int { return cap(v.text) + cap(v.items)*int(unsafe.Sizeof(value{})) }
