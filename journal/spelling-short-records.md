@@ -81,7 +81,7 @@ One hole is left. If the disk is full, the draft can't become a block, and the f
 
 What can't be spelled out becomes ordinary damage, between the two nearest chain hashes that the block states. Heads, repair and hand-off then need no new rule. A loss has the records after it read within a second. The block is taken back as one with a read error is, once it can be spelled.
 
-I first took "lost" for final, and 3 of 420 new schedules of meetings, all with passing read errors, showed that it isn't. A replay dropped acknowledged runs, because what they rest on had become damaged since. It now takes them, and the store turns them into damage before it opens. One scrub gave up on a block that lay before the one it rests on, and now goes round until nothing mends. Such a block's file also passed for sound, so a merge could have deleted it. It now stays.
+I first took "lost" for final, and 3 of 420 new schedules of meetings, all with passing read errors, showed that it isn't. A replay dropped acknowledged runs, because what they rest on had become damaged since. It now takes them, and the store turns them into damage before it opens. One scrub gave up on a block that lay before the one it rests on, and now goes round until nothing mends. Such a block's file also passed for sound, so a merge could have deleted it. It now stays. And after a restart nothing tried a lost block again until the next scrub, as for whole records, but it had become likelier that all three copies wait so. A store now recalls its losses from the index.
 
 The price stays: a record that loses every copy before its merge takes up to 1,023 others with it. That needs three faults, or a restore of all nodes.
 

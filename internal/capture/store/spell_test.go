@@ -356,3 +356,17 @@ func TestAFileStaysWhileItsBlocksWaitForWhatTheyRestOn(t *testing.T) {
 		wantWhole(t, s.Store, l, 1)
 	})
 }
+
+// With short records one read error takes more with it, and the next scrub may be a day away.
+func TestLostBlocksAreTriedAgainAfterARestart(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s, l := openShort(t, fs), packtest.NewKeyedLog("r", "a", 1, 30)
+		s.shelve(l, 1, 30, 10)
+		Check(errors.Join(s.lose(idOf(l, 1), entriesOf(s.Store, l)[0]), s.settleDoubts(), s.Close()))
+		s = openShort(t, fs)
+		Equal(t, "damaged", holdingOf(s.Store, l, 1).Damaged, history.Between(1, 30))
+		Check(s.Reread(t.Context()))
+		wantWhole(t, s.Store, l, 1)
+	})
+}
