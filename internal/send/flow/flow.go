@@ -53,11 +53,11 @@ func (f *Flow) Heard(recorders int, usualWait time.Duration, now time.Time) {
 func (f *Flow) Saved(took time.Duration, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	limit := slowFrom
-	if f.rush.on(&f.strain, now) {
-		limit = slowWhile
-	} else if took > limit {
+	// Saving is quick while the nodes shed, but only since some rooms wait. With two copies fewer have to.
+	isSlow, isRush := !f.shedding.agreed.IsZero(), f.rush.on(&f.strain, now)
+	isSlow = isSlow || took > slowFrom || isRush && took > slowWhile
+	if isSlow && !isRush {
 		f.rush.begin(&f.strain, now)
 	}
-	f.strain.note(took > limit, now)
+	f.strain.note(isSlow, now)
 }
