@@ -49,13 +49,25 @@ A Go reducer's child also wrote each answer by itself. It now writes a batch at 
 
 With no registry (seed 7004, 40 servers, before the witnesses below), two hashes got 290 of 296 and `--live` 292.
 
+`bench day --scale 0.02 --duration 100s --pages 2`, once each, with all its processes on four cores. The questions queue for those cores, so these times say little of the whole day, **which wasn't measured**: its six runs ended in the set-up, where each load waited for the registry in turn. They now load side by side.
+
+| In rooms that no sick server held | With a registry, seed 7201 | Without, 7202 |
+| --- | --- | --- |
+| Two hashes; `--live`; bare | 81 of 81, each | 104; 103; 55 of 106 |
+| Bare refusals with no lead | None | 2 |
+| Healthy rooms that agree | 100 of 100 | 82 of 153 |
+| A page's p99, in the worst quarter | 570 ms | 2.4 s |
+| p99 to `agree` | 472 ms | 269 ms |
+
+Each miss of two hashes, of `--live` or of a lead was a bad load. One of them, under `--live`, was in a room that follows the guide, and wasn't traced further.
+
 **Witnesses.** One page in a hundred named no replica. Both had loaded one hash, and then first found different values in a key, which two logs can't settle. Two hashes now compare up to six other running replicas too, and take that verdict if it names one of the two for the same pair of values.
 
-**The week** has a registry too. Its brief skips count as misses again, except on a board that a killed pod held. Seed 7102 with pods' names: 667 right, 4 refused, 28 with lost records, and 15 brief skips on such boards. **We had hoped that the registry would end those, as numbered runs did.** But a dead pod's unsaved tail may have loaded the closed replica's last state and then got the parent, which any log may do. Numbered runs didn't ask that.
+**The week** has a registry too. Its brief skips count as misses again, except on a board that a killed pod held. Seed 7103 got all 744 pages with stable names. With pods' names it got 726: 3 others were refused, 1 had lost records, and 14 were brief skips on such boards. **We had hoped that the registry would end those, as numbered runs did.** But a dead pod's unsaved tail may have loaded the closed replica's last state and then got the parent, which any log may do. Numbered runs didn't ask that.
 
 ## What is left
 
-- **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. Beside a silent server with no registry, stable names are refused too.
+- **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. The refusal now names the replica and its restore. Beside a silent server with no registry, stable names are refused too.
 - **A member that is loading** holds up a bare question and `agree` until its log opens, as the room's own list points to it. That is 1 to 4 s for a tenth of the fleet's loads, and about one question in a hundred, so it sets the p99 of `agree`. Two hashes and `--live` don't wait.
 - **A skip that is over 10 s old** still waits in a quiet room, up to 6 s, since its log's longest pause proves nothing. The nodes could say when each position arrived, but a store's fast path no longer touches a run for each pack. The benchmarks count these waits with the young skips'.
 - A node that is paused, and not dead, costs each muster half a second (read, not measured).
