@@ -31,8 +31,21 @@ Nodes tell recorders how many partitions to keep in their spools, from the last 
 | Each node keeps near the level in force | 22 to 77, of 84 | 26 to 53, of 43 | Over 5 s |
 | Gains from a model, and slices of twice a round | 44 to 67, of 84 | 31 to 43, of 42 | 2.2 s |
 | Other classes keep to their floors while rooms are shed, and a queue of 120 ms | 39 to 67, of 84 | 43 to 65, of 43 | 1.6 s |
+| The packs of recorders that a question waits for pass the others | 50 to 64, of 84 | 55 to 66, of 43 | 0.9 s |
 
-In the last row the floors were divided by three, since three nodes shared the core.
+In the last two rows and below, the floors were divided by three, since three nodes shared the core.
+
+These three runs offered 100,000 records a second, and then 50,000, with a patience of 5 s. The senders and the questions were short of cores too. No answer was wrong, and the backlogs weren't waited for.
+
+| | Surge | Thousands saved a second | Of which within 2 s | Pages answered; their median | Afterwards |
+| --- | --- | --- | --- | --- | --- |
+| No shedding | 2 minutes | 46 to 98 | 5 | 7 of 55 | 56 |
+| Shedding | 2 minutes | 47 to 81 | 39 | 46 of 53; 1.7 s | 48 |
+| **Shedding, with two copies throughout** | 50 s | 56 to 87 | 56 | 23 of 23; 1.4 s | 65 |
+
+So shedding saves no more records. It chooses which. The slowest pages still take 3 to 5 s, much of that in reading rooms that no sweeper has had time for.
+
+**Wrong guess: recorders would go on sending two copies by themselves.** They do so while saving is slow, and shedding makes it quick. With three copies the backlog then hardly shrank. Shedding now counts as slow saving.
 
 **Wrong guess: a short queue costs nothing.** An overload that is left alone makes packs larger, and so cheaper. Shedding took that away, and the fixed costs of small packs filled the node however much it shed: 80% at the end. So records now gather in the recorder.
 
@@ -45,6 +58,9 @@ In the last row the floors were divided by three, since three nodes shared the c
 | Not built | Why |
 | --- | --- |
 | Each recorder sends a share of its own traffic, in the partitions' order | Its gain is constant, but a hot log gives each recorder another cut-off. A room is current only if all its replicas are, and its backlog would be stored once for each. |
-| A lane for promoted packs in the node's queue | A pack doesn't say that it is promoted, and follows its sender's earlier ones. It would spare a page one or two waits in the queue. |
-| Two copies for as long as rooms are shed | It would keep more rooms current, but every node would then be needed for two thirds of them. Recorders still do so when saving turns slow. |
 | Packed senders that shed | They would have to take every pack apart, or own whole partitions, which a page would then promote by the sixty. They say that they don't yield, and with most recorders so the nodes shed nothing. |
+
+## Still open
+
+- One healthy room of 60 was refused as `gap`, at one position, in the run of two minutes. It wasn't traced. A guess: with a registry an opening is never shed, so a run can open long before the one that it follows has closed.
+- Sweepers keep only their floor while rooms are shed, and listed splits as late as the surge was long.
