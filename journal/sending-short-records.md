@@ -24,6 +24,8 @@ Both ran on the packs of `BenchmarkAStoreTakesTheDay`: 24 s of the peak with sma
 
 The last two columns are sums: the experiment's own time, and the whole path's drafts, blocks and index from its profile. The experiment's spelling allocates, and could be made quicker, which the last column bounds.
 
+The generator's payloads, in young rooms of 200 keys at a tenth of the peak, take 88 bytes for 152, and so miss the aim of 80.
+
 **The bill is close.** Seven bytes that cross zones twice cost $890 a month at the peak and list prices. Spelling on arrival costs $180 to $710 more in cores on small values, and $780 to $1,790 on JSON, where fresh blocks also take three times the disk. It spares the spelling for readers and the first merge, which was 7 to 12% of the nodes on the day.
 
 **The risks decided.** JSON at the peak would need 3.8 GB of cache within 24 s. With a third of what it needed, 14% of the records were sent again, and a record took 273 bytes. That cliff comes with each restart and each growth of the fleet. And on small values it is no cheaper than whole records, which three nodes of four cores couldn't carry. Its verdicts read what they did before, where short records add a look back. The two weren't timed against each other on verdicts.
@@ -109,7 +111,7 @@ I expected zstd to be the largest part, and it was the mirror. Free pages lay on
 
 `short_packs_test.go` in the node has the prototype's failures: a restore of all nodes, two lost homes, a cut that outlasts the retention, and a spoilt pack. `TestShortSchedules` adds missed and spoilt packs, and recorders that send whole records, to the fault simulation's other schedules. Its audit reads each disk by itself, so it spells values out with no ledger.
 
-At 5b2414ec, 1,050 new schedules passed: 600 of that kind, and 450 plain, aimed and meeting ones. At least 350 had records expire. **The aim was 5,000.**
+2,250 new schedules passed: 1,050 just before 5b2414ec, and 1,200 once the replay was mended. 1,700 were of that kind, and the rest plain, aimed, meeting, zoned and healing ones. At least 550 had records expire. **The aim was 5,000.**
 
 Two homes with damage that they haven't found still acknowledge what rests on it. If the third has yet to get those records, they are `unavailable` until repair has brought values and records together. A test that read at once met that in 2 runs of 26. It now waits ten seconds, and also has the third home miss the pack.
 
