@@ -53,6 +53,23 @@ One run each, of 300,000 records a second in 15,000 rooms, 99% of them packed be
 
 A short copy's chain is first checked when it is read, as a short pack's is. A hand-off still reads before it drops, and a room with damage is copied whole.
 
+## Where it stands
+
+The first command again, with `--registry=false`, at b0a3ae8e. That also has short records, the scheduler and the sweeper's stream. No answer was wrong. So short a patience leaves most rooms unread, and none of the others lacked a record.
+
+| Scale; seed | Cores taken by the host, at most | p99, worst quarter | Longest | Busiest node | Largest | Ready after | An opening and a close |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.8; 41 | 0.02 | 503 ms | 1.4 s | 3.55 cores | 1.86 GB | 3.2 s | 0.25 ms |
+| 0.8; 42 | 0.64 | 1,211 ms | 2.5 s | 3.57 | 1.85 GB | 3.6 s | 0.28 ms |
+| 0.8; 43 | 0.03 | 528 ms | 1.9 s | 3.67 | 1.86 GB | 3.2 s | 0.24 ms |
+| 1; 42, at b87f16d6 | 0.08 | 3,507 ms | 6.0 s | 3.70 | 2.10 GB | Over 12 s | 0.28 ms |
+
+**So the goal of 500 ms is missed narrowly at 0.8, and by far at the full scale.** There the two peers are full again once the node returns. That quarter's cores go to packs (4.5), blocks (2.4), the collector (1.2), repair (0.9) and the index (0.8). The collector is the next to look at. It most likely runs at its least headroom by then, a quarter of the live heap, but no heap was profiled at that load. At a low rate a room takes 5 KB, of which its runs are 1.6, and fixed tables take 110 MB.
+
+Six hundred logs that each load twice a second now keep the nodes at 0.6 to 0.8 cores through 140 loads. Before repair rested by runs, and the watch passed over concluding closes, that rose from 1.1 to 1.9.
+
+`bench fleet --seed 9101 --rooms 60000 --servers 400 --rate 50000 --keys 4 --session 10m --deploy 10m --sick 4 --warm-up 30s --duration 60s --pages 120 --healthy 120` ended in 168 s, in one run on a noisy host. None of its 597 answers was wrong, but only 93% of the guide's pages were right, and 78% of its healthy rooms agreed. Those misses weren't traced.
+
 ## Not built
 
 **A digest of a partition, before repair looks at rooms.** One round over 48,000 rooms, by all six pairs, takes 3.5 CPU-s, and comes every 48 s: 0.07 of the nodes' ten cores. The 0.25 that we had quoted was a short day's mean, with its catch-up. Under load two nodes never hold the same records, so a digest needs a cut that both know. Sums by second of record time would do, for an atomic add on each of over a million runs a second, and a second stamp for rooms with claims. Those are a quarter or more of all in a round, and the dearest. So, by reasoning, it might save 0.04 cores and cost as much.
