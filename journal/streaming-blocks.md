@@ -46,6 +46,8 @@ Of its own process, comparing took 30%, the collector 17%, visits 13% and the go
 
 The watches of 48,000 rooms had filled the 2 GB past which the collector runs at each quarter of growth, so that is now 4 GB. Neither change was measured at this scale.
 
+With JSON there is only a small run, `--scale 0.05 --rate 400000` on four shared cores. It took 24 µs a record against a goal of 4, and listed all 108 splits, with a p99 of 13.5 s. Its rooms are a third as busy as the day's, so more of that is the cost of rooms.
+
 ### What each change gained
 
 These are single runs of `bench day --scale 0.05` on four shared cores, where times move by half. Trust the counts.
@@ -79,7 +81,7 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 
 ## How it was checked
 
-- `TestTheStreamIsNeverCalmWhereAVisitListsSomething` streams the campaign's rooms from their start or from a seed. It demands that a visit lists nothing where the stream ends calm, no split where it puts a visit off, and the same splits with a brief as without. It passed with `-rooms 60 -first 2000`, which is 8,040 rooms.
+- `TestTheStreamIsNeverCalmWhereAVisitListsSomething` streams the campaign's rooms from their start or from a seed. It demands that a visit lists nothing where the stream ends calm, no split where it puts a visit off, and the same splits with a brief as without. It passed with `-rooms 60 -first 2000`, which is 8,040 rooms, and after the last changes with `-rooms 30 -first 3000`.
 - Eleven of the comparison's rules were broken on purpose, one at a time. That test, at its usual size, caught six. `TestEachRuleRaisesItsAlarm` and its neighbours were written for the other five, and catch them.
 - `TestStreamSchedules` runs the fault schedules with a sweeper that always streams, and demands every split that a new one finds.
 
