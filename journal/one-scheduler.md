@@ -60,7 +60,21 @@ So shedding saves no more records. It chooses which. The slowest pages still tak
 | Each recorder sends a share of its own traffic, in the partitions' order | Its gain is constant, but a hot log gives each recorder another cut-off. A room is current only if all its replicas are, and its backlog would be stored once for each. |
 | Packed senders that shed | They would have to take every pack apart, or own whole partitions, which a page would then promote by the sixty. They say that they don't yield, and with most recorders so the nodes shed nothing. |
 
+## On 32 cores
+
+One run of `splitpoint bench day --overload --scale 0.26 --warm-up 5s --patience 10s --forms hashes`: three nodes of one core, 104 real recorders and 15,600 rooms. The usual load is 325,000 records a second, which the nodes only just hold. The senders' cores were 93% busy. The backlog wasn't waited for, so the run read nothing back.
+
+| | Goal | Measured |
+| --- | --- | --- |
+| Saved in the surge, of the usual load | 90% throughout | About 103% on average. The least in five seconds was 72%, at the onset, and then 79%. |
+| Saved within 2 s, of the usual load | | 31%. The nodes shed a third of the partitions at first, and two thirds after a minute. |
+| Pages | 2 s | 108 of 109 right within 10 s, with a median of 2.3 s. The slowest whose times were printed went mostly into reading large rooms that no sweeper had seen. |
+| Afterwards, of the offered load | Over 100% at once | 107% on average, and 90% in the worst five seconds |
+| Wrong answers | None | None of 600 |
+
+**So it stays upright, and misses the goals.** Far fewer rooms are current than the capacity allows. A guess, not traced: much of it goes into backlogs, of the partitions near the level and of servers that stop in a deploy. Openings, repair, vouches and questions took 31% of the nodes.
+
 ## Still open
 
-- One healthy room of 60 was refused as `gap`, at one position, in the run of two minutes. It wasn't traced. A guess: with a registry an opening is never shed, so a run can open long before the one that it follows has closed.
+- In both runs of two minutes with shedding, one healthy room of 60 was refused as `gap`. It wasn't traced. A guess: with a registry an opening is never shed, so a run can open long before the one that it follows has closed.
 - Sweepers keep only their floor while rooms are shed, and listed splits as late as the surge was long.
