@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -170,32 +171,42 @@ func (w *watcher) sweep(t *testing.T) {
 
 func (w *watcher) paged() string { return strings.Join(slices.Sorted(maps.Keys(w.pages)), " ") }
 
+// onSteppedClock runs a test where work takes no time, since a sweeper rests after a listing that a busy machine has made slow.
+func onSteppedClock(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Unix(15e8, 0))) // after the records, and before the expectation ends
+		test(t)
+	})
+}
+
 func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
 	for _, build := range []string{"v1", "v2", ""} {
 		for _, fault := range []string{"none", "on the old build", "on the new build", "after the rollout"} {
 			for seed := range uint64(8) {
 				t.Run(fmt.Sprintf("reducer %s, %s, seed %d", build, fault, seed), func(t *testing.T) {
 					t.Parallel()
-					replicas := 2 + int(seed%2)
-					r := newRollout(seed, replicas, 1+int(seed/2%2)*5)
-					w, want := newWatcher(r, build, marksCards, expected.Rule{Build: "one that never ran", Path: "*", Until: marksCards.Until}), ""
-					write := func(when string, on int) {
-						if r.write(10, nil); fault == when {
-							want = r.write(10, r.live[on])
+					onSteppedClock(t, func(t *testing.T) {
+						replicas := 2 + int(seed%2)
+						r := newRollout(seed, replicas, 1+int(seed/2%2)*5)
+						w, want := newWatcher(r, build, marksCards, expected.Rule{Build: "one that never ran", Path: "*", Until: marksCards.Until}), ""
+						write := func(when string, on int) {
+							if r.write(10, nil); fault == when {
+								want = r.write(10, r.live[on])
+							}
+							w.sweep(t)
 						}
-						w.sweep(t)
-					}
-					write("", 0)
-					r.deploy(0, seed >= 4)
-					write("on the old build", 1)
-					write("on the new build", 0)
-					for i := 1; i < replicas; i++ {
-						r.deploy(i, false)
 						write("", 0)
-					}
-					write("after the rollout", 1)
-					Equal(t, "pages", w.paged(), want)
-					Equal(t, "expected splits", len(w.last.Expected), 1)
+						r.deploy(0, seed >= 4)
+						write("on the old build", 1)
+						write("on the new build", 0)
+						for i := 1; i < replicas; i++ {
+							r.deploy(i, false)
+							write("", 0)
+						}
+						write("after the rollout", 1)
+						Equal(t, "pages", w.paged(), want)
+						Equal(t, "expected splits", len(w.last.Expected), 1)
+					})
 				})
 			}
 		}
@@ -231,18 +242,20 @@ func TestOneBuildIsNotMeantToDifferFromItself(t *testing.T) {
 }
 
 func TestAnExpectationComesAndGoesAndChangesNoVerdict(t *testing.T) {
-	r := newRollout(1, 3, 1)
-	r.write(10, nil)
-	r.deploy(0, false)
-	r.write(10, nil)
-	culprit := func() string {
-		return string(Must(json.Marshal(Must(verdict.Bisect(t.Context(), r, verdict.Query{Room: "r", Reducer: cardReducer{"v1"}})).Culprit)))
-	}
-	w, unswept := newWatcher(r, "v1"), culprit()
-	for _, rules := range []expected.Set{nil, {marksCards}, nil} {
-		w.rules = rules
-		w.sweep(t)
-		Equal(t, "splits, expected and withdrawn", []int{len(w.last.Splits), len(w.last.Expected), len(w.last.Withdrawn)}, []int{1 - len(rules), len(rules), len(rules)})
-		Equal(t, "the culprit", culprit(), unswept)
-	}
+	onSteppedClock(t, func(t *testing.T) {
+		r := newRollout(1, 3, 1)
+		r.write(10, nil)
+		r.deploy(0, false)
+		r.write(10, nil)
+		culprit := func() string {
+			return string(Must(json.Marshal(Must(verdict.Bisect(t.Context(), r, verdict.Query{Room: "r", Reducer: cardReducer{"v1"}})).Culprit)))
+		}
+		w, unswept := newWatcher(r, "v1"), culprit()
+		for _, rules := range []expected.Set{nil, {marksCards}, nil} {
+			w.rules = rules
+			w.sweep(t)
+			Equal(t, "splits, expected and withdrawn", []int{len(w.last.Splits), len(w.last.Expected), len(w.last.Withdrawn)}, []int{1 - len(rules), len(rules), len(rules)})
+			Equal(t, "the culprit", culprit(), unswept)
+		}
+	})
 }
