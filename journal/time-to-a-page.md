@@ -69,7 +69,7 @@ Each miss of two hashes, of `--live` or of a lead was a bad load. One of them, u
 
 - **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. The refusal now names the replica and its restore. Beside a silent server with no registry, stable names are refused too.
 - **A member that is loading** holds up a bare question and `agree` until its log opens, as the room's own list points to it. That is 1 to 4 s for a tenth of the fleet's loads, and about one question in a hundred, so it sets the p99 of `agree`. Two hashes and `--live` don't wait.
-- **A skip that is over 10 s old** still waits in a quiet room, up to 6 s, since its log's longest pause proves nothing. The nodes could say when each position arrived, but a store's fast path no longer touches a run for each pack. The benchmarks count these waits with the young skips'.
+- **A skip that is over 10 s old** still waits in a quiet room, up to 6 s, since its log's longest pause proves nothing. The nodes could say when each position arrived, but a store's fast path no longer touches a run for each pack. The benchmarks count these waits in a page's p99, and give it without them too.
 - A node that is paused, and not dead, costs each muster half a second (read, not measured).
 
 ## Sealing by default

@@ -31,10 +31,11 @@ type Phase struct {
 	Saved   float64      `json:"saved"`
 	Fleet   fleet.Counts `json:"fleet"`
 
-	RealAcks   Times   `json:"real_acks"`
-	PackedAcks Times   `json:"packed_acks"`
-	Pages      Times   `json:"pages"`
-	SweeperLag float64 `json:"sweeper_lag_s"` // the longest
+	RealAcks    Times   `json:"real_acks"`
+	PackedAcks  Times   `json:"packed_acks"`
+	Pages       Times   `json:"pages"`
+	PromptPages Times   `json:"prompt_pages"`  // those that waited for no skipped event
+	SweeperLag  float64 `json:"sweeper_lag_s"` // the longest
 
 	Nodes     []float64 `json:"nodes"`
 	Sweeper   float64   `json:"sweeper"`
@@ -119,10 +120,11 @@ func (r *run) addWaits(p *Phase) {
 		packed := r.packedAcks.Between(p.from, p.to)
 		p.PackedAcks, p.Saved = timesOf(packed.Waits), p.Saved+float64(packed.Saved)/p.Seconds
 	}
-	p.Pages = r.figures.outcomes.pages().where(func(o fleet.Outcome) bool {
+	pages := r.figures.outcomes.pages().where(func(o fleet.Outcome) bool {
 		at := o.Asked.Sub(r.began)
-		return at >= p.from && at < p.to && !o.AwaitedParent
-	}).times()
+		return at >= p.from && at < p.to
+	})
+	p.Pages, p.PromptPages = pages.times(), pages.where(func(o fleet.Outcome) bool { return !o.AwaitedParent }).times()
 }
 
 const momentEvery = 5 * time.Second

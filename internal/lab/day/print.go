@@ -69,6 +69,7 @@ func (f *Figures) printPhases(w io.Writer) {
 	row("acknowledgements, real recorders", "%s", func(p *Phase) any { return p.RealAcks })
 	row("acknowledgements, packed", "%s", func(p *Phase) any { return p.PackedAcks })
 	row("pages", "%s", func(p *Phase) any { return p.Pages })
+	row("  less waits for a skip", "%s", func(p *Phase) any { return p.PromptPages })
 	row("sweeper's longest lag, s", "%.1f", func(p *Phase) any { return p.SweeperLag })
 	row("cores: nodes", "%.2f", func(p *Phase) any { return p.Nodes })
 	row("cores: sweeper", "%.2f", func(p *Phase) any { return p.Sweeper })

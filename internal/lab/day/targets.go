@@ -71,6 +71,7 @@ func (f *Figures) addAnswerTargets() {
 		goal = 2000
 	}
 	f.measured("page p99, worst quarter", f.worst(func(p *Phase) float64 { return p.Pages.P99 }), goal, "ms")
+	f.measured("  less waits for a skip", f.worst(func(p *Phase) float64 { return p.PromptPages.P99 }), goal, "ms")
 	for _, form := range f.Options.Forms {
 		asked := pages.where(func(o fleet.Outcome) bool { return o.Form == form })
 		if form == "bare" { // which a silent server may keep from proving that its split is the earliest

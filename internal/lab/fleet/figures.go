@@ -236,8 +236,10 @@ func (f *Figures) addTargets(all answers) {
 	shareRight("pages right, other", pages.in(otherRooms), 95)
 	shareRight("healthy rooms agree, guide", healthy.in(guideRooms), 99)
 	shareRight("healthy rooms agree, other", healthy.in(otherRooms), 95)
-	prompt := pages.where(func(a *answer) bool { return !a.AwaitedParent })
-	atMost("p99 to a page's answer", prompt, prompt.milliseconds().P99, milliseconds(pageGoal), "ms")
+	atMost("p99 to a page's answer", pages, pages.milliseconds().P99, milliseconds(pageGoal), "ms")
+	if prompt := pages.where(func(a *answer) bool { return !a.AwaitedParent }); len(prompt) < len(pages) {
+		atMost("  less waits for a skip", prompt, prompt.milliseconds().P99, milliseconds(pageGoal), "ms")
+	}
 	if waited := asked.in(guideRooms, otherRooms).where(func(a *answer) bool { return a.AwaitedParent }); len(waited) > 0 {
 		var times []float64
 		for _, a := range waited {

@@ -42,3 +42,16 @@ func TestTargetsCountEveryMissAndLeaveOutYoungSkipsAndTouchedRooms(t *testing.T)
 		{"longest refusal, in any room", 12_000, 11_000, "ms", 3, false},
 	})
 }
+
+func TestAWaitForAnOldSkipCountsAgainstThePagesTime(t *testing.T) {
+	page := func(took time.Duration, waited bool) *answer {
+		return &answer{question: question{Topic: pageWithHashes}, period: period{second(0), second(0).Add(took)}, Args: []string{}, Rooms: guideRooms, Grade: Right, AwaitedParent: waited}
+	}
+	var f Figures
+	f.addAnswers(answers{page(20*time.Millisecond, false), page(6*time.Second, true)})
+	values := map[string]float64{}
+	for _, target := range f.Targets {
+		values[target.Name] = target.Value
+	}
+	Equal(t, "with the wait, and without", []float64{values["p99 to a page's answer"], values["  less waits for a skip"]}, []float64{6000, 20})
+}
