@@ -26,7 +26,8 @@ func newSplits(app *App) *cobra.Command {
 		Use:   "splits [ROOM]",
 		Short: "List the splits that the sweepers have found, by cause",
 		Long: `Splits groups the splits by kind, builds and the shape of the event's payload or of a
-drift's changed paths, with the servers at fault and a room to start from. Then it
+drift's changed paths, with the servers at fault and a room to start from. It says
+which tags all the wrong replicas of a group share, such as arch=arm64. Then it
 lists the newest splits, the replicas that have been behind for minutes, and the
 rooms that can't be swept.
 Splits that 'splitpoint expect' explains come last, one for each room and expectation.
@@ -89,6 +90,10 @@ func printSplits(w io.Writer, summary sweep.Summary, all, grouped bool) error {
 	if grouped {
 		printTable(out, "SPLITS\tROOMS\tKIND\tBUILDS\tPAYLOAD OR PATHS\tSERVERS\tFIRST FOUND\tSTART FROM", summary.Groups, func(g sweep.Group) []string {
 			return []string{comma(g.Splits), comma(g.Rooms), g.KindText(g.Kind), g.BuildsText(), shapeCell(g.Cause), g.ServersText(), timeCell(g.First), nameCell(g.Room)}
+		})
+		tagged := slices.DeleteFunc(slices.Clone(summary.Groups), func(g sweep.Group) bool { return len(g.Tags) == 0 })
+		printTable(out, "ALL THE WRONG REPLICAS SHARE\tSPLITS\tKIND\tSTART FROM", tagged, func(g sweep.Group) []string {
+			return []string{g.TagsText(), comma(g.Splits), g.KindText(g.Kind), nameCell(g.Room)}
 		})
 	}
 	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD OR PATHS\tSOUND AT\tKEYS", summary.Splits, func(f sweep.Finding) []string {

@@ -6,6 +6,7 @@ import { isName } from "./limits.js";
 import { LineSplitter } from "./lines.js";
 import { Openings, type Opened } from "./openings.js";
 import { Outlet } from "./outlet.js";
+import { tagsText, type Tags } from "./tags.js";
 import { Tally } from "./tally.js";
 
 /** What a sink may ask of a log that is open. */
@@ -54,6 +55,8 @@ export interface RecorderOptions {
   program?: string;
   /** Lines are dropped while this much waits for the program. The default is 256 MiB. */
   maxWaitingBytes?: number;
+  /** Are added to this process's own: host, arch, runtime, time_zone and locale. An empty value takes one out. All may take 512 bytes. */
+  tags?: Tags;
   onSaved?: (saved: Saved) => void;
   /** Called at once if the program fails, or a log gets a gap. The default emits a process warning. */
   onError?: (error: Error) => void;
@@ -120,6 +123,7 @@ export class Recorder implements Sink {
   readonly lossListeners = new Set<() => void>();
 
   readonly #source: string[];
+  readonly #tags: string;
   readonly #options: RecorderOptions;
   readonly #maxWaitingBytes: number;
   /** By line, who waits for what the program says of it. Each is told `undefined` if nothing more will come. */
@@ -160,6 +164,7 @@ export class Recorder implements Sink {
   /** `source` is `["--cluster", FILE]` or `["--local", FOLDER]`, with any other flags of `record`. */
   constructor(source: string[] = [], options: RecorderOptions = {}) {
     this.#source = source;
+    this.#tags = tagsText(options.tags);
     this.#options = options;
     if (source.some((flag) => /^--registry(=|$)/.test(flag))) this.#openings = new Openings();
     this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
@@ -399,7 +404,7 @@ export class Recorder implements Sink {
     this.#formerTally?.close();
     this.#formerTally = this.#tally;
     this.#tally = tally;
-    const env = { GOMAXPROCS: programThreads, ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path };
+    const env = { GOMAXPROCS: programThreads, ...process.env, SPLITPOINT_HOST_CLOCK: clock(), SPLITPOINT_HOST_CLOCK_KIND: clockKind, SPLITPOINT_HOST_TIME: String(Date.now()), SPLITPOINT_HOST_TALLY: tally.path, SPLITPOINT_TAGS: this.#tags };
     const child = spawn(this.#options.program ?? "splitpoint", ["record", ...outlastStop, ...this.#source], { env, stdio: ["pipe", "pipe", "inherit"] });
     const ended = once(child, "close") as Promise<[number | null, string | null]>;
     if (child.pid !== undefined) {

@@ -56,6 +56,7 @@ func answer[Request, Reply any](body []byte, handle func(Request) (Reply, error)
 
 func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenReply, err error) {
 	var items []byte
+	request.HandOutTags(cluster.TopLevel)
 	reply.Logs = make([]protocol.Opened, len(request.Logs))
 	for i := range request.Logs {
 		o, opened := &request.Logs[i], &reply.Logs[i]

@@ -41,7 +41,8 @@ func (c *Claim) Renewals() (renewals []Renewal) {
 	return renewals
 }
 
-// uniteJumps keeps, of the renewals, the lowest of each of the latest times. Of the relistings it keeps the latest of each name.
+// uniteJumps keeps, of the renewals, the lowest of each of the latest times. Of the relistings it keeps the latest of each name,
+// and of the tags the newest list.
 func uniteJumps(a, b []Jump) []Jump {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b Jump) int { return cmp.Or(slices.Compare(b.Prev[:], a.Prev[:]), a.compare(b)) })
@@ -64,5 +65,5 @@ func uniteJumps(a, b []Jump) []Jump {
 		kept = append(kept, j)
 	}
 	slices.SortFunc(kept, Jump.compare)
-	return slices.Compact(kept)
+	return keepNewestTags(slices.Compact(kept))
 }

@@ -1,8 +1,10 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -75,6 +77,8 @@ type Culprit struct {
 	// HeldSince is, for a drift at a restore that left its keys as they were, the position since which the replica's own log has had those values.
 	HeldSince history.Pos `json:"held_since,omitempty"`
 	Circumstances
+	// Tags has, by name and then by replica, those that differ among the replicas compared. A replica with no tags is left out.
+	Tags map[string]map[string]string `json:"tags,omitempty"`
 
 	Evidence Evidence `json:"evidence"`
 	// Proof tells Prove where to look. Its form is private.
@@ -116,6 +120,28 @@ func (c *Culprit) BuildsByReplica() map[string][]string {
 	}
 	maps.Copy(builds, c.Builds)
 	return builds
+}
+
+// TagsAtFault returns the tags that all of a split's wrong replicas share, and that the sound one of its pair lacks.
+func (c *Culprit) TagsAtFault() (shared map[string]string) {
+	wrong := []string{c.Replica}
+	for _, outcome := range c.Outcomes {
+		if slices.Contains(outcome.Replicas, c.Replica) {
+			wrong = outcome.Replicas
+		}
+	}
+	for name, byReplica := range c.Tags {
+		value := byReplica[c.Replica]
+		hasAnother := func(replica string) bool { return cmp.Or(byReplica[replica], value) != value }
+		if value == "" || byReplica[c.Evidence.Pair[0]] == value || slices.ContainsFunc(wrong, hasAnother) {
+			continue
+		}
+		if shared == nil {
+			shared = map[string]string{}
+		}
+		shared[name] = value
+	}
+	return shared
 }
 
 // ShownAt returns a record that has the split's event, or else shows its drift.

@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +110,8 @@ type Cause struct {
 	// Readings lists, the kind first, what may have happened if the kind isn't sure. A Group has those of any of its findings.
 	// They are no part of the digest, since one bad deploy is a minority in some rooms and a majority in others.
 	Readings []report.Reading `json:"readings,omitempty"`
+	// Tags has those that set the wrong replicas apart from a sound one. A Group has those of all its findings. They are no part of the digest.
+	Tags map[string]string `json:"tags,omitempty"`
 	// Expected says that an expectation explains it, whose build and path these are.
 	Expected bool `json:"expected,omitempty"`
 }
@@ -161,7 +164,7 @@ func keylessPlaces(c *report.Culprit) map[string]history.Pos {
 }
 
 func causeOf(c *report.Culprit) Cause {
-	cause := Cause{Payload: c.Evidence.Shape, Paths: c.PathShapes[:min(len(c.PathShapes), maxFindingPaths)], Readings: c.Readings}
+	cause := Cause{Payload: c.Evidence.Shape, Paths: c.PathShapes[:min(len(c.PathShapes), maxFindingPaths)], Readings: c.Readings, Tags: c.TagsAtFault()}
 	for replica, ran := range c.BuildsByReplica() {
 		cause.Builds = append(cause.Builds, ran...)
 		if replica == c.Replica && len(ran) == 1 && !c.BuildsUnread { // of two that it ran in turn, either may be innocent
@@ -269,7 +272,7 @@ func groupsOf(findings []Finding) []Group {
 	groups := []Group{}
 	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
 		g := Group{Kind: members[0].Kind, Cause: members[0].Cause, Tally: tallyOf(members)}
-		g.Readings, g.Builds = readingsOf(members), buildsOf(members)
+		g.Readings, g.Builds, g.Tags = readingsOf(members), buildsOf(members), sharedTags(members)
 		for replica, blaming := range partition(members, func(f Finding) string { return f.Replica }) {
 			g.Servers = append(g.Servers, Server{replica, tallyOf(blaming)})
 		}
@@ -289,6 +292,14 @@ func buildsOf(findings []Finding) (builds []string) {
 	slices.Sort(builds)
 	builds = slices.Compact(builds)
 	return builds[:min(len(builds), maxFindingBuilds)]
+}
+
+func sharedTags(findings []Finding) map[string]string {
+	shared := maps.Clone(findings[0].Tags)
+	for i := range findings {
+		maps.DeleteFunc(shared, func(name, value string) bool { return findings[i].Tags[name] != value })
+	}
+	return shared
 }
 
 func readingsOf(findings []Finding) (readings []report.Reading) {

@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -55,6 +56,15 @@ func (c Cause) ShapeText() string {
 
 // SoundCheckText says where a drifted replica was last seen sound, if it was.
 func (f *Finding) SoundCheckText() string { return render.SoundCheck(f.LastSoundCheck) }
+
+// TagsText lists the tags that all the wrong replicas share, or is empty.
+func (c Cause) TagsText() string {
+	var tags []string
+	for _, name := range slices.Sorted(maps.Keys(c.Tags)) {
+		tags = append(tags, render.Name(name)+"="+render.Name(c.Tags[name]))
+	}
+	return strings.Join(tags, ", ")
+}
 
 // ServersText lists the servers with the most splits.
 func (g Group) ServersText() string {

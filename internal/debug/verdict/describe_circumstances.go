@@ -26,6 +26,7 @@ const (
 )
 
 func (d *describer) noteCircumstances(c *report.Culprit, claim *proof.Claim) {
+	d.noteTags(c)
 	shown := claim.At[1]
 	switch c.Kind {
 	case report.Skipped:

@@ -90,6 +90,7 @@ func (in *inquiry) admitLone(room *timeline.Room, c *report.Culprit, shown []*ju
 	} else if !convicted {
 		c.Replica = ""
 	}
+	f.describer.noteTags(c)
 	in.report.Outcome, in.report.Culprit = report.Split, c
 	return nil
 }

@@ -24,6 +24,19 @@ func parseMembers(value []byte) (members []string, err error) {
 	return members, history.CheckMembers(members)
 }
 
+func parseTags(value []byte) (history.Tags, error) {
+	tags, isSound := history.Tags{}, canon.IsObject(value)
+	for name, text := range canon.Members(value) {
+		if isSound = isSound && canon.IsText(text); isSound {
+			tags[string(name)] = string(canon.Text(text))
+		}
+	}
+	if !isSound {
+		return nil, wrong("tags", value, `an object of texts, such as {"arch":"arm64"}`)
+	}
+	return tags, tags.Check()
+}
+
 func (f *fields) wholeChange(r *history.Record, extra *history.Extra) error {
 	if given(f.before)+given(f.after) > 0 {
 		return errors.New(`"whole" takes the place of "before" and "after"`)

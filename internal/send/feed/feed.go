@@ -81,6 +81,7 @@ func Run(ctx context.Context, to uplink.Destination, options recorder.Options, w
 		}
 		w.OnError(withLine(err))
 	}
+	f.tags = options.Tags
 	f.registration.isOn, f.registration.warn = options.Registry != nil, f.warn
 	kind := pump.Complete
 	if f.live {

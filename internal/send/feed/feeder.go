@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"sync/atomic"
 
@@ -28,6 +29,8 @@ type feeder struct {
 	acks *ackPrinter
 	held heldLines
 	host *dialogue // nil unless the writer answers questions
+
+	tags history.Tags // what every run begins with
 
 	registration registration
 
@@ -58,6 +61,7 @@ type fedLog struct {
 	doubtPassedOn bool          // a position came while it was in doubt, and the recorder decides whether that ends it
 	announced     bool          // it has a members line since the last line that ended all logs
 	awaited       bool          // it was opened by an "open" line
+	tags          history.Tags  // from its lines, for each run up to its end line
 	failed        bool          // the nodes have refused its run, and it waits for a restore
 }
 
@@ -132,6 +136,9 @@ func (f *feeder) take(line *lines.Line, number uint64) error {
 		return f.close(name, l, (*recorder.Log).End)
 	}
 	l := f.find(name)
+	if line.Tags != nil {
+		return f.takeTags(l, line, number)
+	}
 	if !l.awaited && !l.hasRecords() {
 		f.registration.noteUnopened(line)
 	}
@@ -158,6 +165,29 @@ func (f *feeder) take(line *lines.Line, number uint64) error {
 		return &lines.Error{Line: number, Cause: err, Room: line.Room, Replica: line.Replica, Pos: line.Record.Pos}
 	}
 	return err
+}
+
+// takeTags opens no log, so it leaves none open that has no records.
+func (f *feeder) takeTags(l *fedLog, line *lines.Line, number uint64) error {
+	tags := maps.Clone(line.Tags)
+	for name, value := range l.tags {
+		if _, isGiven := tags[name]; !isGiven {
+			tags[name] = value
+		}
+	}
+	if err := f.tags.With(tags).Check(); err != nil {
+		return &lines.Error{Line: number, Cause: err, Room: line.Room, Replica: line.Replica}
+	}
+	l.tags = tags
+	l.passTagsOn()
+	return nil
+}
+
+// passTagsOn is for a log that has just been opened, or given tags.
+func (l *fedLog) passTagsOn() {
+	if l.log != nil && l.tags != nil {
+		_ = l.log.SetTags(l.tags) // they are checked, and the next record meets any other error
+	}
 }
 
 // mixes reports whether a record gives a position though its log's earlier ones didn't, or the other way round.
@@ -263,6 +293,9 @@ func (f *feeder) use(name logName, l *fedLog, members []string, act func(*record
 		} else if err == nil && before == nil && l.doubtPassedOn {
 			l.log.Doubt()
 		}
+		if l.log != before {
+			l.passTagsOn()
+		}
 		if isAwaited := l.awaited && !l.hasRecords(); err == nil && l.log != before && !isAwaited {
 			hook.KeepRegistering(l.log)
 		}
@@ -357,7 +390,7 @@ func (f *feeder) whyOpen() (notes []string) {
 			doubted++
 		} else if l.hasRecords() || l.announced {
 			unended++
-		} else {
+		} else if l.tags == nil || l.log != nil {
 			empty++
 		}
 	}

@@ -67,12 +67,16 @@ const (
 	slowCall = 4 * time.Second
 	// leastCallSize keeps a few logs whose nodes are down from taking up all the calls.
 	leastCallSize = 64
+	// tagPiecesPerClaim of a protocol.TagList take about the bytes of a claim without them. The least call has fewer logs
+	// where they have tags, so that it still gets over a link that is as thin.
+	tagPiecesPerClaim = 3
 )
 
 // sizeCalls halves calls that time out for all their logs, since those may be too many, and doubles them once they are quick again.
 func (p *pump) sizeCalls(logs, failed int, took time.Duration) {
-	if failed == logs && took > slowCall && logs > leastCallSize {
-		p.callSize = min(p.callSize, max(logs/2, leastCallSize))
+	least := leastCallSize * tagPiecesPerClaim / (tagPiecesPerClaim + len(p.recorder.tags.orNone().list))
+	if failed == logs && took > slowCall && logs > least {
+		p.callSize = min(p.callSize, max(logs/2, least))
 	} else if failed < logs && took < slowCall/2 {
 		p.callSize = min(2*p.callSize, protocol.MaxBatch)
 	}

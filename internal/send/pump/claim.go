@@ -119,6 +119,7 @@ func (r *round) open(w *writer, n *news) bool {
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated:  w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
+		Tags:     n.tags.orNone().list,
 		Restores: w.tag != 0 && !w.based() && r.reader.beginsWithRestore(w),
 	}
 	if w.recall.holds(n.first) { // so it fills no gap, and the nodes needn't look for one
@@ -137,6 +138,7 @@ func (w *writer) noteAsked(n *news) {
 	if len(n.relistings) == 0 { // only a declaration can carry them
 		w.told.roster = n.roster
 	}
+	w.told.tags = n.tags.orNone().revision
 	if !w.asked { // a node may keep the first try's session, which only a declaration outranks
 		w.asked, w.told.life = true, w.life()
 	}

@@ -29,6 +29,9 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	if len(c.Members) > 0 {
 		c.AddRelistings(n.relistings)
 	}
+	if t.tags > w.told.tags || t.life > w.told.life {
+		c.AddTags(n.tags.orNone().list)
+	}
 	d := declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}
 	return r.rideToTell(w, n, &d) || r.declarations.add(r.pump, w, d, r.sendDeclarations)
 }

@@ -76,6 +76,7 @@ type intake struct {
 	members   []string
 	// relistings say where those replaced each other. It is never changed in place.
 	relistings []protocol.Relisting
+	tags       *tagging // nil for none
 }
 
 func newTag(rounding canon.Rounding) uint64 { return protocol.NewTag(rand.Uint64(), rounding) }

@@ -54,7 +54,7 @@ func (w *writer) line() line { return line{w.log.id, w.lane} }
 // told is what the nodes have heard of a run, apart from its records and its end.
 type told struct {
 	based, numbered, rivalled, restored bool
-	roster                              uint32
+	roster, tags                        uint32 // their revisions
 	life                                uint32 // how many of the pump's sessions came before the one that they know
 }
 
@@ -133,7 +133,7 @@ func (w *writer) reach(n *news) history.Pos {
 
 // telling is what the nodes will have heard once they have the news.
 func (w *writer) telling(n *news) told {
-	return told{true, n.first > 0 || w.told.numbered, n.rivalled || w.told.rivalled, w.restored > 0, max(n.roster, w.told.roster), w.life()}
+	return told{true, n.first > 0 || w.told.numbered, n.rivalled || w.told.rivalled, w.restored > 0, max(n.roster, w.told.roster), max(n.tags.orNone().revision, w.told.tags), w.life()}
 }
 
 // life is the pump's, unless the run needs no vouch from it.

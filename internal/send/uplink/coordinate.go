@@ -34,6 +34,7 @@ func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[
 				some.Restoring = append(some.Restoring, logs[i].Tag)
 			}
 		}
+		some.CarryTags()
 		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), some)
 		return reply.Logs, err
 	}, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
