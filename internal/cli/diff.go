@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -57,6 +58,9 @@ func (s *stateFlags) diff(ctx context.Context, src source.Source, args []string,
 	}), err)
 }
 
+// differencesShown is how many places inside one key are named.
+const differencesShown = 12
+
 func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSON bool) error {
 	if asJSON {
 		return render.JSON(out, map[string]any{"key": d.Key, "values": map[string]json.RawMessage{a: d.Values[0], b: d.Values[1]}})
@@ -64,5 +68,12 @@ func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSO
 	x, y := render.Contrast(d.Values[0], d.Values[1], render.TextWidth)
 	table := render.Table(out)
 	fmt.Fprintf(table, "key %s\n  %s\t%s\n  %s\t%s\n", render.Name(d.Key), render.Name(a), x, render.Name(b), y)
+	inside, more := jsondiff.Differences(d.Key, d.Values[0], d.Values[1], differencesShown)
+	for _, place := range inside {
+		fmt.Fprintf(table, "  %s\n", render.Difference(place, "on "+render.Name(a), "on "+render.Name(b), render.TextWidth))
+	}
+	if more {
+		fmt.Fprintln(table, "  and there are more")
+	}
 	return table.Flush()
 }

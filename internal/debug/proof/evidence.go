@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/jsondiff"
 )
 
 // What can show a drift, other than an event that finds a key changed.
@@ -26,6 +27,13 @@ type Evidence struct {
 	Builds      map[string]string          `json:"builds,omitempty"`
 	WithPayload json.RawMessage            `json:"with_payload,omitempty"` // order
 	OwnHashes   []string                   `json:"own_hashes,omitempty"`   // a drift in these alone: the pair's
+	// Differences has the first few places inside Values, or inside the whole states that those are the hashes of.
+	Differences     []jsondiff.Difference `json:"differences,omitempty"`
+	MoreDifferences bool                  `json:"more_differences,omitempty"`
+	// Read has the first few keys that the event only read, with their values.
+	Read map[string]json.RawMessage `json:"read,omitempty"`
+	// Parting goes with OwnHashes, unless a check or a restore showed those.
+	Parting *Parting `json:"parting,omitempty"`
 	// Shape stands for the payloads in a sweeper's Listing.
 	Shape string `json:"shape,omitempty"`
 	// Reproduced counts the events near the culprit on which the reducer was

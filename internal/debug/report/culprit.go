@@ -101,6 +101,9 @@ type Circumstances struct {
 	// Paths says where a drift changed its keys' values, and PathShapes the same without indexes and ids. Each has the first few.
 	Paths      []string `json:"paths,omitempty"`
 	PathShapes []string `json:"path_shapes,omitempty"`
+	// Camps has, for a drift that blames nobody, the replicas whose records give the same state at the same events as each of Evidence.Pair,
+	// which are among them. It is empty if no other replica is known to.
+	Camps [][]string `json:"camps,omitempty"`
 	// LastSoundCheck lies in the log that Between refers to.
 	LastSoundCheck *SoundCheck `json:"last_sound_check,omitempty"`
 }

@@ -36,6 +36,7 @@ func (d *describer) noteCircumstances(c *report.Culprit, claim *proof.Claim) {
 			c.LastSoundCheck = d.lastSoundCheck(c, shown)
 		}
 		d.noteDriftBuilds(c, claim)
+		d.noteCamps(c, claim)
 		notePaths(c, slices.Concat(c.Evidence.Values, d.valuesUnderHash(claim)))
 	}
 }

@@ -109,6 +109,7 @@ func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *report.Culpri
 		return err
 	}
 	noteRecords(c, k)
+	k.NoteDetails(&c.Evidence, true)
 	c.WeighEvidence()
 	c.Proof, err = json.Marshal(claim)
 	return err
@@ -140,6 +141,7 @@ func Recall(ctx context.Context, src source.Source, q Query, culprit *report.Cul
 			return err
 		}
 		noteRecords(&recalled, k)
+		k.NoteDetails(&recalled.Evidence, false)
 		in.report.Outcome, in.report.Culprit = report.Split, &recalled
 		return nil
 	})

@@ -1,0 +1,101 @@
+package proof
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/jsondiff"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// This file points to a proved split's cause. It proves nothing, so what can't be read or replayed is only left out.
+
+const (
+	mostDifferences = 12
+	mostReadKeys    = 12
+	// snapshotReach is how many records from a split's on are searched for a whole state.
+	snapshotReach = 4
+)
+
+// Parting is the event after which two own hashes were first seen to differ.
+type Parting struct {
+	ID      history.ID      `json:"id"`
+	Payload json.RawMessage `json:"payload"`
+}
+
+// NoteDetails adds to some evidence, which has its Values, what points to the cause.
+func (k *Checker) NoteDetails(evidence *Evidence, mayReplay bool) {
+	evidence.Differences, evidence.MoreDifferences = nil, false
+	for _, value := range evidence.Values {
+		key, expected, actual := value.Key, []byte(value.Expected), []byte(value.Actual)
+		if key == history.WholeKey && k.isWhole() {
+			key, expected, actual = "", k.wholeState(expected, mayReplay), k.wholeState(actual, mayReplay)
+		}
+		found, more := jsondiff.Differences(key, expected, actual, mostDifferences-len(evidence.Differences))
+		if evidence.Differences, evidence.MoreDifferences = append(evidence.Differences, found...), more; more {
+			break
+		}
+	}
+	if k.Kind != Drift {
+		evidence.Read = k.keysOnlyRead(evidence.Values)
+	} else if e := k.at[1]; k.Own && e.Kind == history.Event {
+		evidence.Parting = &Parting{e.ID, raw(e.Payload)}
+	}
+}
+
+func (k *Checker) isWhole() bool {
+	return slices.ContainsFunc(k.at[:], func(e *timeline.Entry) bool { return e != nil && e.Whole() })
+}
+
+// keysOnlyRead returns the first few keys that each record of the event lists with one value, before and after.
+func (k *Checker) keysOnlyRead(differing []Value) (read map[string]json.RawMessage) {
+	records := slices.DeleteFunc(slices.Clone(k.at[:]), func(e *timeline.Entry) bool { return e == nil || e.ID != k.ID || e.Whole() })
+	if len(records) == 0 {
+		return nil
+	}
+	differs := map[string]bool{}
+	for _, value := range differing {
+		differs[value.Key] = true
+	}
+	for _, c := range records[0].Changes {
+		hasAnother := func(e *timeline.Entry) bool {
+			other := e.Change(c.Key)
+			return other == nil || !bytes.Equal(other.Before, c.Before) || !bytes.Equal(other.After, c.Before)
+		}
+		if len(read) == mostReadKeys || differs[c.Key] || slices.ContainsFunc(records, hasAnother) {
+			continue
+		}
+		if read == nil {
+			read = map[string]json.RawMessage{}
+		}
+		read[c.Key] = raw(c.Before)
+	}
+	return read
+}
+
+// wholeState returns the state that a hash stands for, if a record near the split holds it or replaying one of the split's gives it.
+func (k *Checker) wholeState(hash []byte, mayReplay bool) []byte {
+	if len(hash) == 0 {
+		return nil
+	}
+	for _, at := range slices.Concat(k.At[:], k.Left) {
+		for ahead := range history.Pos(snapshotReach) {
+			e, _ := ReadIfKept(k.room, history.Place{Replica: at.Replica, Pos: at.Pos + ahead})
+			if e != nil && e.Whole() && len(e.Extra.Snapshot) > 0 && bytes.Equal(ValueFound(e, history.WholeKey), hash) {
+				return raw(e.Extra.Snapshot)
+			}
+		}
+	}
+	for _, e := range k.at {
+		if !mayReplay || e == nil || e.Kind != history.Event || !e.Whole() || k.Kind == Drift {
+			continue
+		}
+		if after, err := k.Start(e).After(k.replayer, e); err == nil && bytes.Equal(after[history.WholeKey].Seen, hash) {
+			state, _, _ := k.replayer.State(after[history.WholeKey])
+			return raw(state)
+		}
+	}
+	return nil
+}
