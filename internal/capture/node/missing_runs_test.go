@@ -151,7 +151,7 @@ func TestNoNodeCanTellALastEchoFromAnUnheardRun(t *testing.T) {
 			time.Sleep(time.Minute)
 			known[past] = r.allKnown()
 			Equal(r.T, "the logs in doubt", r.doubted(r.reader), "b")
-			r.says(r.reportOf(r.reader), "it went on in a run that isn't saved, or left before they came back to it")
+			r.says(r.reportOf(r.reader), "it went on where nothing is saved, or left before they came back to it")
 			r.heal()
 			time.Sleep(10 * time.Second)
 			Equal(r.T, "once all is heard", r.answer(r.reader), truth)
@@ -455,7 +455,7 @@ func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
 			old, away := r.moveWithNoClose(moves)
 			for _, src := range []source.Source{r.reader, r.exported()} {
 				Equal(r.T, "during the cut", r.firstLines(src), "room r: agree: no split in the records read of replicas a and b "+
-					"This covers only the runs that have reached the nodes. A recorder is silent, and a split there would not show.")
+					"This covers only what has reached the nodes. A recorder is silent, and a split there would not show.")
 			}
 			known[moves] = r.allKnown()
 			Check(old.Close())

@@ -12,7 +12,7 @@ import (
 
 // Each scene is played twice. In one past, the server that is cut off holds an earlier split.
 func TestASplitSaysThatASilentServerMayHoldAnEarlierOne(t *testing.T) {
-	const proviso = " This covers only the runs that have reached the nodes. A recorder is silent, and an earlier split there would not show."
+	const proviso = " This covers only what has reached the nodes. A recorder is silent, and an earlier split there would not show."
 	for name, scene := range map[string]struct {
 		hidden func(away *recorder.Recorder)
 		load   func(home *recorder.Recorder) []*recorder.Log

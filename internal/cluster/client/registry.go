@@ -27,7 +27,7 @@ const (
 
 var (
 	errUnregistered = errors.New("it has no registry")
-	errMayHoldARun  = errors.New("the registry or the nodes have a run of this room that isn't all saved")
+	errMayHoldARun  = errors.New("the registry or the nodes know of records of this room that aren't all saved")
 	errRegistryDown = errors.New("the registry can't be read")
 )
 
@@ -55,7 +55,7 @@ func (c *Client) holdersAmong(ctx context.Context, room string, unheard []protoc
 	for _, row := range rows {
 		isOfUnheard := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.About.File == row.Spool })
 		if !v.hasRun(row) && (isOfUnheard || !c.hasOutlivedRetention(row)) {
-			return nil, fmt.Errorf("%v has registered a run of replica %q, which no node has", row.Recorder, row.Log.Replica)
+			return nil, fmt.Errorf("%v has registered replica %q, and no node has those records", row.Recorder, row.Log.Replica)
 		}
 	}
 	return v.holdersAmong(unheard)

@@ -65,7 +65,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 // rollOvertime lets a call at the very end of a question's wait give a frozen recorder its half second.
 const rollOvertime = 600 * time.Millisecond
 
-const awaitedRoll = "all recorders to answer a roll call, since one may hold a run of this room"
+const awaitedRoll = "all recorders to answer a roll call, since one may hold records of this room"
 
 func (c *Client) callRoll(ctx context.Context, room string) error {
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {

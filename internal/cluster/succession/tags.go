@@ -3,6 +3,7 @@ package succession
 import (
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -24,4 +25,17 @@ func (l *Log) tagged() (all []source.Tagged) {
 		}
 	}
 	return all
+}
+
+// silentHosts is source.Log.SilentHosts, given the sessions that vouch for the log.
+func (l *Log) silentHosts(live map[protocol.Session]bool) (hosts []string) {
+	for _, r := range l.Unsealed() {
+		if live[r.Session] && !r.Abandoned {
+			continue
+		}
+		if host := r.TagList().Tags()[history.HostTag]; host != "" {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }

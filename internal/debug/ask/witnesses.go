@@ -35,7 +35,7 @@ func (a *Asker) withWitnesses(ctx context.Context, query verdict.Query, page ins
 	replayed, read := r.Replayed+wider.Replayed, r.BytesRead+a.Source.BytesRead()-bytesBefore
 	if wider.Outcome == report.Split && wider.Lasting == nil && namesASide(wider.Culprit, r.Culprit) {
 		r = wider
-		r.Notes = append(r.Notes, "the two states don't show which has drifted, so other replicas were compared too")
+		r.NoteAside("the two states don't show which has drifted, so other replicas were compared too")
 	}
 	r.Replayed, r.BytesRead = replayed, read
 	return r

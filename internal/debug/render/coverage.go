@@ -9,7 +9,7 @@ import (
 // tellCoverage says where an answer's knowledge ends.
 func (v *Verdict) tellCoverage(s *story) {
 	if v.Silence {
-		s.Lead = append(s.Lead, "This covers only the runs that have reached the nodes. A recorder is silent, and "+mayHide(v.Outcome))
+		s.Lead = append(s.Lead, "This covers only what has reached the nodes. A recorder is silent, and "+mayHide(v.Outcome))
 	}
 	s.add("Sealed: the end of the log is unknown", sealed(v.Logs)...)
 	s.add("Unheard: a recorder is silent, and this answer doesn't cover what it may hold", unheard(v.Unheard)...)
@@ -39,7 +39,7 @@ func sealed(logs []report.Log) (lines []string) {
 
 func unheard(places []report.Missing) (lines []string) {
 	for _, m := range places {
-		line := fmt.Sprintf("Replica %s may have a run there that belongs at position %d.", Name(m.Replica), m.From)
+		line := fmt.Sprintf("Replica %s may have records there that belong at position %d.", Name(m.Replica), m.From)
 		if len(m.Recorders) > 0 {
 			line += fmt.Sprintf(" Silent: %s.", Names(m.Recorders))
 		}

@@ -47,7 +47,7 @@ func (v *Verdict) tellNarrowing(s *story) {
 // loss is span, with words of its own for a pause.
 func (v *Verdict) loss(m report.Missing) string {
 	if v.isPause(m) {
-		return fmt.Sprintf("the end of a run, after position %d", m.From-1)
+		return fmt.Sprintf("what its server may have applied after position %d", m.From-1)
 	}
 	return span(m)
 }

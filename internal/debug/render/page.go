@@ -57,7 +57,7 @@ func (v *Verdict) Fragment(links []Step) (title string, body template.HTML, _ er
 func Style() template.CSS { return template.CSS(pageStyle) }
 
 func (v *Verdict) page() page {
-	p := page{story: v.story(pageWidth), Style: Style(), Replicas: Names(v.Replicas)}
+	p := page{story: v.story(pageWidth, true), Style: Style(), Replicas: Names(v.Replicas)}
 	if v.Scene != nil {
 		p.Splits[0].Lanes = draw(v.Scene, v.Leading(), v.Masked)
 	}

@@ -56,8 +56,8 @@ func (s *split) addReadings(c *report.Culprit) {
 			s.Doubts = append(s.Doubts, "A log with no opening restore is taken to have begun empty. A state from before it began leaves the same records, "+
 				"and then nothing went wrong here. An opening restore decides it.")
 		case report.OrUnheardRun:
-			s.Headline += ", or a run before it is missing"
-			s.Doubts = append(s.Doubts, "This restore begins a run with automatic positions, and doesn't say what it loaded. "+
+			s.Headline += ", or records before it are missing"
+			s.Doubts = append(s.Doubts, "With this restore a server loaded the room, under automatic positions. It doesn't say what it loaded. "+
 				"A fault on a server that has never reached a node leaves the same records. A provenance or a `from` on the restore decides it.")
 		case report.OrDisputed:
 			s.Headline += ", or a replica got it wrong"

@@ -74,6 +74,9 @@ func refusal(report *report.Report) (headline string, lead []string) {
 	default:
 		headline = "the history can't be read whole"
 	}
+	if len(report.WaitsFor) > 0 {
+		lead = slices.Insert(lead, 0, waitsFor(report.WaitsFor))
+	}
 	lead = append(lead, reasons[report.Reason].means)
 	if report.Detail != "" && !repeatsRange(report) {
 		lead = append(lead, "In detail: "+Line(report.Detail))
@@ -82,6 +85,13 @@ func refusal(report *report.Report) (headline string, lead []string) {
 		lead = append(lead, "To settle it: "+settles)
 	}
 	return fmt.Sprintf("%s (%s)", headline, report.Reason), lead
+}
+
+func waitsFor(servers []string) string {
+	if len(servers) == 1 {
+		return "It waits for server " + Names(servers) + ", whose recorder is silent or has left a log open."
+	}
+	return "It waits for servers " + Names(servers) + ", whose recorders are silent or have left logs open."
 }
 
 func repeatsRange(r *report.Report) bool {

@@ -27,7 +27,7 @@ func JSON(w io.Writer, value any) error {
 
 // Text writes the verdict for a terminal. The first line is the answer.
 func (v *Verdict) Text(w io.Writer) error {
-	s := v.story(TextWidth)
+	s := v.story(TextWidth, v.Verbose)
 	var text bytes.Buffer
 	out := Table(&text)
 	fmt.Fprintf(out, "room %s: %s: %s%s\n", s.Room, s.Badge, s.Headline, s.Scope)

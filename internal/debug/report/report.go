@@ -61,6 +61,8 @@ type Report struct {
 	Reason  source.Reason `json:"reason,omitempty"`
 	Detail  string        `json:"detail,omitempty"` // the reason, as a sentence
 	Missing []Missing     `json:"missing,omitempty"`
+	// WaitsFor names the first few servers whose silence causes the refusal: by their recorders' names, or else by a log's host tag.
+	WaitsFor []string `json:"waits_for,omitempty"`
 	// Lead is the split of the newest whole range that has one. It is real, and not known to be the earliest.
 	Lead *Culprit `json:"lead,omitempty"`
 	// LeadIsLive says that no range has it, and that it is what the running replicas differ by.
@@ -79,12 +81,19 @@ type Report struct {
 	Logs   []Log    `json:"logs,omitempty"`
 	Probes []Probe  `json:"probes,omitempty"`
 	Notes  []string `json:"notes,omitempty"`
+	// Asides are those of the Notes that say how the answer was found, which a short report leaves out.
+	Asides []string `json:"-"`
 
 	Reducer    string     `json:"reducer"`
 	Replayed   int64      `json:"replayed"`
 	BytesRead  int64      `json:"bytes_read"`
 	Examined   int64      `json:"examined"` // events that this query compared, once for each pair of replicas
 	Background Background `json:"background"`
+}
+
+// NoteAside adds a note that is among the Asides.
+func (r *Report) NoteAside(note string) {
+	r.Notes, r.Asides = append(r.Notes, note), append(r.Asides, note)
 }
 
 // Withdraw makes a report a refusal, without what only an answer may claim.
@@ -197,7 +206,7 @@ type Beginning struct {
 // NoteSilence says that some recorder doesn't answer, and what is known of it.
 func (r *Report) NoteSilence(silent error) {
 	r.Silence = true
-	if note := "this covers only the runs that have reached the nodes: " + silent.Error(); !slices.Contains(r.Notes, note) {
+	if note := "this covers only what has reached the nodes: " + silent.Error(); !slices.Contains(r.Notes, note) {
 		r.Notes = append(r.Notes, note)
 	}
 }

@@ -20,6 +20,7 @@ type Doubt struct {
 
 	Unlisted bool            // it is for a replica that nothing names
 	Silence  source.Silence  // what its roll call found, if it had one
+	Silent   []string        // and whom it didn't hear
 	Loads    []history.Place // the opening restores before which that suspects a run
 }
 

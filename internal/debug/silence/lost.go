@@ -41,7 +41,7 @@ func (r *Review) Lost(all Suspicions) (listed []*LostRun, _ error) {
 	for _, c := range []*report.Culprit{r.answer.Culprit, r.answer.Lasting} {
 		if lost := r.LostRunBehind(c); lost != nil {
 			return nil, &Doubt{Reason: source.Undecided, Suspect: c, Detail: fmt.Sprintf(
-				"replica %q may have had a run at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
+				"replica %q may have had records at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
 				lost.Log.Replica, lost.WriteOff.Pos, lost.WriteOff.Err())}
 		}
 	}
@@ -66,7 +66,7 @@ func (r *Review) lostInRestore(all Suspicions) error {
 		places[i].Reason = source.Gap
 	}
 	return &Doubt{Reason: source.Gap, Missing: places, Suspect: r.answer.Culprit, Detail: fmt.Sprintf(
-		"replica %q may have had a run at position %d: %v. If they lack none, `admin confirm --nothing-lost` says so", places[0].Replica, places[0].From, source.ErrRestored)}
+		"replica %q may have had records at position %d: %v. If they lack none, `admin confirm --nothing-lost` says so", places[0].Replica, places[0].From, source.ErrRestored)}
 }
 
 // undoneJoiners doubts an agreement on all of a room's replicas, if that restore may have lost one whole, with the lists that named it.

@@ -84,7 +84,7 @@ func (r *Review) traceLoads() error {
 		return nil
 	}
 	return r.doubtOver(places, source.Unflushed, fmt.Sprintf(
-		"the snapshot at position %d of replica %q names a run that isn't saved, or has events of its own that its log lacks; two hashes or a later --since ask about the rest",
+		"the snapshot at position %d of replica %q was taken after records that aren't saved, or has events of its own that its log lacks; two hashes or a later --since ask about the rest",
 		places[0].From, places[0].Replica))
 }
 

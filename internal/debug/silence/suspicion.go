@@ -95,6 +95,7 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 		detail = fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", places[0].Replica, roll.Silent)
 	}
 	doubt := r.doubtOver(places, source.Unflushed, detail)
+	doubt.Silent = source.RecordersOf(roll.Silent)
 	doubt.Silence, doubt.Standing = silence, r.standingOver(all.without(r.precedesLoad).Places(silence))
 	for _, s := range all {
 		if s.Refusing <= silence && r.precedesLoad(s) {

@@ -131,7 +131,7 @@ func (r *Review) traceOwnEvents() error {
 		return nil
 	}
 	return r.doubtOver(places, places[0].Reason, fmt.Sprintf(
-		"its peers hold events of replica %q that its log lacks: it went on in a run that isn't saved, or left before they came back to it; --until asks about the range before that", places[0].Replica))
+		"its peers hold events of replica %q that its log lacks: it went on where nothing is saved, or left before they came back to it; --until asks about the range before that", places[0].Replica))
 }
 
 // hasLongStoodStill is standsStill, for longer than capture may lag.

@@ -29,7 +29,7 @@ func (d *decision) decide() error {
 	r := d.report
 	r.Culprit, r.Lasting = nil, nil
 	if r.Background.Examined > 0 && !d.book.SignedOnlyBy(d.Reducer) {
-		r.Notes = append(r.Notes, "the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
+		r.NoteAside("the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
 	}
 	current, older, err := d.ranking.sortOut()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // mostTaggedReplicas bounds a culprit's tags in a crowded room. Its pair comes first.
@@ -55,4 +56,19 @@ func differingTags(byReplica map[string]history.Tags) (differing map[string]map[
 		return nil
 	}
 	return byName
+}
+
+// nameSilentHosts has a refusal for logs whose own recorders are silent say where those ran, if their tags tell.
+func (in *inquiry) nameSilentHosts() {
+	r := in.report
+	if r.Reason != source.Unflushed || len(r.WaitsFor) > 0 || in.extent == nil {
+		return
+	}
+	var hosts []string
+	for _, m := range r.Missing {
+		if log, err := in.extent.Room.Log(m.Replica); err == nil {
+			hosts = append(hosts, log.SilentHosts...)
+		}
+	}
+	r.WaitsFor = source.SomeRecorders(hosts)
 }

@@ -45,7 +45,7 @@ func (in *inquiry) findSurely() (*analysis, error) {
 		f, err = in.findFully(byFixedRounds)
 	}
 	if swept {
-		in.report.Notes = append(in.report.Notes, oddity+", so the history was examined afresh")
+		in.report.NoteAside(oddity + ", so the history was examined afresh")
 	}
 	return f, err
 }

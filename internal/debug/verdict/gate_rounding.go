@@ -119,7 +119,7 @@ func (in *inquiry) answerAsBefore(ctx context.Context, q Query) (*report.Report,
 			c.Rounded = true
 		}
 	}
-	r.Notes = append(r.Notes, "an earlier release recorded part of the room, so all its decimals of 16 or 17 digits were compared as doubles")
+	r.NoteAside("an earlier release recorded part of the room, so all its decimals of 16 or 17 digits were compared as doubles")
 	return r, nil
 }
 

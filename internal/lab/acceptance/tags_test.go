@@ -1,10 +1,12 @@
 package acceptance
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,18 @@ func TestSplitsSaysWhatAllTheWrongReplicasShare(t *testing.T) {
 			t.Fatalf("splits printed\n%s", listed)
 		}
 		listed, _ = s.command("splits").Output() // it fails until a sweeper has checked in
+	}
+}
+
+func TestARefusalNamesTheServerThatLeftItsLogOpen(t *testing.T) {
+	t.Parallel()
+	s := startRolloutSite(t)
+	for replica, end := range map[string]func(*recorder.Recorder, context.Context) error{"a": (*recorder.Recorder).Close, "b": (*recorder.Recorder).Stop} {
+		rec := Must(recorder.Open(recorder.Options{Cluster: s.File, Spool: t.TempDir(), Tags: history.Tags{"host": "web-" + replica}}))
+		Check(Must(rec.Log("r", replica, "a", "b")).Append(&recorder.Event{ID: history.ID{Origin: "x", Seq: 1}, Payload: []byte(`{}`)}))
+		Check(end(rec, t.Context()))
+	}
+	if text := s.run("bisect r", "", 3); !strings.Contains(text, "(unflushed)\n  It waits for server web-b,") {
+		t.Errorf("bisect printed\n%s", text)
 	}
 }
