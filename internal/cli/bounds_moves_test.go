@@ -41,7 +41,7 @@ func TestAStateThatMovesOutOfSightStaysInUse(t *testing.T) {
 	t.Run("until it heals there, and isn't behind", func(t *testing.T) {
 		newShell(t, newCounters("a: x1-6 lists=a,d \n b: x1 x2! x3 lists=a,b \n d: from=b:3 x4 from=a:4 x5-6 lists=a,d")).expect(`
 			bisect r a b --json => 1 "healed":true
-			bisect r a b => 1 damage is gone[^B]*Work`)
+			bisect r a b --verbose => 1 damage is gone[^B]*Work`)
 	})
 	t.Run("and one that is dropped doesn't", func(t *testing.T) {
 		newShell(t, newCounters("a: x1-4 lists=a,d \n b: x1 x2! x3 lists=a,b \n d: from=a:3 x4 lists=a,d")).expect(`

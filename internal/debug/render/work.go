@@ -18,7 +18,7 @@ func (v *Verdict) tellNotes(s *story, verbose bool) {
 	}
 	lines := slices.Clip(fold(notes, "more note"))
 	if hidden := len(v.Notes) - len(notes); hidden > 0 {
-		lines = append(lines, "--verbose shows "+Count(hidden, "note")+" on how this was found.")
+		lines = append(lines, "--verbose shows "+Count(hidden, "note")+" on how this was found, and what that assumes.")
 	}
 	s.add("Notes", lines...)
 	if v.Outcome == report.Refused && v.Replayed == 0 {
