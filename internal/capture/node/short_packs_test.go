@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -235,12 +236,13 @@ func TestAPackThatIsSpoiltInTheRecordersMemoryIsSentAgain(t *testing.T) {
 	for name, spoil := range map[string]func([]byte) []byte{
 		"before it is built": func(packed []byte) []byte {
 			run := Must(new(pack.Decoder).Decode(packed))[0]
-			last := run.Contents[len(run.Contents)-1]
-			last[bytes.LastIndex(last, []byte("20"))] ^= 1
+			n := len(run.Contents) - 1 // a pack may leave before the last event is given
+			last, itsValue := run.Contents[n], fmt.Append(nil, run.First+history.Pos(n))
+			last[bytes.LastIndex(last, itsValue)] ^= 1
 			return packtest.PackShort(run)
 		},
-		"after it is built": func(packed []byte) []byte { packed[len(packed)-6] ^= 1; return packed },
-		"in its version":    spoilFirstVersion(),
+		"after it is built": spoilFirstPack(func(packed []byte) { packed[len(packed)-6] ^= 1 }),
+		"in its version":    spoilFirstPack(func(packed []byte) { packed[0] = 0x33 }),
 	} {
 		withCluster(t, 3, func(r *rig) {
 			r.retain(time.Hour)
@@ -256,12 +258,14 @@ func TestAPackThatIsSpoiltInTheRecordersMemoryIsSentAgain(t *testing.T) {
 	}
 }
 
-// spoilFirstVersion leaves later packs alone.
-func spoilFirstVersion() func([]byte) []byte {
-	done := false
+// spoilFirstPack spoils the first pack each time that it is sent from the same memory, and leaves later packs alone.
+// It spoils a copy, since the calls to the other nodes read that memory meanwhile.
+func spoilFirstPack(spoil func([]byte)) func([]byte) []byte {
+	var first *byte
 	return func(packed []byte) []byte {
-		if !done {
-			packed[0], done = 0x33, true
+		if first = cmp.Or(first, &packed[0]); first == &packed[0] {
+			packed = bytes.Clone(packed)
+			spoil(packed)
 		}
 		return packed
 	}

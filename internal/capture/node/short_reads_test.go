@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -60,6 +61,7 @@ func (r *rig) recordQuietly(events int) *sim.Truth {
 		}
 		r.flush(rec)
 		time.Sleep(time.Second) // for the third copy
+		synctest.Wait()         // or a chore that is due at this moment might end one node's block amid the next hundred
 		r.shelveAll()
 	}
 	Check(rec.Close(r.soon()))
