@@ -8,7 +8,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // A lane's waiting steps keep copies of their records while they are this few. Others are read again if need be.
@@ -423,7 +422,7 @@ func (l *lane) keep(growing bool) {
 	for i := l.owned; i < len(l.Steps); i++ {
 		step := *l.Steps[i]
 		if step.Uses = slices.Clone(step.Uses); step.Entry != nil && len(l.Steps) <= records && !step.Entry.Whole() {
-			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Rounding: step.Entry.Rounding, Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
+			step.Entry = detach(step.Entry)
 		} else {
 			step.Entry = nil
 		}

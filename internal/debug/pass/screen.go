@@ -126,10 +126,15 @@ func (p *Pass) unsettled() (unsettled bool) {
 
 // replayWidth returns how many tasks that replay may run at a time, up to some number.
 func (p *Pass) replayWidth(most int) int {
-	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Whole }) {
-		return inTurn // each whole state is worked out from the one before
+	if p.hasWholeStates() {
+		return inTurn
 	}
 	return most
+}
+
+// hasWholeStates reports whether replays must keep their order, since each state is worked out from the one before.
+func (p *Pass) hasWholeStates() bool {
+	return slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Whole })
 }
 
 // join puts keys in one group, and returns the key that stands for it.
@@ -159,6 +164,9 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 	if slices.ContainsFunc(suspects, func(step *judge.Step) bool { return step.Entry == nil }) {
 		if _, err := p.opt.Forest(); err != nil { // before the goroutines ask for it
 			return err
+		}
+		if len(suspects) > keptRecords && !p.hasWholeStates() { // or each lane's would decode the same blocks again
+			suspects = slices.SortedStableFunc(slices.Values(suspects), comparePositions)
 		}
 	}
 	verdicts := make([]replay.Verdict, len(suspects))

@@ -127,4 +127,9 @@ func (p *Pass) noteUnsound(step *judge.Step) error {
 }
 
 // entry returns a step's record. Tasks may ask at the same time, once Options.Forest has been called.
-func (p *Pass) entry(step *judge.Step) (*timeline.Entry, error) { return p.lead.judge.Entry(step) }
+func (p *Pass) entry(step *judge.Step) (*timeline.Entry, error) {
+	if e := p.gathered[step]; e != nil {
+		return e, nil
+	}
+	return p.lead.judge.Entry(step)
+}
