@@ -32,6 +32,8 @@ type Forest struct {
 
 	logs      map[string][]*Life
 	recalling sync.Mutex
+	states    []*State // that StateAt has kept, oldest first
+	keeping   sync.Mutex
 }
 
 // Life is a whole part of one log, in which the cut only grows.
