@@ -28,11 +28,15 @@ func (f *File) Read(ctx context.Context, room string, ranges []source.Range) ([]
 			if decoded[e.Offset] {
 				return true, nil
 			}
-			b, err := f.block(e)
+			encoded, err := f.load(e.Offset, blockFrame)
 			if err != nil {
 				return false, err
 			}
-			more, err := b.Spans()
+			b, err := block.Open(encoded)
+			if err != nil {
+				return false, err
+			}
+			more, err := f.shared.Spans(b, encoded)
 			spans, decoded[e.Offset], weight = append(spans, more...), true, weight+b.Weight()
 			return weight < source.ReadBytes, err
 		})

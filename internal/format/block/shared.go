@@ -1,4 +1,4 @@
-package client
+package block
 
 import (
 	"crypto/sha256"
@@ -11,12 +11,18 @@ import (
 	"example.com/splitpoint/history"
 )
 
-// sharedFrom is the number of spans from which a block is decoded once for all its readers. Any record that
-// is held keeps all of its block alive, so with a copy for each log's reader, memory would go by the square of the logs.
-const sharedFrom = 16
+// Two kinds of block are decoded once for all their readers.
+const (
+	// sharedFrom is a number of spans. Any record that is held keeps all of its block
+	// alive, so with a copy for each log's reader, memory would go by the square of the logs.
+	sharedFrom = 16
+	// sharedWeight is more than a block of light records has. One that was ended by
+	// its size lies across the ranges that a scan reads side by side, and each would decode it.
+	sharedWeight = 4 << 20
+)
 
-// sharedBlocks finds the records of such blocks for as long as anyone holds one. The zero value is ready.
-type sharedBlocks struct {
+// Shared finds the records of such blocks for as long as anyone holds one. The zero value is ready.
+type Shared struct {
 	byDigest sync.Map // of *sharedBlock
 }
 
@@ -26,11 +32,12 @@ type sharedBlock struct {
 	first []weak.Pointer[history.Record]
 }
 
-func (s *sharedBlocks) spans(b fetched) ([]history.Span, error) {
-	if len(b.Extents) < sharedFrom {
+// Spans is b.Spans, for a block that was opened from some bytes. The caller must not change the records.
+func (s *Shared) Spans(b *Block, encoded []byte) ([]history.Span, error) {
+	if len(b.Extents) < sharedFrom && b.Weight() < sharedWeight {
 		return b.Spans()
 	}
-	digest := sha256.Sum256(b.encoded)
+	digest := sha256.Sum256(encoded)
 	entry, _ := s.byDigest.LoadOrStore(digest, new(sharedBlock))
 	shared := entry.(*sharedBlock)
 	shared.mu.Lock()
@@ -52,7 +59,7 @@ func (s *sharedBlocks) spans(b fetched) ([]history.Span, error) {
 }
 
 // revive returns nil if the records are gone.
-func (s *sharedBlock) revive(b fetched) []history.Span {
+func (s *sharedBlock) revive(b *Block) []history.Span {
 	spans := slices.Clone(s.spans)
 	for i := range spans {
 		first := s.first[i].Value()
