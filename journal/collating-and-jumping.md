@@ -67,7 +67,7 @@ with it, 5 of them on one core: one alarm sends a whole partition to rounds.
   after some collating in vain. The hot key took 11.8 CPU-s against 11.4.
 - **A loss:** `--shape long-partition` with 1M events took 49 s and 111 CPU-s against 35 and 58, in single runs, with the same answer and
   as many replays. It read 1,023 MB against 471. An earlier profile had 4 CPU-s of collating, and 28 of rounds reading records again that
-  the cache had dropped. Why they now read more wasn't traced.
+  the cache had dropped. [Most of that is since gone](hard-rooms.md).
 - **`--with all` still takes about 95 µs a record.** It hardly jumps, since its lives are short. Six stages each read most of the room
   again, which doesn't fit the cache once it is decoded: `readStart`, `recollect`, `Life.index`, `Reached`, `recorded` and `ValuesFound`.
 - **An `agree` on logs with no opening restore** still decodes them all for their preludes: 0.85 µs an event. The leaves have the keys that it needs.

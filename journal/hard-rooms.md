@@ -1,0 +1,61 @@
+# Hard rooms
+
+## The problem
+
+Three rooms cost far more than their records: one in a rollout that splits it on purpose, one with a long partition, and
+`bench room --with all`. Profiles put the last two in decoding, and didn't say for whom. A throwaway trace of each read of the
+cache, with its caller, did.
+
+## What each change gains by itself
+
+On four cores of a busy machine, unswept, from exports. Times moved by half between runs, so trust the counts.
+
+**A moved replica's lane ends at once.** A closed lane held back every match until 1,024 steps waited, and each listing judged them all
+again. It now ends when a copy has begun near its end and all others are past it. Blind lanes wait as before.
+These are replays for each event of `sweep`'s test rollout, with a replica replaced every 400 events and two visits every 20:
+
+| Reducer | Before: first, second, third replica | After |
+| --- | --- | --- |
+| Each build's | 4.4, 4.4, 5.2 | 2.2, 3.2, 2.7 |
+| One | 5.5, 7.4, 9.7 | 3.6, 4.4, 3.8 |
+
+**A partition's records are gathered.** When it heals, hundreds of keys are thinned, and each one's records lie all along it. Each key
+decoded the partition up to three times. `--shape long-partition`, a million events, whose blocks take 34 MB:
+
+| | MB read | CPU-s | Seconds |
+| --- | --- | --- | --- |
+| Before | 1,014 | 105 | 61 |
+| One reading for many keys | 512 | 64 | 32 |
+| And long lists of replays by position, not lane by lane | 419 | LPCPU | LPSEC |
+
+**`--with all`, 100,000 events,** whose records take 1.1 GB once decoded:
+
+| | GB decoded | CPU-s | Seconds | GB of memory |
+| --- | --- | --- | --- | --- |
+| Before | 14.3 | 28 | 15 | 2.1 |
+| A drift's state goes on from the last one of its lineage | 13.3 | Not measured | | |
+| And a heavy block is decoded once while anyone holds it | Not traced | ALLCPU | ALLSEC | 1.7 |
+| Not taken: the first of those, with a cache of 2 GB | | 11.6 | 5.0 | 2.4 |
+
+The first gains little here, but without it the cost is the room's length times its drifts. The second gains partly because a block
+that the cache has dropped is often still in memory. So a room many times larger will gain less, and none was run.
+
+## Wrong guesses
+
+- **That the rollout's room would know of its split.** The first rule applied only if two lanes had an incident, and changed nothing. The
+  split lay among the waiting steps, where only listings found it.
+- **That backward searches were the cost of `--with all`.** With their index they were a seventh of the decoding. States for drifts were
+  two fifths, and the cuts at the ends of lives a fifth.
+
+## What is left
+
+- **An expected split** still costs two replays an event and a visit of some milliseconds. The run on a cluster, with its 145 µs, wasn't
+  repeated. In the test rollout the reducer now takes 38% of a visit, reading records again 16%, and encoding marks 14%.
+  Only a stream that compares values apart from the expected path would spare the visits.
+- **The partition** is still decoded about seven times. Each round of its healing matches some keys, whose records lie all along it.
+  The collector takes three tenths of the CPU, for the steps that wait, and numbering them anew in each round a tenth.
+- **`--with all`** takes ALLUS µs a record, against a target of 10. Decoding is 43% of that, and the reducer about an eighth. Its live heap
+  grows from 0.6 to 1.5 GB, nearly all of it blocks' values. What holds them wasn't traced.
+- **[A bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md)** is as it was.
+- **Events of 30,000 keys** (`bench limits wide`) take 7.7 s with a fault: a third in the reducer, mostly for the two seconds of
+  repeating the culprit, a fifth in the judge and a sixth in decoding. Nothing was changed. `bench limits crowd`, 1,500 replicas, takes 0.4 s.
