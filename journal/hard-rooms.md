@@ -9,15 +9,7 @@ cache, with its caller, did.
 ## What each change gains by itself
 
 On four cores of a busy machine, unswept, from exports. Times moved by half between runs, so trust the counts.
-
-**A moved replica's lane ends at once.** A closed lane held back every match until 1,024 steps waited, and each listing judged them all
-again. It now ends when a copy has begun near its end and all others are past it. Blind lanes wait as before.
-These are replays for each event of `sweep`'s test rollout, with a replica replaced every 400 events and two visits every 20:
-
-| Reducer | Before: first, second, third replica | After |
-| --- | --- | --- |
-| Each build's | 4.4, 4.4, 5.2 | 2.2, 3.2, 2.7 |
-| One | 5.5, 7.4, 9.7 | 3.6, 4.4, 3.8 |
+The partition's figures are single runs, and the other room's are of two or three.
 
 **A partition's records are gathered.** When it heals, hundreds of keys are thinned, and each one's records lie all along it. Each key
 decoded the partition up to three times. `--shape long-partition`, a million events, whose blocks take 34 MB:
@@ -26,19 +18,35 @@ decoded the partition up to three times. `--shape long-partition`, a million eve
 | --- | --- | --- | --- |
 | Before | 1,014 | 105 | 61 |
 | One reading for many keys | 512 | 64 | 32 |
-| And long lists of replays by position, not lane by lane | 419 | LPCPU | LPSEC |
+| And long lists of replays by position, not lane by lane | 419 | 57 | 27 |
 
 **`--with all`, 100,000 events,** whose records take 1.1 GB once decoded:
 
 | | GB decoded | CPU-s | Seconds | GB of memory |
 | --- | --- | --- | --- | --- |
-| Before | 14.3 | 28 | 15 | 2.1 |
+| Before | 14.3 | 28 | 15 to 22 | 2.1 |
 | A drift's state goes on from the last one of its lineage | 13.3 | Not measured | | |
-| And a heavy block is decoded once while anyone holds it | Not traced | ALLCPU | ALLSEC | 1.7 |
+| And a heavy block is decoded once while anyone holds it | Not traced | 13 to 14 | 6 to 11 | 1.7 |
 | Not taken: the first of those, with a cache of 2 GB | | 11.6 | 5.0 | 2.4 |
 
 The first gains little here, but without it the cost is the room's length times its drifts. The second gains partly because a block
 that the cache has dropped is often still in memory. So a room many times larger will gain less, and none was run.
+
+## Tried, and not kept
+
+**To end a moved replica's lane at once.** A closed lane holds back every match until 1,024 steps wait, and each listing of a split room judges
+them all again. In `overdue`, it was ended as soon as a copy had begun near its end, all others were past it and no lane was blind. A listed room
+was opened for that once 64 steps waited.
+These are replays for each event of `sweep`'s test rollout, with a replica replaced every 400 events and two visits every 20:
+
+| Reducer | Before: first, second, third replica | After |
+| --- | --- | --- |
+| Each build's | 4.4, 4.4, 5.2 | 2.2, 3.2, 2.7 |
+| One | 5.5, 7.4, 9.7 | 3.6, 4.4, 3.8 |
+
+The campaign found no wrong answer from it in 469 new rooms. But `sameanswers` showed other listings in 15 tests. Of the ten that it printed, two had
+a healthy room no longer `Clear` after a move, and the others differed in visits that ask for another. That wasn't traced. To apply the rule only
+in rooms that list an expected split gained nothing, which wasn't traced either.
 
 ## Wrong guesses
 
@@ -49,12 +57,12 @@ that the cache has dropped is often still in memory. So a room many times larger
 
 ## What is left
 
-- **An expected split** still costs two replays an event and a visit of some milliseconds. The run on a cluster, with its 145 µs, wasn't
-  repeated. In the test rollout the reducer now takes 38% of a visit, reading records again 16%, and encoding marks 14%.
+- **An expected split** costs what it did. In the test rollout, ending a copy of the pass for each listing takes three fifths of a visit.
+  Without that, the reducer takes 38%, reading records again 16%, and encoding marks 14%.
   Only a stream that compares values apart from the expected path would spare the visits.
 - **The partition** is still decoded about seven times. Each round of its healing matches some keys, whose records lie all along it.
   The collector takes three tenths of the CPU, for the steps that wait, and numbering them anew in each round a tenth.
-- **`--with all`** takes ALLUS µs a record, against a target of 10. Decoding is 43% of that, and the reducer about an eighth. Its live heap
+- **`--with all`** takes 44 µs a record, against a target of 10. Decoding is 43% of that, and the reducer about an eighth. Its live heap
   grows from 0.6 to 1.5 GB, nearly all of it blocks' values. What holds them wasn't traced.
 - **[A bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md)** is as it was.
 - **Events of 30,000 keys** (`bench limits wide`) take 7.7 s with a fault: a third in the reducer, mostly for the two seconds of
