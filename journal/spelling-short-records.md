@@ -87,12 +87,14 @@ The price stays: a record that loses every copy before its merge takes up to 1,0
 
 ## The merge
 
-It spells out, and writes blocks of version 2. It used to hash every record again after decoding the new block. Now it checks the chains of its sources once, and compares the new block's records with those.
+It spells out, and writes blocks of version 2. It used to hash every record again after decoding the new block. Now it checks the chains of its sources, and compares the new block's records with those.
 
 | `BenchmarkAStoreMergesTheDay`, with each later merge | Small values: µs a record | JSON |
 | --- | --- | --- |
 | At first | 5.9 | 9.8 |
 | Comparing in place of hashing, pooled memory, S2 | 4.5 | 5.9 |
+
+The second row was measured while later merges skipped that check, which [was unsound](bugs/second-merge-joins-a-broken-chain.md). They now hash each record once more.
 
 Of the 4.5, encoding is 18%, spelling 10%, looking back into the last merged block 16%, the comparison 15%, and the index 15%. It may now use three quarters of the cores, since the scheduler takes them away when packs wait.
 

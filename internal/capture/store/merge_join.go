@@ -191,14 +191,14 @@ func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error)
 	return joined, nil
 }
 
-// decodeEntries returns the blocks' entries in order of run and position. It checks the chains that no merge has.
+// decodeEntries returns the blocks' entries in order of run and position. It checks their chains,
+// also in a merged file, which may hold blocks that were kept as they were because a chain breaks.
 func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (parts []entrySpan, _ error) {
 	for _, b := range blocks {
 		spans, err := sp.shelved(b.Opened, b.at, memory)
 		if err != nil {
 			return nil, err
 		}
-		isChecked := b.isShort() || sp.store.shelf.isMerged(b.at.file)
 		for _, e := range b.entries {
 			from := min(max(e.From, sp.floorOf(e.run)+1), e.To)
 			i := slices.IndexFunc(spans, func(s history.Span) bool {
@@ -208,7 +208,7 @@ func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (part
 				return nil, errors.New("a block lacks what the index says of it")
 			}
 			part := block.Trim(&spans[i], from, e.To)
-			if parts = append(parts, entrySpan{e, part}); !isChecked {
+			if parts = append(parts, entrySpan{e, part}); !b.isShort() { // spelling has checked a short one
 				err = errors.Join(err, block.VerifySpans([]history.Span{part}))
 			}
 		}

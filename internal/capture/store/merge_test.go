@@ -199,6 +199,17 @@ func TestAMergeKeepsBlocksWhoseChainBreaksAsTheyAre(t *testing.T) {
 		m.merge()
 		Equal(t, "files", m.Stats().MergedFiles, int64(1))
 		Equal(t, "blocks", everything(m.Store, l, 1), before)
+
+		late := blockOf(coldLogs[2], 1, 1, coldLogs[2].End()) // enough to have the period merged again
+		late.Arrived = before[0].Arrived
+		first := m.shelf.list()[0].id
+		Check(m.Import([]Block{late}))
+		m.merge()
+		_, isLeft := m.shelf.lookUp(first)
+		Equal(t, "the first file is left", isLeft, false)
+		after := everything(m.Store, l, 1)
+		Equal(t, "blocks after a second merge", len(after), len(before))
+		Equal(t, "their bytes", after, before)
 	})
 }
 
