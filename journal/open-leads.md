@@ -9,7 +9,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - Two testers' random rooms with late parents, resyncs and rollbacks gave many skips that their models hadn't planted, on d583ae0 too. Some are the models' own mistakes, and the rest weren't read.
 - `TestRoomsThatAreSweptAsTheyExpire/many_faults`, seed 105: a drift that has healed is named with `healed` unknown.
-- The fault simulation's seed 57200259 fails its check of liveness, also at a6d1b1e4. A member closes, and its next server loses its spool before any node hears it. The room stays `unflushed`, since a peer lists that member. By reading, the refusal is right, and the checker takes a closed log for a whole one. Neither was changed.
 - A spoiled restore with no `from`, taken while a parent is late, is refused as `earlier` in about 4 rooms of 1,000.
 - A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
 - The sweeper doesn't list the difference that `checkListings` refuses.
@@ -21,6 +20,18 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore.
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
+
+## Two schedules whose checker is wrong
+
+Both fail the fault simulation's check of liveness on a right refusal. `checkOwed` calls a log whole if what is held has no hole, and asks nothing about its end. The checker is unchanged, and neither seed is in a test's range. The cores of both replacements were tried on these two seeds alone, which then pass.
+
+**Seed 57200259,** always, and at a6d1b1e4 too. Replica c closes at 69 and moves. Its next recorder accepts 70 to 76, and loses its spool before any node hears of them. Its peers reach 76 and still list it, so the room is refused as `unflushed`, from c's 70 on. That is just what is lost, and an `agree` would cover records that nobody compared. `seal` finds the log closed, so `checkSeals` excuses nothing.
+
+*Proposed:* `checkEveryRoom` accepts `unflushed` only if each missing range is open-ended, begins right after one of the ledger's `closedAt`, and holds a record that was accepted and none that is owed. It then demands a verdict up to that close, which it asks for nowhere today. That last demand wasn't tried.
+
+**Seed 57340090,** in 14 runs of 30. Replica b loses 19 to 45 with its spool and is sealed at 18, while a reaches 45. Every run gets the same `gap`, from b's 19 on, as a seal must. But b's 1 to 18 expire within some milliseconds of the last question. `checkSeals` leaves out a sealed log that has wholly expired, so in the runs where expiry comes first it has no excuse for the refusal. Yet a's 19 to 45 are retained, and b's were never compared with them.
+
+*Proposed:* `checkSeals` keeps such a log if the refusal names its open end. To be as strict, it should do so only if another log of the report retains an event that the sealed one lacks, and count an `agree` there as a breach of promise 4, which it allows today. Those two conditions weren't tried.
 
 ## Logs and nodes
 

@@ -75,3 +75,30 @@ Read by one who had made none of these changes.
 | `TestARegisteredAnswerIsGivenAgainAfterTheCuts` | It leaves out an unlisted newcomer on a silent server with no registry, which is a stated limit, and a `--since` whose position has come to mean another record. It asks since a time in its place. |
 
 `allKnown`, which compares twin pasts, failed one run in ten on several threads, on 98968dba too. It went by the order of a read's spans, which is free, and now goes by replica and position. That change has had no second reader.
+
+## With short records, the stream and one scheduler
+
+Read by a model that had made none of these changes. Two checks were looser with no sound reason, and are strict again.
+
+| Check | Reading |
+| --- | --- |
+| A page's p99, in `bench fleet` and `bench day` | **Looser, and put back.** It left out any skip for which the command said that it had waited, also one over 10 s old. Users wait those seconds. They count again, and the figure without them has its own row. |
+| The merge's check of a new block | Comparing all nine fields of each record is as strict as hashing. **Trusting merged sources was not,** and [joined a broken chain to sound records](bugs/second-merge-joins-a-broken-chain.md). They are checked again. |
+| The fault simulation's audit of disks | Sound: it opens each disk alone, and counts only what that store spells out. But see below. |
+| `TestRecordsAfterDamageOnTwoNodesCanBeRead` | Looser, with a reason. Two of three copies are rotten, and the records can be read only once repair has run. It allows 10 s, and adds the harder case. Nothing checks what a read gets meanwhile. |
+| The two tests of homes that missed records; `TestAnOpeningLooksOnlyAtTheLastOfManyRuns` | As strict. They wait only while they set the scene. |
+| `TestAnOpeningCostsNothingByTheLogsRuns` | It has 30 runs for 100, and takes the cheapest of three. But it allows no growth, where twice was allowed, and adds crashes. |
+| The later versions of a pack and a block | As strict: 3 is now known, and 4 is the next. |
+| `TestARoomOfWholeRecordsKeepsNoValues` | It demanded a saving that raised false alarms. Its successor demands that there are none. |
+| `TestTheStreamIsNeverCalmWhereAVisitListsSomething` | Stricter. Its longer wait comes with a check that nothing could be listed meanwhile, and it adds short blocks and briefed visits. |
+| The week's brief skips | Stricter. With a registry they are excused only on a board with a silent log, and were on all. |
+| `TestWeek` | It tests what it did, with no registry. No test runs the new default. One such run had 79 of 80 pages right, and one refused for lost records. |
+| The documents' transcripts | They drop only the new line that `bisect` prints on a slow machine. |
+| `lanes.txt`, `thin.txt` | One replay fewer each, and the same verdicts. |
+| The pages' tests | As strict. The form now trims a paste, and the old demand stays on `bisect`. The limit on waiting questions is tested with 300 distinct ones. |
+| A number as a key, in Node | A `Map` may now have one. The gap is still demanded where it uses both forms, and a fault there must be named. |
+| The throttles' tests | The scheduler's demand each class's share within a tenth, and keep the test of shared places. The readers' test still wants rests, now of bulk reads too. |
+| The model of shedding | Its limits were eased before it landed, to 75% of the rooms that could be current and 25 minutes to catch up. So it guards today's behaviour, and proves no goal. |
+| The expectations' tests | The same demands, on a stepped clock. |
+
+**The short schedules hardly test that a node takes a short run only on what it holds.** With `bears` made to allow any footing, four of the store's tests fail, and 160 schedules pass. The case arose in one schedule of 40, in a live room, which the audit doesn't read: a plain hole is caught earlier, by its unknown chain hash. An audit of all rooms for records that a store claims and can't read, after each spell of missed packs, caught nothing either, and was dropped. What lacks is a schedule that leaves a hole behind a whole run, and keeps repair away.
