@@ -364,6 +364,7 @@
 - [An older release started on upgraded data, and threw its records away](rollback-after-crash-drops-saved-records.md)
 - [One rotten block moved a time bound](rotten-block-moves-a-time-bound.md)
 - [A scrub forgot the entry that it had just lost](scrub-forgets-the-entry-that-it-has-just-lost.md)
+- [A second merge joined a broken chain to sound records](second-merge-joins-a-broken-chain.md)
 - [An index that went back past a merge lost the period](shortened-manifest-after-a-merge-loses-the-period.md)
 - [Just after a shorter retention, new blocks expired at once](shorter-retention-expires-new-blocks-early.md)
 - [A shorter retention freed nothing on a completely full disk](shorter-retention-frees-nothing-on-a-completely-full-disk.md)
