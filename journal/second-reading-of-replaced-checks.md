@@ -100,5 +100,6 @@ Read by a model that had made none of these changes. Two checks were looser with
 | The throttles' tests | The scheduler's demand each class's share within a tenth, and keep the test of shared places. The readers' test still wants rests, now of bulk reads too. |
 | The model of shedding | Its limits were eased before it landed, to 75% of the rooms that could be current and 25 minutes to catch up. So it guards today's behaviour, and proves no goal. |
 | The expectations' tests | The same demands, on a stepped clock. |
+| `TestAPackThatIsSpoiltInTheRecordersMemoryIsSentAgain`; `TestAVerdictOnShortRecordsReadsNoMoreThanOnWholeOnes` | The same demands. Every send of the first pack is now spoilt, where a second flip could mend it. Later packs no longer are. |
 
 **The short schedules hardly test that a node takes a short run only on what it holds.** With `bears` made to allow any footing, four of the store's tests fail, and 160 schedules pass. The case arose in one schedule of 40, in a live room, which the audit doesn't read: a plain hole is caught earlier, by its unknown chain hash. An audit of all rooms for records that a store claims and can't read, after each spell of missed packs, caught nothing either, and was dropped. What lacks is a schedule that leaves a hole behind a whole run, and keeps repair away.
