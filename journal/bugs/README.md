@@ -531,10 +531,6 @@
 - [`--until TIME` names a skip before a move with no `from` and a late parent](until-time-blames-a-move-with-no-from.md)
 - [A Yjs document was asked for no check once `record` had restarted](yjs-is-asked-no-check-after-record-restarts.md)
 
-## Fixed, tested in `internal/cluster/client`
-
-- [A room with hundreds of replicas took a sweeper past its memory](room-with-hundreds-of-replicas-takes-a-sweeper-past-its-memory.md)
-
 ## Fixed, tested in `internal/cluster/launch`
 
 - [`admin` exited 2 after a change that had succeeded](admin-fails-after-a-change-that-succeeded.md)
@@ -1027,6 +1023,10 @@
 - [After a stale Yjs snapshot, a healthy event is named as `disputed`](yjs-stale-snapshot-blames-a-healthy-event.md)
 - [Two servers that each write a `Date` at once get the right reducer refused](yjs-two-concurrent-dates-blame-the-reducer.md)
 
+## Fixed, tested in `internal/format/block`
+
+- [A room with hundreds of replicas took a sweeper past its memory](room-with-hundreds-of-replicas-takes-a-sweeper-past-its-memory.md)
+
 ## Fixed, tested in `internal/format/lines`
 
 - [Three of the input's limits were off at their edges](input-limits-are-off-at-their-edges.md)
@@ -1172,6 +1172,7 @@
 
 ## Fixed, tested in `reducer/process`
 
+- [A reducer command's clean exit was taken for a failure](clean-exit-of-a-reducer-taken-for-a-failure.md)
 - [A right reducer command gives exit 2 if its keys depend on the state](healthy-room-exit-2-with-state-dependent-keys.md)
 - [A held state got one event's timeout for 512](held-reducer-times-out-on-512-events-at-once.md)
 - [A reducer command that holds states and hangs in some rooms stops the sweep of the others](hung-holder-holds-up-other-rooms.md)

@@ -207,7 +207,10 @@ func (c *child) wait(grace time.Duration) error {
 	defer c.stdout.Close()
 	defer c.stdin.Close()
 	defer time.AfterFunc(grace, c.kill).Stop()
-	return c.cmd.Wait()
+	if err := c.cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) {
+		return err
+	}
+	return nil // it exited cleanly, and only its standard error was slow to end
 }
 
 // tail keeps the end of what a command writes to standard error.

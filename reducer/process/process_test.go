@@ -307,3 +307,13 @@ func TestCloseReportsALineTooManyThatAnotherCallerHasMet(t *testing.T) {
 		t.Errorf("Close returned %v", err)
 	}
 }
+
+// A pause of the debugger just as the command exits looks the same.
+func TestACleanExitIsNoFailureThoughStandardErrorStaysOpen(t *testing.T) {
+	t.Parallel()
+	r := New(t.Context(), Options{Command: `sleep 3 >/dev/null & while read -r l; do echo '{"after":{}}'; done`})
+	expect.Check(applyAll(r, 1, "")[0].Err)
+	if err := r.Close(); err != nil {
+		t.Error(err)
+	}
+}
