@@ -6,15 +6,13 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/jsondiff"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // This file points to a proved split's cause. It proves nothing, so what can't be read or replayed is only left out.
 
 const (
-	mostDifferences = 12
-	mostReadKeys    = 12
+	mostReadKeys = 12
 	// snapshotReach is how many records from a split's on are searched for a whole state.
 	snapshotReach = 4
 )
@@ -25,19 +23,24 @@ type Parting struct {
 	Payload json.RawMessage `json:"payload"`
 }
 
-// NoteDetails adds to some evidence, which has its Values, what points to the cause.
-func (k *Checker) NoteDetails(evidence *Evidence, mayReplay bool) {
-	evidence.Differences, evidence.MoreDifferences = nil, false
-	for _, value := range evidence.Values {
-		key, expected, actual := value.Key, []byte(value.Expected), []byte(value.Actual)
-		if key == history.WholeKey && k.isWhole() {
-			key, expected, actual = "", k.wholeState(expected, mayReplay), k.wholeState(actual, mayReplay)
-		}
-		found, more := jsondiff.Differences(key, expected, actual, mostDifferences-len(evidence.Differences))
-		if evidence.Differences, evidence.MoreDifferences = append(evidence.Differences, found...), more; more {
-			break
-		}
+// Difference is one place inside a split's values. It has the fields of jsondiff.Difference, which the checker may not import.
+type Difference struct {
+	Path      string          `json:"path"`
+	Expected  json.RawMessage `json:"expected,omitempty"`
+	Actual    json.RawMessage `json:"actual,omitempty"`
+	MovedFrom *int            `json:"moved_from,omitempty"`
+}
+
+// Contents returns a value's key and its two sides. For the hashes of a whole state it returns no key, and those of the states that are known.
+func (k *Checker) Contents(value Value, mayReplay bool) (key string, expected, actual []byte) {
+	if value.Key == history.WholeKey && k.isWhole() {
+		return "", k.wholeState(value.Expected, mayReplay), k.wholeState(value.Actual, mayReplay)
 	}
+	return value.Key, value.Expected, value.Actual
+}
+
+// NoteInputs adds to some evidence, which has its Values, the keys that its event only read, or the event at which own hashes part.
+func (k *Checker) NoteInputs(evidence *Evidence) {
 	if k.Kind != Drift {
 		evidence.Read = k.keysOnlyRead(evidence.Values)
 	} else if e := k.at[1]; k.Own && e.Kind == history.Event {

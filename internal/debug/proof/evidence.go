@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/jsondiff"
 )
 
 // What can show a drift, other than an event that finds a key changed.
@@ -28,8 +27,8 @@ type Evidence struct {
 	WithPayload json.RawMessage            `json:"with_payload,omitempty"` // order
 	OwnHashes   []string                   `json:"own_hashes,omitempty"`   // a drift in these alone: the pair's
 	// Differences has the first few places inside Values, or inside the whole states that those are the hashes of.
-	Differences     []jsondiff.Difference `json:"differences,omitempty"`
-	MoreDifferences bool                  `json:"more_differences,omitempty"`
+	Differences     []Difference `json:"differences,omitempty"`
+	MoreDifferences bool         `json:"more_differences,omitempty"`
 	// Read has the first few keys that the event only read, with their values.
 	Read map[string]json.RawMessage `json:"read,omitempty"`
 	// Parting goes with OwnHashes, unless a check or a restore showed those.

@@ -37,7 +37,7 @@ func (s *split) differences(c *report.Culprit, width int) (facts []fact) {
 		expected, actual = "in the expected value", "on "+Name(c.Evidence.Pair[1])
 	}
 	for _, d := range c.Evidence.Differences {
-		facts = append(facts, fact{Name: "difference", Text: Difference(d, expected, actual, width)})
+		facts = append(facts, fact{Name: "difference", Text: Difference(jsondiff.Difference(d), expected, actual, width)})
 	}
 	if c.Evidence.MoreDifferences {
 		facts = append(facts, fact{Name: "difference", Text: "and there are more"})

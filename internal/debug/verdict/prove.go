@@ -109,7 +109,7 @@ func (in *input) prove(room *timeline.Room, claim *proof.Claim, c *report.Culpri
 		return err
 	}
 	noteRecords(c, k)
-	k.NoteDetails(&c.Evidence, true)
+	noteDetails(&c.Evidence, k, true)
 	c.WeighEvidence()
 	c.Proof, err = json.Marshal(claim)
 	return err
@@ -141,7 +141,7 @@ func Recall(ctx context.Context, src source.Source, q Query, culprit *report.Cul
 			return err
 		}
 		noteRecords(&recalled, k)
-		k.NoteDetails(&recalled.Evidence, false)
+		noteDetails(&recalled.Evidence, k, false)
 		in.report.Outcome, in.report.Culprit = report.Split, &recalled
 		return nil
 	})
