@@ -42,6 +42,7 @@ import (
 // is drafted while still in the cache. A restart checks it again.
 type ingest struct {
 	commits *commitLog
+	index   *index.Index
 	space   *health.Space
 	rooms   *roomTable
 	drafter *drafter

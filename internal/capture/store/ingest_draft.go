@@ -99,7 +99,7 @@ func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ er
 		defer func() { _ = g.health.Fail(g.save(r)) }()
 	}
 	run := r.run(arrived.Replica, arrived.Epoch)
-	if !run.held.lendPrev(arrived) {
+	if !g.linksOf(r, run).lendPrev(arrived) {
 		return nil, ErrConflict
 	}
 	whole := extentOfRun(arrived)
@@ -115,7 +115,7 @@ func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ er
 	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {
 		for from := lacked.From; from <= lacked.To; {
 			windowEnd := history.Pos(windowOf(from)+1) * windowPositions
-			part, ok := run.held.cut(arrived, from, min(lacked.To, windowEnd))
+			part, ok := g.linksOf(r, run).cut(arrived, from, min(lacked.To, windowEnd))
 			if !ok || arrived.Short && !g.bears(r, run, arrived.Footing(from), from) {
 				return last, ErrUnfounded
 			}

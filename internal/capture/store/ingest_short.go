@@ -22,10 +22,24 @@ var ErrUnfounded = errors.New("the node lacks the records that these rest on")
 // While the room is being cut, its floors are worked out without them.
 func (g *ingest) bears(r *room, run *run, since, from history.Pos) bool {
 	held := &run.held
-	if g.retrying { // the damage may be younger than the records' acknowledgement, and may pass
-		held = &Holding{Expired: held.Expired, Extents: held.Extents}
+	if g.retrying { // damage and floors may be younger than the records' acknowledgement. Damage may pass, and a floor keeps their values.
+		held, since = &Holding{Expired: held.Expired, Extents: held.Extents}, max(since, held.Expired+1)
 	}
 	return since == from || held.soundSince(from-1) <= since && g.cutter.of(r.name) == nil
+}
+
+// linksOf returns a holding whose chain hashes a locked room's run can go on from. At the end of a replay the floor's is among them.
+func (g *ingest) linksOf(r *room, run *run) *Holding {
+	held := &run.held
+	if !g.retrying || held.Expired == 0 {
+		return held
+	}
+	floor, err := loadFloor(g.index, RunID{r.name, run.replica, run.epoch}, held.Expired)
+	if g.health.Fail(err) != nil || floor.Pos != held.Expired {
+		return held
+	}
+	atFloor := Extent{From: floor.Pos, To: floor.Pos, Chain: floor.Chain}
+	return &Holding{Extents: slices.Concat([]Extent{atFloor}, held.Extents)}
 }
 
 // soundSince returns the first position from which all up to pos are soundly held and unexpired, or else pos+1.
@@ -175,8 +189,8 @@ func setAside(runs []pack.Run, refused []Refusal, keep func(packed []byte)) {
 	}
 }
 
-// retry ends a replay. It takes runs that rest on damage too, and so puts them in doubt. It counts the packs
-// with such runs that are dropped all the same, and may have been acknowledged.
+// retry ends a replay. It takes runs that rest on damage or on expired records too, and so puts them in doubt. It counts the packs
+// with runs on damage that are dropped all the same, and may have been acknowledged.
 func (g *ingest) retry(d *deferredRuns, doubts *doubts) (undermined uint64, err error) {
 	g.retrying = true
 	defer func() { g.retrying = false }()
@@ -184,12 +198,12 @@ func (g *ingest) retry(d *deferredRuns, doubts *doubts) (undermined uint64, err 
 	for _, p := range d.packs {
 		_, _, err := g.takeIn(logged{packs: [][]byte{p.packed}, pin: p.pin, replayed: true}, func(runs []pack.Run, refused []Refusal) {
 			for i := range runs {
-				if r := &runs[i]; g.restsOnDamage(r) {
+				if r := &runs[i]; g.restsOn(r, damagedOrExpired) {
 					id := RunID{strings.Clone(r.Room), strings.Clone(r.Replica), r.Epoch}
 					doubts.add(doubt{id, Stretch{From: short.Earliest(r.First), To: restingOn(r.First).To}})
 				}
 			}
-			if slices.ContainsFunc(refused, func(r Refusal) bool { return errors.Is(r.Err, ErrUnfounded) && g.restsOnDamage(&runs[r.Index]) }) {
+			if slices.ContainsFunc(refused, func(r Refusal) bool { return errors.Is(r.Err, ErrUnfounded) && g.restsOn(&runs[r.Index], damagedOnly) }) {
 				undermined++
 			}
 		})
@@ -200,12 +214,18 @@ func (g *ingest) retry(d *deferredRuns, doubts *doubts) (undermined uint64, err 
 	return undermined, nil
 }
 
-func (g *ingest) restsOnDamage(arrived *pack.Run) bool {
+func damagedOnly(h *Holding) history.Positions { return h.Damaged }
+func damagedOrExpired(h *Holding) history.Positions {
+	return h.Damaged.Union(history.Between(1, h.Expired))
+}
+
+// restsOn reports whether a run's records may need values from some of its positions.
+func (g *ingest) restsOn(arrived *pack.Run, some func(*Holding) history.Positions) bool {
 	r := g.rooms.resident(arrived.Room, false)
 	if r == nil {
 		return false
 	}
 	defer r.mu.Unlock()
 	i, found := r.find(arrived.Replica, arrived.Epoch)
-	return found && len(r.runs[i].held.Damaged.Intersect(history.Between(arrived.Since, arrived.Last()))) > 0
+	return found && len(some(&r.runs[i].held).Intersect(history.Between(arrived.Since, arrived.Last()))) > 0
 }

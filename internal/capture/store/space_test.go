@@ -42,8 +42,10 @@ type small struct {
 	size *atomic.Int64
 }
 
-func newSmall(bytes int64) small {
-	memory, size := vfs.NewMem(), new(atomic.Int64)
+func newSmall(bytes int64) small { return smallOn(vfs.NewMem(), bytes) }
+
+func smallOn(memory *vfs.MemFS, bytes int64) small {
+	size := new(atomic.Int64)
 	size.Store(bytes)
 	return small{errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite && bytesUnder(memory, "data") >= size.Load() {
