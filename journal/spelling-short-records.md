@@ -75,7 +75,7 @@ A floor that isn't a recorder's checkpoint can cut what later records rest on. I
 
 Those values are part of retained records, so nothing outlives its time. Two holes showed only in reasoning about crashes, and each has a test that failed first. A replay refused records that were still in a draft when their floor was set, since they rested on expired ones. So a floor now waits for that draft's block. And the file of floors that a full disk writes lacked the values.
 
-One hole is left. If the disk is full, the draft can't become a block, and the floor goes ahead. If the index then gets room for the floor before the store is opened again, the replay drops that draft's records, and the node must get them from a peer. They were sent within five minutes of records that have expired.
+If the disk is full, the draft can't become a block, and the floor goes ahead. That [lost the draft](bugs/floor-on-a-full-disk-drops-a-draft.md), until a replay took records that rest on a floor too.
 
 ## Damage
 

@@ -77,7 +77,7 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 	}
 	if len(request.Rooms) == 1 {
 		reply.Live = n.roll.Live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
-		reply.Buffered = n.roll.Buffered(reply.Rooms[0].Logs)
+		reply.Buffered, reply.Calling = n.roll.Buffered(reply.Rooms[0].Logs), n.roll.Calling(reply.Rooms[0].Logs)
 	}
 	return reply, nil
 }

@@ -15,7 +15,7 @@ import (
 // been by. The floor then keeps the values that they left out. Those are part of records which are retained, so
 // nothing outlives its time, and nothing has to wait. They go when the floor moves on.
 //
-// A replay would refuse those records, as resting on expired ones, so the floor waits until they are in blocks.
+// A replay takes those records only at its end, one by one (ingest.retry). So the floor waits until they are in blocks, unless the disk is full.
 //
 // In the index they are the floor's position, and then each key and its value as text.
 

@@ -242,7 +242,6 @@ func TestShortRecordsThatBreakTheirChainReachNoReader(t *testing.T) {
 	}
 }
 
-// A replay refuses a run that rests on expired records, as the store would have when it came.
 func TestAFloorWaitsUntilWhatRestsOnItIsInBlocks(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()

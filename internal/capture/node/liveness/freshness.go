@@ -77,3 +77,19 @@ func (r *Roll) hear(id protocol.Session, at time.Time) time.Time {
 func (r *Roll) heard(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]time.Duration, error) {
 	return r.ages(sessions), calls.CheckBatch(len(sessions), protocol.MaxBatch)
 }
+
+// Calling returns protocol.HeadReply.Calling.
+func (r *Roll) Calling(logs []protocol.Log) (calling []protocol.Session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.now()
+	for _, log := range logs {
+		for i := range len(log.Runs) - 1 {
+			claim := &log.Runs[i].Claim
+			if s := r.sessions[claim.Session]; s != nil && !claim.Closed && s.connected() && s.liveAt(now) {
+				calling = append(calling, claim.Session)
+			}
+		}
+	}
+	return calling
+}
