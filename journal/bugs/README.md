@@ -273,6 +273,7 @@
 - [A room was refused while its new home was about to start](room-refused-while-its-new-home-starts.md)
 - [`rooms` called a sealed room whole](rooms-calls-a-sealed-room-whole.md)
 - [A run that was declared again after a restore had lost its list of members](run-declared-again-has-no-members.md)
+- [A run that was still being sent was refused as a gap](run-that-is-still-being-sent-is-a-gap.md)
 - [A room that shrank was refused for good](scale-down-refuses-the-room-for-good.md)
 - [A scrub put back into the index a block that expiry was about to delete](scrub-brings-back-what-a-pass-is-deleting.md)
 - [After a failover, no report said that a run had been sealed](seal-before-a-failover-makes-the-log-whole.md)
@@ -348,6 +349,7 @@
 - [A failed deletion hid a file from expiry and erasure](failed-unlink-hides-a-file-from-expiry-and-erase.md)
 - [The list of changed rooms had no bound](feed-of-changed-rooms-has-no-bound.md)
 - [A fifth node freed no space on four full ones](fifth-node-frees-no-space-on-four-full-ones.md)
+- [A floor on a full disk dropped the short records of a draft](floor-on-a-full-disk-drops-a-draft.md)
 - [A node with no index couldn't start on a full disk](full-disk-and-lost-index-stop-the-start.md)
 - [A spell of full disk set the retention's clock back](full-disk-sets-the-retention-clock-back.md)
 - [A backup of a running node passed for whole with blocks missing](hot-backup-passes-for-whole.md)
