@@ -49,31 +49,31 @@ func (r *rig) queuedRecorder(name string) (*recorder.Recorder, *queuedPacks) {
 func TestARunsEndThatIsOnItsWayIsNoGap(t *testing.T) {
 	for _, c := range []struct {
 		fate, want string
-		resumesAt  history.Pos // or zero, for automatic positions
+		numbered   history.Pos // 1 if a's records give their positions, or else 0
 	}{
 		{"shed", "agree ", 0}, {"queued", "refused unflushed", 0}, {"killed", "refused gap", 0}, {"never closed", "refused gap", 0},
-		{"shed", "agree ", 3}, {"queued", "refused unflushed", 3}, {"killed", "refused gap", 3},
+		{"shed", "agree ", 1}, {"queued", "refused unflushed", 1}, {"killed", "refused gap", 1},
 	} {
 		withCluster(t, 3, func(r *rig) {
 			old, queue := r.queuedRecorder("old")
 			next, room := r.recorder("next"), roomNear(true, "moved")
 			a, b := Must(old.Log(room, "a", "a", "b")), Must(next.Log(room, "b", "a", "b"))
-			addOneAt(a, min(c.resumesAt, 1), 1, 1)
+			addOneAt(a, c.numbered, 1, 1)
 			addOne(b, 1, 1)
 			Check(old.Flush(r.soon()))
 			if queue.isHeld.Store(c.fate == "queued" || c.fate == "killed"); c.fate == "shed" {
 				defer r.overload(r.names()...)()
 			}
-			addOne(a, 2, 2)
+			addOneAt(a, 2*c.numbered, 2, 2)
 			if c.fate != "never closed" {
 				Check(a.Close())
 			}
 			time.Sleep(20 * time.Second)
 			a, snapshot := Must(next.Log(room, "a", "a", "b")), counterAt(2, 2)
-			snapshot.Pos = c.resumesAt
+			snapshot.Pos = 3 * c.numbered
 			Check(a.Restore(snapshot))
 			addOne(b, 2, 2)
-			addOne(a, 3, 3)
+			addOneAt(a, 4*c.numbered, 3, 3)
 			addOne(b, 3, 3)
 			Check(next.Flush(r.soon()))
 			if c.fate == "killed" {
@@ -81,7 +81,7 @@ func TestARunsEndThatIsOnItsWayIsNoGap(t *testing.T) {
 			}
 			time.Sleep(5 * time.Second)
 			answer := Must(verdict.Bisect(r.Context(), r.reader, verdict.Query{Room: room, Reducer: kv.Reducer{}}))
-			Equal(r.T, fmt.Sprint(c.fate, ", resuming at ", c.resumesAt), string(answer.Outcome)+" "+string(answer.Reason), c.want)
+			Equal(r.T, fmt.Sprint(c.fate, ", numbered: ", c.numbered), string(answer.Outcome)+" "+string(answer.Reason), c.want)
 		})
 	}
 }
