@@ -60,11 +60,76 @@ At 0.5 a record costs the nodes 13.5 µs, and an opening with its close 1.9 ms. 
 
 Packs took 3.7 cores, blocks 2.9, Go's runtime 0.85, the sweeper's calls 0.7, openings 0.55, the index 0.35, vouches 0.27 and repair 0.25. A node took 2.3 to 2.5 GB, and the killed one 14 to 29 s to be ready. The sweeper was 89 s behind.
 
+## The whole day, at 8e3845ef
+
+Three runs of each in turn, on 32 quiet cores of AMD EPYC, both driven by 8e3845ef's benchmark. These six are all the runs that were made. The hypervisor took 0.3 cores at most. Set-up took 40 to 50 s, and a whole run 200 to 208 s.
+
+```sh
+splitpoint bench day --seed N --json
+splitpoint bench day --seed N --json --program OLD --registry=false --forms hashes,bare --patience 20s
+```
+
+The shorter patience only bounds the old release's runs: it cuts off its questions at 20 s, and its waits after the day. Four figures in a cell are the quarters: calm, storm, a node down, its return.
+
+| 8e3845ef | Seed 8801 | 8802 | 8803 |
+| --- | --- | --- | --- |
+| Held | **No** | Yes | Yes |
+| Logs lost; records read back, millions | 0; 113 | 0; 113 | 0; 113 |
+| Wrong | 0 of 4,521 | 0 of 4,528 | 0 of 4,533 |
+| Saved of offered, thousands a second; drained in, s | 1,215 of 1,254; 5 | 1,221 of 1,255; 5 | 1,222 of 1,254; 4 |
+| Acknowledgements' p99, s | 0.55, 1.09, 1.50, 6.87 | 0.45, 0.85, 0.67, 6.14 | 0.61, 0.53, 0.93, 4.71 |
+| ... the longest | 1.5, 2.1, 3.6, **12.4** | 1.3, 1.6, 1.7, 8.7 | 1.2, 1.4, 2.3, 7.4 |
+| Pages' median, ms | 161, 183, 552, 1,618 | 122, 169, 283, 1,555 | 111, 164, 347, 715 |
+| ... p99, s | 1.63, 0.63, 1.76, 4.44 | 0.46, 0.46, 1.24, 4.66 | 0.63, 1.93, 1.06, 4.75 |
+| ... less waits for a skip | The same | 0.49 in the third | 0.63 in the third |
+| Answers that waited for a skip; the longest; their first word's p99, s | 20; 11.6; 0.98 | 27; 11.4; 0.54 | 12; 11.8; 0.86 |
+| Answers that waited for a load, s | One, 1.6 | One, 10.2 | One, 3.2 |
+| Right: two hashes, `--live`, bare | 50, 50, 50 of 50 | 53, 53, 53 of 53 | 55, 55, 54 of 55, and a lead |
+| Healthy rooms that agree; p99, s | 66 of 66; 8.3 | 63 of 64; 5.5 | 64 of 64; 4.6 |
+| Splits listed; p99, s | 1,407 of 1,439; 79 | 1,368 of 1,388; 65 | 1,442 of 1,458; 57 |
+| The nodes: cores; µs a record | 9.83; 8.09 | 9.59; 7.85 | 9.42; 7.71 |
+| ... packs, blocks, Go's runtime | 3.89, 2.08, 1.21 | 3.58, 1.98, 1.21 | 3.58, 1.89, 1.16 |
+| ... the sweeper's calls, openings | 0.62, 0.65 | 0.79, 0.60 | 0.84, 0.58 |
+| ... the index, repair, vouches | 0.55, 0.42, 0.17 | 0.52, 0.49, 0.18 | 0.53, 0.43, 0.18 |
+| Busiest node, %; largest, GB | 94.4; 2.40 | 94.6; 2.38 | 95.0; 2.34 |
+| An opening and a close, ms | 0.61 | 0.53 | 0.55 |
+| Ready in, s; CPU-s | 26.3; 96 | 23.0; 85 | 14.0; 52 |
+| The sweeper: cores; µs a record; less its reducer | 2.90; 2.39; 1.65 | 3.82; 3.13; 2.15 | 4.03; 3.30; 2.32 |
+| ... lag, s; GB; % of the nodes' work | 127; 4.65; 6.3 | 125; 4.78; 8.3 | 125; 4.81; 8.9 |
+| Bytes in a pack; at rest; the index, % | 58.1; 24.6; 6.3 | 58.0; 23.9; 6.9 | 57.9; 24.1; 6.9 |
+| The senders' cores | 9.8, and up to 2% of the real records unmade | 8.9 | 8.5 |
+
+| 98968dba | Seed 8801 | 8802 | 8803 |
+| --- | --- | --- | --- |
+| Held | No | No | No |
+| Logs lost; rooms not read back | 0; 18,676 | 0; 18,676 | 0; 0 |
+| Wrong; time-outs | 0 of 4,442; 1 | 0 of 4,441; 1 | 0 of 4,445; 0 |
+| Saved of offered, thousands a second | 825 of 1,253 | 819 of 1,254 | 738 of 1,253 |
+| Acknowledgements' p99, s | 112, 99, 78, 61 | 106, 96, 78, 60 | 107, 93, 75, 56 |
+| ... the longest | 119, 101, 80, 61 | 115, 101, 81, 61 | 117, 100, 80, 60 |
+| Pages' p99, s | 16, 20, 18, 18 | 14, 14, 20, 11 | 14, 17, 14, 14 |
+| Right: two hashes, bare | 0, 0 of 59 | 0, 0 of 58, and two leads | 0, 0 of 54 |
+| Healthy rooms that agree | 0 of 68 | 2 of 61 | 4 of 68 |
+| Splits listed | 6 of 1,680 | 4 of 1,620 | 18 of 1,318 |
+| The nodes: cores; µs a record | 10.07; 12.2 | 10.26; 12.5 | 10.21; 13.8 |
+| ... all calls, blocks, Go's runtime | 4.04, 4.30, 0.85 | 4.45, 3.80, 0.99 | 4.42, 3.82, 1.00 |
+| Busiest node, %; largest, GB | 92.8; 2.68 | 94.7; 2.75 | 94.6; 2.68 |
+| Ready within 40 s | No | No | No |
+| The sweeper: µs a record; lag, s; GB | 4.9; 89; 6.1 | 5.6; 90; 5.6 | 5.6; 89; 5.0 |
+| Bytes in a pack; at rest | 65; not taken | 67; not taken | 65; 38.8 |
+
+Its waits fall by quarter only because the run ends. Its packs were late and so joined, which puts a room's replicas together: at a scale that it holds they take 94 bytes.
+
+- **The node's return is the worst quarter by far,** for acknowledgements and pages alike. With the node dead, the other two keep up. The run whose node took longest to be ready had the longest wait. At scale 0.8, in shorter runs with no registry, it was ready in under 4 s. The cause wasn't traced.
+- **Go's collector takes 1.1 cores,** with nodes past the 2 GB that they aim at.
+- **The sweeper doesn't keep up, and doesn't fill its six cores either.** Its lag is about the age of the cluster, so some room waited from the set-up on. A guess: busy nodes ration its calls. So its µs are a lower bound, and no gain over the 5.5 at scale 0.8.
+- The 68 splits that weren't listed, the healthy room that didn't get `agree` and the bare page's lead weren't traced.
+
 ## Does the whole day fit the machine?
 
 At scale 1, set-up to read-back took 218 to 267 s, with a cluster that collapsed. The senders offered the whole rate from 8 to 11 of their cores, of which 2.5 went into joining late packs. With seed 22 they woke within 31 ms at the 99th percentile. On a noisy host they woke 144 ms late, and the summary said so.
 
-No cluster has kept up with scale 1 yet, so that case is a sum: the real tenth alone took 5.8 to 7.8 cores, and the packs at 0.6 about 2, so about 11 in all, of 14. With seven cores for each node and seven for the senders, the senders were the limit, and the summary said that too.
+No cluster had kept up with scale 1 by then, so that case was a sum: the real tenth alone took 5.8 to 7.8 cores, and the packs at 0.6 about 2, so about 11 in all, of 14. With seven cores for each node and seven for the senders, the senders were the limit, and the summary said that too.
 
 ## What went wrong on the way
 
