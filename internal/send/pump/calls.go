@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
@@ -65,6 +64,9 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 const (
 	// slowCall is half of what a node allows its peers for their part in a call.
 	slowCall = 4 * time.Second
+	// mostCallSize keeps a reply short. Signs of life wait behind it on the same connection, and without
+	// them a busy coordinator is taken for a paused one, and all its work is asked of another.
+	mostCallSize = 256
 	// leastCallSize keeps a few logs whose nodes are down from taking up all the calls.
 	leastCallSize = 64
 	// tagPiecesPerClaim of a protocol.TagList take about the bytes of a claim without them. The least call has fewer logs
@@ -78,7 +80,7 @@ func (p *pump) sizeCalls(logs, failed int, took time.Duration) {
 	if failed == logs && took > slowCall && logs > least {
 		p.callSize = min(p.callSize, max(logs/2, least))
 	} else if failed < logs && took < slowCall/2 {
-		p.callSize = min(2*p.callSize, protocol.MaxBatch)
+		p.callSize = min(2*p.callSize, mostCallSize)
 	}
 }
 
