@@ -573,8 +573,9 @@ func TestManyOpensAtOnceAreNotAskedOfEveryNode(t *testing.T) {
 			w.open(rec, fmt.Sprint(i))
 		}
 		close(release)
-		if w.must(rec.Close(w.soon())); to.opens.Load() != 3 {
-			w.Errorf("%d calls for three batches", to.opens.Load())
+		const logsPerCall = 256
+		if w.must(rec.Close(w.soon())); to.opens.Load() != int64(logs/logsPerCall) {
+			w.Errorf("%d calls for %d batches", to.opens.Load(), logs/logsPerCall)
 		}
 	})
 }
