@@ -1,7 +1,5 @@
 package cluster
 
-import "slices"
-
 // Domain is what may be lost at one stroke: a zone where the map is Zoned, and otherwise a node.
 // A fact is saved once SaveCount domains have it.
 type Domain struct{ zone, node string }
@@ -34,13 +32,6 @@ func (m *Map) Domain(n Node) Domain {
 		return zoneOf(n)
 	}
 	return Domain{node: n.Name}
-}
-
-// LeadsZone reports whether p prefers a node to all others in its zone.
-func (m *Map) LeadsZone(p Partition, n Node) bool {
-	order := m.Order(p)
-	first := slices.IndexFunc(order, func(other Node) bool { return zoneOf(other) == zoneOf(n) })
-	return first >= 0 && order[first].Name == n.Name
 }
 
 // Holders collects the domains that have a fact. The zero value has none.

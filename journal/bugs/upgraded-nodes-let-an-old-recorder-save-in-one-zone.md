@@ -8,6 +8,6 @@
 
 **Fix.** They do so at any level.
 
-**Test.** `TestALoneZoneSavesNothingForAnOldRecorderBeforeTheUpgradeEither`. It wasn't run without the fix. The tester's script no longer shows the bug.
+**Since then** nodes serve no recorder that counts only nodes, and the fix and its test are gone. `TestAProgramThatIsTooOldIsRefusedAtAnyLevelOfTheMap` holds them to that.
 
 **Cost, and what is left.** Nodes that still run cfadaba don't.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 
 // Readers begin after a log's last expired position. So a late tail is saved only where the records
 // after it wait for it (expiry.go), and its recorder is told of any part that came too late for that.
-
-var errNoHomeKeeps = errors.New("no home has taken a late tail, whose place may have expired")
 
 // lateTail is a pack's run, of a log that has later ones.
 type lateTail struct {

@@ -5,8 +5,21 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/pack/packtest"
 )
+
+// countAcknowledgements gives every node a pack.
+func (r *rig) countAcknowledgements(room string) (count int) {
+	sender := r.client(Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))).Wire()
+	for _, node := range r.names() {
+		if _, err := sender.Peer(node).Call(r.soon(), protocol.Append, packtest.Pack(packtest.NewLog(room, "a", 1, 10).Run(1, 1, 10))); err == nil {
+			count++
+		}
+	}
+	return count
+}
 
 func TestOldFoldersBeginAClusterOnlyOnAnAdminsWord(t *testing.T) {
 	for _, size := range []int{1, 3} {
@@ -19,7 +32,7 @@ func TestOldFoldersBeginAClusterOnlyOnAnAdminsWord(t *testing.T) {
 			for range 2 {
 				Equal(t, "ready", r.readyWithin(10*time.Second, "n0"), false)
 				r.expect("r", "unavailable")
-				Equal(t, "nodes that acknowledge", len(r.sendAsLevelZero(r.names(), "other")), 0)
+				Equal(t, "nodes that acknowledge", r.countAcknowledgements("other"), 0)
 				r.kill(r.names()...)
 				r.start(r.names()...)
 			}

@@ -2,8 +2,5 @@ package node
 
 import "time"
 
-// RegisterWithoutMuster is Register, for a node that plays one of cfadaba.
-var RegisterWithoutMuster = (*Node).registerCommon
-
 // FeelQueue has the node's shedding go by a pack that has waited so long for a core.
 func (n *Node) FeelQueue(wait time.Duration) { n.shedder.Word(wait, time.Now()) }

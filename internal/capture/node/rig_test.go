@@ -47,21 +47,20 @@ type rig struct {
 
 // host is one node's machine.
 type host struct {
-	witness  vfs.File     // its machine's memory, which only reboot clears
-	leap     atomic.Int64 // of its wall clock
-	config   *cluster.Config
-	fs       *vfs.MemFS
-	wrap     func(vfs.FS) vfs.FS // if set, makes the disk faulty
-	memory   int64               // if set, less than is usual
-	noMuster bool                // it lacks that call, as a node of cfadaba does
-	dialled  func(net.Conn)      // if set, is given each connection to it
-	full     atomic.Bool
-	stalled  atomic.Bool
-	node     *node.Node // nil while down
-	server   *wire.Server
-	conns    chan net.Conn
-	down     <-chan struct{}
-	stop     func()
+	witness vfs.File     // its machine's memory, which only reboot clears
+	leap    atomic.Int64 // of its wall clock
+	config  *cluster.Config
+	fs      *vfs.MemFS
+	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
+	memory  int64               // if set, less than is usual
+	dialled func(net.Conn)      // if set, is given each connection to it
+	full    atomic.Bool
+	stalled atomic.Bool
+	node    *node.Node // nil while down
+	server  *wire.Server
+	conns   chan net.Conn
+	down    <-chan struct{}
+	stop    func()
 }
 
 // fillable is a disk that can be said to have no room.
@@ -150,11 +149,7 @@ func (r *rig) start(names ...string) {
 		}
 		n := Must(node.Open(node.Options{Witness: h.witness, View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
 		server := wire.NewServer(view, nil)
-		if h.noMuster {
-			node.RegisterWithoutMuster(n, server)
-		} else {
-			n.Register(server)
-		}
+		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
 		r.mu.Lock()

@@ -209,25 +209,6 @@ func TestAnAgreementPastACloseIsRefusedAtOnceWithARangeThatAnswers(t *testing.T)
 	}
 }
 
-func TestANodeThatLacksTheMusterIsAskedInFull(t *testing.T) {
-	for _, old := range [][]string{{"n0"}, {"n1"}, {"n0", "n1", "n2"}} {
-		withCluster(t, 3, func(r *rig) {
-			r.retain(time.Hour)
-			for _, name := range old {
-				r.hosts[name].noMuster = true
-			}
-			r.restartInTurn()
-			r.unload("a", "b")
-			Equal(r.T, fmt.Sprint(old, ", with all heard"), r.scoped(r.reader), "agree  0")
-			r.cut("n0", "n1", "n2")
-			r.cut("next", "n1", "n2")
-			loadAndSplit(r.recorder("next"))
-			time.Sleep(15 * time.Second)
-			Equal(r.T, fmt.Sprint(old, ", with a recorder that only n0 knows"), r.answer(r.reader), "refused unflushed")
-		})
-	}
-}
-
 func TestARecorderThatOneNodeHasLostCostsAnExportNoAgreement(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		for _, replica := range []string{"a", "b"} {

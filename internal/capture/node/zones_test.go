@@ -11,9 +11,6 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/format/pack"
-	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/recorder"
 )
 
@@ -116,72 +113,6 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoZonesHold(t *testing.T) {
 		r.heal()
 		r.loseZone(zone)
 		r.expect("r", "x1-15 silent")
-	})
-}
-
-// sendAsLevelZero gives one pack, with ten records of each room, to some nodes, and returns those that acknowledge it.
-func (r *rig) sendAsLevelZero(nodes []string, rooms ...string) (acknowledged []string) {
-	config := Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
-	sender := wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: r.dialer("recorder"), Unleveled: true})
-	defer sender.Close()
-	var runs []pack.Run
-	for _, room := range rooms {
-		runs = append(runs, packtest.NewLog(room, "a", 1, 10).Run(1, 1, 10))
-	}
-	for _, node := range nodes {
-		if body, err := sender.Peer(node).Call(r.soon(), protocol.Append, packtest.Pack(runs...)); err == nil {
-			var reply protocol.AppendReply
-			Check(protocol.Decode(body, &reply))
-			Equal(r.T, "refusals, two of which would end a log", len(reply.Refused), 0)
-			acknowledged = append(acknowledged, node)
-		}
-	}
-	return acknowledged
-}
-
-func TestTwoAcknowledgementsStandForTwoZonesToARecorderThatCountsNodes(t *testing.T) {
-	for _, copies := range []int{3, 4} {
-		withZones(t, 3, copies, func(r *rig) {
-			zone, last := r.doubledZone(), r.order("r")[4]
-			r.kill(r.without(zone[0], zone[1], last)...)
-			r.cut(last, "*")
-			Equal(t, "who acknowledges in a lone zone", r.sendAsLevelZero(zone, "r"), zone[:1])
-			r.heal()
-			time.Sleep(time.Second) // a connection that has failed rests
-			Equal(t, "who does beside a second", r.sendAsLevelZero(zone, "r"), zone)
-			Equal(t, "what that one holds", r.holds(last, "r"), 10)
-		})
-	}
-}
-
-func TestALoneZoneSavesNothingForAnOldRecorderBeforeTheUpgradeEither(t *testing.T) {
-	withZones(t, 3, 3, func(r *rig) {
-		r.editAsAdmin(func(m *cluster.Map) error { m.Level = 0; return nil })
-		zone := r.doubledZone()
-		r.kill(r.without(zone...)...)
-		Equal(t, "who acknowledges", r.sendAsLevelZero(zone, "r"), zone[:1])
-	})
-}
-
-func TestASpareTakesTheMixedPacksOfARecorderThatCountsNodesWhileAZoneIsDown(t *testing.T) {
-	withZones(t, 3, 3, func(r *rig) {
-		r.cut("n2", "*")
-		r.cut("n5", "*")
-		var rooms, spilled []string
-		for i := range 40 {
-			room := fmt.Sprint("r", i)
-			switch slices.Index(r.order(room), "n0") {
-			case 0, 1, 2:
-				rooms = append(rooms, room)
-			case 3, 4:
-				rooms, spilled = append(rooms, room), append(spilled, room)
-			}
-		}
-		Equal(t, "the pack is mixed", 0 < len(spilled) && len(spilled) < len(rooms), true)
-		Equal(t, "who acknowledges", r.sendAsLevelZero([]string{"n0"}, rooms...), []string{"n0"})
-		for _, room := range spilled {
-			Equal(t, "what the other zone holds of "+room, max(r.holds("n1", room), r.holds("n4", room)), 10)
-		}
 	})
 }
 

@@ -135,7 +135,7 @@ func (g *ingest) log(b []byte) (logging, error) {
 }
 
 // finish waits for the commit, and then takes the entry in.
-func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
+func (g *ingest) finish(entry logging) ([]Refusal, error) {
 	defer entry.unbook()
 	defer g.senders.leave(entry.place)
 	defer g.took.note(entry.began, packsOfPackTime)
@@ -143,7 +143,7 @@ func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
 		return nil, g.health.Fail(err)
 	}
 	entry.durable = entry.ticket.Durable()
-	refused, invalid, err := g.takeIn(entry.logged, show)
+	refused, invalid, err := g.takeIn(entry.logged, nil)
 	if err != nil {
 		return nil, g.health.Fail(err)
 	}
@@ -151,9 +151,12 @@ func (g *ingest) finish(entry logging, show Onlooker) ([]Refusal, error) {
 	return refused, invalid
 }
 
+// onlooker is shown the runs of a pack that has been taken. They and their names are valid only during the call.
+type onlooker func(runs []pack.Run, refused []Refusal)
+
 // takeIn checks and drafts the packs of a durable entry. One that is invalid doesn't keep the others out,
 // and a refusal's index counts through them all.
-func (g *ingest) takeIn(entry logged, show Onlooker) (refused []Refusal, invalid, err error) {
+func (g *ingest) takeIn(entry logged, show onlooker) (refused []Refusal, invalid, err error) {
 	entry.place.wait()
 	before := 0
 	for _, packed := range entry.packs {
@@ -172,7 +175,7 @@ func (g *ingest) takeIn(entry logged, show Onlooker) (refused []Refusal, invalid
 }
 
 // checkAndDraft makes the runs of one of those readable.
-func (g *ingest) checkAndDraft(packed []byte, of logged, show Onlooker) (refused []Refusal, invalid, err error) {
+func (g *ingest) checkAndDraft(packed []byte, of logged, show onlooker) (refused []Refusal, invalid, err error) {
 	// A small pack may hold a large record, and each core could expand one at once.
 	expanded, _ := pack.Measure(packed) // Decode meets the same error
 	if expanded > largePack {

@@ -14,8 +14,6 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-var errOtherVersion = fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrUnheard)
-
 // rollCall is what a room's nodes have said of one call.
 type rollCall struct {
 	roll
@@ -84,9 +82,6 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 		if r.err != nil {
 			failure = r.err
 			continue
-		}
-		if r.value.OtherVersion {
-			return errOtherVersion
 		}
 		call.addReply(r.value)
 		unheard, news = cluster.Without(unheard, r.node), nil

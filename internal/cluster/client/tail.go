@@ -113,3 +113,14 @@ func (c *Client) helpers(v *view, holder string) []string {
 	}
 	return append(answered, others...)
 }
+
+// candidatesApartFrom returns those of a room that lie outside a node's domain.
+func candidatesApartFrom(m *cluster.Map, room, node string) []cluster.Node {
+	candidates, domain := slices.Clone(protocol.Candidates(m, cluster.PartitionOf(room))), domainOf(m, node)
+	return slices.DeleteFunc(candidates, func(n cluster.Node) bool { return m.Domain(n) == domain })
+}
+
+func domainOf(m *cluster.Map, name string) cluster.Domain {
+	listed, _ := m.Node(name)
+	return m.Domain(cluster.Node{Name: name, Zone: listed.Zone})
+}

@@ -6,7 +6,7 @@ import (
 )
 
 // Tails asks where each of at most MaxBatch runs stood at the end of a part. It spares the coordinator of an Open a
-// Checkpoint and a Read for each log. Those remain the way to a tail that a node can't tell, as none of cfadaba can.
+// Checkpoint and a Read for each log. Those remain the way to a tail that a node can't tell.
 var Tails = method[[]Part, []Tail](32, "tails", cluster.RoleNode, maxBatchBytes).About(Unlogged, roomsOfParts)
 
 // Tail is what one node's records of one run come to. It is zero if the node can't tell.

@@ -18,8 +18,8 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 type ClientOptions struct {
 	Dial      Dialer
 	Redirects map[string]string // addresses to dial in the place of some in the map
-	// Unleveled has the client pass for a program of level 0, so that a test can play one.
-	Unleveled bool
+	// Level, unless zero, has the client pass for a program of that level, so that a test can play one.
+	Level cluster.Level
 }
 
 // Client calls a cluster's nodes. It is safe for concurrent use.

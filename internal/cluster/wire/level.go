@@ -13,15 +13,11 @@ import (
 func (s *Session) Level() cluster.Level { return s.link.remoteLevel }
 
 // greeting is the first frame of a connection: a heartbeat whose code is the sender's level.
-// Programs of level 0 send none, and take it for any other heartbeat.
 func (l *link) greeting() []byte {
-	if l.level == 0 {
-		return nil
-	}
 	return appendFrame(nil, frameHeartbeat, uint8(l.level), 0, nil)
 }
 
-// levelOf reads the other end's level from its first frame.
+// levelOf reads the other end's level from its first frame. Programs of level 0 send no greeting.
 func levelOf(first header) cluster.Level {
 	if first.kind != frameHeartbeat {
 		return 0
@@ -29,15 +25,33 @@ func levelOf(first header) cluster.Level {
 	return cluster.Level(first.code)
 }
 
-var errOldNode = errors.New("it runs an older release")
+var (
+	errOldNode = errors.New("it runs an older release")
+	// errTooOld answers each call of a program below cluster.OldestLevel. To a recorder it is like any denial: it spools, and tries again.
+	errTooOld = fmt.Errorf("%w: this program is of a release that the nodes no longer serve: upgrade it, and keep a recorder's spool", ErrDenied)
+)
 
 // checkLevel refuses a node that doesn't know the cluster's level, which then counts as down.
 // Its own folder can't be relied on to stop it, since an empty one has no version.
 func (l *link) checkLevel() error {
-	if level := l.view.Map().Level; l.remote.Role&cluster.RoleNode != 0 && l.remoteLevel < level {
-		return fmt.Errorf("%w, of level %d, and the cluster is at level %d", errOldNode, l.remoteLevel, level)
+	if l.remote.Role&cluster.RoleNode == 0 {
+		return nil
+	}
+	if level := max(l.view.Map().Level, cluster.OldestLevel); l.remoteLevel < level {
+		return fmt.Errorf("%w, of level %d, and needs an upgrade to one of level %d or more", errOldNode, l.remoteLevel, level)
 	}
 	return nil
+}
+
+// checkAge refuses a call of a program that is too old.
+func (s *Session) checkAge(r *route) error {
+	if s.Level() >= cluster.OldestLevel {
+		return nil
+	}
+	if tell := s.server.OnTooOld; tell != nil && r != nil {
+		tell(Caller{s.Identity, s.Host, time.Now()}, r.Method)
+	}
+	return errTooOld
 }
 
 // isRepeat reports whether a connection's end needn't be logged. An old node tries again ten times a second.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -23,9 +24,9 @@ func TestAClientOfALowerLevelIsServedAndCounted(t *testing.T) {
 			return []byte{byte(from.Level())}, nil
 		})
 		r.serve()
-		old := r.client(r.credential(cluster.RoleRecorder), ClientOptions{Unleveled: true})
+		old := r.client(r.credential(cluster.RoleRecorder), ClientOptions{Level: cluster.OldestLevel})
 		for range 2 {
-			Equal(r.t, "an old program's level", Must(old.Peer("a").Call(r.t.Context(), custom, nil)), []byte{0})
+			Equal(r.t, "an old program's level", Must(old.Peer("a").Call(r.t.Context(), custom, nil)), []byte{byte(cluster.OldestLevel)})
 			Equal(r.t, "this one's", Must(r.peer(cluster.RoleRecorder).Call(r.t.Context(), custom, nil)), []byte{byte(cluster.TopLevel)})
 		}
 		Equal(r.t, "outdated callers", []int{r.server.Outdated(custom), r.server.Outdated(echo)}, []int{1, 0})
@@ -35,14 +36,30 @@ func TestAClientOfALowerLevelIsServedAndCounted(t *testing.T) {
 	})
 }
 
+func TestAProgramThatIsTooOldIsRefusedAtAnyLevelOfTheMap(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.setLevel(0)
+		var told []string
+		r.server.OnTooOld = func(_ Caller, m Method) { told = append(told, m.Name) }
+		r.serve()
+		tooOld := ClientOptions{Level: cluster.OldestLevel - 1}
+		_, err := r.client(r.credential(cluster.RoleRecorder), tooOld).Peer("a").Call(r.t.Context(), echo, []byte("x"))
+		if !errors.Is(err, ErrDenied) || !strings.Contains(err.Error(), "upgrade it") {
+			r.t.Errorf("got %v", err)
+		}
+		r.want(r.client(r.credential(cluster.RoleNode), tooOld).Peer("a"), echo, 0, ErrUnreachable)
+		Equal(r.t, "the calls that it was told of", told, []string{echo.Name})
+	})
+}
+
 func TestANodeBelowTheLevelIsNotServed(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.setLevel(0)
 		r.server.Handle(custom, func(context.Context, *Session, []byte) ([]byte, error) { return nil, nil })
 		r.serve()
-		old := r.client(r.credential(cluster.RoleNode), ClientOptions{Unleveled: true}).Peer("a")
+		old := r.client(r.credential(cluster.RoleNode), ClientOptions{Level: cluster.OldestLevel}).Peer("a")
 		r.want(old, custom, 0, nil)
-		r.setLevel(1)
+		r.setLevel(cluster.OldestLevel + 1)
 		r.want(old, custom, 0, ErrUnreachable) // on the connection that it had
 		r.want(old, custom, 0, ErrUnreachable) // and on a new one
 	})

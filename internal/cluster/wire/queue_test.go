@@ -20,11 +20,9 @@ func TestAStuckCallHoldsUpOnlyItsOwnSession(t *testing.T) {
 	for _, c := range []struct {
 		name         string
 		size, behind int
-		slow         bool
 		want         time.Duration
 	}{
 		{name: "a bulky one", size: bulkyBytes, behind: 100},
-		{name: "one that is known to be slow", size: 1, behind: 100, slow: true},
 		{name: "any other, once that shows", size: 1, want: queuePatience},
 	} {
 		withRig(t, func(r *rig) {
@@ -33,9 +31,7 @@ func TestAStuckCallHoldsUpOnlyItsOwnSession(t *testing.T) {
 				if len(request) == 0 {
 					return job(func() []byte { return nil }), nil
 				}
-				stuck := job(func() []byte { <-release; return nil })
-				stuck.Slow = c.slow
-				return stuck, nil
+				return job(func() []byte { <-release; return nil }), nil
 			})
 			r.serve()
 			peer := r.peer(cluster.RoleRecorder)

@@ -146,13 +146,3 @@ func TestAPrefixMakesNoSplitNewWithoutAWebhook(t *testing.T) {
 		Equal(t, "listed and new splits", fmt.Sprint(narrower.Status().Splits, narrower.Status().NewSplits), "1 0")
 	})
 }
-
-func TestThePreviousReleaseFindsWhatAPrefixHasPosted(t *testing.T) {
-	OpenBug(t, "tenants-sweeper-that-goes-back-pages-again")
-	withWorld(t, func(w *world) {
-		w.split("a/1")
-		s, _, _ := w.startOn(w.connectFor("a/"))
-		time.Sleep(promise)
-		Equal(t, "entries where it looks", len(decodeLedger(Must(s.options.Cluster.Mark(t.Context(), "a/1", ledgerKey, 0)).Value).Entries), 1)
-	})
-}

@@ -74,16 +74,16 @@ func (s *spell) isolateZone() {
 	s.until(func() { s.locked(func() { s.background.Go(s.audit(2)) }) }, mend)
 }
 
-// destination gives the first server of a cluster in zones a recorder of level 0.
+// destination gives the first server of a cluster in zones a recorder that counts nodes, if that is the sabotage.
 func (s *server) destination(p *process) uplink.Destination {
-	if !s.zoned() || s.name != s.serverNames[0] {
+	if !s.sabotage.countsNodes || !s.zoned() || s.name != s.serverNames[0] {
 		return uplink.Cluster(s.recorderFile, s.network.dialer(p))
 	}
-	options := wire.ClientOptions{Dial: s.network.dialer(p), Unleveled: !s.sabotage.countsNodes}
+	options := wire.ClientOptions{Dial: s.network.dialer(p)}
 	return &zoneBlind{Client: wire.NewClient(cluster.NewView(s.recorderFile), options)}
 }
 
-// zoneBlind has a recorder count nodes, as one of level 0 does.
+// zoneBlind has a recorder count nodes.
 type zoneBlind struct {
 	*wire.Client
 	mu    sync.Mutex

@@ -1,5 +1,5 @@
 // Package upgrade follows the changelog's steps from each earlier release, on real
-// processes: from cfadaba a node at a time and under load, and from the older ones
-// with all stopped. It holds only tests, which build those releases from the
+// processes: from 98968dba a node at a time and under load, at each level of its map, and from
+// the older ones with all stopped. It holds only tests, which build those releases from the
 // repository's history, and are skipped where that isn't at hand.
 package upgrade

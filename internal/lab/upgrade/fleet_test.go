@@ -23,7 +23,7 @@ import (
 // patience bounds each wait for something that must come. It is only reached in a failure.
 const patience = 3 * time.Minute
 
-// fleet is three nodes in three zones that cfadaba has set up, under the load of an old and a new recorder.
+// fleet is three nodes in three zones that some release has set up and 98968dba runs, under the load of an old and a new recorder.
 type fleet struct {
 	site
 	old, now release
@@ -32,21 +32,29 @@ type fleet struct {
 }
 
 func startFleet(t *testing.T, beforeNodes func(*fleet)) *fleet {
-	return startFleetOf(t, "cfadaba", beforeNodes)
+	return startFleetOf(t, levelZero, beforeNodes)
 }
 
-func startFleetOf(t *testing.T, commit string, beforeNodes func(*fleet)) *fleet {
+func startFleetOf(t *testing.T, founder string, beforeNodes func(*fleet)) *fleet {
 	t.Parallel()
-	f := &fleet{site: site{t, t.TempDir()}, old: build(t, commit), now: build(t, ""), nodes: map[string]*daemon{}}
+	f := &fleet{site: site{t, t.TempDir()}, old: build(t, levelTwo), now: build(t, ""), nodes: map[string]*daemon{}}
 	args := []string{"init", "--dir", "c"}
 	for i, addr := range Must(launch.FreeAddrs(3)) {
 		args = append(args, fmt.Sprintf("n%d=%s@zone%[1]d", i+1, addr))
 	}
-	f.run(f.old, 0, args...)
+	f.run(build(t, founder), 0, args...)
 	if beforeNodes != nil {
 		beforeNodes(f)
 	}
-	f.startNodes(f.old, "n1", "n2", "n3")
+	nodes := []string{"n1", "n2", "n3"}
+	f.startNodes(build(t, founder), nodes...)
+	f.recordWhole(build(t, founder), foundersRoom)
+	if founder != levelTwo {
+		for _, name := range nodes {
+			f.nodes[name].stop(syscall.SIGTERM)
+		}
+		f.startNodes(f.old, nodes...)
+	}
 	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
 	f.awaitSaving()
 	return f
@@ -217,6 +225,9 @@ func (f *fleet) verdict(r release, args ...string) string {
 // In the rooms with this prefix, replica b adds one too many at the event u:plantedAt.
 const planted, plantedAt = "planted", 7
 
+// foundersRoom is stored by the release that has set the cluster up.
+const foundersRoom = planted + "-and-closed"
+
 // Each room gets half the events of the one before.
 var rooms = [...]string{"busy", planted, "r2", "r3", "r4", "r5", "r6", "r7"}
 
@@ -371,6 +382,9 @@ func (f *fleet) readBack() {
 			}
 			total += saved
 		}
+	}
+	for _, replica := range []string{"a", "b"} {
+		Equal(f.T, "the founder's records on "+replica, len(f.cat(f.now, foundersRoom, replica)), 30)
 	}
 	f.Logf("read back %d records", total)
 }

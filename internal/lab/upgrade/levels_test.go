@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-const levelOne, levelTwo = "eaa506e6", "98968dba"
+const levelZero, levelOne, levelTwo = "cfadaba", "eaa506e6", "98968dba"
 
 func TestRollingUpgradeFromLevelOne(t *testing.T) { rollFrom(t, levelOne) }
 

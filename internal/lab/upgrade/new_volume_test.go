@@ -36,6 +36,7 @@ func TestNewVolumesRefillFromTheFirstNodeFilesUnderALaterMap(t *testing.T) {
 		}
 	}
 	f.writers = []*writer{f.startWriter(f.old, "a"), f.startWriter(f.now, "b")}
+	f.recordWhole(f.old, foundersRoom)
 	f.awaitSaving()
 
 	f.admin(f.now, 0, "at level 3", "upgrade")

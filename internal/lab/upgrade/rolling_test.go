@@ -3,7 +3,6 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,24 +15,21 @@ import (
 var plantedVerdict = fmt.Sprint("split b misapplied u:", plantedAt)
 
 func TestRollingUpgrade(t *testing.T) {
-	const closedRoom = planted + "-and-closed"
 	f := startFleet(t, func(f *fleet) {
-		f.fillSpool(f.old, "old-spool").kill()
-		server := f.fillSpool(f.now, "new-spool")
-		f.awaitSpoolFile("new-spool") // cfadaba can miss a spool that has none, while other recorders start on the machine
-		server.kill()
+		f.fillSpool(build(t, levelZero), "old-spool").kill()
+		f.fillSpool(f.now, "new-spool").kill()
 	})
-	f.recordWhole(f.old, closedRoom)
 	stranger := f.start(f.old, "stranger")
 	stranger.do("count elsewhere a 1 5", "flush 120")
 	sweeper := f.startSweeper(f.old)
-	f.awaitListed(f.old, closedRoom)
+	f.awaitListed(f.old, foundersRoom)
 
+	f.admin(f.now, 2, "admin upgrade", "issue", "x.json", "--role", "reader", "--prefix", "acme/")
 	f.rollNodes()
 	for _, r := range []release{f.now, f.old, f.now} {
 		sweeper.stop(syscall.SIGTERM)
 		sweeper = f.startSweeper(r)
-		f.awaitListed(r, closedRoom)
+		f.awaitListed(r, foundersRoom)
 	}
 	f.awaitStatus("level 0, and every node is ready")
 	f.admin(f.now, 0, "at level 3", "upgrade")
@@ -44,14 +40,14 @@ func TestRollingUpgrade(t *testing.T) {
 
 	f.continueSpool(f.now, "old-spool")
 	f.continueSpool(f.old, "new-spool")
-	f.awaitListed(f.now, closedRoom)
+	f.awaitListed(f.now, foundersRoom)
 
 	// A page, while a node is dead and a server that never had the room is frozen.
 	f.nodes["n2"].stop(syscall.SIGKILL)
 	Check(stranger.cmd.Process.Signal(syscall.SIGSTOP))
 	f.awaitStatus("open logs whose recorders are silent: 1.")
 	f.awaitSaving()
-	for _, room := range []string{planted, closedRoom} {
+	for _, room := range []string{planted, foundersRoom} {
 		hash := func(replica string) string { return f.cat(f.now, room, replica, "--until", replica+":20")[19].Hash }
 		Equal(t, room, f.verdict(f.now, room), plantedVerdict)
 		Equal(t, room+", by two hashes", f.verdict(f.now, room, "--hash", "a="+hash("a"), "--hash", "b="+hash("b")), plantedVerdict)
@@ -132,17 +128,6 @@ func (f *fleet) fillSpool(r release, room string) *server {
 	return started
 }
 
-// awaitSpoolFile waits only where a recorder has taken over a second to make its file, and has begun without.
-func (f *fleet) awaitSpoolFile(folder string) {
-	f.Helper()
-	f.await(func() string {
-		if len(Must(filepath.Glob(filepath.Join(f.dir, folder, "*.spool")))) == 0 {
-			return folder + " has no spool file"
-		}
-		return ""
-	})
-}
-
 func (f *fleet) continueSpool(r release, room string) {
 	f.Helper()
 	f.start(r, room).do("count "+room+" a 21 30", "stop 120")
@@ -191,7 +176,7 @@ func TestANodeThatGoesBackBeforeTheVoteCountsAsDown(t *testing.T) {
 	Check(f.upgradeWhileGoingBack("n1"))
 	f.awaitStatus("node n1 is unreachable: it runs an older release")
 	f.admin(f.now, 0, "yet to take the level: node n1", "upgrade")
-	f.awaitSaving() // the old recorder still counts that node's copies
+	f.awaitSaving()
 	f.askBoth()
 	f.restart("n1", syscall.SIGKILL, f.now)
 	f.nodes["n2"].stop(syscall.SIGKILL)
@@ -210,7 +195,7 @@ func TestMostNodesThatGoBackBeforeTheVoteStopTheUpgrade(t *testing.T) {
 	f.readBack()
 }
 
-// The admin may have signed the map. An old one that completed it would sign another of the same version, with no level.
+// The admin may have signed the map. An old one that completed it would sign another of the same version, with its own level.
 func TestOnlyThisReleaseFinishesAnInterruptedUpgrade(t *testing.T) {
 	f := startRolledFleet(t)
 	admin, killed := f.connectAdmin().Wire(), errors.New("killed before any node had the map")

@@ -87,7 +87,7 @@ func (s site) expectWhole(now release, rooms ...string) {
 // A recorder that is left running only spools, so a new one's run can come before its own.
 func TestAnOldRecorderThatIsLeftRunningSpoolsRunsThatKeepTheirPlace(t *testing.T) {
 	t.Parallel()
-	for _, commit := range beforeLevels {
+	for _, commit := range append([]string{levelZero, levelOne}, beforeLevels...) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			old := build(t, commit)

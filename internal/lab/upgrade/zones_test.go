@@ -16,12 +16,12 @@ import (
 // startZones runs this release on six nodes in three zones that cfadaba has set up.
 func startZones(t *testing.T) (*fleet, []string) {
 	t.Parallel()
-	f := &fleet{site: site{t, t.TempDir()}, old: build(t, "cfadaba"), now: build(t, ""), nodes: map[string]*daemon{}}
+	f := &fleet{site: site{t, t.TempDir()}, old: build(t, levelTwo), now: build(t, ""), nodes: map[string]*daemon{}}
 	nodes, args := []string{"a1", "a2", "b1", "b2", "c1", "c2"}, []string{"init", "--dir", "c"}
 	for i, addr := range Must(launch.FreeAddrs(len(nodes))) {
 		args = append(args, fmt.Sprintf("%s=%s@%s", nodes[i], addr, nodes[i][:1]))
 	}
-	f.run(f.old, 0, args...)
+	f.run(build(t, levelZero), 0, args...)
 	for _, name := range nodes {
 		f.spawnNode(f.now, name)
 	}

@@ -28,9 +28,9 @@ func (w *Wear) MapInDoubt() bool { return w.doubt.Load().Open }
 func (w *Wear) Lossy() bool { return w.doubt.Load().Lossy }
 
 // hearDoubt takes in a peer's answer.
-func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply, ready bool) {
+func (w *Wear) hearDoubt(name string, reply *protocol.WitnessReply) {
 	var joined bool
-	hasPast := ready || !reply.Unfilled || reply.Own.Generation > 0
+	hasPast := reply.Votes || !reply.Unfilled || reply.Own.Generation > 0
 	w.meet(name, func(c *contact) {
 		joined = w.judged
 		c.knowsMap, c.lossy = c.knowsMap || (hasPast && !reply.MapInDoubt), c.lossy || reply.Lossy

@@ -57,17 +57,12 @@ func (w *Wear) Exchange(ctx context.Context, peer *wire.Peer) (Word, error) {
 	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
 		w.hasFilledWitness.Store(true)
 	}
-	ready := !reply.Unfilled
-	if reply.Votes != nil {
-		ready = *reply.Votes
-	}
-	cannotSay := reply.Votes == nil // as an older release can't, whose cluster must get through its upgrade
 	heardTheStop := reply.HeardItStop && reply.Most.Generation >= w.atStart.Generation && !slices.Contains(w.noWitnesses, peer.Name())
-	if err == nil && (cannotSay || heardTheStop) {
+	if err == nil && heardTheStop {
 		w.proven.Store(true)
 	}
-	w.hearDoubt(peer.Name(), &reply, ready)
-	return Word{Ready: ready, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
+	w.hearDoubt(peer.Name(), &reply)
+	return Word{Ready: reply.Votes, MapInDoubt: reply.MapInDoubt, Broken: reply.Broken}, err
 }
 
 // learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,

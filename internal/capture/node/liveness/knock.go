@@ -11,14 +11,21 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// A recorder that speaks another protocol spools all that it is given, and can't call to get on the roll. But it keeps
+// A recorder that is too old to be served spools all that it is given, and can't call to get on the roll. But it keeps
 // trying to connect, and shows its credential each time. So that credential and its address go on the roll for it.
 // Nothing tells its end from a pause, so they stay until a seal, or until a recorder takes over there.
 
 // steadyKnocking is for longer than a debugger tries, whose credential may also be one that records.
 const steadyKnocking = time.Second
 
-// noteKnock takes in a connection that was refused for its protocol.
+// noteRefusedCall goes by the one call that every recorder keeps making, and no other program does.
+func (r *Roll) noteRefusedCall(from wire.Caller, m wire.Method) {
+	if m.ID == protocol.Vouch.ID {
+		r.noteKnock(from)
+	}
+}
+
+// noteKnock takes in a connection that was refused for its protocol, or a vouch for its level.
 func (r *Roll) noteKnock(from wire.Caller) {
 	if from.Role&cluster.RoleRecorder == 0 || from.Role&cluster.RoleNode != 0 {
 		return
