@@ -173,3 +173,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Recording an immutable reducer](recording-an-immutable-reducer.md) | How are a Redux event's keys found, when it copies a thousand cards to change one? |
 | [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |
 | [Reports that show the cause](reports-that-show-the-cause.md) | Where does a run keep its tags, what do they cost, and how are lists lined up? |
+| [The oldest program](oldest-program.md) | What happens to a program older than 98968dba, and what of levels 0 and 1 stays? |

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A folder's identity takes in the machine's boot and the device. Nothing on a disk tells a reboot from a copy, so across boots the absence of a spool proves nothing. Instead whoever deletes a spool that has nothing left notes its ID in an extended attribute of the folder, and the next recorder lists those as sent. That is true in any copy too.
 
-**Test.** `TestAnotherMachinesCopyOfAFolderIsAnotherPlace` and `TestAFolderRemembersItsLastSpentSpools` in `internal/send/spool`, and `TestAFolderShowsAnywhereThatItsRecorderHasClosed` in `internal/capture/node`.
+**Test.** `TestAFolderRemembersItsLastSpentSpools` in `internal/send/spool`, and `TestAFolderShowsAnywhereThatItsRecorderHasClosed` in `internal/capture/node`.
 
 **Cost.** Up to 16 attributes on a spool folder, and as many more IDs in a vouch. If a recorder's leave went unheard and its machine reboots, then on a file system without attributes, or past those 16, it takes `seal --silent-for`. So it does if a power cut has left no file of its spool.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A recorder also names its folder by inode and time of birth, and its mount namespace by the machine's boot. One of the two must be the same, or the earlier recorder must have [been killed](one-reset-connection-makes-a-silent-recorder-pass-for-killed.md).
 
-**Test.** `TestAFolderOfTheSameNameOnAnotherDiskAnswersOnlyForTheDead` in `internal/capture/node`, and `TestAPlaceTellsFoldersApart` in `internal/send/spool`.
+**Test.** `TestAFolderOfTheSameNameOnAnotherDiskAnswersForNobody` in `internal/capture/node`.
 
 **Cost.** Two optional fields in a vouch and in the roll. A server that vanishes, and comes back under its name with another disk, no longer ends the wait for its last recorder: `seal --silent-for` does. Other systems than Linux, and recorders that don't send the fields, go by the names alone. Two machines that were cloned from one disk [were a bug of their own](cloned-disk-excuses-a-cut-off-server.md).

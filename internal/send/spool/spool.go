@@ -121,7 +121,6 @@ type Spool struct {
 	partial  atomic.Bool // see MarkPartial
 	trouble  atomic.Pointer[error]
 	unsynced atomic.Pointer[error] // see keepSynced
-	folder   atomic.Uint64         // as in Place
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
 	free       [2][]page  // stacks, so that the same few pages are used again; the second is for twins
@@ -239,7 +238,6 @@ func (s *Spool) name(makeDir func(string) error) error {
 		return errors.Join(err, os.Remove(file.Name()), file.Close())
 	}
 	s.file = file
-	s.folder.Store(folderID(dir))
 	return nil
 }
 

@@ -8,20 +8,6 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-func TestAPlaceTellsFoldersApart(t *testing.T) {
-	placeIn := func(dir string) Place {
-		s := Must(Create(dir, "here", 1<<20))
-		defer func() { Check(s.Close()) }()
-		<-s.Named()
-		return s.Place()
-	}
-	dir := t.TempDir()
-	first, other := placeIn(dir), placeIn(t.TempDir())
-	Equal(t, "the same folder", placeIn(dir), first)
-	Equal(t, "another folder", other.Folder != first.Folder, true)
-	Equal(t, "in the same namespace", other.Mounts == first.Mounts && first.Mounts != 0, true)
-}
-
 func TestAFolderRemembersItsLastSpentSpools(t *testing.T) {
 	dir := t.TempDir()
 	if err := unix.Setxattr(dir, "user.other", []byte("x"), 0); err != nil {
@@ -48,12 +34,4 @@ func TestAFolderRemembersItsLastSpentSpools(t *testing.T) {
 	orphan.Queues[0].Remove()
 	Check(orphan.Close())
 	Equal(t, "with one that another has sent", s.Spent(), append(spent[4:], unsent.ID()))
-}
-
-func TestAnotherMachinesCopyOfAFolderIsAnotherPlace(t *testing.T) {
-	dir, ours := t.TempDir(), bootID
-	here := folderID(dir)
-	defer func() { bootID = ours }()
-	bootID = func() []byte { return []byte("another machine's") }
-	Equal(t, "the same place", folderID(dir) == here, false)
 }

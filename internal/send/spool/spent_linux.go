@@ -3,32 +3,13 @@ package spool
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
-
-func mountsID() uint64 {
-	namespace, err := os.Readlink("/proc/self/ns/mnt")
-	if err != nil {
-		return 0
-	}
-	return xxh3.HashString(string(bootID()) + namespace)
-}
-
-// folderID takes in the boot and the device, since a copy of a disk has the same inodes and times of birth.
-func folderID(dir string) uint64 {
-	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
-		return 0
-	}
-	return xxh3.HashString(fmt.Sprint(string(bootID()), " ", stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec))
-}
 
 // A folder has an attribute for each of its last spent spools, so that processes which end at once overwrite none.
 // Its name is spentPrefix and the ID in hexadecimal, and its value the time.
