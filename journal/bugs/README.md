@@ -31,7 +31,6 @@
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
 - [Watching for a class's members makes `shift` slow](spied-list-makes-replay-quadratic.md)
 - [A stretch that outlasts retention is swept again at each expiry](stretch-that-outlasts-retention-is-swept-again.md)
-- [A tenant's sweeper that goes back to eaa506e6 pages again](tenants-sweeper-that-goes-back-pages-again.md)
 - [An `--until` inside a partition replays all of it](until-inside-a-partition-replays-it-all.md)
 - [A Date that is never read gets an order split refused](unused-date-refuses-an-order-split.md)
 
@@ -324,6 +323,7 @@
 - [A time inside an unheard stay got the old state](time-inside-an-unheard-stay-gets-the-old-state.md)
 - [Two copies in three zones couldn't do without a zone](two-copies-in-three-zones-cannot-do-without-a-zone.md)
 - [With two copies, one dead node stopped rooms while another filled](two-copies-unavailable-during-move.md)
+- [A container excused a paused one that had its host name and spool path](two-disks-pass-for-one-spool-folder.md)
 - [Two recorders that sent one dead spool lost its records](two-senders-of-one-dead-spool-lose-its-records.md)
 - [A seal that records had undone came back when a node was lost](undone-seal-comes-back.md)
 - [An undone seal is never listed again](undone-seal-is-never-listed-or-sealed-again.md)
@@ -334,7 +334,6 @@
 - [`--until` in the middle of a closed room was refused for a dead recorder](until-in-the-past-is-refused-for-a-silent-recorder.md)
 - [An `--until` inside a silence agreed in a room with no list of members](until-inside-a-silence-agrees-in-an-unlisted-room.md)
 - [In an upgrade, a peer that had been down couldn't vouch for a node's data](upgrade-with-a-stale-peer-never-proves-its-data.md)
-- [An old recorder saved in one zone until the upgrade](upgraded-nodes-let-an-old-recorder-save-in-one-zone.md)
 - [The same `bisect` said `split` or `agree` at random](verdict-flips-while-one-node-keeps-expired-records.md)
 - [A wrong clock moved a bound past a silence or a seal](wrong-clock-moves-a-bound-past-a-silence-or-a-seal.md)
 - [A room inside the unflushed window was called a wrong call](young-room-is-no-such-room.md)
@@ -618,6 +617,7 @@
 - [A revoked credential went on writing](revoked-recorder-behind-a-slow-link-goes-on-writing.md)
 - [A silent first name server stopped `admin` and `status`](silent-name-server-stops-admin-and-status.md)
 - [Senders on slow links stalled all others](slow-senders-stall-every-other-recorder.md)
+- [An old recorder saved in one zone until the upgrade](upgraded-nodes-let-an-old-recorder-save-in-one-zone.md)
 
 ## Fixed, tested in `internal/cluster`
 
@@ -1126,7 +1126,6 @@
 - [One unreadable sector kept a whole spool from being sent](one-unreadable-sector-strands-the-whole-spool.md)
 - [One bad bit in a queue's label dropped its whole run](rotten-spool-head-drops-a-whole-run.md)
 - [One bad bit in a spool's words was sent as fact](rotten-spool-word-blames-a-healthy-replica.md)
-- [A container excused a paused one that had its host name and spool path](two-disks-pass-for-one-spool-folder.md)
 
 ## Fixed, tested in `internal/send/uplink`
 
@@ -1285,6 +1284,7 @@
 - [A reducer that goes by the order of fields got the healthy replica blamed](sorted-fields-blame-the-healthy-replica.md)
 - [After a drift and a hash-only check, `state --key` reads the whole lineage](state-of-one-key-reads-the-whole-log-after-a-drift.md)
 - [A stored instance or Date got an order split refused](stored-instance-or-date-refuses-an-order-split.md)
+- [A tenant's sweeper that goes back to eaa506e6 pages again](tenants-sweeper-that-goes-back-pages-again.md)
 - [Three rooms with drifts each got two answers](two-answers-to-one-room-of-drifts.md)
 - [A wrong rejection passed for right once another event had had its effect](two-late-rejections-agree-over-a-fault.md)
 - [Two rejected ids still split a healthy room](two-rejected-ids-still-split-a-healthy-room.md)
