@@ -30,7 +30,13 @@ func TestARecorderThatIsTooOldIsToldSoAndCountsAsSilent(t *testing.T) {
 				}
 				return ""
 			})
-			f.awaitStatus("an old recorder at")
+			f.await(func() string {
+				out, _ := f.command(f.now, "splitpoint", "bisect", "r").CombinedOutput() // its exit code is asked below
+				if !strings.Contains(string(out), "an old recorder at") {
+					return "no silence is named:\n" + string(out)
+				}
+				return ""
+			})
 			f.run(f.now, 3, "bisect", "r")
 
 			recorder.stop(syscall.SIGKILL)
