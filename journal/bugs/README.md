@@ -1101,6 +1101,7 @@
 - [A first-release spool that came after empty runs gave a false `content` split](old-spool-after-empty-runs-is-a-false-content-split.md)
 - [Older nodes rejected a decimal that a new recorder sent again](older-nodes-reject-a-resent-decimal.md)
 - [An older rounding of an opening snapshot is refused](older-rounding-of-an-opening-snapshot-is-refused.md)
+- [`status` calls a node between two levels ready for the upgrade](status-calls-a-node-between-levels-ready.md)
 - [Two roundings hid the first split](two-roundings-hide-the-first-split.md)
 - [An upgrade beside a dead node stopped the cluster](upgrade-beside-a-dead-node-stops-the-cluster.md)
 - [The spool of a log that the first release had sealed was acknowledged and left out](upgrade-drops-spool-of-sealed-log.md)
