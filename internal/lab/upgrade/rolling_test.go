@@ -3,6 +3,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,7 +18,9 @@ var plantedVerdict = fmt.Sprint("split b misapplied u:", plantedAt)
 func TestRollingUpgrade(t *testing.T) {
 	f := startFleet(t, func(f *fleet) {
 		f.fillSpool(build(t, levelZero), "old-spool").kill()
-		f.fillSpool(f.now, "new-spool").kill()
+		server := f.fillSpool(f.now, "new-spool")
+		f.awaitSpoolFile("new-spool") // an older recorder can miss a spool that has none, while other recorders start on the machine
+		server.kill()
 	})
 	stranger := f.start(f.old, "stranger")
 	stranger.do("count elsewhere a 1 5", "flush 120")
@@ -126,6 +129,17 @@ func (f *fleet) fillSpool(r release, room string) *server {
 	started := f.start(r, room)
 	started.do("count " + room + " a 1 20")
 	return started
+}
+
+// awaitSpoolFile waits only where a recorder has taken over a second to make its file, and has begun without.
+func (f *fleet) awaitSpoolFile(folder string) {
+	f.Helper()
+	f.await(func() string {
+		if len(Must(filepath.Glob(filepath.Join(f.dir, folder, "*.spool")))) == 0 {
+			return folder + " has no spool file"
+		}
+		return ""
+	})
 }
 
 func (f *fleet) continueSpool(r release, room string) {

@@ -153,6 +153,7 @@ type server struct {
 
 func (s site) start(r release, spool string) *server {
 	cmd := s.command(r, "server", "c/cluster.json", spool)
+	cmd.Stderr = os.Stderr
 	started := &server{s, cmd, Must(cmd.StdinPipe()), bufio.NewScanner(Must(cmd.StdoutPipe()))}
 	Check(cmd.Start())
 	s.Cleanup(func() { _ = cmd.Wait() })
