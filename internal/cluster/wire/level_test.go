@@ -41,14 +41,15 @@ func TestAProgramThatIsTooOldIsRefusedAtAnyLevelOfTheMap(t *testing.T) {
 		r.setLevel(0)
 		var told []string
 		r.server.OnTooOld = func(_ Caller, m Method) { told = append(told, m.Name) }
+		r.server.Handle(custom, func(context.Context, *Session, []byte) ([]byte, error) { return nil, nil })
 		r.serve()
 		tooOld := ClientOptions{Level: cluster.OldestLevel - 1}
-		_, err := r.client(r.credential(cluster.RoleRecorder), tooOld).Peer("a").Call(r.t.Context(), echo, []byte("x"))
+		_, err := r.client(r.credential(cluster.RoleRecorder), tooOld).Peer("a").Call(r.t.Context(), custom, nil)
 		if !errors.Is(err, ErrDenied) || !strings.Contains(err.Error(), "upgrade it") {
 			r.t.Errorf("got %v", err)
 		}
-		r.want(r.client(r.credential(cluster.RoleNode), tooOld).Peer("a"), echo, 0, ErrUnreachable)
-		Equal(r.t, "the calls that it was told of", told, []string{echo.Name})
+		r.want(r.client(r.credential(cluster.RoleNode), tooOld).Peer("a"), custom, 0, ErrUnreachable)
+		Equal(r.t, "the calls that it was told of", told, []string{custom.Name})
 	})
 }
 
