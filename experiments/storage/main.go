@@ -115,7 +115,7 @@ func (b blocks) AppendAfter(_ context.Context, previous <-chan struct{}, packed 
 	if previous != nil {
 		<-previous
 	}
-	return arrival.Finish(nil)
+	return arrival.Finish()
 }
 
 func (r run) measure(path string) error {
