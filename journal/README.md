@@ -47,7 +47,6 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and how were the targets met? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
-| [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Figures of earlier releases](earlier-figures.md) | What was measured at scale, run by run? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
