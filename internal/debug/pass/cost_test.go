@@ -25,8 +25,7 @@ func TestThinningManyKeysReadsAPartitionAFewTimes(t *testing.T) {
 	read := func(cacheBytes int) int64 {
 		s := newSession(room, script.Calculator, pass.Options{Pace: 256, Patience: 256, Growing: true})
 		before := room.Source().BytesRead()
-		s.forest = room.Forest(t.Context())
-		s.forest.Room.CacheBytes = cacheBytes
+		s.forest = room.ForestWithCache(t.Context(), cacheBytes)
 		expect.Check(s.Bind(s.forest))
 		expect.Check(s.run())
 		expect.Equal(t, "whether most steps are thinned out", s.Pending() < events, true)

@@ -86,8 +86,13 @@ func (r *Room) Source() *memory.Source { return r.source }
 
 // Forest returns the room's lives as they are now. Each is compared at its end.
 func (r *Room) Forest(ctx context.Context) *lineage.Forest {
+	return r.ForestWithCache(ctx, timeline.DefaultCacheBytes)
+}
+
+// ForestWithCache is Forest with a cache of some size. That can't be set later, since to grow a forest starts reads.
+func (r *Room) ForestWithCache(ctx context.Context, bytes int) *lineage.Forest {
 	room := expect.Must(timeline.Open(ctx, r.source, roomName))
-	room.Origins = r.Origins
+	room.Origins, room.CacheBytes = r.Origins, bytes
 	forest := expect.Must(lineage.Grow(room, nil, 1))
 	for _, life := range forest.Lives {
 		life.Need(life.End)
