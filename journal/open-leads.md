@@ -6,7 +6,6 @@ Seen once, or found by reading, and not yet shown or traced. What has been shown
 
 The results on generated rooms are in [the wider campaign](wider-campaign.md#results).
 
-- The jump's audit finds that a landing and a round differ in one lane's stored state: `go test ./internal/lab/truth -run '^TestCampaign$/^a_run_that_is_applied_again$' -rooms 1 -first 7800101`. Whether an answer changes isn't known.
 - `TestCampaign/each_migrates_in_its_own_time_one_of_them_wrongly`, seed 7700103, is refused needlessly.
 - With automatic positions, a move through a spoilt snapshot with no `from` is refused as `earlier`, though the leaver logged a check at that cut. If the key is then overwritten it is never listed. 98968dba does the same. With `pos` it is a drift.
 - A cold key's drift that first shows after its records have expired is never listed, as on 98968dba.

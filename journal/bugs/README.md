@@ -688,6 +688,7 @@
 
 ## Fixed, tested in `internal/debug/pass`
 
+- [A landing could lose a lane's last match](landing-loses-a-lanes-last-match.md)
 - [Lanes that read at the same time wrote to one list](lanes-race-on-ignored-events.md)
 
 ## Fixed, tested in `internal/debug/render`

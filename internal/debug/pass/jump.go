@@ -256,20 +256,24 @@ func (f *flight) withinLimit() int {
 
 // findLanding drops the last leaves until it is known what waits at the end. It returns nil if it finds no such place.
 func (f *flight) findLanding() []collate.Standing {
-	mayTie := func(s collate.Standing) bool { // that may block any key
-		return slices.ContainsFunc(s.Waiting, func(e *timeline.Entry) bool { return f.opt.Hints.Tying[e.Dot] })
-	}
 	for tries := 0; len(f.leaves) > 0 && tries < landingTries; f.leaves = f.leaves[:len(f.leaves)-1] {
 		last := f.leaves[len(f.leaves)-1]
 		if last.Crowded {
 			continue
 		}
 		tries++
-		if stands, ok := collate.Stand(f.course.Tracks, last.To, f.course.RunUp); ok && !slices.ContainsFunc(stands, mayTie) && f.passesSample(stands[0].Applied) {
+		if stands, ok := collate.Stand(f.course.Tracks, last.To, f.course.RunUp); ok && !slices.ContainsFunc(stands, f.fallsShort) && f.passesSample(stands[0].Applied) {
 			return stands
 		}
 	}
 	return nil
+}
+
+// fallsShort reports whether a lane's state at a landing may depend on more than its run-up.
+func (f *flight) fallsShort(s collate.Standing) bool {
+	hidesLastMatch := len(s.Waiting) == len(s.Applied)
+	mayBlockAnyKey := slices.ContainsFunc(s.Waiting, func(e *timeline.Entry) bool { return f.opt.Hints.Tying[e.Dot] })
+	return hidesLastMatch || mayBlockAnyKey
 }
 
 // passesSample replays as many of some records as rounds would have of those that are the same on all lanes.

@@ -230,3 +230,28 @@ func TestBatchesOfReplaysFindWhatSingleOnesDo(t *testing.T) {
 		}
 	}
 }
+
+// A landing learns each lane's last match from its run-up. The audit fails if it goes without.
+func TestAJumpDoesNotLandWhereAWholeRunUpWaits(t *testing.T) {
+	const firstLanding, runUp = 2048, 256
+	src := stored{Source: &memory.Source{SpanSize: blockRecords, Interval: 64}}
+	room := script.NewRoom("")
+	play := func(replica, origin string, events int) {
+		for n := 1; n <= events; n++ {
+			room.Play(fmt.Sprintf("%s: %s:%d %s+1", replica, origin, n, origin))
+		}
+	}
+	for replica, origins := range map[string][2]string{"a": {"x", "y"}, "b": {"y", "x"}} {
+		play(replica, "p", firstLanding-runUp)
+		play(replica, origins[0], runUp)
+		play(replica, origins[1], runUp)
+		play(replica, "q", runUp)
+		whole := source.Range{Replica: replica, From: 1, To: firstLanding + 2*runUp}
+		for _, span := range expect.Must(room.Source().Read(t.Context(), "r", []source.Range{whole})) {
+			expect.Check(src.Append("r", replica, span.Records...))
+		}
+	}
+	before := pass.Audited.Landings.Load()
+	expect.Equal(t, "the splits", expect.Must(splitsOf(t.Context(), src, 2)), []string{"no split\n"})
+	expect.Equal(t, "whether it jumped", pass.Audited.Landings.Load() > before, true)
+}
