@@ -7,6 +7,9 @@ import (
 	"example.com/splitpoint/history"
 )
 
+// AllKeys is a key that is always absent. It tells a reducer which has set Event.Unwatched that the other keys are the whole state.
+const AllKeys = "(all keys)"
+
 // Event is what a reducer is told about an event.
 type Event struct {
 	ID      history.ID
@@ -21,6 +24,9 @@ type Event struct {
 	// Confined, if it isn't nil, is for Apply to set if more keys would have made no difference: the event asked for no other.
 	// That spares a replay on all the keys of a long partition.
 	Confined *bool `cbor:"-" json:"-"`
+	// Unwatched, if it isn't nil, is for Apply to set if the event may have read other keys with no way to tell, as from a copy.
+	// Where the whole state is known, it may then be given that, and the absent key AllKeys.
+	Unwatched *bool `cbor:"-" json:"-"`
 	// Ordered, if it isn't nil, is for Apply to set if the order of an object's fields may matter to it. Records don't keep
 	// that order. So an outcome that isn't the recorded one is tried with other orders, and is unknown if it changes.
 	Ordered *bool `cbor:"-" json:"-"`

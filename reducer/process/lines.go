@@ -48,11 +48,11 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Reached, Confined, Ordered and Threw: what a caller asks about how far an answer holds.
-type reach struct{ beyond, reached, confined, ordered, threw *bool }
+// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered and Threw: what a caller asks about how far an answer holds.
+type reach struct{ beyond, reached, confined, unwatched, ordered, threw *bool }
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Reached, event.Confined, event.Ordered, event.Threw}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
@@ -84,6 +84,9 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 		if asked.confined != nil {
 			*asked.confined = !beyond && said.confined
 		}
+		if asked.unwatched != nil {
+			*asked.unwatched = said.unwatched
+		}
 		if asked.ordered != nil {
 			*asked.ordered = true
 		}
@@ -94,8 +97,8 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 
 // members are those of an answer.
 type members struct {
-	after, rejected                         []byte
-	holds, threw, beyond, reached, confined bool
+	after, rejected                                    []byte
+	holds, threw, beyond, reached, confined, unwatched bool
 }
 
 func readMembers(answer []byte) (m members) {
@@ -115,6 +118,8 @@ func readMembers(answer []byte) (m members) {
 			m.reached = isTrue
 		case "confined":
 			m.confined = isTrue
+		case "unwatched":
+			m.unwatched = isTrue
 		}
 	}
 	return m

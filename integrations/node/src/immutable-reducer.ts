@@ -16,11 +16,16 @@ interface Replay {
   after: Outcome;
   /** It has read a key that it wasn't given. */
   beyond?: boolean;
+  /** It has copied or counted a collection, and so may have missed a member unseen. */
+  copied?: boolean;
   thrown?: { error: unknown };
 }
 
 /** A replay gets only the JSON of what these stand for. */
 const disguises = [datesMark, instancesMark, conversionsMark, sharingMark];
+
+/** Has `compare` and `rebuild` ask again, with the whole state. */
+const unwatched = `,"unwatched":true`;
 
 /** Makes this process the `--reducer-cmd` for an `ImmutableLog` with these keys, until its input ends. The reducer must not print to standard output. */
 export function serveImmutableReducer<Tree, Action>(reducer: ImmutableReducer<Tree, Action>, keys: readonly string[], input: Readable = process.stdin, output: Writable = process.stdout): Promise<void> {
@@ -37,8 +42,14 @@ class Replayer {
   answer({ payload, before, build = "" }: Request): string {
     const action = JSON.stringify(payload);
     const hasAllKeys = Object.hasOwn(before, allKey);
-    const replay = hasAllKeys ? this.#onWhole(action, before) : this.#onFew(action, before, []);
-    if (!replay) return `"after":{},"beyond":true`;
+    const replay = hasAllKeys ? this.#onWhole(action, JSON.stringify(before)) : this.#onFew(action, before, []);
+    if (!replay) return `"after":{},"beyond":true${hasAllKeys ? "" : unwatched}`;
+    // What passed for all keys may be only some of them in a rebuilt state.
+    return this.#fieldsOf(replay, action, before, build) + (hasAllKeys || replay.copied ? unwatched : "");
+  }
+
+  #fieldsOf(replay: Replay, action: string, before: Branch, build: string): string {
+    const hasAllKeys = Object.hasOwn(before, allKey);
     const after = `{${Array.from(replay.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
     if (disguises.some((mark) => build.includes(mark)) || (hasAllKeys && this.#goesByOrder(action, before, replay))) return guess(after);
     if (replay.thrown?.error instanceof Rejected) return `${member("rejected", replay.thrown.error.message)},"threw":true`;
@@ -48,7 +59,7 @@ class Replayer {
 
   /** No record keeps the order of a collection's members. */
   #goesByOrder(action: string, before: Branch, replay: Replay): boolean {
-    return !endAlike(replay, this.#onWhole(action, Object.fromEntries(Object.entries(before).reverse())), before);
+    return !endAlike(replay, this.#onWhole(action, JSON.stringify(before), true), before);
   }
 
   /**
@@ -62,19 +73,21 @@ class Replayer {
 
   /** Gives nothing if the event needs all keys. */
   #onFew(action: string, before: Branch, decoys: string[]): Replay | undefined {
-    let beyond = false;
+    let [beyond, copied] = [false, false];
+    const noteCopy = () => void (copied = true);
     const read = (key: string): string => {
       beyond ||= !Object.hasOwn(before, key);
       return toJSON(own(before, key));
     };
-    const after = rehearse(this.layout, { has: (key) => own(before, key) !== undefined, read }, this.reducer, action, { keys: Object.keys(before), decoys });
-    return after && { after, beyond };
+    const after = rehearse(this.layout, { has: (key) => own(before, key) !== undefined, read, noteCopy }, this.reducer, action, { keys: Object.keys(before), decoys });
+    return after && { after, beyond, copied };
   }
 
   /** Gives nothing if the keys, or what the reducer makes of them, are no state of this layout. */
-  #onWhole(action: string, before: Branch): Replay | undefined {
+  #onWhole(action: string, json: string, isReversed = false): Replay | undefined {
     try {
-      const state = this.layout.treeOf(structuredClone(before));
+      const before = JSON.parse(json) as Branch;
+      const state = this.layout.treeOf(isReversed ? Object.fromEntries(Object.entries(before).reverse()) : before);
       for (const part of this.layout.parts) this.layout.at(state, part);
       let [next, thrown] = [state, undefined as Replay["thrown"]];
       try {
@@ -82,8 +95,10 @@ class Replayer {
       } catch (error) {
         thrown = { error };
       }
-      const after: Outcome = new Map(Object.keys(before).map((key) => [key, "null"]));
-      for (const [key, value] of this.layout.entries(next)) after.set(key, toJSON(value));
+      const isIntact = JSON.stringify(before) === json; // a faulty reducer may change a value in place
+      const [left, after] = [new Map(this.layout.entries(next)), new Map<string, string>()];
+      for (const key of Object.keys(before)) if (!left.has(key)) after.set(key, "null");
+      for (const [key, value] of left) if (!isIntact || value !== own(before, key)) after.set(key, toJSON(value));
       return { after, thrown };
     } catch {
       return undefined;

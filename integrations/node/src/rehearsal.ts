@@ -16,6 +16,8 @@ export interface Supply {
   has(key: string): boolean;
   /** Reads a key, and gives its JSON. */
   read(key: string): string;
+  /** Is told that a collection has been listed, as for a copy. */
+  noteCopy?(): void;
 }
 
 /** The JSON of each key that was read, after the event. */
@@ -151,8 +153,9 @@ class Run {
       has: (_, name) => Reflect.has(members, ask(name)),
       getOwnPropertyDescriptor: (_, name) => Reflect.getOwnPropertyDescriptor(members, ask(name)),
       deleteProperty: (_, name) => Reflect.deleteProperty(members, ask(name)),
-      ownKeys() {
+      ownKeys: () => {
         wasCopied = true;
+        this.#supply.noteCopy?.();
         return Reflect.ownKeys(members);
       },
     });

@@ -62,6 +62,20 @@ const board = createSlice({
       card.votes++;
       card.votes += cards[card.after ?? ""]?.votes ?? 0;
     },
+    /** It reads a card from the copy, under a name that it works out. */
+    follow({ cards }, { payload: id }: PayloadAction<string>) {
+      const card = cards[id];
+      if (!card) return;
+      card.votes++;
+      card.votes += cards[`c${Number(id.slice(1)) + 1}`]?.votes ?? 0;
+    },
+    /** It counts the copy. */
+    census({ cards }, { payload: id }: PayloadAction<string>) {
+      const card = cards[id];
+      if (!card) return;
+      card.votes++;
+      card.done = Object.keys(cards).length === 10;
+    },
     move({ columns }, { payload: id }: PayloadAction<string>) {
       columns.todo = columns.todo?.filter((other) => other !== id) ?? [];
       columns.doing?.push(id);

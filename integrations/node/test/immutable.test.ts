@@ -95,7 +95,7 @@ test("the records add up to the very state, and each replays to its outcome", as
       Object.assign(values, after);
       assert.deepEqual([state(), stateFromKeys(keys, values), errors], [unrecorded, unrecorded, []], `seed ${seed}`);
     }
-    const answers = (await replay(reducer, keys, lines.slice(1))).map(({ after, beyond, threw }) => ({ after, beyond, threw }));
+    const answers = (await replay(reducer, keys, lines.slice(1))).map(({ after, beyond, threw }, n) => ({ after: { ...lines[n + 1]?.before, ...after }, beyond, threw })); // a key that is left out is unchanged
     assert.deepEqual(answers, lines.slice(1).map(({ after }) => ({ after, beyond: false, threw: undefined })), `seed ${seed}`);
   }
 });
@@ -181,6 +181,39 @@ test("a mended reducer that reads a further key rebuilds the right state", async
     const { stdout } = room.run("rebuild", "a", "--reducer-cmd", "node board.js");
     assert.deepEqual(stateFromKeys(keys, (JSON.parse(stdout) as Line).restore?.state ?? {}), wanted, action.type);
   }
+});
+
+test("compare and rebuild see what a new build reads from a copy, under any name", async () => {
+  const { census, follow, inherit, vote } = actions;
+  // Each was recorded as a plain vote. On the few keys that its record lists, it comes out as one under the new build too.
+  const cases: [UnknownAction, string][] = [[follow("c2"), "differs"], [follow("c1"), "reproduced"], [census("c2"), "differs"], [inherit("c4"), "differs"], [inherit("c9"), "reproduced"]];
+  for (const [n, [action, outcome]] of cases.entries()) {
+    const room = newRoom(`computed ${n}`);
+    let state = newRoot(10);
+    const log = new ImmutableLog(room.recorder, { room: `computed ${n}`, replica: "a", keys, state: () => state });
+    state = log.reduce(state, { id: "x:1", payload: vote("c3") }, toolkit);
+    const wanted = toolkit(state, action);
+    state = log.reduce(state, { id: "x:2", payload: action }, (old) => toolkit(old, vote(action.payload as string)));
+    await room.recorder.close();
+    const answer = (...command: [string, ...string[]]): unknown => JSON.parse(room.run(...command, "--reducer-cmd", "node board.js").stdout);
+    const { outcome: compared, first } = answer("compare", "--json") as Record<string, string>;
+    assert.deepEqual([compared, first], [outcome, outcome === "differs" ? "x:2" : undefined], action.type);
+    assert.deepEqual(stateFromKeys(keys, (answer("rebuild", "a") as Line).restore?.state ?? {}), wanted, action.type);
+  }
+});
+
+test("compare reproduces random rooms under the build that wrote them", async () => {
+  const room = newRoom("own build");
+  for (const replica of ["a", "b"]) {
+    let state = newRoot(20);
+    const [log, random] = [new ImmutableLog(room.recorder, { room: "own build", replica, keys, state: () => state }), seeded(7)];
+    for (let seq = 1; seq <= 200; seq++) {
+      state = log.reduce(state, { id: `x:${seq}`, payload: anyAction(random) }, toolkit);
+      if (seq === 100 && replica === "b") log.restore({ cut: { x: seq } });
+    }
+  }
+  await room.recorder.close();
+  assert.deepEqual(JSON.parse(room.run("compare", "--json", "--reducer-cmd", "node board.js").stdout), { room: "own build", outcome: "reproduced" });
 });
 
 test("own hashes are recorded, and show state that the keys lack", async () => {

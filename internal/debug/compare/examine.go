@@ -78,7 +78,7 @@ func (x *examination) examine(ctx context.Context, room *timeline.Room) error {
 		return err
 	}
 	if x.unknown.Pos != 0 && x.first == nil { // after a difference, no whole state is known
-		return fmt.Errorf("position %d of replica %q can't be compared: %w, as when the reducer reads a key that the record doesn't list, or no saved snapshot leads to a whole state", x.unknown.Pos, x.unknown.Replica, errUnknown)
+		return fmt.Errorf("position %d of replica %q can't be compared: %w, as when the reducer reads a key that the record doesn't list, or no saved snapshot leads to the whole state", x.unknown.Pos, x.unknown.Replica, errUnknown)
 	}
 	return nil
 }
@@ -110,6 +110,7 @@ func (x *examination) noteRead(positions history.Pos) {
 // decide reads some records of a log again, in order and with their context, and notes those that differ.
 func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 	var stood *history.Progress // before the last record that changed nothing
+	held := recordedState{examination: x}
 	for _, d := range doubts {
 		if x.found.hasEarlier(d.id) {
 			continue
@@ -118,36 +119,46 @@ func (x *examination) decide(log *timeline.Log, doubts []doubt) error {
 		if err != nil {
 			return err
 		}
-		verdict, keys, err := x.replay(e)
-		if verdict == replay.Wrong && !e.Changed() && err == nil {
+		found := finding{needsState: d.needsState}
+		if !found.needsState {
+			found, err = x.replay(e)
+		}
+		if found.needsState && err == nil {
+			found, err = held.replay(e)
+		}
+		if found.verdict == replay.Wrong && !e.Changed() && err == nil {
 			if stood, err = progressBefore(e, stood); err == nil {
-				verdict, err = x.judgeIgnored(e, stood)
+				found.verdict, err = x.judgeIgnored(e, stood)
 			}
 		}
 		switch {
 		case err != nil:
 			return err
-		case verdict == replay.Wrong:
-			x.found.add(e, keys)
-		case verdict == replay.Unknown:
+		case found.verdict == replay.Wrong:
+			x.found.add(e, found.keys)
+		case found.verdict == replay.Unknown:
 			x.noteUnknown(history.Place{Replica: log.Replica, Pos: e.Pos})
 		}
 	}
 	return nil
 }
 
-func (x *examination) replay(e *timeline.Entry) (replay.Verdict, []string, error) {
+func (x *examination) replay(e *timeline.Entry) (finding, error) {
+	return x.checkOnce(fingerprint(x.seed, e.Record), func() *timeline.Entry { return e })
+}
+
+// checkOnce checks a record, unless one with its fingerprint has been reproduced.
+func (x *examination) checkOnce(mark uint64, record func() *timeline.Entry) (finding, error) {
 	x.deciding.Lock()
 	defer x.deciding.Unlock()
-	mark := fingerprint(x.seed, e.Record)
 	if x.sound.has(mark) {
-		return replay.Right, nil, nil
+		return finding{verdict: replay.Right}, nil
 	}
-	verdict, keys, err := check(x.replayer, e)
-	if verdict == replay.Right {
+	found, err := check(x.replayer, record())
+	if found.verdict == replay.Right {
 		x.sound.add(mark)
 	}
-	return verdict, keys, err
+	return found, err
 }
 
 func progressBefore(e *timeline.Entry, earlier *history.Progress) (*history.Progress, error) {

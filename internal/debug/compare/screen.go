@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
 
 // soundSet has the fingerprints of records that the reducer has lately reproduced. It forgets one when another
@@ -33,6 +34,8 @@ func fingerprint(room uint64, r *history.Record) uint64 {
 type doubt struct {
 	pos history.Pos
 	id  history.ID
+	// needsState says that only a replay on the replica's whole state can tell.
+	needsState bool
 }
 
 // screen is the timeline.Digest of one segment of a log. It clears the records that need no context to be found sound.
@@ -79,18 +82,19 @@ func (s *screen) replay(replayer *replay.Replayer, seat, task int) {
 		return
 	}
 	s.seats[seat] = timeline.Entry{Record: r}
-	verdict, _, err := check(replayer, &s.seats[seat])
-	if s.failure = cmp.Or(s.failure, err); verdict == replay.Right {
+	found, err := check(replayer, &s.seats[seat])
+	if s.failure = cmp.Or(s.failure, err); found.verdict == replay.Right {
 		s.sound.add(fingerprint(s.seed, r))
 		return
 	}
-	if s.suspect(r); verdict == replay.Wrong && r.Changed() {
+	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID), found.needsState})
+	if found.verdict == replay.Wrong && r.Changed() {
 		s.failed[ownID(r.ID).Origin] = r.ID.Seq
 	}
 }
 
 func (s *screen) suspect(r *history.Record) {
-	s.doubts = append(s.doubts, doubt{r.Pos, ownID(r.ID)})
+	s.doubts = append(s.doubts, doubt{pos: r.Pos, id: ownID(r.ID)})
 }
 
 func (s *screen) Close() {
@@ -107,20 +111,32 @@ func (s *screen) Deliver() (more bool, _ error) {
 	return true, err
 }
 
-// check replays a record from its own values, and names the keys for which the reducer gives others.
-// A record lists every key that its event wrote, so it isn't reproduced by a replay that writes another,
-// and says nothing of one that reads another.
-func check(r *replay.Replayer, e *timeline.Entry) (verdict replay.Verdict, keys []string, err error) {
-	verdict, after, err := r.Check(e)
-	if verdict == replay.Right && len(after) > 0 && after[0].Partial {
-		return replay.Wrong, nil, err
-	} else if verdict == replay.Right && len(after) > 0 && after[0].Reached {
-		return replay.Unknown, nil, err
+// finding is what a replay has made of a record.
+type finding struct {
+	verdict    replay.Verdict
+	keys       []string // for which the reducer gives other values
+	needsState bool     // as in doubt
+}
+
+// check replays a record from its own values. A record lists every key that its event wrote, so it
+// isn't reproduced by a replay that writes another, and says nothing of one that reads another.
+func check(r *replay.Replayer, e *timeline.Entry) (found finding, err error) {
+	var after []replay.Value
+	if found.verdict, after, err = r.Check(e); len(after) == 0 {
+		return found, err
 	}
-	for i := 0; i < len(after) && verdict == replay.Wrong; i++ {
+	switch said := after[0]; {
+	case said.Unwatched && e.Change(reducer.AllKeys) == nil:
+		return finding{verdict: replay.Unknown, needsState: true}, err
+	case found.verdict == replay.Right && said.Partial:
+		return finding{verdict: replay.Wrong}, err
+	case found.verdict == replay.Right && said.Reached:
+		return finding{verdict: replay.Unknown}, err
+	}
+	for i := 0; i < len(after) && found.verdict == replay.Wrong; i++ {
 		if after[i].Status != replay.Sure || string(after[i].Seen) != string(e.Changes[i].After) {
-			keys = append(keys, e.Changes[i].Key)
+			found.keys = append(found.keys, e.Changes[i].Key)
 		}
 	}
-	return verdict, keys, err
+	return found, err
 }

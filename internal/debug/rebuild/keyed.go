@@ -121,9 +121,9 @@ func (k *keyed) apply(e *timeline.Entry) (asRecorded bool, err error) {
 	}
 	asRecorded = !said.Partial && k.matches(e, after)
 	// A record lists all the keys that its own run of the event needed. Any other run may need more, unless the reducer says not.
-	keysSuffice := foundAsRecorded && asRecorded && !said.Reached || said.Confined
+	keysSuffice := foundAsRecorded && asRecorded && !said.Reached && !said.Unwatched || said.Confined
 	if !keysSuffice {
-		if e, after, err = k.replayOnAllKeys(e, said.Partial || said.Reached); err != nil {
+		if e, after, err = k.replayOnAllKeys(e, said); err != nil {
 			return false, err
 		}
 		asRecorded = k.matches(e, after)
@@ -157,14 +157,9 @@ func (k *keyed) replay(e *timeline.Entry) ([]replay.Value, error) {
 }
 
 // replayOnAllKeys returns the record with every key of the state, and its outcome. The event may change
-// another key than its own only if it has been seen to reach for one, since some reducers write whatever they are given.
-func (k *keyed) replayOnAllKeys(e *timeline.Entry, mayWriteOthers bool) (*timeline.Entry, []replay.Value, error) {
-	keys := slices.Collect(maps.Keys(k.values))
-	for _, c := range e.Changes {
-		keys = append(keys, c.Key)
-	}
-	slices.Sort(keys)
-	wide := replay.Rekey(e, slices.Compact(keys))
+// another key than its own only if the reducer has said that it may reach for one, since some reducers write whatever they are given.
+func (k *keyed) replayOnAllKeys(e *timeline.Entry, said replay.Value) (*timeline.Entry, []replay.Value, error) {
+	wide, mayWriteOthers := replay.Widen(e, k.values, said.Unwatched), said.Partial || said.Reached || said.Unwatched
 	after, err := k.replay(wide)
 	if err = cmp.Or(err, requireSure(after)); err != nil {
 		return nil, nil, err

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type Value struct {
 	Reached bool
 	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
 	Confined bool
+	// Unwatched says that it can't tell: only a replay on all keys shows what the event does.
+	Unwatched bool
 	// Threw says that the value is Unsure or Rejected because the reducer broke off. A Rejected one is then as it was before.
 	Threw bool
 	// Guessed says, with Threw, that the reducer gave an answer which can only confirm a record.
@@ -250,6 +253,25 @@ func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
 	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot, Rounding: e.Rounding, Original: cmp.Or(e.Original, e)}
 }
 
+// Widen returns an event's record with all the other keys of a state, which it leaves as they are.
+// A reducer that has said Unwatched is told that those are all.
+func Widen(e *timeline.Entry, state map[string][]byte, unwatched bool) *timeline.Entry {
+	keys := slices.Collect(maps.Keys(state))
+	for _, c := range e.Changes {
+		keys = append(keys, c.Key)
+	}
+	if unwatched {
+		keys = append(keys, reducer.AllKeys)
+	}
+	slices.Sort(keys)
+	wide := Rekey(e, slices.Compact(keys))
+	for i := 0; i < len(wide.Changes) && wide != e; i++ {
+		key := wide.Changes[i].Key
+		wide.Changes[i] = *cmp.Or(e.Change(key), &history.Change{Key: key, Before: state[key], After: state[key]})
+	}
+	return wide
+}
+
 func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
 	keys := make([]history.Change, len(before))
 	for i, value := range before {
@@ -268,7 +290,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	after := make([]Value, len(keys))
 	for i := range keys {
 		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond && !reach.threw, reach.confined
-		after[i].Reached = reach.reached
+		after[i].Reached, after[i].Unwatched = reach.reached, reach.unwatched
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
@@ -337,7 +359,7 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 }
 
 // reach is what a reducer says of how far its answer holds.
-type reach struct{ beyond, reached, confined, ordered, threw bool }
+type reach struct{ beyond, reached, confined, unwatched, ordered, threw bool }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
@@ -345,7 +367,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	event.Repeated = r.repeats
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
-		event.Reached = &reach.reached
+		event.Reached, event.Unwatched = &reach.reached, &reach.unwatched
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })
