@@ -29,8 +29,8 @@ type subject struct {
 
 // findings are what some tests' notes say. A test is named by its folder and its name, with a space between.
 type findings struct {
-	answers  answers
-	refusals map[string][]string // for each premise, the tests in which it refused
+	Answers  answers
+	Refusals map[string][]string // for each premise, the tests in which it refused
 }
 
 // ask runs some tests or, given nil, all that are quick or pinned.
@@ -67,6 +67,19 @@ func (s subject) ask(tests []string) (findings, error) {
 	return found, err
 }
 
+// askOnce is ask for all tests. With -keep it runs them only if that file has yet to be written.
+func (s subject) askOnce() (found findings, err error) {
+	if kept, err := os.ReadFile(*keepFlag); err == nil {
+		err = json.Unmarshal(kept, &found)
+		return found, err
+	}
+	if found, err = s.ask(nil); err != nil || *keepFlag == "" {
+		return found, err
+	}
+	kept, _ := json.Marshal(found) // it has only maps and strings
+	return found, os.WriteFile(*keepFlag, kept, 0o600)
+}
+
 func foldersOf(tests []string) (folders []string) {
 	for _, test := range tests {
 		folders = append(folders, "./"+strings.Fields(test)[0])
@@ -94,13 +107,13 @@ func (f findings) read(path string) error {
 		}
 		switch premise, _ := line.Answer.(string); line.Kind {
 		case tap.Premise:
-			f.refusals[premise] = append([]string{}, f.refusals[premise]...)
+			f.Refusals[premise] = append([]string{}, f.Refusals[premise]...)
 		case tap.Refusal:
-			if !slices.Contains(f.refusals[premise], test) {
-				f.refusals[premise] = append(f.refusals[premise], test)
+			if !slices.Contains(f.Refusals[premise], test) {
+				f.Refusals[premise] = append(f.Refusals[premise], test)
 			}
 		default:
-			f.answers.add(test, line)
+			f.Answers.add(test, line)
 		}
 	}
 }

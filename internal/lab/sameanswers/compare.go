@@ -86,8 +86,8 @@ func findChanges(old asker, before answers, now asker) (map[string]string, error
 		if err != nil {
 			return nil, err
 		}
-		if lost.keep(found.answers, side == old); side == now {
-			after = found.answers
+		if lost.keep(found.Answers, side == old); side == now {
+			after = found.Answers
 		}
 	}
 	after.keep(before, false)

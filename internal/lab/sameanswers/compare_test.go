@@ -17,11 +17,11 @@ type scripted struct {
 
 func (s *scripted) ask([]string) (findings, error) {
 	s.runs++
-	found := findings{answers: answers{}}
+	found := findings{Answers: answers{}}
 	for test, text := range s.gives(s.runs) {
 		line := tap.Line{Kind: "report"}
 		Check(json.Unmarshal([]byte(text), &line.Answer))
-		found.answers.add(test, line)
+		found.Answers.add(test, line)
 	}
 	return found, nil
 }
@@ -42,5 +42,5 @@ func TestOnlyAnAnswerThatHasChangedForGoodCounts(t *testing.T) {
 		}
 	}}
 	want := map[string]string{"changed": `  was {"Kind":"report","Answer":{"outcome":"split"}}` + "\n" + `  now {"Kind":"report","Answer":{"outcome":"agree"}}`}
-	Equal(t, "the changes", Must(findChanges(old, Must(old.ask(nil)).answers, now)), want)
+	Equal(t, "the changes", Must(findChanges(old, Must(old.ask(nil)).Answers, now)), want)
 }

@@ -5,7 +5,7 @@
 // cases and clusters with silent recorders, whatever each test asserts. Costs and clock times are left out.
 //
 //	go run ./internal/lab/sameanswers main        # exits 1 if an answer differs
-//	go run ./internal/lab/sameanswers -premises   # exits 1 if a premise of the gate changes no answer
+//	go run ./internal/lab/sameanswers -premises   # exits 1 if a premise of the gate changes no answer; names may follow
 package main
 
 import (
@@ -22,6 +22,7 @@ import (
 var (
 	premisesFlag = flag.Bool("premises", false, "switch off each premise of the gate in turn, and demand a difference")
 	secondsFlag  = flag.Float64("seconds", 5, "leave out tests that take longer, but for the pinned rooms")
+	keepFlag     = flag.String("keep", "", "a file that keeps the first answers for the next call, which must be about the same commit")
 	shownFlag    = flag.Int("show", 10, "how many of the tests that differ to print")
 )
 
@@ -30,9 +31,9 @@ func main() {
 	flag.Parse()
 	var err error
 	switch {
-	case *premisesFlag && flag.NArg() == 0:
-		err = tryPremises()
-	case !*premisesFlag && flag.NArg() == 1:
+	case *premisesFlag:
+		err = tryPremises(flag.Args())
+	case flag.NArg() == 1:
 		err = compareWith(flag.Arg(0))
 	default:
 		err = errors.New("give a commit, or -premises")
@@ -53,34 +54,38 @@ func compareWith(commit string) error {
 		return fmt.Errorf("unpacking %s: %w\n%s", commit, err, out)
 	}
 	old := subject{checkout: checkout}
-	before, err := old.ask(nil)
+	before, err := old.askOnce()
 	if err != nil {
 		return err
 	}
-	changes, err := findChanges(old, before.answers, subject{})
+	changes, err := findChanges(old, before.Answers, subject{})
 	if err != nil {
 		return err
 	}
 	for _, test := range slices.Sorted(maps.Keys(changes))[:min(len(changes), *shownFlag)] {
 		fmt.Printf("%s:\n%s\n", test, changes[test])
 	}
-	fmt.Printf("%d answers of %d tests were compared\n", before.answers.count(), len(before.answers))
+	fmt.Printf("%d answers of %d tests were compared\n", before.Answers.count(), len(before.Answers))
 	if len(changes) > 0 {
 		return fmt.Errorf("the answers of %d tests differ", len(changes))
 	}
 	return nil
 }
 
-func tryPremises() error {
+// tryPremises switches off some premises in turn or, given none, all.
+func tryPremises(named []string) error {
 	const mostTests = 40 // for each premise
-	whole, err := subject{}.ask(nil)
+	whole, err := subject{}.askOnce()
 	if err != nil {
 		return err
 	}
 	var idle []string
-	for _, premise := range slices.Sorted(maps.Keys(whole.refusals)) {
-		refusing := whole.refusals[premise]
-		changes, err := findChanges(subject{}, whole.answers.of(refusing[:min(len(refusing), mostTests)]), subject{without: premise})
+	if len(named) == 0 {
+		named = slices.Sorted(maps.Keys(whole.Refusals))
+	}
+	for _, premise := range named {
+		refusing := whole.Refusals[premise]
+		changes, err := findChanges(subject{}, whole.Answers.of(refusing[:min(len(refusing), mostTests)]), subject{without: premise})
 		if err != nil {
 			return err
 		}
