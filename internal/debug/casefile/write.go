@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/culprit"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
@@ -150,18 +151,18 @@ func recordOf(room *timeline.Room, replica string, pos history.Pos) (*timeline.E
 
 // ranges picks the records to keep. The smallest cases hold only the two replicas of each proof.
 func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.Range, err error) {
-	for _, culprit := range c.Culprits() {
-		landmarks, err := inspect.Landmarks(inspect.Involved(room, &c.Report, culprit), culprit)
+	for _, split := range c.Culprits() {
+		landmarks, err := inspect.Landmarks(inspect.Involved(room, &c.Report, split), split)
 		if err != nil {
 			return nil, err
 		}
-		proof, err := verdict.ProofPositions(culprit)
+		proof, err := culprit.ProofPositions(split)
 		if err != nil {
 			return nil, err
 		}
 		for _, log := range room.Logs {
 			positions := landmarks[log.Replica]
-			if inPair := slices.Contains(culprit.Evidence.Pair[:], log.Replica); inPair && len(positions) == 0 {
+			if inPair := slices.Contains(split.Evidence.Pair[:], log.Replica); inPair && len(positions) == 0 {
 				positions = []history.Pos{log.End}
 			} else if !inPair && reach < reaches[1] {
 				positions = nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
 )
@@ -21,23 +22,23 @@ func (d *decision) apart() ([]history.Place, error) {
 		return nil, err
 	}
 	var best []history.Place
-	merit, useless := -1, map[[2]*end]bool{}
-	for _, incident := range d.incidents {
+	merit, useless := -1, map[[2]*facts.End]bool{}
+	for _, incident := range d.Incidents {
 		if incident.Healed() {
 			continue
 		}
-		var sides []*end
+		var sides []*facts.End
 		own := 0
 		for side := range incident.Sides {
 			for _, replica := range []string{c.Evidence.Pair[0], c.Evidence.Pair[1], ""} {
-				i := slices.IndexFunc(d.inUse, func(e *end) bool {
-					if replica != "" && e.life.Begins.Replica != replica {
+				i := slices.IndexFunc(d.InUse, func(e *facts.End) bool {
+					if replica != "" && e.Life.Begins.Replica != replica {
 						return false
 					}
-					return d.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
+					return d.Holds(e, incident, side) && (repeat == nil || e.Cut.Filled().Contains(repeat))
 				})
 				if i >= 0 {
-					sides, own = append(sides, d.inUse[i]), own+count(replica != "")
+					sides, own = append(sides, d.InUse[i]), own+facts.Count(replica != "")
 					break
 				}
 			}
@@ -45,15 +46,15 @@ func (d *decision) apart() ([]history.Place, error) {
 		if slices.ContainsFunc(incident.Damage, func(key string) bool { _, named := slices.BinarySearch(c.Keys, key); return named }) {
 			own += 3
 		}
-		if len(sides) < 2 || sides[0].life.Log == sides[1].life.Log || own <= merit || useless[[2]*end(sides)] {
+		if len(sides) < 2 || sides[0].Life.Log == sides[1].Life.Log || own <= merit || useless[[2]*facts.End(sides)] {
 			continue
 		}
 		if shows, err := d.showsBetween(c, sides); err != nil {
 			return nil, err
 		} else if !shows {
-			useless[[2]*end(sides)] = true
+			useless[[2]*facts.End(sides)] = true
 		} else {
-			best, merit = []history.Place{sides[0].place(), sides[1].place()}, own
+			best, merit = []history.Place{sides[0].Place(), sides[1].Place()}, own
 		}
 	}
 	if len(best) == 2 && (best[0].Replica == c.Evidence.Pair[1] || best[1].Replica == c.Evidence.Pair[0]) {
@@ -63,16 +64,16 @@ func (d *decision) apart() ([]history.Place, error) {
 }
 
 // showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
-func (d *decision) showsBetween(c *report.Culprit, pair []*end) (bool, error) {
-	if err := d.learnCuts(pair); err != nil {
+func (d *decision) showsBetween(c *report.Culprit, pair []*facts.End) (bool, error) {
+	if err := d.LearnCuts(pair); err != nil {
 		return false, err
 	}
-	common := pair[0].cut.Filled().Intersect(pair[1].cut.Filled())
-	if d.extent.until != nil {
-		common = common.Intersect(d.extent.until)
+	common := pair[0].Cut.Filled().Intersect(pair[1].Cut.Filled())
+	if d.Extent.Until != nil {
+		common = common.Intersect(d.Extent.Until)
 	}
 	for _, id := range []*history.ID{c.ID, c.With} {
-		if id != nil && !common.Has(d.origins.Dot(*id)) {
+		if id != nil && !common.Has(d.Origins.Dot(*id)) {
 			return false, nil
 		}
 	}
@@ -81,13 +82,13 @@ func (d *decision) showsBetween(c *report.Culprit, pair []*end) (bool, error) {
 		replica = c.Evidence.Pair[1]
 	}
 	at := history.Place{Replica: replica, Pos: c.Positions[replica]}
-	life := d.extent.At(at)
+	life := d.Extent.At(at)
 	ofOneRecord := c.Kind == report.Misapplied || c.Kind == report.Drift
 	if !ofOneRecord || life == nil || at.Pos < life.FirstRecord() {
 		return true, nil
 	}
 	if c.Cause == "restore" { // it lies where its cut does
-		if cut, err := d.extent.cutAt(at.Replica, at.Pos); err != nil || !common.Contains(cut) {
+		if cut, err := d.Extent.CutAt(at.Replica, at.Pos); err != nil || !common.Contains(cut) {
 			return false, err
 		}
 	}
@@ -99,7 +100,7 @@ func (d *decision) showsBetween(c *report.Culprit, pair []*end) (bool, error) {
 
 // givenWithin reports whether the first record from a position on that gives some keys lies in a cut, if it is near. A check may give only a hash.
 func givenWithin(life *lineage.Life, pos history.Pos, keys []string, cut *history.Cut) (bool, error) {
-	for e, err := range life.Log.Scan(pos, min(pos+lastRecords, life.End)) {
+	for e, err := range life.Log.Scan(pos, min(pos+facts.LastRecords, life.End)) {
 		if err != nil {
 			return false, err
 		}
@@ -107,7 +108,7 @@ func givenWithin(life *lineage.Life, pos history.Pos, keys []string, cut *histor
 		givesThemItself := e.Pos == pos && e.Kind != history.Check
 		if listsTheState || givesThemItself {
 			return true, nil
-		} else if e.Kind == history.Event && touches(e, keys) {
+		} else if e.Kind == history.Event && facts.Touches(e, keys) {
 			return cut.Has(e.Dot), nil
 		}
 	}
@@ -128,7 +129,7 @@ func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *h
 			continue
 		}
 		left--
-		if e.Pos < pos && touches(e, keys) {
+		if e.Pos < pos && facts.Touches(e, keys) {
 			return false, nil
 		}
 	}
@@ -141,8 +142,8 @@ func (d *decision) repeatsCut(c *report.Culprit) (*history.Cut, error) {
 	if c.Kind != report.Duplicate {
 		return nil, nil
 	}
-	if err := d.learnCuts(d.inUse); err != nil {
+	if err := d.LearnCuts(d.InUse); err != nil {
 		return nil, err
 	}
-	return d.extent.cutAt(c.Replica, c.Positions[c.Replica])
+	return d.Extent.CutAt(c.Replica, c.Positions[c.Replica])
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -21,15 +22,15 @@ const checkSearch = 256
 func (d *decision) describeCoverage() {
 	d.report.Begins = d.beginnings()
 	if d.report.Outcome == report.Agree {
-		d.report.LastChecks = fromEach(d.inUse, d.lastCheck)
+		d.report.LastChecks = fromEach(d.InUse, d.lastCheck)
 	}
 }
 
 // fromEach asks about all the lineages at once, and keeps the answers that it gets, in their order.
-func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
-	byEnd := make(map[*end]*T, len(ends))
+func fromEach[T any](ends []*facts.End, ask func(*facts.End) *T) (answers []T) {
+	byEnd := make(map[*facts.End]*T, len(ends))
 	var noting sync.Mutex
-	_ = wait.Each(ends, func(e *end) error {
+	_ = wait.Each(ends, func(e *facts.End) error {
 		answer := ask(e)
 		noting.Lock()
 		defer noting.Unlock()
@@ -44,14 +45,14 @@ func fromEach[T any](ends []*end, ask func(*end) *T) (answers []T) {
 	return answers
 }
 
-func (d *decision) lastCheck(e *end) *report.LastCheck {
-	first := e.life.FirstRecord()
-	if e.pos < first {
+func (d *decision) lastCheck(e *facts.End) *report.LastCheck {
+	first := e.Life.FirstRecord()
+	if e.Pos < first {
 		return nil
 	}
-	checked, known := d.lastChecks[e.place()]
+	checked, known := d.LastChecks[e.Place()]
 	if !known {
-		records, err := e.life.Log.Suffix(max(first, e.pos-min(e.pos, checkSearch-1)), e.pos)
+		records, err := e.Life.Log.Suffix(max(first, e.Pos-min(e.Pos, checkSearch-1)), e.Pos)
 		if err != nil || len(records) == 0 {
 			return nil
 		}
@@ -62,12 +63,12 @@ func (d *decision) lastCheck(e *end) *report.LastCheck {
 			}
 		}
 	}
-	last := &report.LastCheck{Replica: e.life.Log.Replica}
+	last := &report.LastCheck{Replica: e.Life.Log.Replica}
 	if checked >= first {
 		last.Pos, first = &checked, checked+1
 	}
-	if first <= e.pos {
-		last.Unchecked = &[2]history.Pos{first, e.pos}
+	if first <= e.Pos {
+		last.Unchecked = &[2]history.Pos{first, e.Pos}
 	}
 	return last
 }
@@ -81,23 +82,23 @@ func givesWholeState(e *timeline.Entry) bool {
 
 // beginnings returns nothing unless it is retention that bounds the range.
 func (d *decision) beginnings() []report.Beginning {
-	lost, reachesExpiry := history.NewCut(d.origins), false
-	for _, e := range d.extent.ends {
-		if root := e.life.Root(); root.Start == timeline.AfterExpiry && e.lost != nil {
-			first, err := d.extent.bounds.First(root.Log)
-			lost, reachesExpiry = lost.Union(e.lost), reachesExpiry || err == nil && first <= root.FirstRecord()
+	lost, reachesExpiry := history.NewCut(d.Origins), false
+	for _, e := range d.Extent.Ends {
+		if root := e.Life.Root(); root.Start == timeline.AfterExpiry && e.Lost != nil {
+			first, err := d.Extent.Bounds.First(root.Log)
+			lost, reachesExpiry = lost.Union(e.Lost), reachesExpiry || err == nil && first <= root.FirstRecord()
 		}
 	}
 	if !reachesExpiry {
 		return nil
 	}
-	all := fromEach(d.inUse, func(e *end) *report.Beginning {
-		at, err := firstHolding(e.life, e.pos, lost)
+	all := fromEach(d.InUse, func(e *facts.End) *report.Beginning {
+		at, err := firstHolding(e.Life, e.Pos, lost)
 		switch {
 		case err != nil:
 			return nil
 		case at.Replica == "":
-			return &report.Beginning{Replica: e.life.Log.Replica}
+			return &report.Beginning{Replica: e.Life.Log.Replica}
 		}
 		return &report.Beginning{Replica: at.Replica, Pos: &at.Pos}
 	})
@@ -110,14 +111,14 @@ func (d *decision) beginnings() []report.Beginning {
 
 // firstHolding returns the first place of a lineage at which it has all of some events, or none.
 func firstHolding(life *lineage.Life, through history.Pos, events *history.Cut) (history.Place, error) {
-	var stretches []end
+	var stretches []facts.End
 	for ; life != nil; life, through = life.Source, life.From.Pos {
-		stretches = append(stretches, end{life: life, pos: through})
+		stretches = append(stretches, facts.End{Life: life, Pos: through})
 	}
 	for _, s := range slices.Backward(stretches) {
-		pos, cut, err := s.life.LastInside(events, s.life.Base)
-		if err != nil || cut != nil && pos <= s.pos {
-			return s.life.Place(pos), err
+		pos, cut, err := s.Life.LastInside(events, s.Life.Base)
+		if err != nil || cut != nil && pos <= s.Pos {
+			return s.Life.Place(pos), err
 		}
 	}
 	return history.Place{}, nil

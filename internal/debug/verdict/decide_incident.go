@@ -12,8 +12,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -87,7 +89,7 @@ func (n IncidentName) tags(c *report.Culprit) bool { return n.Tag == IncidentTag
 func (d *decision) nameIncident() error {
 	r := d.report
 	r.Incident = nil
-	if d.Incident.IsZero() || r.Outcome != report.Split {
+	if d.inquiry.Incident.IsZero() || r.Outcome != report.Split {
 		return nil
 	}
 	found, err := d.findIncident()
@@ -112,8 +114,8 @@ func (d *decision) nameIncident() error {
 // leadWithIncident makes the split that was asked for a refusal's lead, if two records from the same inputs show it.
 // Any other may rest on the very guess, or the reducer, for which the room is refused.
 func (d *decision) leadWithIncident(outcome error) error {
-	refused, isRefusal := errors.AsType[*refusal](outcome)
-	if !isRefusal || d.Incident.IsZero() {
+	refused, isRefusal := errors.AsType[*ruling.Doubt](outcome)
+	if !isRefusal || d.inquiry.Incident.IsZero() {
 		return outcome
 	}
 	found, err := d.findIncident()
@@ -121,31 +123,31 @@ func (d *decision) leadWithIncident(outcome error) error {
 		return cmp.Or(err, outcome)
 	}
 	name := d.nameIfSure
-	if refused.reason == source.Reducer {
-		name = d.describer.dispute
+	if refused.Reason == source.Reducer {
+		name = d.Describer.Dispute
 	}
 	if lead, err := name(found); lead != nil && err == nil { // the refusal stands without one
-		refused.lead = lead
+		refused.Lead = lead
 	}
 	return outcome
 }
 
 // findIncident returns the range's split that best fits the name, or nil.
-func (d *decision) findIncident() (*finding, error) {
-	current, _, err := d.ranking.sortOut()
+func (d *decision) findIncident() (*finding.Finding, error) {
+	current, _, err := d.sortOut()
 	if err != nil {
 		return nil, err
 	}
-	var untagged *finding
-	for _, found := range d.Incident.candidates(current) {
-		c, _, err := d.describer.describe(cmp.Or(found.cause, found))
+	var untagged *finding.Finding
+	for _, found := range d.inquiry.Incident.candidates(current) {
+		c, _, err := d.Describer.Describe(cmp.Or(found.Cause, found))
 		switch {
-		case isDoubt(err):
+		case ruling.IsDoubt(err):
 		case err != nil:
 			return nil, err
-		case d.Incident.Fits(c) && d.Incident.tags(c):
+		case d.inquiry.Incident.Fits(c) && d.inquiry.Incident.tags(c):
 			return found, nil
-		case d.Incident.Fits(c), d.Incident.namesAnEffect(found):
+		case d.inquiry.Incident.Fits(c), d.inquiry.Incident.namesAnEffect(found):
 			untagged = cmp.Or(untagged, found)
 		}
 	}
@@ -153,19 +155,19 @@ func (d *decision) findIncident() (*finding, error) {
 }
 
 // namesAnEffect reports whether the name is of own hashes that differ, and that a drift has since explained. It may be the other log's position.
-func (n IncidentName) namesAnEffect(found *finding) bool {
-	return n.isDrift() && slices.ContainsFunc(cmp.Or(found.cause, found).effects, func(effect *finding) bool {
+func (n IncidentName) namesAnEffect(found *finding.Finding) bool {
+	return n.isDrift() && slices.ContainsFunc(cmp.Or(found.Cause, found).Effects, func(effect *finding.Finding) bool {
 		return effect.Kind == judge.OwnDrift && (effect.At[0].Pos == n.Pos || effect.At[1].Pos == n.Pos)
 	})
 }
 
 // candidates returns the findings that are worth describing: those at the name's event or position or, for a drift that has moved, all drifts.
-func (n IncidentName) candidates(all []*finding) []*finding {
-	var inPlace, moved []*finding
+func (n IncidentName) candidates(all []*finding.Finding) []*finding.Finding {
+	var inPlace, moved []*finding.Finding
 	for _, found := range all {
-		split := cmp.Or(found.cause, found)
+		split := cmp.Or(found.Cause, found)
 		switch {
-		case split.Kind == judge.Unexplained || n.isDrift() != (kinds[split.Kind] == report.Drift):
+		case split.Kind == judge.Unexplained || n.isDrift() != (finding.Kinds[split.Kind] == report.Drift):
 		case !n.isDrift():
 			if split.ID == n.Event || split.With == n.Event {
 				inPlace = append(inPlace, found)
@@ -183,16 +185,16 @@ func (n IncidentName) candidates(all []*finding) []*finding {
 }
 
 // nameIfSure is name, and gives nil for a split that a verdict would refuse.
-func (d *decision) nameIfSure(found *finding) (*report.Culprit, error) {
-	if doubt, err := d.gate.doubt(found); doubt != nil || err != nil {
+func (d *decision) nameIfSure(found *finding.Finding) (*report.Culprit, error) {
+	if doubt, err := d.Gate.Doubt(found); doubt != nil || err != nil {
 		return nil, err
 	}
 	var c *report.Culprit
 	err := d.requireNeverCame(found)
 	if err == nil {
-		c, err = d.describer.name(found)
+		c, err = d.Describer.Name(found)
 	}
-	if isDoubt(err) {
+	if ruling.IsDoubt(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

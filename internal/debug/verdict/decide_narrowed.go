@@ -13,7 +13,7 @@ import (
 // narrowing says what the measured range leaves out of its room. It is nil if the question was about all of it, or its bounds can't be read.
 func (in *inquiry) narrowing() *report.Narrowing {
 	x := in.extent
-	if x == nil || x.bounds == nil || len(x.bounds.Unread) > 0 {
+	if x == nil || x.Bounds == nil || len(x.Bounds.Unread) > 0 {
 		return nil
 	}
 	n := &report.Narrowing{Compared: []report.Log{}}
@@ -22,7 +22,7 @@ func (in *inquiry) narrowing() *report.Narrowing {
 	}
 	var outside []source.Missing
 	for _, member := range x.Room.Members {
-		if _, err := x.Room.Log(member); err != nil && !slices.Contains(x.replicas, member) {
+		if _, err := x.Room.Log(member); err != nil && !slices.Contains(x.Replicas, member) {
 			n.LeftOut = append(n.LeftOut, report.Log{Replica: member, From: 1})
 			outside = append(outside, source.Missing{Range: source.Range{Replica: member, From: 1}, Reason: source.Gap})
 		}
@@ -35,14 +35,14 @@ func (in *inquiry) narrowing() *report.Narrowing {
 			}
 			continue
 		}
-		first, err := x.bounds.First(l)
+		first, err := x.Bounds.First(l)
 		if err != nil {
 			return nil
 		}
 		n.Compared = append(n.Compared, report.Log{Replica: l.Replica, From: first, To: last})
 		outside = append(outside, slices.DeleteFunc(lossesOf(l), func(m source.Missing) bool {
 			inRange := first < m.From && (m.From <= last || open)
-			return inRange && len(in.States) == 0 || slices.Contains(x.missing, m) // a page's lineage may begin after it
+			return inRange && len(in.States) == 0 || slices.Contains(x.Missing, m) // a page's lineage may begin after it
 		})...)
 	}
 	if in.report.Range == nil && len(in.States) == 0 && len(n.LeftOut) == 0 {
@@ -59,9 +59,9 @@ func (in *inquiry) comparedThrough(replica string) (last history.Pos, open, isCo
 			last, isCompared = max(last, state.Pos), true
 		}
 	}
-	for _, l := range in.extent.logs {
-		if l.Replica == replica && l.part != nil {
-			return l.part.Last(), l.part.Open, true
+	for _, l := range in.extent.Logs {
+		if l.Replica == replica && l.Part != nil {
+			return l.Part.Last(), l.Part.Open, true
 		}
 	}
 	return last, false, isCompared

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -12,19 +14,19 @@ import (
 // to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
 func (d *decision) decideAcrossSince() error {
 	err := d.decide()
-	refused, isRefusal := errors.AsType[*refusal](err)
-	excerpt := d.extent.Room.Window != nil && !d.extent.Room.Window.Since.IsZero() // which holds only a part of that range
-	saidToHaveDiffered := isRefusal && refused.reason == source.Earlier && !excerpt
-	leftToRangeBefore := err == nil && d.report.Outcome == report.Agree && d.ranking.hasRetained()
+	refused, isRefusal := errors.AsType[*ruling.Doubt](err)
+	excerpt := d.Extent.Room.Window != nil && !d.Extent.Room.Window.Since.IsZero() // which holds only a part of that range
+	saidToHaveDiffered := isRefusal && refused.Reason == source.Earlier && !excerpt
+	leftToRangeBefore := err == nil && d.report.Outcome == report.Agree && d.Ranking.HasRetained()
 	switch {
 	case !saidToHaveDiffered && !leftToRangeBefore:
 		return err
 	case !d.inquiry.agreesBefore():
 		return err
 	case excerpt:
-		return &refusal{reason: source.Earlier, detail: "a split lies before the file's range, and only records in it show that"}
+		return &ruling.Doubt{Reason: source.Earlier, Detail: "a split lies before the file's range, and only records in it show that"}
 	}
-	d.ranking.agreedBefore = true
+	d.agreedBefore = true
 	return d.decide()
 }
 
@@ -35,9 +37,9 @@ func (in *inquiry) agreesBefore() bool {
 	}
 	before := in.rangeBefore()
 	err := in.judgeBefore(before)
-	refused, ok := errors.AsType[*refusal](err)
+	refused, ok := errors.AsType[*ruling.Doubt](err)
 	if ok {
-		return refused.reason == source.Disjoint
+		return refused.Reason == source.Disjoint
 	}
 	return err == nil && before.report.Outcome == report.Agree
 }
@@ -66,18 +68,18 @@ func (in *inquiry) judgeBefore(before *inquiry) error {
 }
 
 // findSplitsBefore returns all the splits of the range before --since, if its verdict is a split.
-func (in *inquiry) findSplitsBefore() ([]*finding, error) {
+func (in *inquiry) findSplitsBefore() ([]*finding.Finding, error) {
 	if len(in.States) > 0 {
 		return nil, nil
 	}
 	before := in.rangeBefore()
 	before.needsEverySplit = true
 	switch err := in.judgeBefore(before); {
-	case errors.As(err, new(*refusal)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
+	case errors.As(err, new(*ruling.Doubt)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
 		return nil, nil
 	case err != nil || before.report.Outcome != report.Split:
 		return nil, err
 	}
-	splits, _, err := before.judged.ranking.sortOut()
+	splits, _, err := before.judged.Ranking.SortOut()
 	return splits, err
 }

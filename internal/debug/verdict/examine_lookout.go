@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/pass"
 )
 
@@ -39,7 +40,7 @@ func (in *inquiry) newLookout(p *pass.Pass, total int64) *lookout {
 }
 
 // review follows each round, and keeps the result's frontier true.
-func (l *lookout) review(passed *passResult) error {
+func (l *lookout) review(passed *facts.PassResult) error {
 	if l == nil || l.p.Read() < l.due {
 		return nil
 	}
@@ -61,7 +62,7 @@ func (l *lookout) review(passed *passResult) error {
 	case len(lasted) > 0 && l.hasMatchedPastLastLook():
 		l.careful, l.lasting = l.p.Clone(), lasted
 		l.p.MakeHaste()
-		passed.frontier = l.in.hasteFrom(l.p)
+		passed.Frontier = l.in.hasteFrom(l.p)
 	default:
 		l.lasting, l.lanes = lasting, lanes
 	}
@@ -76,12 +77,12 @@ func (l *lookout) hasMatchedPastLastLook() bool {
 }
 
 // goBack has the pass go over all again that it took in haste. The next look is no sooner than it would have been.
-func (l *lookout) goBack(passed *passResult) error {
+func (l *lookout) goBack(passed *facts.PassResult) error {
 	l.p.Rest()
-	l.p.State, l.careful, l.lasting, passed.frontier = l.careful, nil, nil, nil
+	l.p.State, l.careful, l.lasting, passed.Frontier = l.careful, nil, nil, nil
 	if err := l.p.Bind(l.in.extent.Forest); err != nil {
 		return err
 	}
-	passed.frontier = l.in.hasteFrom(l.p) // the book may allow it here
+	passed.Frontier = l.in.hasteFrom(l.p) // the book may allow it here
 	return nil
 }

@@ -2,12 +2,14 @@ package verdict
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
-	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/analysis"
+	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -30,12 +32,12 @@ const (
 )
 
 // findSurely returns findings that don't depend on the way of asking.
-func (in *inquiry) findSurely() (*analysis, error) {
+func (in *inquiry) findSurely() (*analysis.Analysis, error) {
 	f, err := in.findByShortCuts()
 	if err != nil || in.Oracle || in.marksOutliveRecords() {
 		return f, err
 	}
-	oddity := f.oddity()
+	oddity := oddity(f.Set)
 	if oddity == "" {
 		return f, nil
 	}
@@ -51,12 +53,12 @@ func (in *inquiry) findSurely() (*analysis, error) {
 }
 
 // findByShortCuts goes over the tail again if haste may have missed something.
-func (in *inquiry) findByShortCuts() (*analysis, error) {
+func (in *inquiry) findByShortCuts() (*analysis.Analysis, error) {
 	f, err := in.find()
 	if err != nil {
 		return nil, err
 	}
-	if settled, err := f.settled(); settled || err != nil {
+	if settled, err := in.newDecision(f).settled(); settled || err != nil {
 		return f, err
 	}
 	in.needsEverySplit = true
@@ -64,14 +66,14 @@ func (in *inquiry) findByShortCuts() (*analysis, error) {
 }
 
 // findFully works out the lineages again, since earlier passes' findings have shaped them, and passes over all their records.
-func (in *inquiry) findFully(full way) (*analysis, error) {
+func (in *inquiry) findFully(full way) (*analysis.Analysis, error) {
 	in.way, in.book.Links, in.book.Recalled = full, nil, nil
 	defer func() { in.way = byShortCuts }()
 	if err := in.measure(in.extent.Room.Head()); err != nil {
 		return nil, err
 	}
-	if missing := in.extent.missing; len(missing) > 0 {
-		return nil, refuse(missing)
+	if missing := in.extent.Missing; len(missing) > 0 {
+		return nil, ruling.ForMissing(missing)
 	}
 	return in.find()
 }
@@ -84,16 +86,16 @@ func (in *inquiry) marksOutliveRecords() bool {
 
 // oddity says why the range isn't plain, or is empty. In a plain range it is known how each lineage begins.
 // And either each split is local, or the judge had every record and every value when it took its sums.
-func (f *findings) oddity() string {
-	if oddity := f.extent.oddStart(); oddity != "" {
+func oddity(f *finding.Set) string {
+	if oddity := f.Extent.OddStart(); oddity != "" {
 		return oddity
 	}
-	if f.judgedAtTheEnd() && (!f.extent.startsBlind() || f.onlyLastHashesDiffer()) {
+	if judgedAtTheEnd(f.Facts) && (!f.Extent.StartsBlind() || onlyLastHashesDiffer(f)) {
 		return ""
 	}
-	for _, incident := range f.incidents {
+	for _, incident := range f.Incidents {
 		for _, split := range incident.Splits {
-			if oddity := f.oddSplit(split); oddity != "" {
+			if oddity := oddSplit(f.Facts, split); oddity != "" {
 				return oddity
 			}
 		}
@@ -101,45 +103,21 @@ func (f *findings) oddity() string {
 	return ""
 }
 
-func (x *extent) startsBlind() bool {
-	return slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Root().Blind() })
-}
-
 // judgedAtTheEnd reports whether no lane was ended while another had records to read.
-func (f *facts) judgedAtTheEnd() bool {
-	return !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return !slices.Contains(f.lastLanes, e.life.Place(e.stop())) })
+func judgedAtTheEnd(f *facts.Facts) bool {
+	return !slices.ContainsFunc(f.Extent.Ends, func(e *facts.End) bool { return !slices.Contains(f.JudgedLanes, e.Life.Place(e.Stop())) })
 }
 
 // onlyLastHashesDiffer reports whether no stretch held a split, so that none has moved the sums of a blind lineage.
-func (f *findings) onlyLastHashesDiffer() bool {
+func onlyLastHashesDiffer(f *finding.Set) bool {
 	inAStretch := func(split *judge.Split) bool {
 		return split.Kind != judge.Earlier || len(split.Keys) > 0 || split.Side != judge.Neither
 	}
-	return !slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, inAStretch) })
-}
-
-// oddStart says which lineage begins at no known cut, or in the middle of what is read of its log, or has a source that may yet change.
-func (x *extent) oddStart() string {
-	begun := map[string]bool{}
-	for _, life := range x.Lives {
-		replica := life.Begins.Replica
-		switch {
-		case !life.Needed:
-			continue
-		case life.Attached:
-			return fmt.Sprintf("replica %q began in a running room with no restore", replica)
-		case life.Contested:
-			return fmt.Sprintf("replica %q loaded a snapshot that fits none of its possible sources", replica)
-		case life.Restored() && life.Source == nil && begun[replica]:
-			return fmt.Sprintf("replica %q loaded a snapshot that no log leads to", replica)
-		}
-		begun[replica] = true
-	}
-	return ""
+	return !slices.ContainsFunc(f.Incidents, func(i *judge.Incident) bool { return slices.ContainsFunc(i.Splits, inAStretch) })
 }
 
 // oddSplit says why a split isn't local.
-func (f *facts) oddSplit(split *judge.Split) string {
+func oddSplit(f *facts.Facts, split *judge.Split) string {
 	switch split.Kind {
 	case judge.Skip, judge.Content, judge.Misapplied, judge.Disputed, judge.Duplicate, judge.Order, judge.Rounding:
 		return ""
@@ -147,7 +125,7 @@ func (f *facts) oddSplit(split *judge.Split) string {
 		if len(split.Keys) == 0 {
 			return "only a check's hash shows a drift"
 		}
-		if f.extent.isRestore(split.Shown()) {
+		if f.Extent.IsRestore(split.Shown()) {
 			return "a restore differs from its source"
 		}
 		return ""
@@ -158,16 +136,11 @@ func (f *facts) oddSplit(split *judge.Split) string {
 	}
 }
 
-func (x *extent) isRestore(at history.Place) bool {
-	life := x.At(at)
-	return life != nil && life.Start == timeline.Restored && life.Begins == at
-}
-
 // find passes over the range, and again if that changes a lineage.
-func (in *inquiry) find() (*analysis, error) {
+func (in *inquiry) find() (*analysis.Analysis, error) {
 	found, err := in.examine()
 	for again := true; again && err == nil; {
-		if again, err = found.doubtLinks(); again && err == nil {
+		if again, err = found.DoubtLinks(); again && err == nil {
 			if err = in.measure(in.extent.Room.Head()); err == nil {
 				found, err = in.examine()
 			}

@@ -16,6 +16,10 @@ func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error
 	if err != nil {
 		return err
 	}
-	found.all, found.hidden, found.incidents = nil, nil, nil
+	passed := found.PassResult
+	passed.Closed = nil
+	if found, err = in.analyze(passed); err != nil {
+		return err
+	}
 	return in.newDecision(found).decide()
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -42,9 +44,9 @@ func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
 	q.Progress, q.Lead, q.Probes = nil, nil, false
 	in := newInquiry(ctx, src, q)
 	defer in.replayer.Close()
-	in.asRead = true
+	in.terms = facts.Terms{AsRead: true}
 	head, _, err := in.readBookAndHead(nil)
-	if err == nil && !q.endsEarly() && len(RunningAmong(head, q.Replicas)) >= 2 {
+	if err == nil && !in.endsEarly() && len(RunningAmong(head, q.Replicas)) >= 2 {
 		in.live = &liveQuestion{among: q.Replicas}
 		err = in.takeSavedStates(head)
 	}
@@ -54,8 +56,8 @@ func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
 	if err == nil {
 		err = in.judge()
 	}
-	if refused, is := errors.AsType[*refusal](err); is {
-		return cmp.Or(refused.lead, refused.suspect)
+	if refused, is := errors.AsType[*ruling.Doubt](err); is {
+		return cmp.Or(refused.Lead, refused.Suspect)
 	} else if err != nil {
 		return nil
 	}

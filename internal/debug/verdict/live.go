@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -93,7 +94,7 @@ func (in *inquiry) takeSavedStates(head source.Head) error {
 			in.live.found = append(in.live.found, report.RunningState{Replica: l.Replica, Pos: l.End, Time: l.Time.UTC()})
 		}
 	}
-	if len(running) > sideBySide {
+	if len(running) > facts.SideBySide {
 		if err := in.thinCrowds(head); err != nil {
 			return err
 		}
@@ -142,7 +143,7 @@ func (in *inquiry) thinCrowds(head source.Head) error {
 		alike[m.likeness] = append(alike[m.likeness], m.RunningState)
 	}
 	for _, crowd := range alike {
-		if len(crowd) <= sideBySide {
+		if len(crowd) <= facts.SideBySide {
 			continue
 		}
 		q := Query{Room: in.Room, Since: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive}

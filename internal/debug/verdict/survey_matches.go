@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -30,11 +31,11 @@ func Unsurveyed(ctx context.Context, src source.Source, q Query) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	ends, lost, err := in.extent.acrossSince()
+	ends, lost, err := in.extent.AcrossSince()
 	if err != nil {
 		return false, err
 	}
-	if fits, err := in.reproducesFirst(ends); fits || err != nil {
+	if fits, err := reproducesFirst(in.input(), ends); fits || err != nil {
 		return false, err
 	}
 	m := keyMatches{lost: lost, seed: maphash.MakeSeed(), tangled: map[string]bool{}, busy: map[string]bool{}, held: map[keyEvents]int{}}
@@ -52,42 +53,16 @@ func Unsurveyed(ctx context.Context, src source.Source, q Query) (bool, error) {
 	return len(m.tangled) > 0, nil
 }
 
-// acrossSince returns the lineages that begin before the range and last into it, and the events that any has lost.
-func (x *extent) acrossSince() (ends []*end, lost *history.Cut, _ error) {
-	lost = history.NewCut(x.Room.Origins)
-	for _, e := range x.ends {
-		root := e.life.Root()
-		begun, err := x.bounds.Precedes(root.Begins)
-		if err != nil {
-			return nil, nil, err
-		}
-		over, err := x.bounds.Precedes(e.place())
-		if err != nil {
-			return nil, nil, err
-		}
-		beginsInside := !begun && root.Base > root.Log.Expired
-		endsBefore := over && !e.inUse
-		if beginsInside || endsBefore || root.FollowsGap() {
-			continue
-		}
-		if e.lost, err = x.cutAt(root.Begins.Replica, root.Base); err != nil {
-			return nil, nil, err
-		}
-		ends, lost = append(ends, e), lost.Union(e.lost)
-	}
-	return ends, lost, nil
-}
-
 // reproducesFirst tries the reducer on the first event of some lineages that changed anything.
-func (in *input) reproducesFirst(ends []*end) (bool, error) {
+func reproducesFirst(in *facts.Input, ends []*facts.End) (bool, error) {
 	for _, e := range ends {
-		for record, err := range in.extent.Between(history.Place{}, e.place()) {
+		for record, err := range in.Extent.Between(history.Place{}, e.Place()) {
 			if err != nil {
 				return false, err
 			} else if record.Kind != history.Event || !slices.ContainsFunc(record.Changes, func(c history.Change) bool { return !slices.Equal(c.Before, c.After) }) {
 				continue
 			}
-			if result, err := in.replayer.Verify(record); result != replay.Right || err != nil {
+			if result, err := in.Replayer.Verify(record); result != replay.Right || err != nil {
 				return false, err
 			}
 			break
@@ -112,13 +87,13 @@ type keyMatches struct {
 }
 
 // add reads a lineage up to the range, and reports whether it had all the lost events by then.
-func (m *keyMatches) add(x *extent, e *end) (bool, error) {
-	applied, sums := e.lost.Clone(), map[string][]uint64{}
-	for record, err := range x.Between(history.Place{}, e.place()) {
+func (m *keyMatches) add(x *facts.Extent, e *facts.End) (bool, error) {
+	applied, sums := e.Lost.Clone(), map[string][]uint64{}
+	for record, err := range x.Between(history.Place{}, e.Place()) {
 		if err != nil {
 			return false, err
 		}
-		if before, err := x.bounds.Precedes(history.Place{Replica: record.Log.Replica, Pos: record.Pos}); err != nil {
+		if before, err := x.Bounds.Precedes(history.Place{Replica: record.Log.Replica, Pos: record.Pos}); err != nil {
 			return false, err
 		} else if !before {
 			break

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/culprit"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/listing"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/replay"
@@ -26,7 +27,7 @@ type Watch struct{ in *inquiry }
 // NewWatch returns one with an empty book. The pace is as in Query.
 func NewWatch(ctx context.Context, src source.Source, room string, r reducer.Reducer, pace uint64) *Watch {
 	in := newInquiry(ctx, src, Query{Room: room, Reducer: r, Pace: pace})
-	in.terms = terms{asRead: true, thrifty: true, ownsBook: true}
+	in.terms = facts.Terms{AsRead: true, Thrifty: true, OwnsBook: true}
 	return &Watch{in}
 }
 
@@ -75,7 +76,7 @@ func (w *Watch) PassOptions(hints *pass.Hints, forest func() (*lineage.Forest, e
 }
 
 // Collators is how many of some cores a pass may collate on.
-func (w *Watch) Collators(cores int) int { return w.in.extent.collators(cores) }
+func (w *Watch) Collators(cores int) int { return w.in.extent.Collators(cores) }
 
 // Resume has a pass work from the book's newest state that fits, and from earlier ones while it finds that it has guessed wrong.
 // The work must rewind the book to the state that it is given, or with nil to the room's beginning. What is left then holds under this reducer.
@@ -88,37 +89,32 @@ func (w *Watch) Resume(p *pass.Pass, work func(from *marks.Snapshot) error) erro
 }
 
 // SettlePrelude decides all the finds of a log's prelude, so that it can be stored.
-func (w *Watch) SettlePrelude(l *timeline.Log) error { return w.in.settle(l, anyFind) }
+func (w *Watch) SettlePrelude(l *timeline.Log) error { return w.in.input().Settle(l, facts.AnyFind) }
 
 // Unwatched says which replica in use has had no cut since a gap, or nothing. Most of its splits can't be seen.
-func (w *Watch) Unwatched() string { return w.in.extent.unwatched() }
+func (w *Watch) Unwatched() string { return listing.Unwatched(w.in.extent) }
 
-// Driver has the clock of a listing, and does its waiting.
-type Driver interface {
-	Now() time.Time
-	// FreshHead is that of source.Source, for the room.
-	FreshHead(replicas []string) (source.Head, error)
-	// CallRoll is source.CallRoll, for the room. It may fail as if a recorder were silent where it can't afford to wait.
-	CallRoll(caller source.RollCaller, reach source.Reach, refusing source.Silence) error
-}
+// These are package listing's, for the driver and for those who read what it stores.
+type (
+	Driver   = listing.Driver
+	Occasion = listing.Occasion
+	Listing  = listing.Listing
+	Listed   = listing.Listed
+	Suspect  = listing.Suspect
+)
 
-// Occasion is what a listing is made from.
-type Occasion struct {
-	Driver
-	Pass          func() *pass.Pass // returns a copy of the room's, which the listing ends
-	InBacklog     bool              // that has yet to read some records
-	DoubtsReducer bool              // as the function of that name says of its tally
-	Expected      expected.Set      // the room's expectations
-	// A hole that the lanes had passed at the last visit is as old as that.
-	LastVisit time.Time
-	LastLanes []history.Place
-}
+// ListedSplits is the most that are listed of one room.
+const ListedSplits = listing.ListedSplits
 
 // List turns a room's last listing into its next. It fails with pass.ErrWrongGuess if the driver's pass must first go back.
-func (w *Watch) List(last *Listed, o Occasion) error { return w.in.list(last, o) }
+func (w *Watch) List(last *listing.Listed, o listing.Occasion) error {
+	return listing.Make(w.in.input(), last, o)
+}
 
 // DoubtsReducer reports whether it has failed on so many of a pass's records that a listing must try it.
-func DoubtsReducer(t *pass.Tally) bool { return t.Failed >= trialFailures && 2*t.Failed > t.Tried }
+func DoubtsReducer(t *pass.Tally) bool {
+	return t.Failed >= culprit.TrialFailures && 2*t.Failed > t.Tried
+}
 
 // Overtaken reports whether a pass failed only because records that its state names have expired or moved.
 func Overtaken(err error) bool { return overtaken(err) }

@@ -1,0 +1,90 @@
+package facts
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// CheckedEqual reports whether a lineage's last check is that of each other in use.
+func (f *Facts) CheckedEqual(e *End) bool {
+	return !slices.ContainsFunc(f.InUse, func(other *End) bool {
+		if other == e || Unwritten(other.Place()) {
+			return false
+		}
+		equal, sameEvents := f.CompareLastChecks(e, other)
+		return !sameEvents || !equal
+	})
+}
+
+func (f *Facts) CompareLastChecks(x, y *End) (equal, sameEvents bool) {
+	ours, ourCut := f.RecentCheck(x)
+	theirs, theirCut := f.RecentCheck(y)
+	if ours == nil || theirs == nil || ours.Rounding != theirs.Rounding {
+		return false, false
+	}
+	return ours.Extra.State == theirs.Extra.State, ourCut.Contains(theirCut) && theirCut.Contains(ourCut)
+}
+
+// RecentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.
+func (f *Facts) RecentCheck(e *End) (*timeline.Entry, *history.Cut) {
+	for record, err := range e.Life.Log.Backward(max(e.Life.Base, e.Pos-min(e.Pos, LastRecords))+1, e.Pos) {
+		if err != nil {
+			break
+		} else if record.Kind != history.Check {
+			continue
+		}
+		cut, err := f.Extent.CutAt(record.Log.Replica, record.Pos)
+		if err != nil {
+			break
+		}
+		return record, cut
+	}
+	return nil, nil
+}
+
+// DriftAcross returns the first record after a place that doesn't find a key as it had been left there, or nil.
+func (f *Facts) DriftAcross(at history.Place) (shown *timeline.Entry, _ error) {
+	life := f.Extent.At(at)
+	if life == nil {
+		return nil, nil
+	}
+	state, givenSince := lineage.State{Values: map[string]uint64{}}, map[string]bool{}
+	here, err := f.Retained(at)
+	if err != nil {
+		return nil, err
+	}
+	from, whole := life.FirstRecord(), here != nil && here.Whole() && len(here.Changes) > 0
+	if whole { // its record gives the only key
+		from = at.Pos
+	}
+	if life.Source == nil && from == life.FirstRecord() { // then a key that no record has given may be known to be absent
+		state = *f.Extent.Beginning(at)
+	}
+	for e, err := range life.Log.Scan(from, life.Stop) {
+		if err != nil {
+			return nil, err
+		}
+		state.Take(e, func(key string, _, _ uint64) {
+			if e.Pos > at.Pos && !givenSince[key] {
+				shown = e
+			}
+		})
+		listsAllSince := e.Pos > at.Pos && e.Kind != history.Event && e.Extra.Listed
+		if shown != nil || listsAllSince {
+			break
+		}
+		for _, c := range e.Changes {
+			key := strings.Clone(c.Key)
+			givenSince[key] = e.Pos > at.Pos
+			state.Values[key] = lineage.Hash(key, c.After) // Take passes over a whole state's restore
+		}
+		if whole && givenSince[history.WholeKey] {
+			break
+		}
+	}
+	return shown, nil
+}

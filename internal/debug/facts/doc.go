@@ -1,0 +1,20 @@
+// Package facts says what the records show of each compared lineage, whichever splits there are.
+//
+// It owns these facts, and no later stage works one out again:
+//
+//	extent*.go        Where the range ends on each lineage, and which records are missing from it. Package roster says who has left.
+//	facts.go          The events that a lineage has applied, and those whose records it has lost.
+//	matches.go        Whether two lineages have a match at all, and whether a refusal is down to retention or to a gap.
+//	sides.go          Which lineages a side of an incident stands for.
+//	holes.go          How old a hole is, and in which logs its event may yet come.
+//	late_parents*.go  Whether an event that seems skipped only came late. It waits for those on their way.
+//	sources.go        Whether a restore's source is proved, a guess, or perhaps a merge.
+//	restores.go       Whether a snapshot is the state that its source held.
+//	checks.go         What a lineage's checks say, and running_hash.go whether its running hash is that of a state.
+//	preludes.go       What a log with no opening restore began with.
+//	probes.go         Two lineages' hashes at events that neither need have passed through.
+//	replay.go         What a guessed source would hold, but for its own faults.
+//	behind.go         Which replicas lack events that another has.
+//
+// It knows nothing of findings. Records are read when a fact is first asked for, and the answer is kept.
+package facts

@@ -1,0 +1,33 @@
+package gate
+
+import (
+	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/finding"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/ruling"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// noSourceIsOnItsWay is the premise of two snapshots that start unequal: no open log has yet to reach their cut.
+// Its next records may lead to one of them, by way of the event by which they differ.
+func (g *Gate) noSourceIsOnItsWay(found *finding.Finding) (*ruling.Doubt, error) {
+	life := g.Extent.At(found.Shown())
+	if found.Kind != judge.UnequalStart || life == nil || !life.Restored() {
+		return nil, nil
+	}
+	behind, err := g.Extent.LogsBehind(life, func(l *timeline.Log) bool { return !l.Ended() })
+	if len(behind) == 0 {
+		return nil, err
+	}
+	return ruling.Undecided("the snapshot at position %d of replica %q may come from %q, whose log has yet to reach its cut: those records settle it",
+		life.Base, life.Begins.Replica, behind[0].Replica), nil
+}
+
+// namedSourceHasCome is the premise of a drift from a guessed source: the restore names no other, whose records can't be read.
+// Those may show that it never had some event which its cut claims, or how it came to differ.
+func (g *Gate) namedSourceHasCome(found *finding.Finding) (*ruling.Doubt, error) {
+	if guessed := g.GuessUnder(found); facts.AwaitsSource(guessed) {
+		return awaitSource(guessed), nil
+	}
+	return nil, nil
+}

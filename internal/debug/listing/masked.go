@@ -1,0 +1,204 @@
+package listing
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// An expected split may mask a real one. Its key differs already, so the next event has other inputs on each side, and
+// if the reducer is the other build it gives neither record. The judge then finds nothing new. So a listing also holds
+// the values of such keys against each other, and pages if they differ anywhere but at the expected paths.
+
+// So many of a key's records are read back for where it came to differ so, and so many from there on are replayed.
+const maskedSearch, maskedReplays = 4096, 16
+
+// sighted is a key, as of an incident's last match.
+type sighted struct {
+	key string
+	at  [2]history.Place
+}
+
+// listMasked says if two lineages in use differ by more than the expected splits that alone account for a key.
+func (r *lister) listMasked() error {
+	l, sound := r.listed, r.listed.confined
+	l.confined = map[sighted]bool{}
+	lasts := func(c *report.Culprit) bool { return c.Healed == report.Unhealed }
+	if len(r.excused) == 0 || r.InBacklog || l.Suspect != nil || slices.ContainsFunc(l.Splits, lasts) {
+		return nil
+	}
+	var buildsOf map[*judge.Incident]map[string]bool
+	expects := func(incident *judge.Incident) map[string]bool {
+		return facts.Remembered(&buildsOf, incident, func() map[string]bool { return r.expectedBuildsIn(incident) })
+	}
+	for _, incident := range r.Incidents {
+		if incident.Healed() || len(expects(incident)) == 0 {
+			continue
+		}
+		ends := [2]*facts.End{r.HolderInUse(incident, 0), r.HolderInUse(incident, 1)}
+		if ends[0] == nil || ends[1] == nil || ends[0] == ends[1] {
+			continue
+		}
+		for _, key := range incident.Damage {
+			seen := sighted{key, incident.By}
+			if l.confined[seen] = sound[seen]; l.confined[seen] {
+				continue
+			}
+			last, err := r.lastMatchOn(key, incident, ends)
+			if err != nil {
+				return err
+			} else if last[0] == nil || last[1] == nil {
+				continue
+			}
+			m := masking{r, key, r.Expected.Where(func(rule expected.Rule) bool {
+				return slices.ContainsFunc(r.Damagers(key), func(i *judge.Incident) bool { return expects(i)[rule.Build] })
+			})}
+			if l.confined[seen] = m.leaveAsExpected(last); !l.confined[seen] {
+				return m.suspect(last)
+			}
+		}
+	}
+	return nil
+}
+
+// expectedBuildsIn returns the builds of the rules that explain some of an incident's splits.
+func (r *lister) expectedBuildsIn(incident *judge.Incident) map[string]bool {
+	builds := map[string]bool{}
+	for _, s := range incident.Splits {
+		if found := r.BySplit[s]; found != nil && r.ruleFor(found) != nil {
+			builds[r.ruleFor(found).Build] = true
+		}
+	}
+	return builds
+}
+
+func placeOfEntry(e *timeline.Entry) history.Place {
+	return history.Place{Replica: e.Log.Replica, Pos: e.Pos}
+}
+
+// masking is a key that expected splits have left different, with the rules of their builds.
+type masking struct {
+	*lister
+	key   string
+	rules expected.Set
+}
+
+func (m masking) leaveAsExpected(records [2]*timeline.Entry) bool {
+	_, wholly := m.rules.Explain(expected.Pair{Key: m.key, X: records[0].Change(m.key).After, Y: records[1].Change(m.key).After})
+	return wholly
+}
+
+// lastMatchOn returns two records that left a key after the same events: the lineages' last ones or,
+// while an event on it is in flight, those of the incident's last match. One is nil if there are no such.
+func (r *lister) lastMatchOn(key string, incident *judge.Incident, ends [2]*facts.End) (last [2]*timeline.Entry, err error) {
+	for side, e := range ends {
+		if _, err := r.CutOf(ends[1-side]); err != nil {
+			return last, err
+		}
+		_, last[side] = r.settledValue(key, e, ends[1-side])
+	}
+	if last[0] == nil || last[1] == nil {
+		for side, at := range incident.By {
+			if last[side], err = r.Retained(at); err != nil {
+				return last, err
+			}
+		}
+	}
+	for side, e := range last {
+		if e == nil || e.Whole() || e.Change(key) == nil {
+			last[side] = nil
+		}
+	}
+	return last, nil
+}
+
+// suspect names an event from where a key came to differ so: one that the reducer doesn't give, even apart from what is expected, or else the first.
+func (m masking) suspect(last [2]*timeline.Entry) error {
+	pairs, err := m.recordsSinceApart(last)
+	if err != nil {
+		return err
+	}
+	pair, c := pairs[0], &report.Culprit{Kind: report.Disputed, Keys: []string{m.key}, Healed: report.Unhealed, Positions: map[string]history.Pos{}}
+	for i := 0; i < min(len(pairs), maskedReplays) && c.Replica == ""; i++ {
+		var wrong [2]bool
+		for side, e := range pairs[i] {
+			if wrong[side], err = m.errsUnexpectedly(e); err != nil {
+				return err
+			}
+		}
+		if wrong[0] != wrong[1] {
+			pair, c.Kind, c.Replica = pairs[i], report.Misapplied, pairs[i][facts.Count(wrong[1])].Log.Replica
+		}
+	}
+	c.Time, c.Evidence.Builds = facts.TimeOf(pair[0]), map[string]string{}
+	for side, e := range pair {
+		c.Positions[e.Log.Replica], c.Evidence.Pair[side], c.Evidence.Builds[e.Log.Replica] = e.Pos, e.Log.Replica, e.Build()
+		if e.Kind == history.Event {
+			c.ID = &e.ID
+		}
+	}
+	if c.ID == nil {
+		c.Kind, c.Between = report.Drift, &[2]history.Pos{0, pair[1].Pos}
+	}
+	m.listed.Unexplained = fmt.Sprintf("replicas %q and %q differ by more than is expected, and the reducer gives neither: bisect may say why, given each build's with --build-cmd",
+		shorten(last[0].Log.Replica), shorten(last[1].Log.Replica))
+	split, err := abridge(c)
+	m.listed.Suspect = &Suspect{split, source.Reducer}
+	return err
+}
+
+func (m masking) errsUnexpectedly(e *timeline.Entry) (bool, error) {
+	if e.Kind != history.Event {
+		return false, nil
+	}
+	differences, err := m.errorsOf(e, e, nil)
+	_, wholly := m.rules.Explain(differences...)
+	return !wholly, err
+}
+
+// recordsSinceApart returns both records of each event since a key last differed only as expected, the oldest first. With no such, it returns the last two.
+func (m masking) recordsSinceApart(last [2]*timeline.Entry) (pairs [][2]*timeline.Entry, err error) {
+	var records [2][]*timeline.Entry
+	for side, e := range last {
+		if records[side], err = m.recordsOn(m.key, e); err != nil {
+			return nil, err
+		}
+	}
+	mates := map[history.Dot]*timeline.Entry{}
+	for _, e := range records[1] {
+		mates[e.Dot] = e
+	}
+	for _, e := range records[0] {
+		if mate := mates[e.Dot]; mate != nil && m.leaveAsExpected([2]*timeline.Entry{e, mate}) {
+			break
+		} else if mate != nil {
+			pairs = append(pairs, [2]*timeline.Entry{e, mate})
+		}
+	}
+	if slices.Reverse(pairs); len(pairs) == 0 {
+		pairs = append(pairs, last)
+	}
+	return pairs, nil
+}
+
+// recordsOn returns a lineage's events on a key, from one record backwards.
+func (r *lister) recordsOn(key string, from *timeline.Entry) (events []*timeline.Entry, _ error) {
+	sought := func() ([]string, history.Pos) { return []string{key}, 0 }
+	for life, through := r.Extent.At(placeOfEntry(from)), from.Pos; life != nil; life, through = life.Source, life.From.Pos {
+		for e, err := range life.Log.BackwardFor(life.Base+1, through, sought) {
+			if err != nil || len(events) == maskedSearch {
+				return events, err
+			} else if e.Kind == history.Event && e.Change(key) != nil {
+				events = append(events, e)
+			}
+		}
+	}
+	return events, nil
+}
