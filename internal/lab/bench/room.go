@@ -127,13 +127,11 @@ func (r *recording) move(ctx context.Context, replica int) error {
 func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]history.Pos, error) {
 	running, pause := context.WithCancel(ctx)
 	defer pause()
-	start, step := time.Now(), history.Pos(big.Events/10)
+	progress := big.narrator(out)
 	err := r.room.Run(running, func(replica int, record *history.Record) error {
 		record = r.product.record(record)
 		r.witnesses[replica].see(record)
-		if replica == 0 && record.Pos%step == 0 {
-			fmt.Fprintf(out.Narration, "%4.0f s %10d events recorded\n", time.Since(start).Seconds(), record.Pos)
-		}
+		progress(replica, record.Pos)
 		if big.Live > 0 && uint64(record.Pos) == big.Events {
 			pause()
 		}
@@ -147,6 +145,16 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 		ends[i] = r.witnesses[i].last
 	}
 	return ends, err
+}
+
+// narrator is told of each record, and says when another tenth of the room is done.
+func (b BigRoom) narrator(out Output) func(replica int, pos history.Pos) {
+	start, step := time.Now(), history.Pos(b.Events/10)
+	return func(replica int, pos history.Pos) {
+		if replica == 0 && pos%step == 0 {
+			fmt.Fprintf(out.Narration, "%4.0f s %10d events recorded\n", time.Since(start).Seconds(), pos)
+		}
+	}
 }
 
 func (r *recording) awaitSaved(ctx context.Context, ends []history.Pos) error {
