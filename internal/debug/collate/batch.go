@@ -125,7 +125,10 @@ func (c *Collator) addRecord(id int32, at Place, build string, firstUse int) (ok
 		c.addKeys(e, uses)
 	}
 	e.lanes, e.records[at.Lane] = e.lanes|bit, int32(len(c.records))
-	c.records = append(c.records, record{pos: at.Pos, build: build, event: id, uses: [2]int32{int32(firstUse), int32(len(c.uses))}, lane: uint8(at.Lane)})
+	c.records = append(c.records, record{})
+	r := &c.records[len(c.records)-1] // filled in place, since a copy would wait for its narrow stores
+	r.pos, r.build, r.event, r.lane = at.Pos, build, id, uint8(at.Lane)
+	r.uses[0], r.uses[1] = int32(firstUse), int32(len(c.uses))
 	return true
 }
 

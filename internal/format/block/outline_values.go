@@ -1,6 +1,7 @@
 package block
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -114,8 +115,10 @@ func (o *Outline) skipValue(as role) {
 // readValue is decoder.readValue. It needn't search the payload or the value before for their slots, since it has built both.
 func (o *Outline) readValue(e *OutlineEvent, as role, before Text, key *OutlineKey) Text {
 	v, steps, text := &o.values, o.readTemplate().all, o.bytes
-	item := textItem{from: uint32(len(text)), slots: [2]uint32{uint32(len(v.slots))}}
-	for i := range steps[:len(steps)-1] {
+	start, firstSlot := len(text), len(v.slots)
+	v.slots = slices.Grow(v.slots, len(steps))[:firstSlot+len(steps)-1]
+	slots := v.slots[firstSlot:] // these and the item are filled in place, since a copy would wait for its narrow stores
+	for i := range slots {
 		st := &steps[i]
 		text = append(text, st.fixed...)
 		from, index := uint32(len(text)), uint32(st.filler&indexMask)
@@ -150,17 +153,18 @@ func (o *Outline) readValue(e *OutlineEvent, as role, before Text, key *OutlineK
 			o.fail()
 			return Absent
 		}
-		v.slots = append(v.slots, [2]uint32{from, uint32(len(text))})
+		slots[i][0], slots[i][1] = from, uint32(len(text))
 	}
 	if text = append(text, steps[len(steps)-1].fixed...); len(text) > MaxContentBytes {
 		o.fail()
 		return Absent
 	}
-	o.bytes, item.to, item.slots[1] = text, uint32(len(text)), uint32(len(v.slots))
-	if key != nil && item.to > item.from {
-		item.hash = xxh3.Hash128Seed(text[item.from:], key.Hash).Lo
+	o.bytes, o.items = text, append(o.items, textItem{})
+	item := &o.items[len(o.items)-1]
+	item.from, item.to, item.slots[0], item.slots[1] = uint32(start), uint32(len(text)), uint32(firstSlot), uint32(len(v.slots))
+	if key != nil && len(text) > start {
+		item.hash = xxh3.Hash128Seed(text[start:], key.Hash).Lo
 	}
-	o.items = append(o.items, item)
 	return Text(len(o.items) - 1)
 }
 
