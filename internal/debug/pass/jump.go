@@ -18,7 +18,7 @@ import (
 
 const (
 	// Jumps grow with the way so far, between these, in units. That bounds the leaves that are held, and how long the pass's owner waits for its turn.
-	firstJump, longestJump = 64, 512
+	firstJump, longestJump = 64, 2048
 	// landingTries is at how many leaves' ends a jump tries to land, from its last one back.
 	landingTries = 3
 )
