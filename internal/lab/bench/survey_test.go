@@ -105,3 +105,14 @@ func TestARoomWithEveryFeatureIsRecordedAndAnswered(t *testing.T) {
 		t.Error(output)
 	}
 }
+
+func TestARoomThatIsWrittenStraightToAFileIsSoundAndAnswered(t *testing.T) {
+	t.Parallel()
+	file, truth := filepath.Join(t.TempDir(), "big.split"), filepath.Join(t.TempDir(), "truth.json")
+	program(t, "bench", "room", "big", "--out", file, "--events", "10000", "--with", "moves,checks", "--truth", truth)
+	program(t, "verify", "big", "--local", file)
+	output := program(t, "bench", "verdicts", "--local", file, "--truth", truth, "--kinds", "whole,state", "--each", "1", "--reducers", "go", "--max-time", "0")
+	if strings.Contains(output, "(0)") {
+		t.Error(output)
+	}
+}
