@@ -31,11 +31,14 @@ type Phase struct {
 	Saved   float64      `json:"saved"`
 	Fleet   fleet.Counts `json:"fleet"`
 
-	RealAcks    Times   `json:"real_acks"`
-	PackedAcks  Times   `json:"packed_acks"`
-	Pages       Times   `json:"pages"`
-	PromptPages Times   `json:"prompt_pages"`  // those that waited for no skipped event
-	SweeperLag  float64 `json:"sweeper_lag_s"` // the longest
+	RealAcks    Times `json:"real_acks"`
+	PackedAcks  Times `json:"packed_acks"`
+	Pages       Times `json:"pages"`
+	PromptPages Times `json:"prompt_pages"` // those that waited for no skipped event
+	// PageSteps and AgreeSteps say where the time went of PromptPages, and of the questions about healthy live rooms.
+	PageSteps  map[string]Times `json:"page_steps"`
+	AgreeSteps map[string]Times `json:"agree_steps"`
+	SweeperLag float64          `json:"sweeper_lag_s"` // the longest
 
 	Nodes     []float64 `json:"nodes"`
 	Sweeper   float64   `json:"sweeper"`
@@ -120,11 +123,31 @@ func (r *run) addWaits(p *Phase) {
 		packed := r.packedAcks.Between(p.from, p.to)
 		p.PackedAcks, p.Saved = timesOf(packed.Waits), p.Saved+float64(packed.Saved)/p.Seconds
 	}
-	pages := r.figures.outcomes.pages().where(func(o fleet.Outcome) bool {
+	asked := r.figures.outcomes.where(func(o fleet.Outcome) bool {
 		at := o.Asked.Sub(r.began)
 		return at >= p.from && at < p.to
 	})
-	p.Pages, p.PromptPages = pages.times(), pages.where(func(o fleet.Outcome) bool { return !o.AwaitedParent }).times()
+	prompt := asked.pages().where(func(o fleet.Outcome) bool { return !o.AwaitedParent })
+	p.Pages, p.PromptPages, p.PageSteps = asked.pages().times(), prompt.times(), prompt.steps()
+	p.AgreeSteps = asked.where(func(o fleet.Outcome) bool { return o.Live && !o.Touched }).steps()
+}
+
+// steps spreads the time that questions spent on each thing, which counts as none in those that skipped it.
+func (all outcomes) steps() map[string]Times {
+	steps := map[string]Times{}
+	for _, o := range all {
+		for step := range o.Spent {
+			if _, known := steps[step]; known {
+				continue
+			}
+			var times []time.Duration
+			for _, each := range all {
+				times = append(times, each.Spent[step])
+			}
+			steps[step] = timesOf(bench.SpreadOf(times))
+		}
+	}
+	return steps
 }
 
 const momentEvery = 5 * time.Second

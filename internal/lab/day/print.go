@@ -22,6 +22,8 @@ func (f *Figures) Print(out io.Writer) error {
 	}
 	f.Answers.PrintAnswers(w)
 	f.printPhases(w)
+	f.printSteps(w, "Where a page's time goes", func(p *Phase) map[string]Times { return p.PageSteps })
+	f.printSteps(w, "Where a healthy room's goes", func(p *Phase) map[string]Times { return p.AgreeSteps })
 	f.printWork(w)
 	f.printSummary(w)
 	return w.Flush()
@@ -83,6 +85,20 @@ func (f *Figures) printPhases(w io.Writer) {
 
 func largestFirst(values map[string]float64) []string {
 	return slices.SortedFunc(maps.Keys(values), func(a, b string) int { return cmp.Or(cmp.Compare(values[b], values[a]), cmp.Compare(a, b)) })
+}
+
+// printSteps lists what some questions spent their time on.
+func (f *Figures) printSteps(w io.Writer, title string, of func(*Phase) map[string]Times) {
+	weights := map[string]float64{}
+	for _, p := range f.Phases {
+		for step, times := range of(p) {
+			weights[step] += times.P50 + times.P99
+		}
+	}
+	f.printRow(w, "\n"+title, func(p *Phase) string { return p.Name })
+	for _, step := range largestFirst(weights) {
+		f.printRow(w, fmt.Sprintf("  %.48s", render.Line(step)), func(p *Phase) string { return of(p)[step].String() })
+	}
 }
 
 // printWork lists each kind, and under it those of its labels that took a hundredth of the nodes' CPU.

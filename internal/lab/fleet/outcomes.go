@@ -20,7 +20,8 @@ type Outcome struct {
 	HasLead     bool // which was the fault, unless the grade is Wrong
 	Asked       time.Time
 	Took        time.Duration
-	ToFirstWord time.Duration // until a split was printed, though the question went on
+	ToFirstWord time.Duration            // until a split was printed, though the question went on
+	Spent       map[string]time.Duration // Took, by what --timing says that it went on
 }
 
 // Listing is how long a fault took to show in `splits`, or had not shown when the sweepers were judged.
@@ -40,7 +41,7 @@ func (f *Fleet) Results() (*Figures, []Outcome) {
 	for _, a := range d.onCall.answers {
 		o := Outcome{
 			Healthy: a.Topic == healthyLive || a.Topic == healthyClosed, Live: a.Topic == healthyLive, Touched: a.Rooms == touchedRooms,
-			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(), ToFirstWord: a.toFirstWord(),
+			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(), ToFirstWord: a.toFirstWord(), Spent: a.spent(),
 			AwaitedParent: a.AwaitedParent, AwaitedLoad: a.waitedFor("a replica that may be loading"),
 		}
 		if i := slices.IndexFunc(pageForms, func(f pageForm) bool { return a.Topic == f.topic || a.Topic == f.young }); i >= 0 {
