@@ -19,10 +19,12 @@ func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.
 	wanted := func(room string) bool {
 		return request.Share.Has(cluster.PartitionOf(room)) && from.Prefix.Covers(room)
 	}
-	err := n.schedule.Reading(schedule.Sweep).Do(ctx, func() error {
+	err := n.schedule.Reading(schedule.Stream).Do(ctx, func() error {
 		found, err := n.store.NewBlocks(store.BlocksWanted{
 			Reader: from, Rooms: wanted, After: store.Cursor{Life: request.After.Life, Serial: request.After.Serial}, Back: request.Back,
-			Count: streamPageBlocks, Bytes: calls.ReplyBytes,
+			Had:        func(room string) bool { return request.Had.Has(cluster.PartitionOf(room)) },
+			HadThrough: store.Cursor{Life: request.HadThrough.Life, Serial: request.HadThrough.Serial},
+			Count:      streamPageBlocks, Bytes: calls.ReplyBytes,
 		})
 		page = protocol.StreamPage{
 			Blocks: make([]protocol.StreamBlock, len(found.Blocks)), Next: protocol.Cursor{Life: found.Next.Life, Serial: found.Next.Serial},

@@ -83,6 +83,9 @@ type BlocksWanted struct {
 	After        Cursor
 	Back         time.Duration
 	Count, Bytes int // about the most
+	// The blocks up to HadThrough are left out of the rooms for which Had holds.
+	Had        func(room string) bool
+	HadThrough Cursor
 }
 
 // NewBlocks returns a page. For a while afterwards, the wanted rooms get their blocks sooner.
@@ -102,7 +105,9 @@ func (s *Store) NewBlocks(want BlocksWanted) (page NewBlocks, _ error) {
 			page.Behind = max(time.Since(b.filed), 1)
 			break
 		}
-		if page.Next.Serial++; !want.Rooms(b.room) || s.options.Erased(b.room) {
+		page.Next.Serial++
+		wasGiven := page.Next.Life == want.HadThrough.Life && page.Next.Serial <= want.HadThrough.Serial && want.Had(b.room)
+		if wasGiven || !want.Rooms(b.room) || s.options.Erased(b.room) {
 			continue
 		}
 		found, err := s.shelf.get(&h, b.at)

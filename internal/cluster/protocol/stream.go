@@ -22,6 +22,9 @@ type StreamRequest struct {
 	After Cursor
 	// Back is the age of the oldest block that is wanted if the node can't go on from After, as when that is zero.
 	Back time.Duration
+	// Had is for a reader that goes back because its share has grown. Its blocks up to HadThrough are left out.
+	Had        Share
+	HadThrough Cursor
 }
 
 // StreamPage is some new blocks.

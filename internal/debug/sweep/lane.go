@@ -30,6 +30,8 @@ const (
 	backlogWorkers = 4
 	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
 	brokenWorkers = 4
+	// upkeepWorkers store the marks of calm rooms. They are few, since a node serves all visits' reads in one line.
+	upkeepWorkers = 6
 )
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
@@ -38,9 +40,15 @@ type lane struct {
 	oldestsTurn       bool
 	queue             []*room
 	ready             chan struct{}
+	visits            uint64 // so far
 }
 
 func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
+
+// lanes returns them by name.
+func (s *Sweeper) lanes() map[string]*lane {
+	return map[string]*lane{"alarmed": &s.alarmed, "busy": &s.busy, "quiet": &s.quiet, "backlog": &s.backlog, "broken": &s.broken, "upkeep": &s.upkeep}
+}
 
 // isBehind reports whether more rooms wait than its workers can take at once, and not only since the last beat.
 func (l *lane) isBehind(now time.Time) bool {
@@ -58,17 +66,25 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 			r = l.takeMostBehind(now)
 		case &s.backlog:
 			r = l.takeAskedFirst()
+		case &s.upkeep:
+			r = l.takeMostUnmarked()
 		default:
 			l.queue = l.queue[1:]
 		}
-		for _, waiting := range []*lane{l, &s.busy, &s.quiet} {
+		for _, waiting := range []*lane{l, &s.busy, &s.quiet, &s.upkeep} {
 			if s.mayTake(waiting, now) {
 				signal(waiting.ready)
 			}
 		}
-		if r.inLane = s.owned[r.partition]; r.inLane {
-			r.began = now
-			l.underWay++
+		if l == &s.upkeep {
+			if r.awaitsUpkeep = false; r.inLane || !r.unswept.IsZero() || r.unmarked == 0 { // another visit does for it
+				continue
+			}
+			r.unschedule()
+		}
+		if r.inLane = s.owned[r.partition] && !s.passesToStream(r); r.inLane {
+			r.began, r.hasOnlyChanged = now, false
+			l.underWay, l.visits = l.underWay+1, l.visits+1
 			return r, r.unswept
 		}
 	}
@@ -86,7 +102,9 @@ func (s *Sweeper) laneOf(r *room, usual *lane) *lane {
 // mayTake holds busy rooms back while alarmed ones wait, and quiet rooms while either do. All visits under way
 // share the cores equally, so the only way to put some first is not to start the others.
 func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	if len(l.queue) == 0 || l != &s.quiet && l != &s.busy {
+	if l == &s.upkeep && l.underWay > 0 && (len(s.alarmed.queue) > 0 || s.streamsLag(now) > blockGrace) {
+		return false
+	} else if len(l.queue) == 0 || l != &s.quiet && l != &s.busy {
 		return len(l.queue) > 0
 	}
 	givesWay := len(s.alarmed.queue) > 0 || l == &s.quiet && len(s.busy.queue) > 0
@@ -116,6 +134,21 @@ func crowded() bool {
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable)
 	return runnable[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
+}
+
+// takeMostUnmarked takes the room that a query would have the most to do in, but every other turn goes to the oldest.
+func (l *lane) takeMostUnmarked() *room {
+	const mostCompared = 1024 // the newest, among which a busy room soon is
+	best := 0
+	l.oldestsTurn = !l.oldestsTurn
+	for i := max(len(l.queue)-mostCompared, 0); i < len(l.queue) && !l.oldestsTurn; i++ {
+		if l.queue[i].unmarked > l.queue[best].unmarked {
+			best = i
+		}
+	}
+	r := l.queue[best]
+	l.queue = slices.Delete(l.queue, best, best+1)
+	return r
 }
 
 // takeMostBehind takes the room with the most unswept events, which is what a

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/monitor"
 )
@@ -13,6 +14,11 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	s.mu.Lock()
 	s.takeStock() // or the gauges could lag behind what `splits` lists
 	streamed, referrals, watchBytes := s.streamed, maps.Clone(s.streamed.referrals), s.watchBytes
+	streamsLag := s.streamsLag(time.Now())
+	visits, queued := map[string]uint64{}, map[string]int{}
+	for name, l := range s.lanes() {
+		visits[name], queued[name] = l.visits, len(l.queue)
+	}
 	s.mu.Unlock()
 	status := s.Status()
 	m.Flag("sweeper_starting", "It has taken rooms over, and not yet looked at each.", status.Starting)
@@ -33,6 +39,11 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Gauge("sweeper_calm_rooms", "Rooms whose new blocks it compares, in place of visits.", float64(streamed.watched))
 	m.Gauge("sweeper_calm_bytes", "Memory that it keeps for those comparisons.", float64(watchBytes))
 	m.Counter("sweeper_streamed_records_total", "Records that it has compared in new blocks.", float64(streamed.records))
+	m.Gauge("sweeper_stream_lag_seconds", "Age of the oldest block that it has yet to compare.", streamsLag.Seconds())
+	for name := range visits {
+		m.Counter("sweeper_lane_visits_total", "Visits begun, by their lane.", float64(visits[name]), "lane", name)
+		m.Gauge("sweeper_lane_rooms", "Rooms whose turn has come, by their lane.", float64(queued[name]), "lane", name)
+	}
 	for why, times := range referrals {
 		m.Counter("sweeper_referrals_total", "Times that such a comparison has asked for a visit.", float64(times), "why", why)
 	}

@@ -23,7 +23,7 @@ const (
 	AlwaysStream = -1
 
 	streamEvery = 500 * time.Millisecond
-	// streamBack is how far a stream is read again when it gains partitions: past the last block that their former home gave.
+	// streamBack is the farthest that a stream goes back when it gains partitions.
 	streamBack = 40 * time.Second
 	// blockGrace is how much later than a node has said its block may come.
 	blockGrace = 4 * time.Second
@@ -31,8 +31,9 @@ const (
 
 // stream is the reading of one node's new blocks. Sweeper.mu guards it.
 type stream struct {
-	share  protocol.Share
-	gained bool // partitions, since the last request
+	share protocol.Share
+	// gainedFrom is from when it is to read the blocks of partitions that it has gained since the last request, or zero.
+	gainedFrom time.Time
 	// A node whose stream has broken is passed over until steadyAt, by when it has a block of each room that changes.
 	steadyAt time.Time
 	failing  bool
@@ -47,6 +48,17 @@ func (st *stream) patience() time.Duration { return st.within + blockGrace }
 // One that makes none soon fails, and loses its share. With no stream, all that waits is overdue.
 func (st *stream) isOverdue(since time.Time) bool {
 	return !since.IsZero() && (st == nil || st.through.Sub(since) > st.patience())
+}
+
+// gain goes back to when the first record may have come that another stream, which may be nil, hasn't given.
+func (st *stream) gain(from *stream, now time.Time) {
+	since := now.Add(-streamBack)
+	if from != nil && from.gainedFrom.IsZero() {
+		since = later(since, from.through.Add(-from.patience()))
+	}
+	if st.gainedFrom.IsZero() || since.Before(st.gainedFrom) {
+		st.gainedFrom = since
+	}
 }
 
 // steerStreams gives each of our partitions to a home's stream, or to none. It needs s.mu.
@@ -78,7 +90,7 @@ func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
 			}
 			if best != nil {
 				best.share.Add(p)
-				best.gained = true
+				best.gain(was, now)
 			}
 		}
 	}
@@ -86,6 +98,16 @@ func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
 	if !s.streaming {
 		s.streamOf, s.steered = nil, steering{}
 	}
+}
+
+// streamsLag is the age of the oldest block that has yet to be compared. It needs s.mu.
+func (s *Sweeper) streamsLag(now time.Time) (lag time.Duration) {
+	for _, f := range s.followers {
+		if st := &f.stream; st.share != (protocol.Share{}) && !st.through.IsZero() {
+			lag = max(lag, now.Sub(st.through))
+		}
+	}
+	return lag
 }
 
 // steering is what the partitions were last given out by.
@@ -140,42 +162,81 @@ func (s *Sweeper) awaitAgain(share *protocol.Share, now time.Time) {
 	}
 }
 
+// fetched is a page, with the share that it was asked for.
+type fetched struct {
+	protocol.StreamPage
+	asked time.Time
+	share protocol.Share
+	// hasHole says that some of the share's blocks have been left out since the last page.
+	hasHole bool
+}
+
 // followBlocks reads a node's stream. It does so with an empty share too, so that the node is ready to stand in for another.
 func (s *Sweeper) followBlocks(ctx context.Context, st *stream, peer *wire.Peer) {
 	pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels("call", "stream")))
-	var after protocol.Cursor
-	for pause := streamEvery; wait.For(ctx, pause) == nil; {
+	pages := make(chan fetched) // one is fetched while the last is compared
+	go func() {
+		defer close(pages)
+		s.fetchPages(ctx, st, peer, pages)
+	}()
+	for page := range pages {
+		s.compareAll(ctx, page.Blocks, page.asked)
 		s.mu.Lock()
-		if st.gained || !s.streaming {
-			after, st.gained = protocol.Cursor{}, false
+		if st.through = page.asked.Add(-page.Behind); page.hasHole {
+			s.awaitAgain(&page.share, time.Now())
 		}
-		request, streaming := protocol.StreamRequest{Share: st.share, After: after, Back: streamBack}, s.streaming
 		s.mu.Unlock()
-		if pause = streamEvery; !streaming {
+	}
+}
+
+func (s *Sweeper) fetchPages(ctx context.Context, st *stream, peer *wire.Peer, pages chan<- fetched) {
+	var request protocol.StreamRequest
+	for pause := streamEvery; wait.For(ctx, pause) == nil; {
+		pause = streamEvery
+		s.mu.Lock()
+		streaming := s.streaming
+		request = st.nextRequest(request, streaming)
+		s.mu.Unlock()
+		if !streaming {
 			continue
 		}
-		asked := time.Now()
+		asked, hadPlace := time.Now(), request.After != protocol.Cursor{}
 		page, err := call(ctx, peer, protocol.Stream, request)
 		s.mu.Lock()
 		if st.failing = err != nil; !st.failing {
 			st.within = page.Within
 		}
-		hasRestarted := page.Next.Life != after.Life && after != protocol.Cursor{}
-		if st.failing || hasRestarted {
+		if hasRestarted := hadPlace && page.Next.Life != request.After.Life; st.failing || hasRestarted {
 			st.steadyAt = time.Now().Add(streamBack)
 		}
 		s.mu.Unlock()
 		if err != nil {
+			request.Back = streamBack
 			continue
 		}
-		s.compareAll(ctx, page.Blocks, asked)
-		s.mu.Lock()
-		if st.through = asked.Add(-page.Behind); !page.Continues && after != (protocol.Cursor{}) {
-			s.awaitAgain(&request.Share, time.Now())
-		}
-		s.mu.Unlock()
-		if after = page.Next; page.Behind > 0 {
+		pages <- fetched{page, asked, request.Share, hadPlace && !page.Continues}
+		if request.After, request.Back = page.Next, streamBack; page.Behind > 0 {
 			pause = 0
 		}
 	}
+}
+
+// nextRequest follows the last with the share as it is now. It needs Sweeper.mu.
+func (st *stream) nextRequest(last protocol.StreamRequest, streaming bool) protocol.StreamRequest {
+	if !streaming {
+		return protocol.StreamRequest{Back: streamBack}
+	}
+	next := last
+	if next.Share = st.share; st.gainedFrom.IsZero() {
+		next.Back = cmp.Or(next.Back, streamBack)
+		return next
+	}
+	// Its own partitions go on from where they were, though that may be further back still.
+	next.After, next.Had, next.HadThrough = protocol.Cursor{}, last.Share, last.After
+	next.Back = streamBack
+	if last.After != (protocol.Cursor{}) {
+		next.Back = max(time.Since(st.gainedFrom), time.Since(st.through)+blockGrace)
+	}
+	st.gainedFrom = time.Time{}
+	return next
 }

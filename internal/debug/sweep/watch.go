@@ -124,13 +124,25 @@ func (r *room) noteChange(now time.Time) {
 	}
 }
 
+// passesToStream gives up a visit that was planned before the stream began, as when many rooms wake at once. It needs s.mu.
+func (s *Sweeper) passesToStream(r *room) bool {
+	if !r.hasOnlyChanged || !s.leavesToStream(r) {
+		return false
+	}
+	if r.changed.After(r.covered) {
+		r.awaitBlock(later(r.unswept, r.covered.Add(-feedDelay)))
+	}
+	r.unswept, r.hasOnlyChanged = time.Time{}, false
+	return true
+}
+
 // visitSoon sees that a visit begins after now. It needs s.mu.
 func (s *Sweeper) visitSoon(r *room, l *lane, why string, now time.Time) {
 	s.streamed.referrals[why]++
 	if s.options.Log.Enabled(context.Background(), slog.LevelDebug) {
 		s.options.Log.Debug("a room needs a visit", "room", r.name, "why", why)
 	}
-	r.heardOf, r.unswept, r.deferred = now, cmp.Or(r.unswept, r.deferred, now), time.Time{}
+	r.heardOf, r.unswept, r.deferred, r.hasOnlyChanged = now, cmp.Or(r.unswept, r.deferred, now), time.Time{}, false
 	switch {
 	case r.failures > 0:
 	case l == &s.alarmed && r.inLane && r.began.IsZero():
@@ -337,8 +349,10 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 
 // markIfDue waits for a room's replays, which spare the visit its own. It needs s.mu.
 func (s *Sweeper) markIfDue(r *room, now time.Time) {
-	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && s.owesMarks(r, now) {
-		s.visitSoon(r, &s.quiet, marksDue, now)
+	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && !r.awaitsUpkeep && s.owesMarks(r, now) {
+		s.streamed.referrals[marksDue]++
+		r.awaitsUpkeep, s.upkeep.queue = true, append(s.upkeep.queue, r)
+		signal(s.upkeep.ready)
 	}
 }
 

@@ -3,6 +3,7 @@ package day
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -57,6 +58,9 @@ type Phase struct {
 	Work    map[string]float64 `json:"work"`
 	Metrics map[string]float64 `json:"metrics"`
 
+	// Sweeping has how much the sweepers' counters grew, and the greatest value of each of their gauges.
+	Sweeping map[string]float64 `json:"sweeping"`
+
 	from, to time.Duration // after the warm-up's start
 	mu       sync.Mutex
 }
@@ -93,7 +97,10 @@ func (r *run) measure(ctx context.Context, name string, ends time.Duration) *Pha
 	defer cancel()
 	var watching sync.WaitGroup
 	watching.Go(func() { p.SendersLate = timeOversleeping(ctx) })
-	watching.Go(func() { p.SweeperLag = r.watchSweepers(ctx) })
+	watching.Go(func() {
+		p.Sweeping = r.watchSweepers(ctx)
+		p.SweeperLag = p.Sweeping["lag_seconds"]
+	})
 	if r.ProfilesTo != "" {
 		watching.Go(func() { r.profileSenders(ctx, number) })
 		for _, sweeper := range r.cluster.Sweepers {
@@ -176,14 +183,27 @@ func (r *run) moment(at time.Duration) Moment {
 	return m
 }
 
-// watchSweepers returns their longest lag, in seconds.
-func (r *run) watchSweepers(ctx context.Context) (lag float64) {
-	for wait.For(ctx, time.Second) == nil {
-		for _, sweeper := range r.cluster.Sweepers {
-			lag = max(lag, scrape(ctx, sweeper)["splitpoint_sweeper_lag_seconds"])
+// watchSweepers returns a Phase's Sweeping.
+func (r *run) watchSweepers(ctx context.Context) map[string]float64 {
+	watched, last := map[string]float64{}, make([]map[string]float64, len(r.cluster.Sweepers))
+	for ok := true; ok; ok = wait.For(ctx, time.Second) == nil {
+		for i, sweeper := range r.cluster.Sweepers {
+			metrics := scrape(ctx, sweeper)
+			for name, value := range metrics {
+				switch short, isSweepers := strings.CutPrefix(name, "splitpoint_sweeper_"); {
+				case !isSweepers:
+				case !strings.Contains(name, "_total"):
+					watched[short] = max(watched[short], value)
+				case last[i] != nil:
+					watched[short] += max(value-last[i][name], 0)
+				}
+			}
+			if metrics != nil {
+				last[i] = metrics
+			}
 		}
 	}
-	return lag
+	return watched
 }
 
 // timeOversleeping finds how late this process wakes.

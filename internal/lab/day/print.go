@@ -25,6 +25,7 @@ func (f *Figures) Print(out io.Writer) error {
 	f.printSteps(w, "Where a page's time goes", func(p *Phase) map[string]Times { return p.PageSteps })
 	f.printSteps(w, "Where a healthy room's goes", func(p *Phase) map[string]Times { return p.AgreeSteps })
 	f.printWork(w)
+	f.printSweeping(w)
 	f.printSummary(w)
 	return w.Flush()
 }
@@ -118,6 +119,34 @@ func (f *Figures) printWork(w io.Writer) {
 			}
 		}
 	}
+}
+
+// printSweeping says how far the stream lagged, and what the visits were for.
+func (f *Figures) printSweeping(w io.Writer) {
+	row := func(title, metric string) {
+		f.printRow(w, "  "+render.Line(title), func(p *Phase) string { return fmt.Sprintf("%.0f", p.Sweeping[metric]) })
+	}
+	sums := map[string]float64{}
+	for _, p := range f.Phases {
+		for metric, value := range p.Sweeping {
+			sums[metric] += value
+		}
+	}
+	rows := func(title, family string) {
+		for _, metric := range largestFirst(sums) {
+			if label, isOfFamily := strings.CutPrefix(metric, family+"{"); isOfFamily && sums[metric] > 0 {
+				row(title+strings.TrimSuffix(label, "}"), metric)
+			}
+		}
+	}
+	f.printRow(w, "\nThe sweeper's work", func(p *Phase) string { return p.Name })
+	row("records streamed", "streamed_records_total")
+	row("the stream's longest lag, s", "stream_lag_seconds")
+	row("events that visits passed", "events_total")
+	row("replays", "replayed_total")
+	rows("visits: ", "lane_visits_total")
+	rows("longest queue: ", "lane_rooms")
+	rows("why: ", "referrals_total")
 }
 
 func (f *Figures) printSummary(w io.Writer) {

@@ -12,6 +12,7 @@ type Class uint8
 const (
 	Opening Class = iota // what a coordinator needs to open or close logs
 	Page                 // someone's question
+	Stream               // new blocks for a sweeper. Behind its visits' reads they would be late, and each late one causes a visit
 	CatchUp              // repair that a node needs to vote, that follows a loss, or that is overdue
 	Poll                 // a sweeper's heads. Behind its reads they would time out, and the node would seem to be down
 	Sweep
@@ -53,10 +54,11 @@ const (
 	never = math.MaxInt64
 )
 
-// The floors below Page leave capture two thirds of the node, even if all are taken. See journal/one-scheduler.md.
+// The floors below Page leave capture over half of the node, even if all are taken. See journal/one-scheduler.md.
 var rules = [classes]rule{
 	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
 	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.25, isAwaited: true},
+	Stream:  {name: "stream", queue: 200 * ms, packTime: 2000 * ms, floor: 0.10},
 	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.20},
 	Poll:    {name: "poll", queue: 80 * ms, packTime: 2000 * ms, floor: 0.02},
 	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.05},
