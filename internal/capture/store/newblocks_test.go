@@ -92,3 +92,22 @@ func TestOnlyTheRoomsThatAreReadGetTheirBlocksSooner(t *testing.T) {
 		Equal(t, "the blocks of a room that has just found a reader", len(read("three", "other")), 1)
 	})
 }
+
+func TestAReaderThatGoesBackIsSparedTheBlocksThatItHas(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s := openWithFeed(t, vfs.NewMem(), 3)
+		file := func(pos history.Pos) {
+			put(t, s, packtest.NewLog("had", "a", 1, 10).Run(1, pos, pos), packtest.NewLog("gained", "a", 1, 10).Run(1, pos, pos))
+			Check(s.Flush(t.Context()))
+		}
+		file(1)
+		want := BlocksWanted{Back: time.Minute, Rooms: func(room string) bool { return room == "had" }, Count: 10, Bytes: 1 << 20}
+		want.Had, want.HadThrough, want.Rooms = want.Rooms, Must(s.NewBlocks(want)).Next, anyRoom
+		file(2)
+		blocks := map[string]int{}
+		for _, b := range Must(s.NewBlocks(want)).Blocks {
+			blocks[b.Room]++
+		}
+		Equal(t, "the blocks", blocks, map[string]int{"had": 1, "gained": 2})
+	})
+}

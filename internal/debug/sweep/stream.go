@@ -61,13 +61,19 @@ func (st *stream) gain(from *stream, now time.Time) {
 	}
 }
 
-// steerStreams gives each of our partitions to a home's stream, or to none. It needs s.mu.
-func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
-	m, least := s.options.Cluster.Map(), cmp.Or(s.options.StreamFrom, DefaultStreamFrom)
+// wantsStreams needs s.mu.
+func (s *Sweeper) wantsStreams(activeRooms int) bool {
+	least := cmp.Or(s.options.StreamFrom, DefaultStreamFrom)
 	if s.streaming {
 		least = (least + 1) / 2
 	}
-	if s.streaming = s.options.Watcher != nil && m.Level >= protocol.StreamLevel && activeRooms >= least; !s.streaming && s.streamOf == nil {
+	return s.options.Watcher != nil && s.options.Cluster.Map().Level >= protocol.StreamLevel && activeRooms >= least
+}
+
+// steerStreams gives each of our partitions to a home's stream, or to none. It needs s.mu.
+func (s *Sweeper) steerStreams(activeRooms int, now time.Time) {
+	m := s.options.Cluster.Map()
+	if s.streaming = s.wantsStreams(activeRooms); !s.streaming && s.streamOf == nil {
 		return
 	} else if s.streamOf == nil {
 		s.streamOf = new([cluster.Partitions]*stream)

@@ -341,3 +341,14 @@ func TestWithFewRoomsEachIsVisitedAgain(t *testing.T) {
 		w.wantSplits(rooms[0])
 	})
 }
+
+func TestRoomsThatWakeTogetherAreLeftToTheStream(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		rooms = append(rooms, roomNames(150)[len(rooms):]...)
+		w.count(rooms, 2*blockEvery)
+		time.Sleep(time.Minute) // which ends the stream
+		before := w.visitsTo(rooms...)
+		w.count(rooms, 3*blockEvery)
+		Equal(t, "visits", w.visitsTo(rooms...), before)
+	})
+}
