@@ -19,6 +19,7 @@ const (
 	serveReducer = "serve-reducer"
 	// answersFD keeps the answers apart from whatever the program prints.
 	answersFD = 3
+	heapFloor = 16 << 20
 )
 
 func newServeReducer(app *App) *cobra.Command {
@@ -27,6 +28,8 @@ func newServeReducer(app *App) *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			// On so small a heap the collector would run after every thousand replays. This is never touched, and so costs no memory.
+			defer runtime.KeepAlive(make([]byte, heapFloor))
 			return process.Serve(app.Reducer, app.Stdin, os.NewFile(answersFD, "answers"))
 		},
 	}

@@ -32,9 +32,7 @@ type comparison struct {
 	gone    []tally
 
 	spelling
-	leaving    leaving
-	valueIndex numbering
-	valueItems []value // by those numbers
+	leaving
 }
 
 // tally stands for the set of a key's events that a log has.
@@ -95,7 +93,7 @@ func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (
 				isLoaded, err = true, c.read(b)
 			}
 			if err == nil && a.taken[i] < x.Len() {
-				err = c.takeSpan(x, c.cursors[i], &a.taken[i])
+				err = c.takeSpan(x, c.cursors[i], &a.taken[i], nil)
 			}
 			if err != nil && !errors.Is(err, errWaits) {
 				return false, err
@@ -106,6 +104,7 @@ func (c *comparison) compare(r *Room, a *Arrival, now time.Time, out *Outcome) (
 	}
 	if isLoaded {
 		c.keepOriginals()
+		c.keepValues()
 	}
 	return isDone, nil
 }
@@ -142,6 +141,7 @@ func (c *comparison) read(b *block.Block) error {
 	if c.outline.Reset(); c.outline.Read(b, nil) != nil {
 		return errUnreadable
 	}
+	c.indexValues()
 	return c.load(b.Extents)
 }
 
@@ -162,7 +162,7 @@ func (c *comparison) load(spans []block.Extent) error {
 	for i := range o.Keys {
 		c.keyOf = append(c.keyOf, c.keyIndex.number(o.Keys[i].Hash))
 	}
-	c.leaving = leaving{texts: cleared(c.leaving.texts, len(c.keyIndex.hashes))}
+	c.left, c.forgets = cleared(c.left, len(o.Keys)), false
 	c.eventIndex.reset(len(c.events) + len(o.Events))
 	for i := range c.events {
 		c.eventIndex.number(digestOf(c.events[i].Dot))
@@ -233,7 +233,8 @@ func (c *comparison) sumsOf(l *lane) []tally {
 	return c.sums[l]
 }
 
-func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
+// takeSpan holds the lane's state to any checkpoints that it is given.
+func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int, checkpoints []history.Checkpoint) error {
 	for range *taken {
 		at = c.next(at)
 	}
@@ -259,6 +260,12 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int) error {
 		c.noteLeft(l, at)
 		*taken++
 		c.out.Records++
+		if len(checkpoints) > 0 && checkpoints[0].Pos == l.pos {
+			if checkpoints[0].State.Lo != l.state {
+				return errUnspelled
+			}
+			checkpoints = checkpoints[1:]
+		}
 	}
 	l.chain = x.Chain
 	return nil

@@ -14,6 +14,16 @@ func (n *numbering) reset(most int) {
 	n.slots, n.hashes = cleared(n.slots, 2<<bits.Len(uint(most))), n.hashes[:0]
 }
 
+// makeRoom does so for one more hash than it has.
+func (n *numbering) makeRoom() {
+	if hashes := n.hashes; 2*len(hashes) >= len(n.slots) {
+		n.reset(2 * len(hashes))
+		for _, hash := range hashes {
+			n.number(hash)
+		}
+	}
+}
+
 func (n *numbering) slot(hash uint64) *int32 {
 	for i, mask := hash, uint64(len(n.slots)-1); ; i++ {
 		if slot := &n.slots[i&mask]; *slot == 0 || n.hashes[*slot-1] == hash {

@@ -70,14 +70,38 @@ func TestShortBlocksGoOnFromASeed(t *testing.T) {
 	Equal(t, "warming or waiting", r.Warming() || !r.WaitsSince().IsZero(), false)
 }
 
-func TestAWrongValueIsNeverSpelledIntoARecord(t *testing.T) {
-	a, r := shortened(arrivalsOf(sim.Config{Events: 500, Rate: 5, Keys: 3}), 1000), new(Room)
-	takeAll(t, r, a[:1])
-	for _, item := range r.values.items {
-		r.values.text[item.to-1] ^= 1
+func TestAValueThatIsWrongOrLostRaisesAnAlarm(t *testing.T) {
+	spoilers := map[string]func(*values){
+		"sound": func(*values) {},
+		"lost":  func(v *values) { v.items = nil },
+		"wrong": func(v *values) {
+			for _, item := range v.items {
+				v.text[item.to-1] ^= 1
+			}
+		},
 	}
-	if _, err := take(r, a[1], kv.Reducer{}); !errors.Is(err, errUnspelled) {
-		t.Errorf("got %v", err)
+	for name, spoil := range spoilers {
+		arrivals, progress := arrivalsOf(sim.Config{Events: 500, Rate: 5, Keys: 3})[:2], map[string]*history.Progress{}
+		for i := range arrivals {
+			spans := Must(block.Decode(arrivals[i].Block))
+			for j, span := range spans {
+				if i == 0 {
+					progress[span.Replica] = Must(history.Resume(new(history.Origins), history.Checkpoint{}))
+				}
+				for k := range span.Records {
+					Must(progress[span.Replica].Advance(&span.Records[k]))
+				}
+				if i == 1 {
+					spans[j].Checkpoints = []history.Checkpoint{progress[span.Replica].Checkpoint(span.Chain)}
+				}
+			}
+			arrivals[i].Block = Must(block.Append(nil, "room", spans))
+		}
+		a, r := shortened(arrivals, 1000), new(Room)
+		takeAll(t, r, a[:1])
+		spoil(&r.values)
+		_, err := take(r, a[1], kv.Reducer{})
+		Equal(t, name, errors.Is(err, errUnspelled), name != "sound")
 	}
 }
 

@@ -1,7 +1,7 @@
 package calm
 
 import (
-	"bytes"
+	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -14,40 +14,19 @@ import (
 const maxValueBytes = 64 << 20
 
 // values has what each log has left under each key since its last multiple of short.Reach, which its short records may
-// rest on. Logs that agree share a value. Nothing here is trusted, since what is spelled out must match its chain.
+// rest on. Logs that agree share a value.
 type values struct {
 	items []value // in the order of their bytes
 	text  []byte
 }
 
 type value struct {
-	key, lanes uint64 // its name's hash, and a bit for each lane that has it
-	from, to   uint32
+	key, hash uint64 // of its name, and as in block.Texts
+	lanes     uint64 // a bit for each that has it
+	from, to  uint32
 }
 
 func (v *values) bytes() int { return cap(v.text) + cap(v.items)*int(unsafe.Sizeof(value{})) }
-
-func (v *values) add(key, lanes uint64, text []byte) {
-	if len(v.text)+len(text) > cap(v.text) { // append would leave much unused, in each of many rooms
-		v.text = append(make([]byte, 0, (len(v.text)+len(text))*9/8), v.text...)
-	}
-	v.items = append(v.items, value{key, lanes, uint32(len(v.text)), uint32(len(v.text) + len(text))})
-	v.text = append(v.text, text...)
-}
-
-// compact drops the values that no lane has any more.
-func (v *values) compact() {
-	kept, end := v.items[:0], uint32(0)
-	for _, item := range v.items {
-		if item.lanes == 0 {
-			continue
-		} else if item.from > end {
-			item.from, item.to = end, end+uint32(copy(v.text[end:], v.text[item.from:item.to]))
-		}
-		kept, end = append(kept, item), item.to
-	}
-	v.items, v.text = kept, v.text[:end]
-}
 
 // bitOf gives a lane its place in value.lanes. Once all are taken, the retired lanes give up theirs, and their values.
 func (r *Room) bitOf(l *lane) uint64 {
@@ -75,77 +54,137 @@ func (r *Room) bitOf(l *lane) uint64 {
 
 // sowValues takes those of a seed.
 func (r *Room) sowValues(l *lane, left short.Values, known map[uint64]int) {
+	v := &r.values
 	for name, text := range left {
 		key := xxh3.HashString(name)
-		if i, found := known[key]; found && bytes.Equal(r.values.text[r.values.items[i].from:r.values.items[i].to], text) {
-			r.values.items[i].lanes |= r.bitOf(l)
+		hash := block.ValueHash(key, text)
+		if i, found := known[hash]; found {
+			v.items[i].lanes |= r.bitOf(l)
 		} else if len(text) > 0 {
-			known[key] = len(r.values.items)
-			r.values.add(key, r.bitOf(l), text)
+			known[hash] = len(v.items)
+			v.items = append(v.items, value{key, hash, r.bitOf(l), uint32(len(v.text)), uint32(len(v.text) + len(text))})
+			v.text = append(v.text, text...)
 		}
 	}
 }
 
-// leaving is what a lane's records in the outline have left, by the numbers of keyIndex.
+// leaving is the working memory for what the records of one outline leave.
 type leaving struct {
-	texts   []block.Text // 1 plus each, or zero
-	forgets bool         // all that it had before
+	// A key's values form a list, which begins in firstValue under its number in valueIndex. Each ends with -1.
+	valueIndex            numbering
+	firstValue, nextValue []int32
+	// Until keepValues, the new values are in the outline, and are listed after the room's.
+	fresh      []value
+	freshTexts []block.Text
+
+	// These are of the span that is being taken.
+	left    []block.Text // by the outline's keys: 1 plus each, or zero
+	forgets bool         // all that its lane had before
+}
+
+// indexValues comes before an outline is taken.
+func (c *comparison) indexValues() {
+	items := c.values.items
+	c.valueIndex.reset(len(items))
+	c.firstValue, c.nextValue, c.fresh, c.freshTexts = c.firstValue[:0], c.nextValue[:0], c.fresh[:0], c.freshTexts[:0]
+	for i := range items {
+		c.listValue(items[i].key)
+	}
+}
+
+// listValue puts the next value in its key's list.
+func (c *comparison) listValue(key uint64) {
+	c.valueIndex.makeRoom()
+	number := c.valueIndex.number(key)
+	if int(number) == len(c.firstValue) {
+		c.firstValue = append(c.firstValue, -1)
+	}
+	c.nextValue, c.firstValue[number] = append(c.nextValue, c.firstValue[number]), int32(len(c.nextValue))
+}
+
+func (c *comparison) firstValueOf(key uint64) int32 {
+	if number, found := c.valueIndex.find(key); found {
+		return c.firstValue[number]
+	}
+	return -1
+}
+
+func (c *comparison) valueAt(i int32) *value {
+	if kept := int32(len(c.values.items)); i >= kept {
+		return &c.fresh[i-kept]
+	}
+	return &c.values.items[i]
 }
 
 // noteLeft takes in a record that its lane has just passed.
 func (c *comparison) noteLeft(l *lane, at cursor) {
 	if l.pos == short.Earliest(l.pos) {
-		c.leaving.forgets = true
-		clear(c.leaving.texts)
+		c.forgets = true
+		clear(c.left)
 	}
 	if c.extraAt(at).Kind == history.Event {
 		for i, key := range c.outline.KeysOf(c.eventAt(at)) {
-			c.leaving.texts[c.keyOf[key]] = c.outline.Uses[int(at.use)+i].After + 1
+			c.left[key] = c.outline.Uses[int(at.use)+i].After + 1
 		}
 	}
 }
 
-// keepLeft moves what has been noted to the room's values.
+// keepLeft gives a lane the values that have been noted.
 func (c *comparison) keepLeft(l *lane) {
-	v, bit, texts := &c.values, c.bitOf(l), c.leaving.texts
-	const isKept = block.Absent + 1 // and so needs no new value, as an absent one doesn't
-	for i := range v.items {
-		item := &v.items[i]
-		number, found := c.keyIndex.find(item.key)
-		switch {
-		case found && texts[number] > isKept && bytes.Equal(v.text[item.from:item.to], c.outline.Bytes(texts[number]-1)):
-			item.lanes, texts[number] = item.lanes|bit, isKept
-		case found && texts[number] > 0, c.leaving.forgets:
-			item.lanes &^= bit
-		}
+	isNew := l.valueBit == 0 // its bit may have been a retired lane's
+	bit := c.bitOf(l)
+	for i := 0; i < len(c.nextValue) && (c.forgets || isNew); i++ {
+		c.valueAt(int32(i)).lanes &^= bit
 	}
-	v.compact()
-	for number, text := range texts {
-		if text > isKept {
-			v.add(c.keyIndex.hashes[number], bit, c.outline.Bytes(text-1))
+	for number, text := range c.left {
+		if text == 0 {
+			continue
 		}
-	}
-	c.leaving.forgets = false
-	clear(texts)
-}
-
-// valuesOf returns a function that finds a lane's values, until the next call.
-func (c *comparison) valuesOf(l *lane) func(key string) []byte {
-	c.valueIndex.reset(len(c.values.items))
-	c.valueItems = c.valueItems[:0]
-	if l != nil {
-		bit := c.bitOf(l)
-		for _, item := range c.values.items {
-			if item.lanes&bit != 0 && int(c.valueIndex.number(item.key)) == len(c.valueItems) {
-				c.valueItems = append(c.valueItems, item)
+		key, hash, isKept := c.outline.Keys[number].Hash, c.outline.Hash(text-1), text-1 == block.Absent
+		for i := c.firstValueOf(key); i >= 0; i = c.nextValue[i] {
+			if item := c.valueAt(i); item.hash == hash {
+				item.lanes, isKept = item.lanes|bit, true
+			} else {
+				item.lanes &^= bit
 			}
 		}
-	}
-	return func(key string) []byte {
-		number, found := c.valueIndex.find(xxh3.HashString(key))
-		if !found {
-			return nil
+		if !isKept {
+			c.fresh, c.freshTexts = append(c.fresh, value{key: key, hash: hash, lanes: bit}), append(c.freshTexts, text-1)
+			c.listValue(key)
 		}
-		return c.values.text[c.valueItems[number].from:c.valueItems[number].to]
 	}
+	c.forgets = false
+	clear(c.left)
+}
+
+// keepValues copies the new values out of the outline, in place of those that no lane has any more.
+func (c *comparison) keepValues() {
+	v := &c.values
+	kept, end := v.items[:0], uint32(0)
+	for _, item := range v.items {
+		if item.lanes == 0 {
+			continue
+		} else if item.from > end {
+			item.from, item.to = end, end+uint32(copy(v.text[end:], v.text[item.from:item.to]))
+		}
+		kept, end = append(kept, item), item.to
+	}
+	size := 0
+	for _, text := range c.freshTexts {
+		size += len(c.outline.Bytes(text))
+	}
+	v.items, v.text = withRoom(kept, len(c.fresh)), withRoom(v.text[:end], size)
+	for i, item := range c.fresh {
+		item.from, v.text = uint32(len(v.text)), append(v.text, c.outline.Bytes(c.freshTexts[i])...)
+		item.to = uint32(len(v.text))
+		v.items = append(v.items, item)
+	}
+}
+
+// withRoom returns items with room for some more, and little besides: there are many rooms.
+func withRoom[T any](items []T, more int) []T {
+	if needed := len(items) + more; cap(items) < needed || cap(items) > 3*needed+64 {
+		return append(slices.Grow([]T(nil), needed+needed/4), items...)
+	}
+	return items
 }

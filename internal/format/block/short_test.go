@@ -48,6 +48,9 @@ func FuzzShortBlock(f *testing.F) {
 		}
 		b.Weight()
 		batch, err := b.Batch()
+		if o := new(block.Outline); err == nil && o.ReadShort(batch, batch.Spans, noneLeft) == nil {
+			describe(o)
+		}
 		for i := 0; err == nil && i < len(batch.Spans); i++ {
 			var lacking short.LookBack
 			lacking.Need(batch, batch.Spans[i].Records, nil)
@@ -59,12 +62,14 @@ func FuzzShortBlock(f *testing.F) {
 	})
 }
 
+func noneLeft(int, uint64) ([]byte, uint64) { return nil, 0 }
+
 // describe spells an outline out, so that two can be compared whatever their texts' numbers.
 func describe(o *block.Outline) (lines []string) {
 	uses := o.Uses
 	for _, cell := range o.Cells {
 		e := &o.Events[cell]
-		line := fmt.Sprint(cell, e.OutlineDot, o.ParentsOf(e), e.Spans, string(o.Bytes(e.Payload)))
+		line := fmt.Sprint(e.OutlineDot, o.ParentsOf(e), string(o.Bytes(e.Payload)))
 		for _, id := range o.KeysOf(e) {
 			k, use := o.Keys[id], uses[0]
 			line += fmt.Sprint(id, k.Name, k.Hash, k.Spans, k.Found, string(o.Bytes(use.Before)), o.Hash(use.Before), string(o.Bytes(use.After)), o.Hash(use.After))
@@ -75,15 +80,15 @@ func describe(o *block.Outline) (lines []string) {
 	return append(lines, fmt.Sprint(o.Origins, o.Extras))
 }
 
-func TestAnOutlineOfSpansIsThatOfTheirBlock(t *testing.T) {
+func TestAnOutlineOfABatchIsThatOfItsRecords(t *testing.T) {
 	encoded, _ := shortBlock(1200)
 	batch, speller := Must(Must(block.Open(encoded)).Batch()), new(short.Speller)
-	spans := []history.Span{packtest.NewLog("r", "c", 2, 30).Span(1, 3, 30)}
+	var spans []history.Span
 	for i := range batch.Spans {
 		spans = append(spans, speller.Spell(batch, &batch.Spans[i], short.Values{}.Get)...)
 	}
 	var got, want block.Outline
-	Check(got.ReadSpans(spans))
+	Check(got.ReadShort(batch, batch.Spans, noneLeft))
 	Check(want.Read(Must(block.Open(Must(block.Append(nil, "r", spans)))), nil))
 	Equal(t, "outline", describe(&got), describe(&want))
 }
