@@ -262,7 +262,7 @@ func (c *comparison) takeSpan(x *block.Extent, at cursor, taken *int, checkpoint
 		c.out.Records++
 		if len(checkpoints) > 0 && checkpoints[0].Pos == l.pos {
 			if checkpoints[0].State.Lo != l.state {
-				return errUnspelled
+				return errStated
 			}
 			checkpoints = checkpoints[1:]
 		}

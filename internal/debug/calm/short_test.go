@@ -71,16 +71,18 @@ func TestShortBlocksGoOnFromASeed(t *testing.T) {
 }
 
 func TestAValueThatIsWrongOrLostRaisesAnAlarm(t *testing.T) {
-	spoilers := map[string]func(*values){
-		"sound": func(*values) {},
-		"lost":  func(v *values) { v.items = nil },
-		"wrong": func(v *values) {
-			for _, item := range v.items {
-				v.text[item.to-1] ^= 1
+	spoilers := map[error]func(*Room){
+		nil:          func(*Room) {},
+		errUnspelled: func(r *Room) { r.values.items = nil },
+		errStated:    func(r *Room) { r.lanes[0].state++ },
+		errTwoValues: func(r *Room) {
+			for i, item := range r.values.items {
+				r.values.text[item.to-1] ^= 1
+				r.values.items[i].hash = block.ValueHash(item.key, r.values.text[item.from:item.to])
 			}
 		},
 	}
-	for name, spoil := range spoilers {
+	for want, spoil := range spoilers {
 		arrivals, progress := arrivalsOf(sim.Config{Events: 500, Rate: 5, Keys: 3})[:2], map[string]*history.Progress{}
 		for i := range arrivals {
 			spans := Must(block.Decode(arrivals[i].Block))
@@ -99,9 +101,10 @@ func TestAValueThatIsWrongOrLostRaisesAnAlarm(t *testing.T) {
 		}
 		a, r := shortened(arrivals, 1000), new(Room)
 		takeAll(t, r, a[:1])
-		spoil(&r.values)
-		_, err := take(r, a[1], kv.Reducer{})
-		Equal(t, name, errors.Is(err, errUnspelled), name != "sound")
+		spoil(r)
+		if _, err := take(r, a[1], kv.Reducer{}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }
 
