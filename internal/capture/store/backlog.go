@@ -1,7 +1,6 @@
 package store
 
 import (
-	"container/heap"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +10,9 @@ import (
 
 // recordCost is what a record costs to replay apart from its bytes, in bytes that cost as much.
 const recordCost = 300
+
+// mostBusyRooms keeps a large fleet's rooms from counting as busy, since a node that carries one has no time to spare.
+const mostBusyRooms = 64
 
 // backlog knows the drafts: how much memory they take, which is to become a
 // block next, and how much of the write-ahead log they still depend on.
@@ -27,10 +29,11 @@ type backlog struct {
 	bytes   atomic.Int64
 	leaving atomic.Int64 // bytes of the drafts that are becoming blocks. It changes under mu
 	clock   atomic.Int64
+	records atomic.Int64  // that have come since the store was opened
 	wake    chan struct{} // tells the regrouper to look
 
 	mu      sync.Mutex
-	waiting dueHeap
+	waiting dueLine
 	young   []youngDraft // in the order that they began (newblocks_drafts.go)
 	ready   []*draft
 	sealed  int            // drafts so far
@@ -42,7 +45,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory / 2, horizon: options.Memory * 4, ticked: time.Now(),
+		limit: options.Memory / 2, horizon: options.Memory * 4, waiting: newDueLine(options.Memory * 4), ticked: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -103,14 +106,14 @@ func (b *backlog) oldestPin(next func() uint64) uint64 {
 func (b *backlog) enlist(d *draft, commit uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	d.pin, d.began = commit, b.clock.Load()
+	d.pin, d.began, d.recordsBefore = commit, b.clock.Load(), b.records.Load()
 	b.pins[commit]++
 	spread := b.horizon / 8
 	if !d.room.sealedOne {
 		spread = b.horizon * 7 / 8
 	}
 	b.young = append(b.young, youngDraft{d, time.Now()})
-	heap.Push(&b.waiting, due{b.clock.Load() + b.horizon - b.jitter.Int64N(spread), d})
+	b.waiting.add(d, d.began, b.horizon-b.jitter.Int64N(spread))
 }
 
 // repin makes a draft depend on an earlier commit. It needs the room's lock.
@@ -126,7 +129,8 @@ func (b *backlog) repin(d *draft, commit uint64) {
 func (b *backlog) queue(d *draft) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	d.busy = d.records >= smallDraft && b.clock.Load()-d.began < b.horizon/2
+	filledEarly := d.records >= smallDraft && b.clock.Load()-d.began < b.horizon/2
+	d.busy = filledEarly && b.records.Load()-d.recordsBefore <= mostBusyRooms*int64(d.records)
 	b.ready, b.sealed = append(b.ready, d), b.sealed+1
 	b.leaving.Add(d.counted)
 	b.poke()
@@ -136,10 +140,12 @@ func (b *backlog) queue(d *draft) {
 func (b *backlog) nextDue(now int64, all bool) *draft {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving.Load() <= b.limit*7/8) {
+	at, waits := b.waiting.first()
+	isDue, needsMemory := at <= now && b.running.Load(), b.bytes.Load()-b.leaving.Load() > b.limit*7/8
+	if !waits || (!all && !isDue && !needsMemory) {
 		return nil
 	}
-	return heap.Pop(&b.waiting).(due).draft
+	return b.waiting.take()
 }
 
 // pressure is how much sealed drafts take of the memory that is kept for them, from 0 to 1.
@@ -199,23 +205,4 @@ func (b *backlog) awaitSealed(ctx, failed context.Context) error {
 	sealed := b.sealed
 	b.mu.Unlock()
 	return b.await(ctx, failed, func() bool { return b.gone >= sealed })
-}
-
-type due struct {
-	at    int64
-	draft *draft
-}
-
-type dueHeap []due
-
-func (h dueHeap) Len() int           { return len(h) }
-func (h dueHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-func (h dueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *dueHeap) Push(x any)        { *h = append(*h, x.(due)) }
-
-func (h *dueHeap) Pop() any {
-	last := len(*h) - 1
-	popped := (*h)[last]
-	(*h)[last], *h = due{}, (*h)[:last]
-	return popped
 }

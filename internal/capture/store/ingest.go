@@ -65,7 +65,6 @@ type ingest struct {
 
 	holes        holes
 	milestones   milestones
-	records      atomic.Int64 // since the store was opened
 	unfounded    atomic.Int64 // likewise, as in Stats
 	worked       atomic.Int64 // the time that turns have taken since measureLoad
 	saturated    atomic.Bool

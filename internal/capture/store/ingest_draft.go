@@ -19,7 +19,7 @@ func (g *ingest) draft(in *intake, runs []pack.Run, pin uint64, replayed bool) (
 			bytes += len(content)
 		}
 	}
-	g.records.Add(int64(records))
+	g.backlog.records.Add(int64(records))
 	g.backlog.clock.Add(int64(bytes + records*recordCost))
 	now := g.clock.uptime()
 	for _, i := range g.drafter.extendTips(in, runs, pin, now) {

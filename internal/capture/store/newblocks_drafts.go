@@ -65,9 +65,9 @@ func (b *backlog) takeGrown(all bool) (drafts []*draft) {
 	for _, y := range b.young {
 		isYoung[y.draft] = true
 	}
-	for _, w := range b.waiting {
-		if !isYoung[w.draft] {
-			drafts = append(drafts, w.draft)
+	for d := range b.waiting.all {
+		if !isYoung[d] {
+			drafts = append(drafts, d)
 		}
 	}
 	return drafts

@@ -61,7 +61,7 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loo
 				loose := Loose{Want: w, Pos: pos, Twin: twins[model]}
 				if loose.Twin == 0 {
 					contents++
-					loose.Content, twins[model], maxBytes = x.contents[model], contents, maxBytes-len(x.contents[model])
+					loose.Content, twins[model], maxBytes = x.content(model), contents, maxBytes-x.contents[model]
 				}
 				take(loose)
 			}

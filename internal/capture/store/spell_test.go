@@ -286,6 +286,18 @@ func TestOnlyABusyRoomsBlocksAreSpelledOutAtOnce(t *testing.T) {
 	})
 }
 
+func TestNoRoomOfALargeFleetIsBusy(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := &shortStore{merging: &merging{Store: Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Level: shortLevel}))}, t: t}, packtest.NewKeyedLog("r", "a", 1, 2048)
+		defer s.Close()
+		s.send(l, 1, 10)
+		s.backlog.records.Add(mostBusyRooms * 2048) // of other rooms
+		s.send(l, 11, 2048)
+		time.Sleep(time.Second)
+		Equal(t, "blocks, and short ones", []int{int(s.Stats().Blocks), s.shortBlocks()}, []int{1, 1})
+	})
+}
+
 func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 400)

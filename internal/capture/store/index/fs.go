@@ -73,7 +73,9 @@ func (x guardedFS) Create(name string, category vfs.DiskWriteCategory) (disk.Fil
 			}
 		}
 		file, err := x.FS.Create(name, category)
-		if err == nil {
+		if err == nil && strings.HasSuffix(name, ".sst") {
+			created = newBufferedTable(file)
+		} else if err == nil {
 			created = file
 		}
 		return err

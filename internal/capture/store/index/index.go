@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/porch"
@@ -84,7 +85,8 @@ func (x *Index) openPebble() error {
 		MaxOpenFiles:       min(porch.FileLimit()/8, 1000),
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions. See brake.
 		MemTableSize: uint64(max(x.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 1 << 20, L0StopWritesThreshold: 1 << 20,
-		L0CompactionThreshold:   16,
+		// In a storm of incidents the index is flushed four times a second, and each compaction writes all of the next level again.
+		L0CompactionThreshold:   40,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{latestSecond.collector, oldestPeriod.collector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: x.backgroundFailed,
@@ -93,6 +95,9 @@ func (x *Index) openPebble() error {
 	}
 	options.Experimental.SpanPolicyFunc = splitTables
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Most of what passes through the upper levels is hashes and marks, and is soon replaced.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	// Pebble's note of its options has no checksum, and a flipped bit there would stop every start.
 	names, _ := x.options.FS.List(x.dir) // Pebble meets the same error
 	for _, name := range names {

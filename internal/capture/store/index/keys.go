@@ -34,7 +34,7 @@ const (
 // splitTables ends a table where the kind of key changes. Saving a few rooms would
 // otherwise give one that spans the index, and compacting that rewrites all between.
 func splitTables(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, border := range []byte{EntryKeys, JournalKeys, PastKeys, FloorKeys, KeepsakeKeys} {
+	for _, border := range []byte{EntryKeys, JournalKeys, FileKeys, PastKeys, FloorKeys, KeepsakeKeys} {
 		if len(start) == 0 || start[0] < border {
 			return pebble.SpanPolicy{}, []byte{border}, nil
 		}
