@@ -112,6 +112,11 @@ func (p *pump) epochAfter(other uint64) uint64 {
 func (w *writer) based() bool { return w.log.recall(wordOffset) > 0 }
 
 func (r *round) open(w *writer, n *news) bool {
+	if w.cover.AwaitsRow(r.now) { // and then most likely a restore, with which the run needs no tail
+		w.busy = true
+		r.resumeLater([]*writer{w})
+		return true
+	}
 	if !w.based() && !r.date(w) {
 		return false
 	}

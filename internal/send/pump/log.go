@@ -55,8 +55,7 @@ type Log struct {
 	savedNumber atomic.Uint64
 	doubted     atomic.Bool       // see Doubt
 	ticket      *registrar.Ticket // nil with no registry
-	hurried     sync.Once
-	writer      writer // the pump's
+	writer      writer            // the pump's
 
 	// Outer is the recorder.Log that holds this one. A dead recorder's log has none.
 	Outer any

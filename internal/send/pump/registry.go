@@ -31,14 +31,13 @@ func (l *Log) AwaitRegistered() error {
 		return nil
 	}
 	r := l.recorder
-	l.hurried.Do(func() { r.loadWaits.Store(true); r.pump.wake() })
-	return l.ticket.Await(r.options.RegistryTimeout)
+	return l.ticket.Await(r.options.RegistryTimeout, func() { r.loadWaits.Store(true); r.pump.wake() })
 }
 
 // KeepRegistering is in place of that, for a run that has a state already.
 func (l *Log) KeepRegistering() {
 	if l.ticket != nil {
-		go func() { _ = l.ticket.Await(registrar.Forever) }() // it fails only once the recorder has stopped
+		go func() { _ = l.ticket.Await(registrar.Forever, func() {}) }() // it fails only once the recorder has stopped
 	}
 }
 
@@ -84,7 +83,7 @@ func (p *pump) resumeOnceCovered(w *writer) {
 	w.busy = true
 	ticket := r.registrar.NewTicket(w.log.id, newTag(w.rounding()), p.epochAfter(w.epoch))
 	p.running.Go(func() {
-		if ticket.Await(registrar.Forever) == nil {
+		if ticket.Await(registrar.Forever, func() {}) == nil {
 			p.post(func() {
 				w.cover = ticket
 				p.resume(w)

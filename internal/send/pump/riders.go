@@ -101,7 +101,7 @@ func (r *round) rideToOpen(w *writer, n *news, o *protocol.Opening) bool {
 	// Should we die with the claim on one node, the next recorder must ask for the same epoch, or that claim would stay open for good.
 	isFirstTry := !w.asked && w.herald == nil && !o.Based && w.log.recall(wordEpoch) == w.epoch
 	// A coordinator is quicker for a host that waits for its registry, and by their Follows for a queue of runs.
-	isAwaited := w.cover != nil || w.next != nil
+	isAwaited := w.cover.IsAwaited() || w.next != nil
 	if !isFirstTry || isAwaited || len(n.relistings) > 0 || !r.mayRide(w, n, &c) { // only a declaration can carry relistings
 		return false
 	}
@@ -141,6 +141,7 @@ func (p *pump) entered(w *writer, reply protocol.RiderReply) {
 		p.strand(w)
 		return
 	}
+	w.noteOnNodes()
 	w.told.based = true
 	w.rememberBase()
 	p.goOn(w)

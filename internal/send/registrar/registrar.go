@@ -36,6 +36,8 @@ type Registrar struct {
 	warn     func(error)
 	id       atomic.Uint64 // a protocol.RegistryID, once a generation has been met
 	warned   atomic.Bool
+	// nodesLostAt is when a row was last quicker than the nodes in spite of their head start, unless they have won since.
+	nodesLostAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	spent   []Row         // to be removed

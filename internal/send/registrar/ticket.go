@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// headStart is how long the nodes get before a row is written, which spares the database most writes. See journal/registered-runs.md.
-const headStart = 25 * time.Millisecond
+// The nodes and the registry race for a run, and one of them has a head start. As a rule the nodes do, which spares the database most
+// writes (journal/registered-runs.md). But busy nodes lose anyway, and to hurry them costs an early round and a coordinator. So once
+// they have lost, rows go first for a while, and the openings ride in the usual rounds (journal/a-nodes-return.md).
+const headStart, rowsFirstFor = 25 * time.Millisecond, time.Minute
 
 // Forever is a patience that outlasts any process.
 const Forever = 100 * 365 * 24 * time.Hour
@@ -22,6 +25,9 @@ type Ticket struct {
 	registrar *Registrar
 	row       protocol.Row
 	onNodes   chan struct{} // closed by Release
+	// nodesFrom is when the row's head start ends, or zero if it has none.
+	nodesFrom time.Time
+	hasRow    atomic.Bool
 
 	once    sync.Once
 	outcome error
@@ -36,8 +42,18 @@ type Ticket struct {
 func (r *Registrar) NewTicket(log protocol.LogID, tag, epoch uint64) *Ticket {
 	recorder := protocol.Recorder{Session: r.link.Session(), Name: r.link.Seat.Name}
 	row := protocol.Row{Log: log, Recorder: recorder, Spool: r.link.Seat.File, Tag: tag, Epoch: epoch}
-	return &Ticket{registrar: r, row: row, onNodes: make(chan struct{})}
+	t, now := &Ticket{registrar: r, row: row, onNodes: make(chan struct{})}, time.Now()
+	if lost := r.nodesLostAt.Load(); lost != nil && now.Sub(*lost) < rowsFirstFor {
+		t.nodesFrom = now.Add(headStart)
+	}
+	return t
 }
+
+// IsAwaited reports whether a host may be waiting for the run. The ticket may be nil.
+func (t *Ticket) IsAwaited() bool { return t != nil && !t.hasRow.Load() }
+
+// AwaitsRow reports whether the run's opening should leave the registry its head start. The ticket may be nil.
+func (t *Ticket) AwaitsRow(now time.Time) bool { return t.IsAwaited() && now.Before(t.nodesFrom) }
 
 // Tag is the run's.
 func (t *Ticket) Tag() uint64 { return t.row.Tag }
@@ -59,13 +75,23 @@ func (t *Ticket) Release() {
 }
 
 // Await returns once the run has a row or is released, or with ErrUnregistered after some time. All calls get the first one's outcome.
-func (t *Ticket) Await(patience time.Duration) error {
+// It calls hurry if the nodes should get the run's opening at once.
+func (t *Ticket) Await(patience time.Duration, hurry func()) error {
 	t.once.Do(func() {
+		lead := min(headStart, patience/2)
+		if t.nodesFrom.IsZero() {
+			hurry()
+		} else {
+			late := time.AfterFunc(time.Until(t.nodesFrom), hurry)
+			defer late.Stop()
+			lead = 0
+		}
 		ctx, cancel := context.WithTimeout(t.registrar.ctx, patience)
 		added := make(chan struct{})
 		go func() { // which outlasts the wait if the nodes are quicker, since a call that is cut short may still add its row
 			defer cancel()
-			if t.add(ctx, min(headStart, patience/2)) {
+			if t.add(ctx, lead) {
+				t.hasRow.Store(true)
 				close(added)
 				<-ctx.Done()
 			}
@@ -73,7 +99,11 @@ func (t *Ticket) Await(patience time.Duration) error {
 		select {
 		case <-added:
 			cancel()
+			if t.nodesFrom.IsZero() {
+				t.registrar.nodesLostAt.Store(new(time.Now()))
+			}
 		case <-t.onNodes:
+			t.registrar.nodesLostAt.Store(nil)
 		case <-ctx.Done():
 			t.outcome = t.whyNot()
 		}
@@ -100,7 +130,7 @@ func orNoAnswer(from string, err error) error {
 // add reports whether the run has got its row. It gives up once the ticket is released.
 func (t *Ticket) add(ctx context.Context, headStart time.Duration) bool {
 	r := t.registrar
-	if r.link.Reaches(cluster.PartitionOf(t.row.Log.Room)) && !t.pause(ctx, headStart) {
+	if headStart > 0 && r.link.Reaches(cluster.PartitionOf(t.row.Log.Room)) && !t.pause(ctx, headStart) {
 		return false
 	}
 	r.mu.Lock()
