@@ -36,6 +36,8 @@ type node struct {
 	answering bool // its last call of any kind succeeded in time
 	refusing  bool // it says that it takes no packs
 
+	turnedDownAt time.Time // when it last lacked what some short records rest on
+
 	peak   time.Duration
 	peakAt time.Time
 
@@ -85,6 +87,19 @@ func (f *Flow) Failed(name string, bytes int, now time.Time) {
 	defer f.mu.Unlock()
 	n := f.node(name)
 	n.owedBytes, n.failing, n.failedAt = n.owedBytes-bytes, true, now
+}
+
+// TurnedDown notes that a node lacked what some of a pack's records rest on.
+func (f *Flow) TurnedDown(name string, now time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.node(name).turnedDownAt = now
+}
+
+// isReturning reports whether the node is likely to turn a run down, for the packs that it has missed in an outage.
+func (n *node) isReturning(now time.Time) bool {
+	const settled, longest = 3 * time.Second, time.Minute
+	return now.Sub(n.failedAt) < settled || now.Sub(n.turnedDownAt) < settled && now.Sub(n.failedAt) < longest
 }
 
 // Reached notes that a call of any kind has succeeded.

@@ -59,9 +59,9 @@ const (
 
 // outlook is what can be expected of a node for now.
 type outlook struct {
-	takesPacks, spared, failing bool
-	late                        time.Duration // its lag, once that tells against it; else zero
-	delay                       time.Duration
+	takesPacks, spared, failing, returning bool
+	late                                   time.Duration // its lag, once that tells against it; else zero
+	delay                                  time.Duration
 }
 
 // Plan chooses the nodes for one run after another, by how they all stood at one moment. It is for one goroutine.
@@ -88,7 +88,7 @@ func (f *Flow) Plan(layout *Layout, overdue bool, now time.Time) *Plan {
 	p := &Plan{layout: layout, outlooks: make([]outlook, len(nodes)), rush: f.rushing(usual, now)}
 	for i, n := range nodes {
 		p.outlooks[i] = outlook{
-			takesPacks: n.takesPacks(now), spared: n.spare(usual, now), failing: n.failing,
+			takesPacks: n.takesPacks(now), spared: n.spare(usual, now), failing: n.failing, returning: n.isReturning(now),
 			late: f.lateness(n, layout, overdue, now), delay: max(n.delay(now), likely),
 		}
 	}
@@ -187,7 +187,7 @@ func (p *Plan) worthWaiting(awaited *outlook, standIn uint16, c choice) bool {
 	patience := 2 * p.outlooks[standIn].delay
 	switch c {
 	case lastHome: // the waits of nodes that work off a backlog swing by seconds
-		return !awaited.failing && awaited.late <= patience+minBehind
+		return !awaited.failing && !awaited.returning && awaited.late <= patience+minBehind
 	case spare:
 		// A node that is being emptied would never be, if it got each run whose homes are far away.
 		leaving := p.layout.Map.Nodes[standIn].State != cluster.Active
