@@ -21,8 +21,10 @@ func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.He
 	}
 	gate := n.schedule.Reading(classOf(from))
 	switch classOf(from) {
-	case schedule.Opening: // only its polls name replicas. Repair's calls have had their turns
-		gate = gate.For(len(request.Replicas))
+	case schedule.Opening: // only its polls name replicas
+		if gate = gate.For(len(request.Replicas)); request.Haste != nil {
+			gate = n.schedule.Reading(schedule.OfRepair(*request.Haste))
+		}
 	case schedule.Sweep:
 		gate = n.schedule.Reading(schedule.Poll)
 	default:

@@ -74,7 +74,7 @@ func (c *copier) refill(ctx context.Context, peer string, request protocol.CopyR
 	streams, ctx := errgroup.WithContext(ctx)
 	for lane, share := range deal(request.Parts) {
 		request := request
-		request.Parts, request.CatchesUp = share, true
+		request.Parts = share
 		streams.Go(func() (err error) {
 			if err := c.streams.Acquire(ctx, 1); err != nil {
 				return err
@@ -139,7 +139,7 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, request protocol.Cop
 			if urgent {
 				return c.store.Import(blocks)
 			}
-			return c.schedule.Writing(classOf(request.CatchesUp)).Do(ctx, func() error { return c.store.Import(blocks) })
+			return c.schedule.Writing(schedule.OfRepair(request.Haste)).Do(ctx, func() error { return c.store.Import(blocks) })
 		})
 	}
 	return gone, saver.Wait()

@@ -92,10 +92,10 @@ func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, er
 }
 
 func (r *round) fetch(ctx context.Context, request protocol.CopyRequest) (gone []protocol.Part, _ error) {
+	request.Haste = r.situation().copying()
 	if r.urgent {
 		return r.copier.refill(ctx, r.peer.Name(), request)
 	}
-	request.CatchesUp = r.catchesUp()
 	return r.copier.copy(ctx, r.peer, request)
 }
 
@@ -111,7 +111,7 @@ func (r *round) recheck(ctx context.Context, g int) error {
 	if len(r.parts[g]) == 0 {
 		return nil
 	}
-	return r.schedule.Reading(classOf(r.catchesUp())).Do(ctx, func() (err error) {
+	return r.schedule.Reading(r.class()).Do(ctx, func() (err error) {
 		r.parts[g], err = r.copier.stillLacking(r.parts[g])
 		return err
 	})
@@ -141,7 +141,7 @@ func askInPages[T any](ctx context.Context, r *round, method protocol.Method[[]s
 		} else if len(answers) == 0 || len(answers) > len(asked) {
 			return protocol.ErrMalformed
 		}
-		err = schedule.InSteps(ctx, r.schedule.Writing(classOf(r.catchesUp())), answers, func(answer T) error {
+		err = schedule.InSteps(ctx, r.schedule.Writing(r.class()), answers, func(answer T) error {
 			room := rooms[0]
 			rooms = rooms[1:]
 			return take(room, answer)

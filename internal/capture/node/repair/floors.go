@@ -65,7 +65,7 @@ func (r *round) askKept(ctx context.Context, name string, rooms []string, all ma
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		err := eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, func(rooms []string, theirs []protocol.Holding) error {
+		err := eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, nil, func(rooms []string, theirs []protocol.Holding) error {
 			for i, holding := range theirs {
 				all[rooms[i]].answers = append(all[rooms[i]].answers, succession.Answer{Node: name, Holding: holding})
 			}

@@ -157,7 +157,7 @@ func (s *survey) askHomes(ctx context.Context, m *cluster.Map, rooms []string, b
 		}
 		err := haveChecked(ctx, peer, parts)
 		if err == nil {
-			err = eachHolding(ctx, peer, rooms, func(rooms []string, theirs []protocol.Holding) (err error) {
+			err = eachHolding(ctx, peer, rooms, nil, func(rooms []string, theirs []protocol.Holding) (err error) {
 				for i := 0; i < len(rooms) && err == nil; i++ {
 					err = s.addAnswer(m, rooms[i], receipts[rooms[i]], succession.Answer{Node: home, Holding: theirs[i]})
 				}

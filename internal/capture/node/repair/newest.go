@@ -53,7 +53,7 @@ func (r *round) copyYoungerThan(ctx context.Context, age time.Duration) error {
 			if err := r.prepare(ctx, g); err != nil {
 				return err
 			}
-			_, err := r.copier.refill(ctx, r.peer.Name(), protocol.CopyRequest{Parts: r.parts[g], MaxAge: age})
+			_, err := r.copier.refill(ctx, r.peer.Name(), protocol.CopyRequest{Parts: r.parts[g], MaxAge: age, Haste: protocol.Needed})
 			return err
 		})
 	})

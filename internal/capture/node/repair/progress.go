@@ -44,6 +44,8 @@ type Standing interface {
 	Term(*cluster.Map) Term
 	// IsReady reports whether the node has caught up since it started.
 	IsReady() bool
+	// IsDispensable reports whether the cluster saves and answers as well without it.
+	IsDispensable(*cluster.Map) bool
 	// IsSettled reports whether it has all the rooms that a map gives it.
 	IsSettled(*cluster.Map) bool
 	// Overall is protocol.Standing's Ready and Mended, for all partitions at once.

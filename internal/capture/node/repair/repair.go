@@ -22,7 +22,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -90,11 +90,9 @@ type Repairer struct {
 
 	copyKeepsakes func(context.Context, *wire.Peer) error
 
-	started time.Time
-	// wantedSince is the latest moment, since the start, from which someone awaits a round.
-	wantedSince   atomic.Int64
+	started       time.Time
+	followers     sync.Map // by peer, of *follower
 	notingPatrols wait.Turn
-	losses        atomic.Int64 // counts the times that a peer has stopped answering
 
 	copier *copier
 	damage *damage
@@ -116,7 +114,7 @@ func New(o Options) *Repairer {
 		schedule: o.Schedule,
 	}
 	r.damage = &damage{store: o.Store, rooms: o.Rooms}
-	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0) }, strays: strays{}, bookmark: o.Rooms.NewBookmark(meta.Surveyed, view)}
+	r.survey = &survey{local: l, damage: r.damage, onDamage: func() { r.WantRounds(0, "") }, strays: strays{}, bookmark: o.Rooms.NewBookmark(meta.Surveyed, view)}
 	r.survey.strayCount.Store(-1)
 	return r
 }
@@ -155,14 +153,6 @@ func (r *Repairer) Report(status *protocol.NodeStatus) {
 
 // Close closes the connections of refills. All else must have returned.
 func (r *Repairer) Close() error { return r.copier.close() }
-
-// classOf returns that of a round's work, on both its nodes.
-func classOf(catchesUp bool) schedule.Class {
-	if catchesUp {
-		return schedule.CatchUp
-	}
-	return schedule.Repair
-}
 
 func isCandidate(m *cluster.Map, room, name string) bool {
 	return slices.ContainsFunc(protocol.Candidates(m, cluster.PartitionOf(room)), func(n cluster.Node) bool { return n.Name == name })

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,8 +26,6 @@ const (
 	restPerRoom = time.Millisecond
 	// restPerRun does so however many runs they have, where each is compared.
 	restPerRun = 200 * time.Microsecond
-	// A round that has taken this long catches up. Where recorders keep sending two copies, the third must not fall ever further behind.
-	overdue = 30 * time.Second
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 )
@@ -50,11 +49,16 @@ type follower struct {
 	noted     place
 	listedAll bool // it has begun with all rooms in this life, and not only gone on from a stored place
 	patrol    patrol
+	lastBegan time.Time // its last round that was finished
 	// outOfTouch says that the node may have missed marks, as well as records.
-	outOfTouch   bool
-	unheard      atomic.Bool // the peer has failed to witness since the round began
-	hasRoll      atomic.Bool
-	lossesMended int64 // of Repairer.losses, before its last round that was finished
+	outOfTouch bool
+	unheard    atomic.Bool // the peer has failed to witness since the round began
+	hasRoll    atomic.Bool
+	// wantedSince is the latest moment, since the start, from which someone awaits a round.
+	wantedSince atomic.Int64
+	// losses counts the times that another peer has stopped answering, and lossesMended those before its last round that was finished.
+	losses       atomic.Int64
+	lossesMended int64
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -68,11 +72,14 @@ type round struct {
 	urgent bool
 	// followsLoss says that a peer has stopped answering since the last round that was finished.
 	followsLoss bool
-	began       time.Time
+	// followsOutage says that it is the first since the node was out of touch with the peer.
+	followsOutage bool
+	began         time.Time
 	// allMarks says that it takes the marks of all the rooms that it lists.
 	allMarks bool
 
 	peerUnready bool
+	named       []string // changed rooms whose summaries it has yet to ask for
 	listing
 	compared     int          // rooms
 	comparedRuns atomic.Int64 // of the rooms whose summaries were unclear
@@ -85,6 +92,8 @@ func (r *Repairer) Follow(ctx context.Context, peer *wire.Peer) {
 		return
 	}
 	f := &follower{Repairer: r, peer: peer, outOfTouch: true}
+	r.followers.Store(peer.Name(), f)
+	defer r.followers.CompareAndDelete(peer.Name(), f)
 	f.follow(ctx)
 }
 
@@ -99,7 +108,7 @@ func (f *follower) follow(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		f.unheard.Store(false)
 		losses := f.losses.Load()
-		r, began := f.nextRound(), time.Since(f.started)
+		r := f.nextRound()
 		err := r.run(ctx)
 		for g := 0; g < Groups && (f.outOfTouch || r.allMarks); g++ {
 			r.copyMarks(ctx, r.copied[g])
@@ -109,7 +118,7 @@ func (f *follower) follow(ctx context.Context) {
 			if f.Cursor == (protocol.Cursor{}) {
 				f.patrol.finishLap()
 			}
-			f.Cursor, f.lossesMended = r.cursor, losses
+			f.Cursor, f.lossesMended, f.lastBegan = r.cursor, losses, r.began
 			err = f.patrolIfDue(ctx, r.m)
 		}
 		if f.outOfTouch = err != nil; err == nil {
@@ -124,7 +133,7 @@ func (f *follower) follow(ctx context.Context) {
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
 			rested += minRoundPause
-			wanted := f.standing.Term(f.view.Map()) != r.term || time.Duration(f.wantedSince.Load()) >= began || f.unheard.Load()
+			wanted := f.standing.Term(f.view.Map()) != r.term || f.isWantedSince(r.began) || f.unheard.Load()
 			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
 			if wanted || (rested >= pause/8 && f.store.Holes()-r.holes > int64(r.compared/8)) {
 				break
@@ -159,18 +168,22 @@ func (f *follower) newRound(m *cluster.Map, from protocol.Cursor) *round {
 	urgent := !f.standing.IsReady() || !f.standing.IsSettled(m)
 	return &round{
 		follower: f, m: m, term: f.standing.Term(m), cursor: from, began: time.Now(), holes: f.store.Holes(),
-		urgent: urgent, followsLoss: f.losses.Load() > f.lossesMended,
+		urgent: urgent, followsLoss: f.losses.Load() > f.lossesMended, followsOutage: f.outOfTouch,
 	}
 }
 
-// catchesUp reports whether the round's work ranks above sweeping.
-func (r *round) catchesUp() bool { return r.urgent || r.followsLoss || time.Since(r.began) > overdue }
+// isWantedSince reports whether someone awaits a round that began later than a moment.
+func (f *follower) isWantedSince(t time.Time) bool {
+	return time.Duration(f.wantedSince.Load()) >= t.Sub(f.started)
+}
 
 func (f *follower) failed(err error, first bool) {
 	if first && !errors.Is(err, errNewTerm) {
 		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
-		f.losses.Add(1)
-		f.WantRounds(0) // what it shared with only one other node now has one copy
+		for other := range f.followersBut(f.peer.Name()) {
+			other.losses.Add(1)
+		}
+		f.WantRounds(0, f.peer.Name()) // what it shared with only one other node now has one copy
 	}
 	// A node with no room for what it missed can still answer for what it has.
 	excused := errors.Is(err, store.ErrFull) && !f.wear.Behind()
@@ -186,11 +199,19 @@ func (r *round) rest() time.Duration {
 	return max(minRoundPause, minRoundPause*peers/4, rest)
 }
 
-// WantRounds ends the rest from each peer that the node lags by more than maxLag.
-func (r *Repairer) WantRounds(maxLag time.Duration) {
+// WantRounds ends the rest from each peer that the node lags by more than maxLag, but for the one that is named.
+func (r *Repairer) WantRounds(maxLag time.Duration, but string) {
 	since := int64(time.Since(r.started) - max(maxLag, 0))
-	for wanted := r.wantedSince.Load(); wanted < since && !r.wantedSince.CompareAndSwap(wanted, since); {
-		wanted = r.wantedSince.Load()
+	for f := range r.followersBut(but) {
+		for wanted := f.wantedSince.Load(); wanted < since && !f.wantedSince.CompareAndSwap(wanted, since); {
+			wanted = f.wantedSince.Load()
+		}
+	}
+}
+
+func (r *Repairer) followersBut(name string) iter.Seq[*follower] {
+	return func(yield func(*follower) bool) {
+		r.followers.Range(func(peer, f any) bool { return peer == name || yield(f.(*follower)) })
 	}
 }
 

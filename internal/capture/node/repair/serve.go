@@ -22,6 +22,9 @@ const (
 	copyTime  = 20 * time.Millisecond
 )
 
+// A page has roomsPerPage of the rooms that have changed, and names the others, unless all are over mostNamed.
+const roomsPerPage, mostNamed = 4096, 1 << 20
+
 // memoryPerPageByte bounds what a page of rooms says of their runs: 8 MB as a rule.
 const memoryPerPageByte = 128
 
@@ -43,15 +46,23 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	m := s.view.Map()
 	reply.Map = m.Version
 	reply.Ready, _ = s.standing.Overall()
-	var rooms []string
-	if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
+	rooms := request.Named
+	if len(rooms) > 0 {
+		reply.Next = protocol.Cursor{Life: request.Life, Serial: request.Serial}
+	} else if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
 		return reply, err
 	}
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
+	rooms = slices.DeleteFunc(slices.Compact(rooms), func(name string) bool { return !isCandidate(m, name, from.Name) })
+	namesRest := request.TakesRest && len(request.Named) == 0 && reply.Next.From == "" && len(rooms) <= mostNamed
+	page := rooms
+	if namesRest && len(rooms) > roomsPerPage {
+		page, reply.Next.From = rooms[:roomsPerPage], rooms[roomsPerPage]
+	}
 	var memory store.RoomMemory
 	budget, cut := s.memory/memoryPerPageByte, false
-	err = schedule.InSteps(ctx, s.schedule.Reading(classOf(request.CatchesUp)), slices.Compact(rooms), func(name string) error {
-		if cut || !isCandidate(m, name, from.Name) {
+	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.OfRepair(request.Haste)), page, func(name string) error {
+		if cut {
 			return nil
 		} else if cut = budget < 0; cut {
 			reply.Next.From = name
@@ -66,6 +77,9 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 		}
 		return err
 	})
+	if namesRest && reply.Next.From != "" {
+		reply.Rest = rooms[slices.Index(rooms, reply.Next.From):]
+	}
 	return reply, err
 }
 
@@ -96,7 +110,7 @@ func (s *server) serveCopy(ctx context.Context, request protocol.CopyRequest) (r
 	if request.Urgent {
 		err = step()
 	} else {
-		err = s.schedule.Reading(classOf(request.CatchesUp)).Do(ctx, step)
+		err = s.schedule.Reading(schedule.OfRepair(request.Haste)).Do(ctx, step)
 	}
 	return reply, err
 }

@@ -3,6 +3,8 @@ package schedule
 import (
 	"math"
 	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 // Class is a kind of work. The most urgent comes first.
@@ -13,7 +15,8 @@ const (
 	Opening Class = iota // what a coordinator needs to open or close logs
 	Page                 // someone's question
 	Stream               // new blocks for a sweeper. Behind its visits' reads they would be late, and each late one causes a visit
-	CatchUp              // repair that a node needs to vote, that follows a loss, or that is overdue
+	CatchUp              // repair that is protocol.Needed
+	Mend                 // repair that is wanted protocol.Soon, such as that of a node which has returned to a sound cluster
 	Poll                 // a sweeper's heads. Behind its reads they would time out, and the node would seem to be down
 	Sweep
 	Bulk   // exports, and the rest of a question that has become a scan
@@ -21,6 +24,18 @@ const (
 	Merge
 	classes
 )
+
+// OfRepair returns the class of a round's work, on both its nodes.
+func OfRepair(h protocol.Haste) Class {
+	switch h {
+	case protocol.Routine:
+		return Repair
+	case protocol.Soon:
+		return Mend
+	default:
+		return CatchUp
+	}
+}
 
 func (c Class) String() string { return rules[c].name }
 
@@ -59,10 +74,11 @@ var rules = [classes]rule{
 	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
 	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.25, isAwaited: true},
 	Stream:  {name: "stream", queue: 200 * ms, packTime: 2000 * ms, floor: 0.10},
-	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.20},
+	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.18},
+	Mend:    {name: "mend", queue: 80 * ms, packTime: 500 * ms, floor: 0.04},
 	Poll:    {name: "poll", queue: 80 * ms, packTime: 2000 * ms, floor: 0.02},
 	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.05},
 	Bulk:    {name: "bulk", queue: 60 * ms, packTime: 250 * ms, floor: 0.02},
-	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.04},
+	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.02},
 	Merge:   {name: "merge", queue: 40 * ms, packTime: 100 * ms, floor: 0.01},
 }
