@@ -4,6 +4,8 @@ import "testing"
 
 func TestARushLeavesOutTheLastHome(t *testing.T) {
 	spell := all(saved(2*second), saved(ms))
+	returned := all(fail("a"), pass(second), reach("a"))
+	turnDown := func(r *rig) { r.TurnedDown("a", r.now) }
 	for _, c := range []struct {
 		name         string
 		past         event
@@ -20,6 +22,10 @@ func TestARushLeavesOutTheLastHome(t *testing.T) {
 		{"the last home stands in for one that fails", all(spell, fail("a")), ">+.", "c"},
 		{"not for one that is a second late", all(spell, send("a"), pass(second)), ">+.", ""},
 		{"but for one that is far behind", all(spell, send("a"), pass(2500*ms)), ">+.", "c"},
+		{"a node that has just returned isn't counted on", all(returned, spell), "...", "abc"},
+		{"nor while it turns runs down", all(returned, pass(10*second), turnDown, spell), "...", "abc"},
+		{"and then it is", all(returned, turnDown, pass(10*second), spell), "...", "ab"},
+		{"one that only missed an earlier rush is", all(turnDown, spell), "...", "ab"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if got := play(c.past).choose(layout("abc"), c.copies, false); got != c.want {
