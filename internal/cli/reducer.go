@@ -61,12 +61,12 @@ func setCommand(command *string) func(string) error {
 // open returns the reducer. Its answers stand only if finish returns nil.
 func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
 	var processes []*process.Reducer
-	run := func(command string) *process.Reducer {
+	run := func(command string, isOwn bool) *process.Reducer {
 		label := command
 		if r.discreet {
 			label = fmt.Sprintf("#%04x", uint16(xxh3.HashString(command))) // too short to confirm a guess
 		}
-		p := process.New(ctx, process.Options{Command: command, Label: label, Timeout: r.timeout, Shared: r.shared, Copies: r.copies, Unflushed: func() {
+		p := process.New(ctx, process.Options{Command: command, Label: label, Timeout: r.timeout, Shared: r.shared, Copies: r.copies, Own: isOwn, Unflushed: func() {
 			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", label)
 		}})
 		processes = append(processes, p)
@@ -80,12 +80,12 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 	}
 	_, builtIn := r.app.Reducer.(kv.Reducer)
 	if chosen = r.app.Reducer; r.command != "" {
-		command := run(r.command)
+		command := run(r.command, false)
 		if chosen = command; r.eager {
 			command.StartAll()
 		}
 	} else if r.apart && !builtIn {
-		chosen = namedProcess{run(ownReducerCommand()), chosen.Name()}
+		chosen = namedProcess{run(ownReducerCommand(), true), chosen.Name()}
 	}
 	if len(r.builds) == 0 {
 		return chosen, finish, nil
@@ -96,7 +96,7 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 		if build == "" || command == "" || byBuild.Builds[build] != nil {
 			return nil, nil, errors.Join(usagef("--build-cmd %q: want BUILD=COMMAND, once for each build", text), finish())
 		}
-		byBuild.Builds[build] = run(command)
+		byBuild.Builds[build] = run(command, false)
 	}
 	return byBuild, finish, nil
 }

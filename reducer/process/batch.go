@@ -54,14 +54,25 @@ func (r *Reducer) takesBatches() bool {
 // batchPause is how long a failed batch keeps others from being tried. In a sweeper the fault may be one room's.
 const batchPause = 10 * time.Minute
 
+var requestMemory = sync.Pool{New: func() any { return new([]byte) }}
+
 // applyBatch reports whether all the calls were answered. If not, they are as they were.
 func (r *Reducer) applyBatch(calls []*reducer.Call) bool {
-	var requests []byte
+	memory := requestMemory.Get().(*[]byte)
+	requests := (*memory)[:0]
 	for _, call := range calls {
-		requests = appendRequest(requests, call.Event, call.Keys)
+		isWritten := false
+		if r.options.Own {
+			requests, isWritten = appendBare(requests, call)
+		}
+		if !isWritten {
+			requests = appendRequest(requests, call.Event, call.Keys)
+		}
 	}
 	err := r.withCopy(calls[0].Event.Repeated, func(c *child, _ patience) error { return c.applyAll(requests, calls) })
-	if err == nil {
+	if err == nil { // or else they may still be being written
+		*memory = requests
+		requestMemory.Put(memory)
 		return true
 	}
 	for _, call := range calls {
@@ -103,10 +114,17 @@ func (c *child) readAnswers(calls []*reducer.Call) (err error) {
 		if err != nil {
 			return err
 		}
-		call.Err = c.readAnswer(answer, call.Keys, reachOf(call.Event))
+		call.Err = c.readCall(answer, call)
 		if call.Err != nil && !errors.Is(call.Err, reducer.ErrRejected) {
 			return call.Err
 		}
 	}
 	return c.checkIsLast(answer)
+}
+
+func (c *child) readCall(answer []byte, call *reducer.Call) error {
+	if c.isOwn && isBare(answer) {
+		return readBareAnswer(answer, call.Keys)
+	}
+	return c.readAnswer(answer, call.Keys, reachOf(call.Event))
 }

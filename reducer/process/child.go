@@ -38,6 +38,7 @@ type child struct {
 	asked, spent  bool          // spent: its input is closed
 	afterClosing  time.Duration // what its answer took from then on
 	strayed       bool          // it has written a line too many
+	isOwn         bool          // as in Options
 	holds         bool          // its last answer said that it can hold states
 }
 
@@ -53,7 +54,7 @@ func start(ctx context.Context, options Options) (*child, error) {
 	}
 	defer theirStdout.Close()
 
-	c := &child{timeout: options.Timeout, started: time.Now(), stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, pipeBytes)}
+	c := &child{isOwn: options.Own, timeout: options.Timeout, started: time.Now(), stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, pipeBytes)}
 	ctx, c.kill = context.WithCancel(ctx)
 	c.cmd = exec.CommandContext(ctx, "/bin/sh", "-c", options.Command)
 	c.cmd.Stdin, c.cmd.Stdout, c.cmd.Stderr = theirStdin, theirStdout, &c.stderr

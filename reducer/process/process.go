@@ -61,6 +61,8 @@ type Options struct {
 	Label string
 	// Copies is the most requests that are in flight at once. Zero is one for each core, up to eight.
 	Copies int
+	// Own says that the command is this very program, running Serve. Its batches then take half the time.
+	Own bool
 }
 
 // Reducer is a reducer.Reducer that asks a command. Each copy of the command

@@ -58,9 +58,13 @@ type server struct {
 }
 
 // appendLine appends the answer to a request.
-func (s server) appendLine(line, request []byte) ([]byte, error) {
+func (s server) appendLine(line, request []byte) (answer []byte, err error) {
 	var flags struct{ beyond, reached, confined bool }
-	answer, err := s.appendAfter(append(line, `{"after":{`...), request, reach{beyond: &flags.beyond, reached: &flags.reached, confined: &flags.confined})
+	if !isBare(request) {
+		answer, err = s.appendAfter(append(line, `{"after":{`...), request, reach{beyond: &flags.beyond, reached: &flags.reached, confined: &flags.confined})
+	} else if answer, err = s.appendBareAnswer(line, request); err == nil {
+		return answer, nil
+	}
 	switch {
 	case errors.Is(err, reducer.ErrRejected):
 		answer = canon.AppendText(append(line, `{"rejected":`...), strings.ToValidUTF8(err.Error(), "?"))

@@ -58,6 +58,7 @@ func TestServe(t *testing.T) {
 
 func FuzzServe(f *testing.F) {
 	f.Add(`{"id":"a:1","payload":1,"before":{"k":2}}` + "\n" + `{"handle":1,"load":7}` + "\n" + `{"handle":1,"events":[{"id":"a:5","payload":0}]}` + "\n")
+	f.Add("+\x1fa\x1f1\x1fv1\x1f1\x1fk\x1f2\n")
 	f.Fuzz(func(t *testing.T, requests string) {
 		var answers bytes.Buffer
 		if Serve(reducer.Func("idle", func(reducer.Event, reducer.State) error { return nil }), strings.NewReader(requests), &answers) == nil {

@@ -31,6 +31,8 @@ type comparison struct {
 	firsts  []cursor // for each event that is new in this block, at its first record
 	gone    []tally
 
+	workingLists lists
+
 	spelling
 	leaving
 }

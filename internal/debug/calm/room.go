@@ -128,6 +128,7 @@ func (r *Room) Take(a Arrival, replays *Replays) (out Outcome, err error) {
 func (r *Room) takeHeld(now time.Time, closed []history.Place, replays *Replays) (out Outcome, _ error) {
 	c := comparisons.Get().(*comparison)
 	defer c.release()
+	defer c.borrow(&r.window)()
 	c.replays, out.Owed.from = replays, replays.Len()
 	defer func() { out.Owed.to = replays.Len() }()
 	for again := true; again; {

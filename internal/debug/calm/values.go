@@ -1,7 +1,6 @@
 package calm
 
 import (
-	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -179,12 +178,4 @@ func (c *comparison) keepValues() {
 		item.to = uint32(len(v.text))
 		v.items = append(v.items, item)
 	}
-}
-
-// withRoom returns items with room for some more, and little besides: there are many rooms.
-func withRoom[T any](items []T, more int) []T {
-	if needed := len(items) + more; cap(items) < needed || cap(items) > 3*needed+64 {
-		return append(slices.Grow([]T(nil), needed+needed/4), items...)
-	}
-	return items
 }

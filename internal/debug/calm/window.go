@@ -18,12 +18,16 @@ const (
 // window is the events that a room still knows, and what their keys have held. Sums of digests count only these events.
 type window struct {
 	base, known tops // the events that it has forgotten, and those too that it has
-	events      []event
-	keys        []uint64 // the hashes of each event's keys
-	points      []point
+	lists
 	// originals has, by digest, the first record of each event that some log lacks, until that has been replayed.
 	originals     map[uint64]original
 	originalBytes int
+}
+
+type lists struct {
+	events []event
+	keys   []uint64 // the hashes of each event's keys
+	points []point
 }
 
 type original struct {
@@ -118,6 +122,9 @@ func (c *comparison) tidy(r *Room, now time.Time, out *Outcome) error {
 			r.originalBytes += int(unsafe.Sizeof(original)) + original.bytes
 		}
 	}
+	if len(r.originals) == 0 {
+		r.originals = nil
+	}
 	c.forget(&r.window, old)
 	waiting := len(r.keys) - r.keysBefore(settled-old)
 	if waiting <= maxWaiting && r.originalBytes <= maxHeldBytes && len(r.events)+len(r.keys)+len(r.points) <= maxItems {
@@ -169,16 +176,31 @@ func (c *comparison) forget(w *window, count int) {
 		}
 	}
 	keys := w.keysBefore(count)
-	w.points, w.keys, w.events = fitted(points), fitted(slices.Delete(w.keys, 0, keys)), fitted(slices.Delete(w.events, 0, count))
+	w.points, w.keys, w.events = points, slices.Delete(w.keys, 0, keys), slices.Delete(w.events, 0, count)
 	for i := range w.events {
 		w.events[i].keysEnd -= int32(keys)
 	}
 }
 
-// fitted gives up the space that a burst has left.
-func fitted[T any](items []T) []T {
-	if cap(items) > 4*len(items)+16 {
-		return append([]T(nil), items...)
+// borrow moves a window's lists to working memory, where they grow by a block before they lose the last.
+// Then giveBack leaves the room with no more than it needs at rest.
+func (c *comparison) borrow(w *window) (giveBack func()) {
+	own, work := w.lists, &c.workingLists
+	w.lists = lists{append(work.events[:0], own.events...), append(work.keys[:0], own.keys...), append(work.points[:0], own.points...)}
+	return func() {
+		*work = w.lists
+		w.lists = lists{copiedTo(own.events, work.events), copiedTo(own.keys, work.keys), copiedTo(own.points, work.points)}
+	}
+}
+
+func copiedTo[T any](memory, items []T) []T {
+	return append(withRoom(memory[:0], len(items)), items...)
+}
+
+// withRoom returns items with room for some more, and little besides: there are many rooms.
+func withRoom[T any](items []T, more int) []T {
+	if needed := len(items) + more; cap(items) < needed || cap(items) > 2*needed+16 {
+		return append(slices.Grow([]T(nil), needed+needed/8), items...)
 	}
 	return items
 }

@@ -71,6 +71,8 @@ type batch struct {
 	debts   []debt
 }
 
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
 type debt struct {
 	room  *room
 	watch *watch
@@ -94,7 +96,7 @@ func (c *comparer) use(ctx context.Context, r *room, w *watch, filed time.Time, 
 	prefix := c.options.Watcher.Reducers.prefixOf(r.name)
 	b := c.batches[prefix]
 	if b == nil {
-		b = new(batch)
+		b = batches.Get().(*batch)
 		c.batches[prefix] = b
 	}
 	w.mu.Lock()
@@ -124,16 +126,17 @@ func (c *comparer) finish(ctx context.Context) {
 func (c *comparer) settle(ctx context.Context, prefix string) {
 	b, reducer := c.batches[prefix], c.options.Watcher.Reducers[prefix]
 	if delete(c.batches, prefix); len(b.debts) == 0 {
+		b.release()
 		return
 	}
 	replaying, done := context.WithTimeout(ctx, slowAfter)
 	defer done()
-	results := make(chan error, len(b.debts))
+	debts, results := b.debts, make(chan error, len(b.debts))
 	go func() {
 		defer done()
 		_ = guarded(func() error { b.replays.RunTogether(reducer); return nil }) // Check meets a panic again, and ties it to its room
-		for i := 0; i < len(b.debts) && replaying.Err() == nil; i++ {
-			results <- guarded(func() error { return b.replays.Check(reducer, b.debts[i].owed) })
+		for i := 0; i < len(debts) && replaying.Err() == nil; i++ {
+			results <- guarded(func() error { return b.replays.Check(reducer, debts[i].owed) })
 		}
 	}()
 	<-replaying.Done()
@@ -141,6 +144,9 @@ func (c *comparer) settle(ctx context.Context, prefix string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, checked := time.Now(), len(results)
+	if checked == len(b.debts) { // or else the reducer may still have its records
+		defer b.release()
+	}
 	for i, d := range b.debts {
 		err := error(errHung)
 		if i < checked {
@@ -156,6 +162,12 @@ func (c *comparer) settle(ctx context.Context, prefix string) {
 			c.markIfDue(d.room, now)
 		}
 	}
+}
+
+func (b *batch) release() {
+	b.replays.Reset()
+	b.debts = slices.Delete(b.debts, 0, len(b.debts))
+	batches.Put(b)
 }
 
 // guarded turns a panic into an alarm. A visit meets it again, and reports it.
