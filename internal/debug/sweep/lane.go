@@ -30,8 +30,12 @@ const (
 	backlogWorkers = 4
 	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
 	brokenWorkers = 4
+	// splitWorkers follow quiet rooms that are listed already, while there is a stream.
+	splitWorkers = 64
 	// upkeepWorkers store the marks of calm rooms. They are few, since a node serves all visits' reads in one line.
 	upkeepWorkers = 6
+	// leastWorkers is how many of each of those two go on when there is no time to spare.
+	leastWorkers = 2
 )
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
@@ -47,7 +51,9 @@ func newLane(workers int) lane { return lane{workers: workers, ready: make(chan 
 
 // lanes returns them by name.
 func (s *Sweeper) lanes() map[string]*lane {
-	return map[string]*lane{"alarmed": &s.alarmed, "busy": &s.busy, "quiet": &s.quiet, "backlog": &s.backlog, "broken": &s.broken, "upkeep": &s.upkeep}
+	return map[string]*lane{
+		"alarmed": &s.alarmed, "busy": &s.busy, "quiet": &s.quiet, "split": &s.split, "backlog": &s.backlog, "broken": &s.broken, "upkeep": &s.upkeep,
+	}
 }
 
 // isBehind reports whether more rooms wait than its workers can take at once, and not only since the last beat.
@@ -71,7 +77,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		default:
 			l.queue = l.queue[1:]
 		}
-		for _, waiting := range []*lane{l, &s.busy, &s.quiet, &s.upkeep} {
+		for _, waiting := range []*lane{l, &s.busy, &s.quiet, &s.split, &s.upkeep} {
 			if s.mayTake(waiting, now) {
 				signal(waiting.ready)
 			}
@@ -91,10 +97,12 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 	return nil, time.Time{}
 }
 
-// laneOf puts a room that may have a new split before all others.
+// laneOf puts a room that may have a new split before all others, and one that someone has been told of behind those in doubt.
 func (s *Sweeper) laneOf(r *room, usual *lane) *lane {
 	if r.isAlarmed {
 		return &s.alarmed
+	} else if f := s.files[r.name]; usual == &s.quiet && s.streaming && f != nil && len(f.Splits) > 0 {
+		return &s.split
 	}
 	return usual
 }
@@ -102,8 +110,8 @@ func (s *Sweeper) laneOf(r *room, usual *lane) *lane {
 // mayTake holds busy rooms back while alarmed ones wait, and quiet rooms while either do. All visits under way
 // share the cores equally, so the only way to put some first is not to start the others.
 func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	if l == &s.upkeep && l.underWay > 0 && (len(s.alarmed.queue) > 0 || s.streamsLag(now) > blockGrace) {
-		return false
+	if len(l.queue) > 0 && (l == &s.upkeep || l == &s.split) {
+		return l.underWay < leastWorkers || s.hasTimeToSpare(now)
 	} else if len(l.queue) == 0 || l != &s.quiet && l != &s.busy {
 		return len(l.queue) > 0
 	}
@@ -115,6 +123,11 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 		return !givesWay && !crowded()
 	}
 	return !givesWay || now.Sub(l.queue[0].due) >= maxGivingWay
+}
+
+// hasTimeToSpare reports whether no room that may hold an unlisted split is kept waiting. It needs s.mu.
+func (s *Sweeper) hasTimeToSpare(now time.Time) bool {
+	return len(s.alarmed.queue)+len(s.quiet.queue) == 0 && s.streamsLag(now) < blockGrace && !crowded()
 }
 
 // giveWay waits a little while alarmed rooms do.
