@@ -21,6 +21,7 @@ import (
 // the same, so peers and sweepers see nothing. A crash may come between any two of these steps:
 //
 //  1. The blocks that the index points at are joined, decoded again, and their chains verified (merge_join.go).
+//     A period that came too fast for that keeps its records short (merge_short.go).
 //  2. They are written under a name that isn't a block file's, synced, and read back (merge_file.go).
 //  3. The durable index is told to expect the file, which then gets its name. If the index
 //     hears no more of it, the next start deletes it (merge_recover.go).
@@ -30,16 +31,20 @@ import (
 const (
 	mergeEvery = 2 * time.Second
 	mergeLevel = 1
+	// freshFilesAtOnce are eleven minutes at the peak, which fill a quiet room's block.
+	freshFilesAtOnce = 40
 	// mergeRetry is how long a file is left alone once a merge has failed on it. Damage is for the scrub to account for.
 	mergeRetry = 10 * time.Minute
 )
 
 // merger is what outlasts one merge.
 type merger struct {
-	turn    wait.Turn    // held from the reading of blocks until their new file is in the index
-	waiting atomic.Int32 // erasures that want the turn
-	files   atomic.Int64 // written since the store was opened
+	turn      wait.Turn    // held from the reading of blocks until their new file is in the index
+	waiting   atomic.Int32 // erasures that want the turn
+	files     atomic.Int64 // written since the store was opened
+	mostFiles atomic.Int64 // is freshFilesAtOnce, but in tests
 
+	sorted sortedCopy           // of the present merge's sources
 	failed map[fileID]time.Time // when a merge last failed on each; only the chore uses it
 }
 
@@ -47,6 +52,7 @@ type merger struct {
 func (m *merger) pause() (resume func()) {
 	m.waiting.Add(1)
 	defer m.waiting.Add(-1)
+	m.sorted.discard()
 	return m.turn.Take()
 }
 
@@ -57,7 +63,8 @@ func (s *Store) mergeCold() error {
 		return err
 	}
 	for sources := s.nextMerge(); len(sources) > 0; sources = s.nextMerge() {
-		err := (&merge{store: s, period: sources[0].id.period, kept: map[fileID]bool{}}).run(sources)
+		period := sources[0].id.period
+		err := (&merge{store: s, period: period, keepsShort: s.cameTooFast(period), kept: map[fileID]bool{}}).run(sources)
 		if err == nil || errors.Is(err, errOutlived) {
 			continue
 		}
@@ -79,15 +86,19 @@ func (u unsoundSource) Error() string { return fmt.Sprintf("%s is damaged or has
 
 // merge turns some files of one period into one series.
 type merge struct {
-	store   *Store
-	period  int64
-	series  uint64
-	sources []mergeSource
-	unread  int64           // bytes of their blocks
-	kept    map[fileID]bool // sources that an entry may still point at
+	store      *Store
+	period     int64
+	keepsShort bool
+	series     uint64
+	sources    []mergeSource
+	parts      []sourcePart
+	memory     []byte          // for the blocks that are being sorted or joined
+	unread     int64           // bytes of their blocks
+	kept       map[fileID]bool // sources that an entry may still point at
 }
 
 func (m *merge) run(files []blockFile) error {
+	defer m.store.merger.sorted.discard()
 	queue, err := m.listSources(files)
 	m.series = m.store.shelf.nextSerial()
 	for err == nil {
@@ -114,7 +125,7 @@ func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
 	var changes []roomChange
 	for entries := 0; len(queue) > 0; {
 		var taken []roomBlocks
-		taken, queue = takeBlocks(queue, max(s.options.Memory/32, 64<<10))
+		taken, queue = takeBlocks(queue, m.bytesAtOnce())
 		rooms, err := m.join(taken)
 		if err != nil {
 			return nil, err
@@ -137,6 +148,9 @@ func (m *merge) writeFile(queue []roomBlocks) ([]roomBlocks, error) {
 	}
 	return queue, m.publish(out, changes)
 }
+
+// bytesAtOnce is how much of its sources a merge has in memory.
+func (m *merge) bytesAtOnce() int64 { return max(m.store.options.Memory/32, 64<<10) }
 
 // join reads some rooms' blocks, and returns each room's new ones. It takes three quarters of the cores at most, as far as it gets turns.
 func (m *merge) join(rooms []roomBlocks) ([][]joinedBlock, error) {

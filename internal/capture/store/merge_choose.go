@@ -30,7 +30,7 @@ func (s *Store) nextMerge() []blockFile {
 		if slices.ContainsFunc(periods[period], growing) {
 			continue
 		}
-		sources := chooseSources(slices.DeleteFunc(periods[period], unfit), s.shelf.fileBytes.Load())
+		sources := chooseSources(slices.DeleteFunc(periods[period], unfit), s.mostUnmerged())
 		if len(sources) == 0 || !s.hasRoomToMerge(bytesOf(sources)) {
 			continue
 		}
@@ -42,6 +42,18 @@ func (s *Store) nextMerge() []blockFile {
 		}
 	}
 	return nil
+}
+
+// cacheable is how many bytes of files a merge may read at random, since the system's cache holds them.
+func (s *Store) cacheable() int64 { return s.shelf.fileBytes.Load() }
+
+// mostUnmerged is how many bytes of fresh files one merge takes. More than are cacheable need room for a sorted copy too.
+func (s *Store) mostUnmerged() int64 {
+	most := s.merger.mostFiles.Load() * s.cacheable()
+	if left, known := s.space.Left(); known {
+		most = min(most, max(left/4, s.cacheable()))
+	}
+	return most
 }
 
 // hasRoomToMerge leaves as much again free, so that a merge is never why a write is refused.
@@ -57,10 +69,10 @@ func bytesOf(files []blockFile) (bytes int64) {
 	return bytes
 }
 
-// chooseSources picks among one period's files. Those that were never merged are read at random, so it takes
-// about cacheable bytes of them at a time. Series are read in order, so any number can follow in one merge.
+// chooseSources picks among one period's files. Of those that were never merged it takes about so many
+// bytes at a time. Series are read in order, so any number can follow in one merge.
 // But one that has over twice the bytes of all the rest stays, or a few late records would rewrite the period.
-func chooseSources(files []blockFile, cacheable int64) []blockFile {
+func chooseSources(files []blockFile, mostUnmerged int64) []blockFile {
 	bySeries := map[uint64][]blockFile{}
 	for _, f := range files {
 		bySeries[f.series] = append(bySeries[f.series], f)
@@ -68,7 +80,7 @@ func chooseSources(files []blockFile, cacheable int64) []blockFile {
 	unmerged := bySeries[0]
 	delete(bySeries, 0)
 	for n := 1; n < len(unmerged); n++ {
-		if bytesOf(unmerged[:n+1]) > cacheable {
+		if bytesOf(unmerged[:n+1]) > mostUnmerged {
 			return unmerged[:n]
 		}
 	}

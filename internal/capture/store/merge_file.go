@@ -127,11 +127,6 @@ func (w *mergedFile) discard() error {
 	return w.shelf.fs.RemoveAll(w.shelf.unfinishedPath())
 }
 
-func (sh *shelf) isMerged(id fileID) bool {
-	f, present := sh.lookUp(id)
-	return present && f.series != 0
-}
-
 func (sh *shelf) nextSerial() uint64 {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()

@@ -33,6 +33,10 @@ type runEntry struct {
 	entry
 }
 
+func (e *runEntry) compare(other *runEntry) int {
+	return cmp.Or(strings.Compare(e.run.Replica, other.run.Replica), cmp.Compare(e.run.Epoch, other.run.Epoch), cmp.Compare(e.From, other.From))
+}
+
 var joinMemory = sync.Pool{New: func() any { return new(block.Memory) }}
 
 // joinRoom returns what takes the place of a room's blocks. It cuts no entry, so a reader who
@@ -50,9 +54,12 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 	defer sp.release()
 	for rested := time.Now(); len(used) > 0; yieldAfter(leastSpell, &rested) {
 		group := used[:fitInOne(used)]
+		if m.keepsShort {
+			group = ofOneKind(group)
+		}
 		var made []joinedBlock
 		var failure error
-		if err := m.inTurn(func() error { made, failure = s.joinGroup(sp, group); return nil }); err != nil {
+		if err := m.inTurn(func() error { made, failure = m.joinGroup(sp, group); return nil }); err != nil {
 			return nil, err
 		} else if failure == nil {
 			joined, used = append(joined, made...), used[len(group):]
@@ -63,8 +70,14 @@ func (m *merge) joinRoom(room string, stored []storedBlock) (joined []joinedBloc
 	return joined, nil
 }
 
-// joinGroup returns one block for all of them, if it can. It fails only if one is short, which no merged file may hold.
-func (s *Store) joinGroup(sp *spelling, group []usedBlock) (joined []joinedBlock, _ error) {
+// joinGroup returns one block for all of them, if it can. It fails only if one is short.
+func (m *merge) joinGroup(sp *spelling, group []usedBlock) (joined []joinedBlock, _ error) {
+	s := m.store
+	if m.keepsShort && group[0].isShort() {
+		if b, err := m.joinShort(sp.room, group); !errors.Is(err, errPartlyUsed) {
+			return []joinedBlock{b}, err
+		}
+	}
 	if hasShort := slices.ContainsFunc(group, usedBlock.isShort); hasShort || len(group) > 1 {
 		b, err := joinBlocks(sp, group)
 		if err == nil || hasShort {
@@ -154,7 +167,6 @@ type entrySpan struct {
 }
 
 // joinBlocks makes one verified block of what the index needs of several, which are in order of arrival.
-// It counts as having arrived with the last, so that no record expires early.
 func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error) {
 	memory := joinMemory.Get().(*block.Memory)
 	defer joinMemory.Put(memory)
@@ -174,21 +186,27 @@ func joinBlocks(sp *spelling, group []usedBlock) (joined joinedBlock, err error)
 		spans, joined.replacements = append(spans, span), append(joined.replacements, replacement{run: parts[0].run, old: old})
 		parts = parts[n:]
 	}
-	joined.Arrived = group[len(group)-1].Arrived
 	if joined.Data, err = block.Append(nil, sp.room, spans); err != nil {
 		return joined, err
 	}
-	if joined.Opened, err = block.Open(joined.Data); err != nil {
+	if err := joined.open(group); err != nil {
 		return joined, err
 	}
-	if err := checkHolds(joined.Opened, spans, memory); err != nil {
-		return joined, err
+	return joined, checkHolds(joined.Opened, spans, memory)
+}
+
+// open completes a block that has its data, and a replacement for each span.
+// It counts as having arrived with the last of its group, so that no record expires early.
+func (b *joinedBlock) open(group []usedBlock) (err error) {
+	b.Arrived = group[len(group)-1].Arrived
+	if b.Opened, err = block.Open(b.Data); err != nil {
+		return err
 	}
-	for i := range joined.replacements {
-		span := &joined.Opened.Extents[i]
-		joined.replacements[i].merged = entryOf(span, Stretch{From: span.First, To: span.Last}, location{})
+	for i := range b.replacements {
+		span := &b.Opened.Extents[i]
+		b.replacements[i].merged = entryOf(span, Stretch{From: span.First, To: span.Last}, location{})
 	}
-	return joined, nil
+	return nil
 }
 
 // decodeEntries returns the blocks' entries in order of run and position. It checks their chains,
@@ -216,9 +234,7 @@ func decodeEntries(sp *spelling, blocks []usedBlock, memory *block.Memory) (part
 			return nil, err
 		}
 	}
-	slices.SortFunc(parts, func(a, b entrySpan) int {
-		return cmp.Or(strings.Compare(a.run.Replica, b.run.Replica), cmp.Compare(a.run.Epoch, b.run.Epoch), cmp.Compare(a.From, b.From))
-	})
+	slices.SortFunc(parts, func(a, b entrySpan) int { return a.compare(&b.runEntry) })
 	return parts, nil
 }
 

@@ -22,10 +22,11 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-// inSmallFiles takes several merges, of which the last reads series and writes several files.
+// inSmallFiles takes several merges, of which the first make a sorted copy, and the last reads series and writes several files.
 func inSmallFiles(t *testing.T, fs disk.FS) *merging {
 	m := openMerging(t, fs, 1)
-	m.shelf.fileBytes.Store(40 << 10)
+	m.shelf.fileBytes.Store(25 << 10)
+	m.merger.mostFiles.Store(3)
 	m.scatter(t)
 	return m
 }

@@ -43,9 +43,16 @@ type merging struct {
 }
 
 func openMerging(t *testing.T, fs disk.FS, level uint8) *merging {
+	return openSpellingAt(t, fs, level, 0)
+}
+
+// asAtThePeak is a spelling rate by which every period has come too fast.
+const asAtThePeak = 1
+
+func openSpellingAt(t *testing.T, fs disk.FS, level uint8, rate int64) *merging {
 	m := new(merging)
 	m.Store = Must(Open(Options{
-		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, MergeTurn: m.turn,
+		Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, Level: level, MergeTurn: m.turn, SpellingRate: rate,
 		Erased: func(room string) bool { return room == secretRoom && m.erased.Load() },
 	}))
 	t.Cleanup(func() { _ = m.Close() })

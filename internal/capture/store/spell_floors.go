@@ -11,8 +11,8 @@ import (
 	"example.com/splitpoint/internal/format/short"
 )
 
-// Short records may rest on some that expire, where a floor is no checkpoint of the recorder's and the merge hasn't
-// been by. The floor then keeps the values that they left out. Those are part of records which are retained, so
+// Short records may rest on some that expire, where a floor is no checkpoint of the recorder's and no merge has
+// spelled them out. The floor then keeps the values that they left out. Those are part of records which are retained, so
 // nothing outlives its time, and nothing has to wait. They go when the floor moves on.
 //
 // A replay takes those records only at its end, one by one (ingest.retry). So the floor waits until they are in blocks, unless the disk is full.
@@ -105,13 +105,10 @@ func (s *Store) shelveShort(id RunID, part Stretch) {
 	}
 }
 
-// mayBeShort spares the decoding of whole blocks, and even the reading of merged ones. The zero entry stands for a draft.
+// mayBeShort spares the decoding of whole blocks. The zero entry stands for a draft.
 func (sp *spelling) mayBeShort(id RunID, e entry) (bool, error) {
 	if sp.needMemory(); e.To == 0 || sp.decoded[e.at] != nil {
 		return true, nil
-	}
-	if sp.store.shelf.isMerged(e.at.file) {
-		return false, nil
 	}
 	b, err := sp.store.fetch(sp.hand, id, e)
 	return block.IsShort(b.Data), err

@@ -17,7 +17,7 @@ import (
 	"example.com/splitpoint/internal/format/pack/packtest"
 )
 
-var shortSeeds = flag.Uint64("short-seeds", 4, "how many lives TestShortRecordsOutliveAnyMixOfFaults plays")
+var shortSeeds = flag.Uint64("short-seeds", 4, "how many lives the tests of any mix of faults play")
 
 // shortLife is a store's life with a room's logs, of which its peers have all.
 type shortLife struct {
@@ -89,18 +89,24 @@ func (s *shortLife) step() {
 		}
 		old := s.Store
 		s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{})
-		s.merging = openMerging(s.t, s.fs, shortLevel)
+		s.merging = openSpellingAt(s.t, s.fs, shortLevel, old.options.SpellingRate)
 		Check(old.Close())
 		Must(s.Scrub(s.t.Context(), 0))
 	}
 }
 
-func TestShortRecordsOutliveAnyMixOfFaults(t *testing.T) {
+func TestShortRecordsOutliveAnyMixOfFaults(t *testing.T) { playShortLives(t, 0) }
+
+func TestRecordsThatMergesLeaveShortOutliveAnyMixOfFaults(t *testing.T) {
+	playShortLives(t, asAtThePeak)
+}
+
+func playShortLives(t *testing.T, spellingRate int64) {
 	for seed := range *shortSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bubble(t, func(t *testing.T) {
 				fs := vfs.NewCrashableMem()
-				s := shortLife{shortStore: openShort(t, fs), Rand: rand.New(rand.NewPCG(seed, 1)), fs: fs, sent: make([]history.Pos, 2)}
+				s := shortLife{shortStore: &shortStore{merging: openSpellingAt(t, fs, shortLevel, spellingRate), t: t}, Rand: rand.New(rand.NewPCG(seed, 1)), fs: fs, sent: make([]history.Pos, 2)}
 				s.logs = []*packtest.Log{packtest.NewKeyedLog("r", "a", seed, 1500), packtest.NewKeyedLog("r", "b", seed, 1500)}
 				for step := range 200 {
 					s.step()

@@ -35,7 +35,9 @@ type encoder struct {
 	payload, before, value slotted
 	templateText, id       []byte
 
-	firstTimes firstTimes // for AppendShort
+	// For AppendShort.
+	firstTimes firstTimes
+	matched    []byte // the bodies, as S2 leaves them
 }
 
 // An encoder or decoder whose columns have grown past this is not kept for the next block.

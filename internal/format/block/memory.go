@@ -32,6 +32,7 @@ func carve[T any](slab *[]T, n int) []T {
 type BatchMemory struct {
 	batch    short.Batch
 	sections [3][]byte
+	matched  []byte // the bodies, as S2 has left them
 	records  []short.Record
 	first    firstTimes
 }

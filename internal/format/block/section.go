@@ -45,7 +45,7 @@ const (
 type contents uint8
 
 const (
-	numbers contents = iota // varints
+	numbers contents = iota // varints, or other bytes with no repeats to find
 	phrases                 // strings of less than longTextBytes each
 	anyText
 )

@@ -13,14 +13,14 @@ import (
 	"example.com/splitpoint/internal/format/short"
 )
 
-// Version 3 holds records that may be short, as they came. It lasts only until its first merge, so it is made
-// to be quick and not small: nothing in a body is parsed. The header and the checkpoints are as in version 2.
+// Version 3 holds records that may be short, as they came. It is made to be quick and not small: nothing
+// in a body is parsed. The header and the checkpoints are as in version 2.
 //
 //	clock    as in columns.go
 //	sizes    bodies, 0, 0 and the most bytes that the bodies take when whole, where version 2 has what Weight needs
 //	order    a section: for each record, span by span, how far its body's number is from the one after the last
 //	times    a section, as in columns.go
-//	bodies   a section as is, of one block of S2: each as text. Zstd would save a fifth of the block, for a fifth of a node's time
+//	bodies   a section of one block of S2: each as text. Zstd would save another tenth, for thrice the time
 
 // ErrShort reports a block that only a short.Speller can read.
 var ErrShort = errors.New("the block has short records, which must be spelled out")
@@ -35,6 +35,15 @@ func (b *Block) IsShort() bool { return b.short }
 
 // AppendShort is Append for a batch. Only level 3 may store the block.
 func AppendShort(b []byte, room string, batch *short.Batch) ([]byte, error) {
+	return appendShort(b, room, batch, false)
+}
+
+// AppendShortToKeep is AppendShort for a block that is kept for long. A large one is a seventh smaller, and takes half as long again.
+func AppendShortToKeep(b []byte, room string, batch *short.Batch) ([]byte, error) {
+	return appendShort(b, room, batch, true)
+}
+
+func appendShort(b []byte, room string, batch *short.Batch, toKeep bool) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer e.release()
 	if err := e.describeShort(batch); err != nil {
@@ -63,8 +72,10 @@ func AppendShort(b []byte, room string, batch *short.Batch) ([]byte, error) {
 	b = e.appendCheckpoints(b, len(batch.Spans), func(i int) []history.Checkpoint { return batch.Spans[i].Checkpoints })
 	b = field.Uints(b, e.clock.word(), uint64(len(batch.Bodies)), 0, 0, uint64(whole))
 	b = e.appendSection(e.appendSection(b, order, numbers), times, numbers)
-	e.out = s2.Encode(e.out[:cap(e.out)], bodies)
-	return appendChecksum(append(field.Uints(b, uint64(len(e.out))<<2|uint64(asIs)), e.out...), start), nil
+	if e.matched = s2.Encode(e.matched[:cap(e.matched)], bodies); toKeep {
+		return appendChecksum(e.appendSection(b, e.matched, numbers), start), nil
+	}
+	return appendChecksum(append(field.Uints(b, uint64(len(e.matched))<<2|uint64(asIs)), e.matched...), start), nil
 }
 
 // describeShort sets the extents and the clock.
@@ -133,7 +144,7 @@ func (b *Block) BatchIn(m *BatchMemory) (*short.Batch, error) {
 	in := field.NewReader(b.records)
 	c, count, _, _, _ := readClock(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	var sections [3]field.Reader
-	for i, expand := range [...]func(section, []byte) ([]byte, error){section.expand, section.expand, expandBodies} {
+	for i, expand := range [...]func(section, []byte) ([]byte, error){section.expand, section.expand, m.expandBodies} {
 		m.sections[i], err = expand(readSection(&in), m.sections[i])
 		if sections[i] = field.NewReader(m.sections[i]); err != nil {
 			return nil, errMalformedShort
@@ -174,7 +185,13 @@ func (b *Block) BatchIn(m *BatchMemory) (*short.Batch, error) {
 	return batch, nil
 }
 
-func expandBodies(s section, buffer []byte) ([]byte, error) {
+func (m *BatchMemory) expandBodies(s section, buffer []byte) (_ []byte, err error) {
+	if s.method != asIs {
+		if m.matched, err = s.expand(m.matched); err != nil {
+			return nil, err
+		}
+		s.data = m.matched
+	}
 	size, err := s2.DecodedLen(s.data)
 	if err != nil || size > MaxContentBytes {
 		return nil, errMalformedShort

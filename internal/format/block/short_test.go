@@ -36,10 +36,22 @@ func TestAShortBlockGivesRecordsOnlyThroughASpeller(t *testing.T) {
 	}
 }
 
+func TestABlockToKeepIsSmallerAndHoldsTheSame(t *testing.T) {
+	encoded, _ := shortBlock(1200)
+	want := Must(Must(block.Open(encoded)).Batch())
+	kept := Must(block.AppendShortToKeep(nil, "r", want))
+	got := Must(Must(block.Open(kept)).Batch())
+	Equal(t, "it is smaller", len(kept) < len(encoded), true)
+	Equal(t, "bodies", got.Bodies, want.Bodies)
+	Equal(t, "spans", got.Spans, want.Spans)
+}
+
 func FuzzShortBlock(f *testing.F) {
 	for _, length := range []int{1, 3, 70} {
 		encoded, _ := shortBlock(length)
 		f.Add(encoded[:len(encoded)-4])
+		kept := Must(block.AppendShortToKeep(nil, "r", Must(Must(block.Open(encoded)).Batch())))
+		f.Add(kept[:len(kept)-4])
 	}
 	f.Fuzz(func(t *testing.T, unsummed []byte) {
 		b, err := block.Open(binary.LittleEndian.AppendUint32(unsummed, crc32.Checksum(unsummed, crc32.MakeTable(crc32.Castagnoli))))

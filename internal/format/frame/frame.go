@@ -76,7 +76,8 @@ func payloadSize(b []byte, offset int64) (int64, bool) {
 	return int64(binary.LittleEndian.Uint32(b[4:])), true
 }
 
-func parse(b []byte, offset int64) (Frame, bool) {
+// Parse reads a frame that was written at offset, if b is just that.
+func Parse(b []byte, offset int64) (Frame, bool) {
 	size, ok := payloadSize(b, offset)
 	if !ok || size != int64(len(b)-HeadSize) || binary.LittleEndian.Uint32(b[16:]) != sum(0, b[HeadSize:]) {
 		return Frame{}, false
@@ -109,7 +110,7 @@ func ReadInto(b []byte, file io.ReaderAt, offset int64) (Frame, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return Frame{}, err
 	}
-	f, ok := parse(b[:n], offset)
+	f, ok := Parse(b[:n], offset)
 	if !ok {
 		return Frame{}, ErrDamaged
 	}
@@ -127,7 +128,7 @@ func Scan(file io.ReaderAt, from, end int64) iter.Seq2[Frame, error] {
 			size, headed := payloadSize(b, offset)
 			if headed && err == nil && offset+HeadSize+size <= w.end {
 				b, err = w.at(offset, HeadSize+size)
-				if f, ok := parse(b[:min(int64(len(b)), HeadSize+size)], offset); ok && !yield(f, nil) {
+				if f, ok := Parse(b[:min(int64(len(b)), HeadSize+size)], offset); ok && !yield(f, nil) {
 					return
 				}
 			}

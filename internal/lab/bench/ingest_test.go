@@ -29,6 +29,7 @@ var (
 	dayPacks    = flag.String("day.packs", "", "the file that keeps BenchmarkAStoreTakesTheDay's packs between runs, some gigabytes")
 	dayPayloads = flag.String("day.payloads", smallJSONPayloads, "what its rooms hold")
 	dayRate     = flag.Float64("day.rate", peakRate, "its records a second")
+	dayLength   = flag.Duration("day.length", 24*time.Second, "how long it lasts")
 	dayRound    = flag.Duration("day.round", 0, "the length of its rounds, if not a recorder's")
 	dayLevel    = flag.Uint("day.level", uint(cluster.TopLevel), "its cluster's level: below 3 its records are whole")
 	dayProfile  = flag.String("day.profile", "", "the file for a CPU profile of what is timed")
@@ -108,10 +109,9 @@ func mapDayPacks(b *testing.B, path string) (packs [][]byte) {
 }
 
 func writeDayPacks(ctx context.Context, path string) {
-	const length = 24 * time.Second
 	traffic := Traffic{
-		Seed: 1, Rate: *dayRate, Senders: 400, Rooms: int(60_000 * *dayRate / peakRate), Replicas: []int{4, 3, 5}, Skew: 0.7, Payloads: *dayPayloads,
-		Shards: 1, Workers: runtime.GOMAXPROCS(0), Duration: length, Ahead: length,
+		Seed: 1, Rate: *dayRate, Senders: max(int(400 * *dayRate / peakRate), 40), Rooms: int(60_000 * *dayRate / peakRate), Replicas: []int{4, 3, 5}, Skew: 0.7, Payloads: *dayPayloads,
+		Shards: 1, Workers: runtime.GOMAXPROCS(0), Duration: *dayLength, Ahead: *dayLength,
 	}
 	target := &unsent{Cluster{config: &cluster.Config{Map: &cluster.Map{Level: cluster.Level(*dayLevel), Copies: 3, Retention: cluster.DefaultRetention, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}}}}
 	target.Recorders.FlushInterval = *dayRound

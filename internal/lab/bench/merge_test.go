@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime/pprof"
 	"testing"
@@ -16,6 +17,7 @@ import (
 )
 
 // dayStore returns a copy of a store that has taken the packs of BenchmarkAStoreTakesTheDay, all in one period that is over.
+// Its memory is in proportion to their rate, so a small fleet's long stretch gets the peak's blocks and merges.
 func dayStore(b *testing.B, options store.Options) *store.Store {
 	if _, err := os.Stat(*dayPacks); err != nil {
 		b.Skip("it needs the -day.packs of BenchmarkAStoreTakesTheDay")
@@ -23,10 +25,11 @@ func dayStore(b *testing.B, options store.Options) *store.Store {
 	bulk.UseHugePages(2 << 30)
 	go bulk.KeepUnder(b.Context(), 1500<<20)
 	taken := *dayPacks + ".store"
+	options.Memory = int64(store.DefaultMemory * *dayRate / peakRate)
 	if _, err := os.Stat(taken); err != nil {
 		period := history.Period(cluster.DefaultRetention)
 		shift := time.Since(time.Unix(time.Now().Unix()/int64(period.Seconds())*int64(period.Seconds()), 0)) + period
-		s := Must(store.Open(store.Options{Dir: taken, Level: uint8(cluster.TopLevel), Now: func() time.Time { return time.Now().Add(-shift) }}))
+		s := Must(store.Open(store.Options{Dir: taken, Memory: options.Memory, Level: uint8(cluster.TopLevel), Now: func() time.Time { return time.Now().Add(-shift) }}))
 		appendAll(s, mapDayPacks(b, *dayPacks))
 		Check(s.Close())
 	}
@@ -67,10 +70,15 @@ func wantsOf(s *store.Store, room string) (wants []store.Want) {
 	return wants
 }
 
-// BenchmarkAStoreMergesTheDay times a first merge, which spells short records out.
+// BenchmarkAStoreMergesTheDay times a period's merges, with short records spelled out and with them kept.
 func BenchmarkAStoreMergesTheDay(b *testing.B) {
+	b.Run("spelled", func(b *testing.B) { mergeTheDay(b, math.MaxInt64) })
+	b.Run("short", func(b *testing.B) { mergeTheDay(b, 1) })
+}
+
+func mergeTheDay(b *testing.B, spellingRate int64) {
 	begin := make(chan struct{})
-	s := dayStore(b, store.Options{MergeTurn: func(ctx context.Context, step func() error) error {
+	s := dayStore(b, store.Options{SpellingRate: spellingRate, MergeTurn: func(ctx context.Context, step func() error) error {
 		select {
 		case <-begin:
 			return step()
@@ -86,6 +94,7 @@ func BenchmarkAStoreMergesTheDay(b *testing.B) {
 	})
 	b.ReportMetric(float64(fresh)/records, "fresh-B/record")
 	b.ReportMetric(float64(s.Stats().BlockBytes)/records, "merged-B/record")
+	b.ReportMetric(float64(s.Stats().IndexBytes)/records, "index-B/record")
 }
 
 // BenchmarkAStoreReadsTheDay times the reading of every room before any merge.
