@@ -63,6 +63,7 @@ type meddler func(node string, packed []byte, random *rand.Rand) []byte
 type meddlers struct {
 	mu     sync.Mutex
 	active map[*spell]meddler
+	tally  tally // of the packs
 }
 
 func (s *spell) meddle(with meddler) {
@@ -91,23 +92,46 @@ func (m *meddlers) pass(node string, packed []byte) []byte {
 	return packed
 }
 
+func (m *meddlers) addTo(t *tally) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.add(m.tally)
+}
+
 // meddled is a recorder's way to the nodes.
 type meddled struct {
 	uplink.Destination
-	meddlers *meddlers
-	isOld    bool // it knows only level 2, as one of 98968dba does, and so sends whole records
+	world *world
+	isOld bool // it knows only level 2, as one of 98968dba does, and so sends whole records
 
 	mu    sync.Mutex
 	shown *cluster.Map
 }
 
 func (d *meddled) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
-	if method == protocol.Append {
-		if body = d.meddlers.pass(node, body); body == nil {
-			return nil, wire.ErrUnreachable
-		}
+	if method != protocol.Append {
+		return d.Destination.Call(ctx, node, method, body)
 	}
-	return d.Destination.Call(ctx, node, method, body)
+	if body = d.world.meddlers.pass(node, body); body == nil {
+		return nil, wire.ErrUnreachable
+	}
+	isShort := pack.IsShort(body)
+	encoded, err := d.Destination.Call(ctx, node, method, body)
+	var reply protocol.AppendReply
+	if err == nil && protocol.Decode(encoded, &reply) == nil {
+		d.world.meddlers.count(isShort, len(reply.Unfounded))
+	}
+	return encoded, err
+}
+
+func (m *meddlers) count(isShort bool, unfounded int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.tally.Unfounded += unfounded; isShort {
+		m.tally.ShortPacks++
+	} else {
+		m.tally.WholePacks++
+	}
 }
 
 func (d *meddled) Map() *cluster.Map {
@@ -126,9 +150,11 @@ func (d *meddled) Map() *cluster.Map {
 
 // meddled leaves the destination as it is in other schedules.
 func (s *server) meddled(to uplink.Destination) uplink.Destination {
-	isShortKind := func(f fault) bool { return f.kind == &shortKinds[0] || f.kind == &shortKinds[1] }
+	isShortKind := func(f fault) bool {
+		return f.kind == &shortKinds[0] || f.kind == &shortKinds[1] || f.kind == missedInTurn
+	}
 	if !slices.ContainsFunc(s.faults, isShortKind) {
 		return to
 	}
-	return &meddled{Destination: to, meddlers: &s.meddlers, isOld: s.name == s.oldServer}
+	return &meddled{Destination: to, world: s.world, isOld: s.name == s.oldServer}
 }

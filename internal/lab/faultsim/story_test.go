@@ -70,15 +70,16 @@ func (s *story) violate(p promise, format string, args ...any) {
 
 // tally counts what schedules did, to show that the checkers had something to check.
 type tally struct {
-	Faults, Answers map[string]int
-	Acknowledged    int // records
-	Dropped         int // by a full spool
-	Forks           int // positions at which two writers were acknowledged
-	Audits          int
-	MergesCut       int           // kills that came within a few changes of a merge's beginning
-	EndedAtClose    int           // verdicts that ended at a log's close, while its next writer had saved nothing
-	UnheardOf       int           // refusals for a restore, before the cluster had heard of the run that led to it
-	SlowestVerdict  time.Duration // of those that were demanded
+	Faults, Answers                   map[string]int
+	Acknowledged                      int // records
+	Dropped                           int // by a full spool
+	Forks                             int // positions at which two writers were acknowledged
+	Audits                            int
+	ShortPacks, WholePacks, Unfounded int           // that nodes answered, in schedules that meddle with packs; and the runs that they refused as that
+	MergesCut                         int           // kills that came within a few changes of a merge's beginning
+	EndedAtClose                      int           // verdicts that ended at a log's close, while its next writer had saved nothing
+	UnheardOf                         int           // refusals for a restore, before the cluster had heard of the run that led to it
+	SlowestVerdict                    time.Duration // of those that were demanded
 }
 
 func newTally() tally { return tally{Faults: map[string]int{}, Answers: map[string]int{}} }
@@ -94,6 +95,9 @@ func (t *tally) add(other tally) {
 	t.Dropped += other.Dropped
 	t.Forks += other.Forks
 	t.Audits += other.Audits
+	t.ShortPacks += other.ShortPacks
+	t.WholePacks += other.WholePacks
+	t.Unfounded += other.Unfounded
 	t.MergesCut += other.MergesCut
 	t.EndedAtClose += other.EndedAtClose
 	t.UnheardOf += other.UnheardOf

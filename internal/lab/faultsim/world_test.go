@@ -140,6 +140,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 	}
 
 	end()
+	w.meddlers.addTo(&w.tally)
 	return w.tally
 }
 
@@ -150,6 +151,9 @@ func (w *world) startCluster() {
 	}
 	admin, nodes, err := cluster.Create(m)
 	Check(err)
+	if w.beginsOld {
+		admin = lowerLevel(admin, nodes)
+	}
 	w.adminFile, w.recorderFile = admin, Must(admin.Authority.Issue("recorder", cluster.RoleRecorder, admin.Map))
 	for _, config := range nodes {
 		w.addHost(config)
@@ -174,7 +178,7 @@ func (w *world) startServers(spools string) {
 		mostBugs = 1 // and it lasts, so that expiry never makes "agree" right
 	}
 	for i := range w.generatedRooms {
-		r := generateRoom(fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, w.payloads, mostBugs)
+		r := generateRoomOf(w.keys(), fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, w.payloads, mostBugs)
 		w.rooms = append(w.rooms, r)
 		for _, l := range r.logs {
 			w.writers = append(w.writers, &writer{ledger: l, server: oneOf(random, w.servers...), closes: random.IntN(2) == 0, next: 1})
