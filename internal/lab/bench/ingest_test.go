@@ -110,7 +110,7 @@ func mapDayPacks(b *testing.B, path string) (packs [][]byte) {
 
 func writeDayPacks(ctx context.Context, path string) {
 	traffic := Traffic{
-		Seed: 1, Rate: *dayRate, Senders: max(int(400 * *dayRate / peakRate), 40), Rooms: int(60_000 * *dayRate / peakRate), Replicas: []int{4, 3, 5}, Skew: 0.7, Payloads: *dayPayloads,
+		Seed: 1, Rate: *dayRate, Senders: max(int(400**dayRate/peakRate), 40), Rooms: int(60_000 * *dayRate / peakRate), Replicas: []int{4, 3, 5}, Skew: 0.7, Payloads: *dayPayloads,
 		Shards: 1, Workers: runtime.GOMAXPROCS(0), Duration: *dayLength, Ahead: *dayLength,
 	}
 	target := &unsent{Cluster{config: &cluster.Config{Map: &cluster.Map{Level: cluster.Level(*dayLevel), Copies: 3, Retention: cluster.DefaultRetention, Nodes: []cluster.Node{{Name: "n", State: cluster.Active}}}}}}
