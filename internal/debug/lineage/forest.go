@@ -32,7 +32,8 @@ type Forest struct {
 
 	logs      map[string][]*Life
 	recalling sync.Mutex
-	states    []*State // that StateAt has kept, oldest first
+	searched  history.Pos // the records that searches have read or been spared, less what indexes have cost; under recalling
+	states    []*State    // that StateAt has kept, oldest first
 	keeping   sync.Mutex
 }
 
@@ -54,8 +55,7 @@ type Life struct {
 	reached *history.Progress
 	restore *timeline.Entry
 	cut     *history.Cut // the restore's
-	scanned history.Pos  // by Recall
-	uses    *useIndex
+	uses    useIndex     // under Forest.recalling
 	tree    tree
 }
 

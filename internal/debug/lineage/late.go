@@ -3,6 +3,7 @@ package lineage
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -132,7 +133,7 @@ func (life *Life) visitRecordsOf(events *history.Cut, visit func(*timeline.Entry
 func (life *Life) ValuesFound(keys map[string]bool, past history.Pos) (map[string]bool, error) {
 	found := map[string]bool{}
 	for ; life != nil && len(keys) > 0; life = life.Restart() {
-		for e, err := range life.Log.Scan(max(life.Base, past)+1, life.End) {
+		for e, err := range life.Log.ScanFor(max(life.Base, past)+1, life.End, func() []string { return slices.Collect(maps.Keys(keys)) }) {
 			if err != nil || len(keys) == 0 {
 				return found, err
 			}

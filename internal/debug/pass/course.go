@@ -31,13 +31,13 @@ const mostDiffering = 1 << 12
 type course struct {
 	*collate.Survey
 	lives  []*lineage.Life
-	missed uint64 // the events that the pass has taken by rounds since its last jump, while it might have made one
 	reach  uint64 // the pass's, when it last asked
 	ledger ledger
 }
 
 // luck is how surveys have paid so far.
 type luck struct {
+	missed  uint64 // the events that the pass has taken by rounds since its last jump or pause, on any course, while it might have jumped
 	pause   uint64 // the length of the last, in events
 	resumes uint64 // the Reach at which it ends
 }
@@ -68,8 +68,8 @@ func (p *Pass) survey() *course {
 	if c == nil {
 		return nil
 	}
-	c.missed, c.reach = c.missed+p.Reach()-min(c.reach, p.Reach()), p.Reach()
-	if c.missed > mostMissed*p.runUp() {
+	p.luck.missed, c.reach = p.luck.missed+p.Reach()-min(c.reach, p.Reach()), p.Reach()
+	if p.luck.missed > mostMissed*p.runUp() {
 		p.pause()
 	}
 	return p.course
@@ -77,7 +77,7 @@ func (p *Pass) survey() *course {
 
 func (p *Pass) pause() {
 	p.Rest()
-	p.luck.pause = max(2*p.luck.pause, firstPause*p.unit())
+	p.luck.missed, p.luck.pause = 0, max(2*p.luck.pause, firstPause*p.unit())
 	p.luck.resumes = p.Reach() + p.luck.pause
 }
 

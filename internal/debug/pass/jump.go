@@ -49,7 +49,7 @@ func (p *Pass) jump(upTo uint64) (jumped bool, err error) {
 	}
 	if leaf := c.Next(at); leaf != nil && leaf.From == at && leaf.Alarm == collate.Calm {
 		if jumped, err = p.fly(leaf, upTo); jumped || err != nil {
-			c.missed, c.reach, p.luck.pause = 0, p.Reach(), p.luck.pause/2
+			p.luck.missed, c.reach, p.luck.pause = 0, p.Reach(), p.luck.pause/2
 			return jumped, err
 		}
 	}

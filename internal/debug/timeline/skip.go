@@ -60,6 +60,33 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 	}
 }
 
+// ScanFor is Scan for a search for keys that may lie far ahead. Now and then it asks
+// which are still sought, and passes over stored blocks that don't name any of them.
+func (l *Log) ScanFor(from, to history.Pos, sought func() (keys []string)) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		parts := []source.Range{{From: from, To: min(to, from+blockRead)}} // they may be near
+		for last, step := parts[0].To, history.Pos(longRead); ; step = min(2*step, skipSegment*skipWorkers) {
+			for _, part := range parts {
+				for e, err := range l.Scan(part.From, part.To) {
+					if !yield(e, err) || err != nil {
+						return
+					}
+				}
+			}
+			keys := sought()
+			if last >= to || len(keys) == 0 {
+				return
+			}
+			var err error
+			if parts, err = l.Naming(keys, last+1, min(to, last+step)); err != nil {
+				yield(nil, err)
+				return
+			}
+			last = min(to, last+step)
+		}
+	}
+}
+
 // lastBearingOn returns the last part of a range that may say what one of some keys holds. It is zero if none does.
 func (l *Log) lastBearingOn(keys []string, from, to history.Pos) history.Interval {
 	if l.Room.BearingOn == nil {

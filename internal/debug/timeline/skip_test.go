@@ -2,6 +2,8 @@ package timeline
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -29,26 +31,36 @@ func (s inBlocks) Blocks(ctx context.Context, room string, r source.Range) (enco
 	return encoded, err
 }
 
-func TestABackwardSearchPassesOverBlocksWithoutItsKey(t *testing.T) {
+func TestASearchPassesOverBlocksWithoutItsKey(t *testing.T) {
 	const end = 300000
-	src := inBlocks{&memory.Source{SpanSize: 2048}, new(atomic.Int64)}
-	rare := map[history.Pos]bool{1: true, 70000: true, 70001: true, 200704: true, end: true}
+	src, rare := &memory.Source{SpanSize: 2048}, []history.Pos{1, 2050, 70000, 70001, 200704, end}
 	for pos := history.Pos(1); pos <= end; pos++ {
-		key := map[bool]string{true: "rare", false: "common"}[rare[pos]]
+		key := map[bool]string{true: "rare", false: "common"}[slices.Contains(rare, pos)]
 		expect.Check(src.Append("r", "a", history.Record{ID: history.ID{Origin: "a", Seq: uint64(pos)}, Payload: []byte("1"), Changes: []history.Change{{Key: key}}}))
 	}
-	room, err := Open(t.Context(), src, "r")
-	expect.Check(err)
-	seen := 0
-	for e, err := range room.Logs[0].BackwardFor(1, end, func() ([]string, history.Pos) { return []string{"rare"}, 0 }) {
-		expect.Check(err)
-		seen++
-		delete(rare, e.Pos)
+	check := func(want []history.Pos, search func(*Log) iter.Seq2[*Entry, error]) {
+		t.Helper()
+		stored := inBlocks{src, new(atomic.Int64)}
+		var found []history.Pos
+		seen := 0
+		for e, err := range search(expect.Must(Open(t.Context(), stored, "r")).Logs[0]) {
+			expect.Check(err)
+			if seen++; e.Change("rare") != nil {
+				found = append(found, e.Pos)
+			}
+		}
+		if !slices.Equal(found, want) || seen > end/4 {
+			t.Errorf("it found %v, and decoded %d of %d records", found, seen, end)
+		}
+		if served := stored.served.Load(); served > end {
+			t.Errorf("it fetched the blocks of %d positions, out of %d", served, end)
+		}
 	}
-	if len(rare) > 0 || seen > end/4 {
-		t.Errorf("it missed %v, and decoded %d of %d records", rare, seen, end)
-	}
-	if served := src.served.Load(); served > end {
-		t.Errorf("it fetched the blocks of %d positions, out of %d", served, end)
-	}
+	check(rare, func(l *Log) iter.Seq2[*Entry, error] {
+		return l.ScanFor(1, end, func() []string { return []string{"rare"} })
+	})
+	slices.Reverse(rare)
+	check(rare, func(l *Log) iter.Seq2[*Entry, error] {
+		return l.BackwardFor(1, end, func() ([]string, history.Pos) { return []string{"rare"}, 0 })
+	})
 }

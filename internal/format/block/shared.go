@@ -1,7 +1,6 @@
 package block
 
 import (
-	"crypto/sha256"
 	"runtime"
 	"slices"
 	"sync"
@@ -37,7 +36,8 @@ func (s *Shared) Spans(b *Block, encoded []byte) ([]history.Span, error) {
 	if len(b.Extents) < sharedFrom && b.Weight() < sharedWeight {
 		return b.Spans()
 	}
-	digest := sha256.Sum256(encoded)
+	// The header's chain hashes stand for the records, and the checksum for the rest. To hash all would cost an eighth of a decoding.
+	digest := string(b.header) + string(encoded[len(encoded)-checksumBytes:])
 	entry, _ := s.byDigest.LoadOrStore(digest, new(sharedBlock))
 	shared := entry.(*sharedBlock)
 	shared.mu.Lock()
