@@ -19,3 +19,6 @@ func Slot[T any](table []T, hash uint64) *T {
 	i, _ := bits.Mul64(hash, uint64(len(table)))
 	return &table[i]
 }
+
+// Expect prefetches the first cache line of something that may be nil.
+func Expect[T any](p *T) { Prefetch(uintptr(unsafe.Pointer(p))) }

@@ -80,19 +80,29 @@ func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 	for _, c := range r.Checkpoints {
 		p.checkpoints, beside, bytes = append(p.checkpoints, c), beside+len(c.Cut), bytes+len(c.Cut)
 	}
-	var head [modelHeadBytes]byte
-	binary.LittleEndian.PutUint16(head[:], p.number)
 	for i, content := range r.Contents {
 		model, known := dr.models.find(d, &r.Bodies[i])
-		binary.LittleEndian.PutUint16(head[2:], model)
-		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
+		var spare [modelHeadBytes]byte
+		size := modelHeadBytes
 		if bytes += short.Size(content); known {
-			d.tape.write(head[:recordHeadBytes], &dr.chunks)
-			continue
+			size = recordHeadBytes
 		}
-		binary.LittleEndian.PutUint32(head[recordHeadBytes:], uint32(len(content)))
-		d.tape.write(head[:], &dr.chunks)
-		d.tape.write(content, &dr.chunks)
+		head := d.tape.extendBy(size)
+		inPlace := head != nil
+		if !inPlace {
+			head = spare[:size]
+		}
+		binary.LittleEndian.PutUint32(head, uint32(p.number)|uint32(model)<<16)
+		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
+		if !known {
+			binary.LittleEndian.PutUint32(head[recordHeadBytes:], uint32(len(content)))
+		}
+		if !inPlace {
+			d.tape.write(head, &dr.chunks)
+		}
+		if !known {
+			d.tape.write(content, &dr.chunks)
+		}
 	}
 	d.records, d.bytes = d.records+uint16(len(r.Contents)), int32(bytes)
 	if grown := int64((len(d.tape.chunks)-chunks)*chunkBytes + beside); grown > 0 {

@@ -1,120 +1,74 @@
 package store
 
 import (
-	"sync"
 	"time"
+	"unsafe"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/bulk"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/short"
 )
 
-// Adding a run to its tip visits five cache lines, none of which is likely to be
-// in the cache, and each of which leads to the next. A miss costs 200 ns alone and
-// 10 among others. So each step is taken for many runs in a loop of its own, whose
-// reads the processor overlaps. Some of those reads serve only that purpose.
+// Adding a run to its tip visits five cache lines, none of which is likely to be in the cache, and each of which
+// leads to the next. A miss costs 200 ns alone and 15 among others. So each step is taken for many runs in a loop of
+// its own. Prefetches that are spread between the runs' work do worse: each waits alone for the page table.
 
-// groupRuns is how many runs' rooms are locked together.
+// groupRuns is how many runs take each step together.
 const groupRuns = 64
 
-// intake is scratch space for one pack.
-type intake struct {
-	pack.Decoder
-	logs   []uint64 // each run's, as tips knows it
-	tips   []*piece
-	rooms  []*room
-	sizes  []int // what each is likely to add to its tape
-	locked []int // runs whose rooms are
-	left   []int // runs that are still to be taken
-	sink   uint64
+// tipGroup is what is known of the logs of some runs. It lies on the stack, where the collector needn't hear of each pointer.
+type tipGroup struct {
+	logs [groupRuns]uint64 // as tips knows them
+	tips [groupRuns]*piece // a moment ago, or nil
 }
 
-var intakes = sync.Pool{New: func() any { return new(intake) }}
-
-// findTips looks up a pack's runs.
-func (dr *drafter) findTips(in *intake, runs []pack.Run) {
-	in.logs, in.tips, in.rooms = in.logs[:0], in.tips[:0], in.rooms[:0]
-	var sink uint64
+// findTips looks up at most groupRuns runs, and prefetches what extend will need.
+func (dr *drafter) findTips(g *tipGroup, runs []pack.Run) {
+	logs, tips := g.logs[:len(runs)], g.tips[:len(runs)]
 	for i := range runs {
-		in.logs = append(in.logs, dr.tips.hash(runs[i].Room, runs[i].Replica))
+		logs[i] = dr.tips.hash(runs[i].Room, runs[i].Replica)
 	}
-	for _, log := range in.logs {
-		sink += dr.tips.bucket(log)[0].log.Load()
+	for _, log := range logs {
+		bulk.Expect(dr.tips.bucket(log))
 	}
-	for _, log := range in.logs {
-		in.tips = append(in.tips, dr.tips.find(log))
+	for i, log := range logs {
+		tips[i] = dr.tips.find(log)
 	}
-	for _, p := range in.tips {
-		var r *room
-		if p != nil {
-			r = p.room
-		}
-		in.rooms = append(in.rooms, r)
+	for _, p := range tips {
+		bulk.Expect(p)
 	}
-	for _, r := range in.rooms {
-		if r != nil {
-			sink += r.noted.Load()
-		}
+	for _, p := range tips {
+		p.expectDraft()
 	}
-	in.sink, in.sizes = sink, in.sizes[:0]
-	record := 0
-	for i := range runs {
-		size := 0
-		for _, content := range runs[i].Contents {
-			if size += recordHeadBytes; !in.IsRepeat(record) {
-				size += len(content)
-			}
-			record++
-		}
-		in.sizes = append(in.sizes, size)
+	for i, p := range tips {
+		p.expectTape(len(runs[i].Contents[0]))
 	}
 }
 
-// extendTips adds the runs that simply continue their tips, and returns the others, in order.
-func (dr *drafter) extendTips(in *intake, runs []pack.Run, pin uint64, now time.Duration) (left []int) {
-	dr.findTips(in, runs)
-	in.left = in.left[:0]
-	for first := 0; first < len(runs); first += groupRuns {
-		in.locked = in.locked[:0]
-		group := in.rooms[first:min(first+groupRuns, len(runs))]
-		for i, r := range group {
-			// Waiting for one room while holding others could deadlock.
-			if r != nil && !in.tips[first+i].passed && r.mu.TryLock() {
-				in.locked = append(in.locked, first+i)
-			} else {
-				group[i] = nil
-			}
-		}
-		var sink uint64
-		for _, i := range in.locked {
-			sink += in.tips[i].draft.pin
-		}
-		for _, i := range in.locked {
-			if p := in.tips[i]; p.isTip { // else its tape may have gone
-				sink += uint64(p.draft.tape.peek(in.sizes[i]))
-			}
-		}
-		for _, i := range in.locked { // this late, since a whole pack's pages would not stay in the TLB
-			for n := range runs[i].Bodies {
-				sink += dr.models.bucket(&runs[i].Bodies[n]).filled.Load()
-			}
-		}
-		in.sink += sink
-		for i, r := range group {
-			if r == nil || !dr.extend(in.tips[first+i], &runs[first+i], pin, now) {
-				in.left = append(in.left, first+i)
-			}
-		}
-		for _, i := range in.locked {
-			in.rooms[i].mu.Unlock()
-		}
+// expectDraft and expectTape read without the room's lock. They only choose what to prefetch, so a stale word does no harm.
+//
+//go:norace
+func (p *piece) expectDraft() {
+	if p != nil {
+		bulk.Prefetch(uintptr(unsafe.Pointer(p.room)))
+		bulk.Prefetch(uintptr(unsafe.Pointer(p.draft)))
 	}
-	return in.left
 }
 
-// extendAlone is extend for a room that may have to be waited for.
-func (dr *drafter) extendAlone(p *piece, run *pack.Run, pin uint64, now time.Duration) bool {
-	if p == nil {
+//go:norace
+func (p *piece) expectTape(contentBytes int) {
+	if p != nil && !p.passed {
+		t := &p.draft.tape
+		next := uintptr(unsafe.Pointer(t.last)) + chunkBytes - uintptr(t.free)
+		bulk.Prefetch(next)
+		bulk.Prefetch(next + lineBytes)
+		bulk.Prefetch(next + uintptr(min(modelHeadBytes+contentBytes, 2*lineBytes)))
+	}
+}
+
+func (dr *drafter) lockAndExtend(p *piece, run *pack.Run, pin uint64, now time.Duration) bool {
+	if p == nil || p.passed {
 		return false
 	}
 	p.room.mu.Lock()

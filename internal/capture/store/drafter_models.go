@@ -28,8 +28,11 @@ func (m models) bucket(body *history.BodyHash) *modelBucket {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
-// Recall implements pack.Recent. It has no branch to guess, so its cache misses overlap.
+// Recall implements pack.Recent.
 func (m *models) Recall(known []bool, bodies []history.BodyHash) {
+	for i := range bodies {
+		bulk.Expect(m.bucket(&bodies[i]))
+	}
 	for i := range bodies {
 		slots, low := &m.bucket(&bodies[i]).slots, binary.LittleEndian.Uint64(bodies[i][:])
 		known[i] = min(slots[0][0].Load()^low, slots[1][0].Load()^low, slots[2][0].Load()^low) == 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -173,6 +174,8 @@ func (g *ingest) takeIn(entry logged, show onlooker) (refused []Refusal, invalid
 	return refused, invalid, nil
 }
 
+var decoders = sync.Pool{New: func() any { return new(pack.Decoder) }}
+
 // checkAndDraft makes the runs of one of those readable.
 func (g *ingest) checkAndDraft(packed []byte, of logged, show onlooker) (refused []Refusal, invalid, err error) {
 	// A small pack may hold a large record, and each core could expand one at once.
@@ -192,9 +195,9 @@ func (g *ingest) checkAndDraft(packed []byte, of logged, show onlooker) (refused
 	if !of.durable.IsZero() {
 		g.queued.note(of.durable, packsOfQueue)
 	}
-	in := intakes.Get().(*intake)
+	in := decoders.Get().(*pack.Decoder)
 	if expanded <= largePack {
-		defer intakes.Put(in)
+		defer decoders.Put(in)
 	}
 	in.Memo, in.Recent = g.memo, &g.drafter.models
 	runs, invalid := in.Decode(packed)
@@ -203,7 +206,7 @@ func (g *ingest) checkAndDraft(packed []byte, of logged, show onlooker) (refused
 	} else if invalid != nil {
 		return nil, invalid, nil
 	}
-	refused, err = g.draft(in, runs, of.pin, of.replayed)
+	refused, err = g.draft(runs, of.pin, of.replayed)
 	if of.unfounded != nil {
 		setAside(runs, refused, of.unfounded)
 	}

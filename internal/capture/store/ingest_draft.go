@@ -11,7 +11,7 @@ import (
 )
 
 // draft adds a checked pack's runs to their rooms' drafts.
-func (g *ingest) draft(in *intake, runs []pack.Run, pin uint64, replayed bool) (refused []Refusal, _ error) {
+func (g *ingest) draft(runs []pack.Run, pin uint64, replayed bool) (refused []Refusal, _ error) {
 	var records, bytes int
 	for i := range runs {
 		records += len(runs[i].Contents)
@@ -22,11 +22,16 @@ func (g *ingest) draft(in *intake, runs []pack.Run, pin uint64, replayed bool) (
 	g.backlog.records.Add(int64(records))
 	g.backlog.clock.Add(int64(bytes + records*recordCost))
 	now := g.clock.uptime()
-	for _, i := range g.drafter.extendTips(in, runs, pin, now) {
-		if (replayed && in.tips[i].passes(&runs[i])) || g.drafter.extendAlone(in.tips[i], &runs[i], pin, now) {
+	var group tipGroup
+	for i := range runs {
+		if i%groupRuns == 0 {
+			g.drafter.findTips(&group, runs[i:min(i+groupRuns, len(runs))])
+		}
+		tip := group.tips[i%groupRuns]
+		if isFiled := replayed && tip.passes(&runs[i]); isFiled || g.drafter.lockAndExtend(tip, &runs[i], pin, now) {
 			continue
 		}
-		refusal, err := g.draftInRoom(&runs[i], in.logs[i], pin, replayed)
+		refusal, err := g.draftInRoom(&runs[i], group.logs[i%groupRuns], pin, replayed)
 		if err != nil {
 			return nil, err
 		}

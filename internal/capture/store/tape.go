@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"example.com/splitpoint/internal/base/bulk"
 )
@@ -31,17 +32,17 @@ func (t *tape) write(b []byte, from *chunkPool) {
 			t.last, t.free = from.get(), chunkBytes
 			t.chunks = append(t.chunks, t.last)
 		}
-		n := copy(t.last[chunkBytes-t.free:], b)
-		t.free, b = t.free-n, b[n:]
+		b = b[copy(t.extendBy(min(len(b), t.free)), b):]
 	}
 }
 
-// peek reads where the next so many bytes will go, only to bring that into the cache.
-func (t *tape) peek(bytes int) (sink byte) {
-	for at, end := chunkBytes-t.free, min(chunkBytes-t.free+bytes, chunkBytes); at < end; at = (at + lineBytes) &^ (lineBytes - 1) {
-		sink += t.last[at]
+// extendBy returns the next so many bytes to fill in, or nil if they don't lie in the last chunk.
+func (t *tape) extendBy(bytes int) []byte {
+	if bytes > t.free {
+		return nil
 	}
-	return sink
+	t.free -= bytes
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(t.last), chunkBytes-t.free-bytes)), bytes) // indexing would read the chunk's first line, to check for nil
 }
 
 // appendTo appends all that was written.
@@ -73,7 +74,10 @@ func (p *chunkPool) get() *chunk {
 	}
 	last := len(p.free) - 1
 	c := p.free[last]
-	p.free = p.free[:last]
+	if p.free = p.free[:last]; last > 0 {
+		bulk.Expect(p.free[last-1])
+		bulk.Prefetch(uintptr(unsafe.Pointer(p.free[last-1])) + lineBytes)
+	}
 	return c
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/short"
 	"example.com/splitpoint/internal/format/squeeze"
 )
 
@@ -33,6 +34,7 @@ type Decoder struct {
 	repeats  []bool
 	record   history.Record
 	chainer  history.Chainer
+	checker  short.Checker
 }
 
 // Decode returns a pack's runs, having checked every record, and their chains or else their sum.
@@ -51,9 +53,6 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 	}
 	return runs, nil
 }
-
-// IsRepeat reports whether the body of the last pack's record with some number was known.
-func (d *Decoder) IsRepeat(record int) bool { return d.repeats[record] }
 
 // envelope is what lies outside a pack's compressor.
 type envelope struct {
@@ -233,10 +232,6 @@ func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	count := len(d.contents)
 	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
 	d.prints = memo.recall(d.prints[:0], d.contents, d.bodies)
-	d.repeats = d.repeats[:0]
-	for _, fingerprint := range d.prints {
-		d.repeats = append(d.repeats, fingerprint == recalled)
-	}
 	start := 0
 	for i := range d.runs {
 		r := &d.runs[i]

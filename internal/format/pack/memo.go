@@ -40,6 +40,11 @@ func NewMemo(bytes int64) *Memo {
 	return &Memo{seed: maphash.MakeSeed(), buckets: bulk.Table[memoBucket](bytes)}
 }
 
+// secretHash is in one call, where maphash.Bytes takes only 128 bytes at a time.
+func secretHash(seed maphash.Seed, body []byte) uint64 {
+	return maphash.Comparable(seed, unsafe.String(unsafe.SliceData(body), len(body)))
+}
+
 // recalled stands in place of the fingerprint of a body whose hash is known. No body has it.
 const recalled = 0
 
@@ -50,7 +55,7 @@ func (m *Memo) recall(prints []uint64, contents [][]byte, hashes []history.BodyH
 		fingerprint := uint64(1)
 		if m != nil {
 			body, _ := history.SplitContent(content)
-			fingerprint |= maphash.Comparable(m.seed, unsafe.String(unsafe.SliceData(body), len(body))) // Bytes takes only 128 at a time
+			fingerprint |= secretHash(m.seed, body)
 		}
 		prints = append(prints, fingerprint)
 	}

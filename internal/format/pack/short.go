@@ -87,8 +87,10 @@ func (r *Run) isMark(pos history.Pos) bool { return pos%short.Reach == 0 && pos 
 
 // sumRecord continues a run's sum over its next record.
 func sumRecord(sum uint64, body []byte, time int64) uint64 {
-	return xxh3.Hash(body) + uint64(time) + sum*0x9e3779b97f4a7c15
+	return sumHash(sum, xxh3.Hash(body), time)
 }
+
+func sumHash(sum, hash uint64, time int64) uint64 { return hash + uint64(time) + sum*0x9e3779b97f4a7c15 }
 
 // sum returns that of a short run: of its records, and all else that a chain hash would have proved.
 func (r *Run) sum() uint64 {

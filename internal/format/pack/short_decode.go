@@ -3,7 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -16,8 +16,9 @@ import (
 // maxStatedBytes bounds what a run's short records say that they take when whole, so that one block can hold them.
 const maxStatedBytes = 64 << 20
 
-// printSeed is secret, so that nobody can choose two bodies with one fingerprint.
-var printSeed = rand.Uint64()
+// printSeed is that of a fingerprint's first half. It is secret, so that nobody can choose two bodies with one fingerprint.
+// The other half is the hash that the sum needs anyway.
+var printSeed = maphash.MakeSeed()
 
 // shortReader reads a short pack's runs, one after another.
 type shortReader struct {
@@ -44,7 +45,8 @@ func (d *Decoder) readShort(e envelope, body []byte) bool {
 func (d *Decoder) readShortRun(r *Run, in *shortReader) bool {
 	names, numbers, sizes, times := &in.columns[namesColumn], &in.columns[numbersColumn], &in.columns[sizesColumn], &in.columns[timesColumn]
 	in.epoch += uint64(numbers.Int())
-	*r = Run{Short: true, Room: names.View(), Replica: names.View(), Epoch: in.epoch, First: history.Pos(numbers.Uint()), Chain: in.chains.Hash()}
+	r.reuseAsShort()
+	r.Room, r.Replica, r.Epoch, r.First, r.Chain = names.View(), names.View(), in.epoch, history.Pos(numbers.Uint()), in.chains.Hash()
 	back, word, checkpoints := numbers.Uint(), numbers.Uint(), uint64(0)
 	if word&withGap != 0 {
 		r.Gap = numbers.Uint()
@@ -78,6 +80,14 @@ func (d *Decoder) readShortRun(r *Run, in *shortReader) bool {
 	return r.readCheckpoints(&in.columns[checkpointsColumn], checkpoints)
 }
 
+// reuseAsShort empties what readShortRun and checkShort may not set. To assign a whole Run would tell the collector of each of its lists.
+func (r *Run) reuseAsShort() {
+	if !r.Short || r.Checkpoints != nil || r.marks != nil || r.Restores != nil {
+		*r = Run{Short: true}
+	}
+	r.Gap, r.Prev, r.recordsSum = 0, history.ChainHash{}, 0
+}
+
 // Recent knows the fingerprints of some bodies that have passed a Decoder's checks.
 type Recent interface {
 	// Recall reports, for each fingerprint, whether it is known.
@@ -95,7 +105,10 @@ func (d *Decoder) checkShort(pack []byte) error {
 		r.Bodies, start = d.bodies[start:end:end], end
 		for n, content := range r.Contents {
 			body, _ := history.SplitContent(content)
-			r.Bodies[n], r.recordsSum = xxh3.Hash128Seed(body, printSeed).Bytes(), sumRecord(r.recordsSum, body, r.Times[n])
+			hash := xxh3.Hash(body)
+			r.recordsSum = sumHash(r.recordsSum, hash, r.Times[n])
+			binary.LittleEndian.PutUint64(r.Bodies[n][:], secretHash(printSeed, body))
+			binary.LittleEndian.PutUint64(r.Bodies[n][8:], hash)
 		}
 		r.madeSum = r.sum()
 		sum ^= r.madeSum
@@ -125,7 +138,7 @@ func (d *Decoder) checkShortRun(r *Run, repeats []bool) error {
 		var isSound bool
 		if short.Is(content) {
 			stated += short.Size(content)
-			isSound = (repeats[i] || short.Check(content)) && stated <= maxStatedBytes
+			isSound = (repeats[i] || d.checker.Check(content)) && stated <= maxStatedBytes
 		} else {
 			isSound = d.takesWhole(r, r.First+history.Pos(i), content)
 		}

@@ -59,8 +59,14 @@ func Size(content []byte) int {
 	return 1 << min(content[1], mostSize)
 }
 
+// Checker is scratch space. The zero value is ready.
+type Checker struct {
+	bare   []byte
+	record history.Record
+}
+
 // Check reports whether a short content is well formed. Only spelling it out can tell whether it is right.
-func Check(content []byte) bool {
+func (k *Checker) Check(content []byte) bool {
 	var e event
 	if !Is(content) || !e.open(content) {
 		return false
@@ -74,8 +80,8 @@ func Check(content []byte) bool {
 		return !e.in.Failed() && len(rest) == len(content)-len(body)
 	}
 	// History checks the extra and the time, as those of an event with nothing else.
-	bare := append(make([]byte, 0, 128), e.flags, 0, 1, 0, 0, 0)
-	return new(history.Record).ReadContent(append(bare, rest...)) == nil
+	k.bare = append(append(k.bare[:0], e.flags, 0, 1, 0, 0, 0), rest...)
+	return k.record.ReadContent(k.bare) == nil
 }
 
 // event reads an event's content in place, whole or short.

@@ -59,7 +59,7 @@ func TestALogIsSpelledOutFromWhereItsShortenerSays(t *testing.T) {
 		if s.Since() < Earliest(pos) || pos >= 1500 && s.Since() < 1500 {
 			t.Fatalf("%d rests on %d", pos, s.Since())
 		}
-		if Is(content) && (!Check(content) || new(history.Record).ReadContent(content) == nil || Size(content) < len(whole)) {
+		if Is(content) && (!new(Checker).Check(content) || new(history.Record).ReadContent(content) == nil || Size(content) < len(whole)) {
 			t.Fatalf("%d is malformed, passes for a record, or understates its size", pos)
 		}
 		if got, err := values.Spell(nil, content); err != nil || !bytes.Equal(got, whole) {
@@ -100,7 +100,7 @@ func FuzzSpell(f *testing.F) {
 		f.Add(s.Append(nil, history.Pos(i+1), whole, new(Scratch)))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		sound := Check(content)
+		sound := new(Checker).Check(content)
 		whole, err := Values{"k1": []byte(`"a value that was left"`)}.Spell(nil, content)
 		if len(whole) > Size(content) {
 			t.Fatalf("%d bytes, where %d were stated", len(whole), Size(content))
