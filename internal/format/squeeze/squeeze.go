@@ -1,4 +1,4 @@
-// Package squeeze is zstd at its fastest level, for whole buffers.
+// Package squeeze is zstd at its fast levels, for whole buffers.
 //
 // Its state is shared by the process, so it must hold no channel that was made
 // inside a testing/synctest bubble. That is why the decoder is made at start-up,
@@ -20,12 +20,13 @@ var ErrTooLarge = errors.New("compressed data is too large")
 // Neither constructor can fail with these options.
 var (
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-	summing    = sync.Pool{New: func() any { return newEncoder(true) }}
-	bare       = sync.Pool{New: func() any { return newEncoder(false) }}
+	summing    = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest, true) }}
+	bare       = sync.Pool{New: func() any { return newEncoder(zstd.SpeedFastest, false) }}
+	tight      = sync.Pool{New: func() any { return newEncoder(zstd.SpeedDefault, false) }}
 )
 
-func newEncoder(checksum bool) *zstd.Encoder {
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(checksum),
+func newEncoder(level zstd.EncoderLevel, checksum bool) *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(checksum),
 		zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
 	return e
 }
@@ -35,6 +36,9 @@ func Append(dst, plain []byte) []byte { return appendBy(&summing, dst, plain) }
 
 // AppendBare is Append with no checksum, for a format that has its own.
 func AppendBare(dst, plain []byte) []byte { return appendBy(&bare, dst, plain) }
+
+// AppendTight is AppendBare for what is expanded more often than it is made. Its matches are longer, and so fewer.
+func AppendTight(dst, plain []byte) []byte { return appendBy(&tight, dst, plain) }
 
 func appendBy(encoders *sync.Pool, dst, plain []byte) []byte {
 	out, encoder := bytes.NewBuffer(dst), encoders.Get().(*zstd.Encoder)
