@@ -42,7 +42,7 @@ type Bookmark struct {
 
 // HandleFollow has the server answer Follow.
 func HandleFollow(server *wire.Server, answer func(context.Context, []FollowRequest, *FollowWriter) error) {
-	server.HandleInto(Follow, func(ctx context.Context, from *wire.Session, body, memory []byte) ([]byte, error) {
+	server.HandleInto(Follow, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
 		var requests []FollowRequest
 		if err := decode(requestDecoder, body, &requests); err != nil {
 			return nil, err
@@ -50,7 +50,7 @@ func HandleFollow(server *wire.Server, answer func(context.Context, []FollowRequ
 		if err := admit(from, trail.Read, RoomsOf(requests, func(r FollowRequest) string { return r.Room })); err != nil {
 			return nil, err
 		}
-		w := &FollowWriter{Body: memory}
+		w := &FollowWriter{Body: wire.ReplyMemory()}
 		w.Reset()
 		err := answer(ctx, requests, w)
 		return w.Body, err

@@ -78,6 +78,7 @@
 package protocol
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +119,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, node *wire.Peer, reque
 
 // Handle has the server answer the method.
 func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.Context, *wire.Session, Request) (Reply, error)) {
-	server.Handle(m.Method, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
+	server.HandleInto(m.Method, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
 		var request Request
 		if err := decode(requestDecoder, body, &request); err != nil {
 			return nil, err
@@ -127,7 +128,7 @@ func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.
 		if err != nil {
 			return nil, err
 		}
-		return Encode(reply), nil
+		return appendEncoded(wire.ReplyMemory(), reply), nil
 	})
 }
 
@@ -162,12 +163,15 @@ func newDecoder(maxItems int) cbor.DecMode {
 }
 
 // Encode returns a message's bytes.
-func Encode(message any) []byte {
-	body, err := cbor.Marshal(message)
-	if err != nil {
+func Encode(message any) []byte { return appendEncoded(nil, message) }
+
+func appendEncoded(b []byte, message any) []byte {
+	body := bytes.NewBuffer(b)
+	body.WriteByte(Version)
+	if err := cbor.MarshalToBuffer(message, body); err != nil {
 		panic(fmt.Sprintf("protocol: %T is not a message: %v", message, err))
 	}
-	return append([]byte{Version}, body...)
+	return body.Bytes()
 }
 
 // Decode reads what Encode wrote. The message doesn't alias body.

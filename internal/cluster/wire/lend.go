@@ -28,12 +28,13 @@ func newLender() *lender {
 	return &lender{semaphore.NewWeighted(maxLentBytes), semaphore.NewWeighted(maxLentBytes)}
 }
 
-// HandleInto is Handle for bulky replies, which the handler appends to memory that is used again once they have left.
-func (s *Server) HandleInto(m Method, h func(ctx context.Context, from *Session, request, memory []byte) (reply []byte, err error)) {
-	s.add(&route{Method: m, reusesReplies: true, concurrent: func(ctx context.Context, from *Session, request []byte) ([]byte, error) {
-		return h(ctx, from, request, (*spentReplies.Get().(*[]byte))[:0])
-	}})
+// HandleInto is Handle for replies whose memory is used again once they have left. The handler appends them to ReplyMemory.
+func (s *Server) HandleInto(m Method, h func(ctx context.Context, from *Session, request []byte) (reply []byte, err error)) {
+	s.add(&route{Method: m, reusesReplies: true, concurrent: h})
 }
+
+// ReplyMemory returns an empty slice that an earlier reply may have used. Take it only once the call has done its waiting.
+func ReplyMemory() []byte { return (*spentReplies.Get().(*[]byte))[:0] }
 
 var spentReplies = sync.Pool{New: func() any { return new([]byte) }}
 

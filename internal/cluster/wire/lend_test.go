@@ -75,7 +75,8 @@ func TestAReplysMemoryIsNotUsedAgainBeforeItHasLeft(t *testing.T) {
 		reply := func(memory []byte, mark byte) []byte {
 			return append(memory, bytes.Repeat([]byte{mark}, int(mark)*partLen/8)...)
 		}
-		r.server.HandleInto(custom, func(_ context.Context, _ *Session, request, memory []byte) ([]byte, error) {
+		r.server.HandleInto(custom, func(_ context.Context, _ *Session, request []byte) ([]byte, error) {
+			memory := ReplyMemory()
 			return reply(memory, request[0]), nil
 		})
 		r.serve()
