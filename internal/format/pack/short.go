@@ -90,7 +90,9 @@ func sumRecord(sum uint64, body []byte, time int64) uint64 {
 	return sumHash(sum, xxh3.Hash(body), time)
 }
 
-func sumHash(sum, hash uint64, time int64) uint64 { return hash + uint64(time) + sum*0x9e3779b97f4a7c15 }
+func sumHash(sum, hash uint64, time int64) uint64 {
+	return hash + uint64(time) + sum*0x9e3779b97f4a7c15
+}
 
 // sum returns that of a short run: of its records, and all else that a chain hash would have proved.
 func (r *Run) sum() uint64 {
