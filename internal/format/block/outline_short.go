@@ -104,9 +104,7 @@ func (o *Outline) repeatUses(s int, b *readBody) bool {
 			return false
 		}
 	}
-	for _, use := range uses {
-		o.Uses = append(o.Uses, use)
-	}
+	o.Uses = append(o.Uses, uses...)
 	return true
 }
 
