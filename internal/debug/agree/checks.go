@@ -61,11 +61,11 @@ func (a *Agreement) requireCheckCompared(e *facts.End, at history.Place, others 
 	if stored, err := a.showsOnlyAStoredState(at, checked, others); stored || err != nil || len(others) == 0 {
 		return err
 	}
-	r := ruling.Undecided("the check or restore at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
+	r := *ruling.Undecided("the check or restore at position %d of replica %q shows a change that no event made, and no replica without that change has all the events before it", at.Pos, at.Replica)
 	if !crossed && len(awaited) == 0 {
 		a.Notes = append(a.Notes, r.Detail)
 		return nil
 	}
 	r.Awaits = ruling.AwaitedEvents{Replicas: awaited, Events: checked}
-	return r
+	return &r
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -105,7 +106,7 @@ func (c *Case) recheck(ctx context.Context, r, broken reducer.Reducer, culprit *
 		c.copyContext(answer)
 	case answer.Outcome == report.Agree && recheck.worth() != mended:
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
-		answer.Outcome, answer.Reason = report.Refused, source.Reducer
+		answer = ruling.Decide(*answer, ruling.Claim{}, &ruling.Doubt{Reason: source.Reducer, Detail: answer.Detail})
 	}
 	return answer, recheck, c.requireFault(ctx, r, broken, answer, recheck)
 }

@@ -22,9 +22,7 @@ func (d *Describer) holdToOwnRecords(c *report.Culprit) error {
 		if opened, err := backstop.OpenedHole(log, *c.ID); opened || err != nil {
 			return err
 		}
-		refused := ruling.Undecided("only a snapshot that replica %q loaded says that it skipped event %s", c.Replica, c.ID)
-		refused.Suspect = c
-		return refused
+		return ruling.Undecided("only a snapshot that replica %q loaded says that it skipped event %s", c.Replica, c.ID).WithSuspect(c)
 	}
 	return nil
 }

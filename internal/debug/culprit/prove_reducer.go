@@ -154,9 +154,7 @@ func (d *Describer) tryAllOrders(found *finding.Finding, c *report.Culprit, clai
 	} else if found.SameInputs {
 		return d.Dispute(found)
 	}
-	r := ruling.Undecided("the outcome of event %s goes by the order of an object's fields, which records don't keep", e.ID)
-	r.Suspect = c
-	return nil, r
+	return nil, ruling.Undecided("the outcome of event %s goes by the order of an object's fields, which records don't keep", e.ID).WithSuspect(c)
 }
 
 // soundAgainst returns the records of a misapplied event on the lineages that really came to differ from the suspect's, and have no split of their own.

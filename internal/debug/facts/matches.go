@@ -142,7 +142,8 @@ func (f *Facts) refuseOrphans(e, donor *End) error {
 
 // BlameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
 // It blames a gap if a lineage rests on a snapshot whose log was never captured.
-func (f *Facts) BlameRetention(r *ruling.Doubt) error {
+func (f *Facts) BlameRetention(doubt *ruling.Doubt) *ruling.Doubt {
+	r := *doubt
 	for _, e := range f.InUse {
 		from := e.Life.Root().Awaits
 		_, err := f.Extent.Log(from.Replica)
@@ -153,11 +154,11 @@ func (f *Facts) BlameRetention(r *ruling.Doubt) error {
 	}
 	for _, l := range f.Extent.Logs {
 		if l.Expired > 0 && f.Since.IsZero() {
-			r.Missing = append(r.Missing, l.Lacks(1, 1)[0])
+			r.Missing = append(slices.Clip(r.Missing), l.Lacks(1, 1)[0])
 		}
 	}
 	if f.Since.IsZero() && slices.ContainsFunc(f.Extent.Room.Logs, func(l *timeline.Log) bool { return l.Expired > 0 }) {
 		r.Reason = source.Expired
 	}
-	return r
+	return &r
 }

@@ -38,8 +38,7 @@ func (g *Gate) recordedStatesWereEqual(found *finding.Finding) (*ruling.Doubt, e
 	}
 	r := ruling.Earlier("the recorded states of replicas %q and %q differ too, on a key whose earlier value is unknown: a check that lists the state settles it",
 		min(found.At[0].Replica, found.At[1].Replica), max(found.At[0].Replica, found.At[1].Replica))
-	_ = g.BlameRetention(r) // it returns r
-	return r, nil
+	return g.BlameRetention(r), nil
 }
 
 // partedSomeReplica is the premise of a drift that it didn't only make its side like others, which began blind with that change.
@@ -59,8 +58,7 @@ func (g *Gate) partedSomeReplica(found *finding.Finding) (*ruling.Doubt, error) 
 	}
 	r := ruling.Earlier("the change at position %d of replica %q only made it like the others, which may have made it too before their records begin",
 		found.Shown().Pos, found.Shown().Replica)
-	_ = g.BlameRetention(r) // it returns r
-	return r, nil
+	return g.BlameRetention(r), nil
 }
 
 // rolledBackToItsStart is the premise of a whole state's drift at a restore of the empty cut: the source's first hash was of that cut.

@@ -211,8 +211,7 @@ func (g *Gate) doubtMaskedRepeats(first *finding.Finding) (*ruling.Doubt, error)
 			continue
 		}
 		r := ruling.Earlier("replica %q applied event %s again at position %d, which may be an earlier split, on a key that isn't known to be equal where the range begins", at.Replica, repeat.ID, at.Pos)
-		_ = g.BlameRetention(r) // it returns r
-		return r, nil
+		return g.BlameRetention(r), nil
 	}
 	return nil, nil
 }

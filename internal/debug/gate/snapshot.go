@@ -31,11 +31,11 @@ func (g *Gate) sameSnapshot(found *finding.Finding) (*ruling.Doubt, error) {
 	if late, err := g.mayOpenLate(root, found.Keys); !late || err != nil {
 		return nil, err
 	}
-	r := ruling.Earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: "+
+	r := *ruling.Earlier("the logs of replicas %q and %q begin at different events of a running room, and may have differed before: "+
 		"if the second loaded a recorded snapshot, `from` settles it; otherwise resync one of them, and give --since past that restore",
 		root.Begins.Replica, guessed.Begins.Replica)
 	r.Opening = guessed.Begins
-	return r, nil
+	return &r, nil
 }
 
 // mayPrecedeCapture reports whether a life's snapshot may hold what a replica did before its log:
@@ -155,8 +155,7 @@ func (g *Gate) hadItBefore(found *finding.Finding) (*ruling.Doubt, error) {
 	at, healed := found.Shown(), g.Damage.SeemsHealed(found) // a late parent that commutes leaves no difference
 	if original.Replica == "" {
 		r := ruling.Earlier("only a cut says that replica %q had event %s before position %d, so it may be a parent that came late: the record of its first application would settle it", at.Replica, found.ID, at.Pos)
-		_ = g.BlameRetention(r) // it returns r
-		return r, nil
+		return g.BlameRetention(r), nil
 	}
 	for life := g.Extent.At(at); life != nil && life != g.Extent.At(original); life = life.Source {
 		lacked, err := g.mayHaveLacked(life, g.Origins.Dot(found.ID), healed)

@@ -53,12 +53,7 @@ func (g *Gate) wronglyIgnored(at history.Place) (bool, error) {
 
 // beganEmpty is the premise of a drift from the empty state, or from the own hash of that.
 func (g *Gate) beganEmpty(found *finding.Finding) (*ruling.Doubt, error) {
-	kept, err := g.startDoubts.Get(found.Split, func() (*ruling.Doubt, error) { return g.doubtEachStart(found) })
-	if kept == nil {
-		return nil, err
-	}
-	doubt := *kept // the caller adds its suspect
-	return &doubt, err
+	return g.startDoubts.Get(found.Split, func() (*ruling.Doubt, error) { return g.doubtEachStart(found) })
 }
 
 func (g *Gate) doubtEachStart(found *finding.Finding) (*ruling.Doubt, error) {

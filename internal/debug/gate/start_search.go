@@ -46,9 +46,7 @@ func (s *startSearch) refuseFor(id history.ID) *ruling.Doubt {
 }
 
 func (s *startSearch) refuse(format string, args ...any) *ruling.Doubt {
-	r := ruling.Earlier(format, args...)
-	r.Detail += s.limit + ": an opening restore settles it, with the cut of all that the replica had"
-	return r
+	return ruling.Earlier(format, args...).Adding("%s: an opening restore settles it, with the cut of all that the replica had", s.limit)
 }
 
 // A startProof reports whether the records show that a split isn't the work of events from before the log.

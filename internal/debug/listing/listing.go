@@ -232,29 +232,19 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 		if l.named[named] != nil { // as the cause of another incident
 			continue
 		}
-		// Later records can cast doubt on a split that was listed.
-		if doubt, err := r.doubtListing(found); err != nil {
+		ruled, err := r.ruleOn(found, known[named], stranger)
+		switch {
+		case err != nil:
 			return err
-		} else if doubt != nil {
-			unnamed = append(unnamed, found)
-			continue
-		}
-		c := known[named]
-		if c == nil || !r.stillDescribes(c, found) {
-			c, err = r.describeBriefly(found, stranger)
-			refused, isRefusal := errors.AsType[*ruling.Doubt](err)
-			if isRefusal && refused.Reason == source.Reducer && !stranger {
-				return r.listSplits(current, unnamed, true)
-			} else if err != nil && !isRefusal {
-				return err
-			}
-		}
-		if c != nil {
+		case ruled.Outcome == report.Split:
+			c := ruled.Culprit
 			again := *c
 			again.Healed = r.listedHealing(found, c)
 			again.Witnessed = c.Witnessed || cmp.Or(found.Cause, found).WitnessedByAny()
 			l.Splits, l.named[named] = append(l.Splits, &again), c
-		} else {
+		case ruled.Reason == source.Reducer && !stranger:
+			return r.listSplits(current, unnamed, true)
+		default:
 			unnamed = append(unnamed, found)
 		}
 	}
@@ -269,6 +259,23 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 		return r.SeekLuckIn(unnamed[i])
 	}
 	return nil
+}
+
+// ruleOn decides whether a split is listed. Known is its last write-up, or nil. Later records can cast doubt on that too.
+func (r *lister) ruleOn(found *finding.Finding, known *report.Culprit, stranger bool) (*report.Report, error) {
+	doubt, err := r.doubtListing(found)
+	switch {
+	case err != nil:
+		return nil, err
+	case doubt != nil && doubt.Reason == source.Reducer: // it rejects one event, which doesn't make it a stranger
+		doubt = ruling.Undecided("%s", doubt.Detail)
+	case doubt == nil && (known == nil || !r.stillDescribes(known, found)):
+		known, err = r.describeBriefly(found, stranger)
+		if err != nil && !errors.As(err, &doubt) {
+			return nil, err
+		}
+	}
+	return ruling.Decide(report.Report{}, ruling.Claim{Culprit: known}, doubt), nil
 }
 
 // compareAges orders findings by about how many events precede each.

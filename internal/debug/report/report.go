@@ -1,6 +1,6 @@
 // Package report is what a verdict says: the JSON contract of `bisect`, and the culprits that cases, listings and alerts hold.
 //
-// It decides nothing. Its JSON only gains fields, and stored culprits keep their form in CBOR too.
+// It decides nothing: package ruling sets the outcome. Its JSON only gains fields, and stored culprits keep their form in CBOR too.
 package report
 
 import (
@@ -96,12 +96,6 @@ func (r *Report) NoteAside(note string) {
 	r.Notes, r.Asides = append(r.Notes, note), append(r.Asides, note)
 }
 
-// Withdraw makes a report a refusal, without what only an answer may claim.
-func (r *Report) Withdraw() {
-	r.Outcome, r.Culprit, r.Lasting, r.Incident = Refused, nil, nil, nil
-	r.Behind, r.Unheard, r.Begins, r.LastChecks, r.Silence = nil, nil, nil, nil, false
-}
-
 // HasDiverged reports whether the report names a split that isn't known to have healed.
 func (r *Report) HasDiverged() bool {
 	return r.Lasting != nil || r.Culprit != nil && r.Culprit.Healed != Healed
@@ -109,16 +103,6 @@ func (r *Report) HasDiverged() bool {
 
 // IsOfRunningStates reports whether only the running replicas' newest states were compared.
 func (r *Report) IsOfRunningStates() bool { return r.Live != nil && r.Live.Compared }
-
-// LeadAlone returns a refusal's lead as the culprit of a report of its own. That is Quick, and keeps the Reason.
-func (r *Report) LeadAlone() *Report {
-	lead := *r.Lead
-	lead.Command = ""
-	return &Report{
-		Room: r.Room, Replicas: r.Replicas, Outcome: Split, Range: r.Whole, Culprit: &lead, Quick: true, Reason: r.Reason, Logs: r.Logs, Reducer: r.Reducer,
-		Notes: []string{"this split was the lead of a refusal: " + cmp.Or(r.Detail, string(r.Reason))},
-	}
-}
 
 // ListMissing puts ranges in a report's form.
 func ListMissing(ranges []source.Missing) (list []Missing) {
@@ -222,12 +206,4 @@ func (r *Report) AddUnheard(places []Missing, silent error) {
 		return cmp.Or(strings.Compare(a.Replica, b.Replica), cmp.Compare(a.From, b.From))
 	})
 	r.Unheard = slices.CompactFunc(r.Unheard, func(a, b Missing) bool { return a.Replica == b.Replica })
-}
-
-// BehindOf says what a replica lacks, or is nil if that is nothing.
-func (r *Report) BehindOf(replica string) *Behind {
-	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
-		return &r.Behind[i]
-	}
-	return nil
 }

@@ -87,7 +87,7 @@ func (r *Review) endsAfter(moment time.Time) bool {
 
 // mayChangeAfter reports whether a run just after a position could change the answer: any agreement, or a split whose ancestors the log lacks there.
 func (r *Review) mayChangeAfter(l *timeline.Log, pos history.Pos) bool {
-	c := r.answer.Culprit
+	c := r.claim.Culprit
 	if c == nil {
 		return true
 	} else if at := c.Positions[l.Replica]; r.q.AnySplit || 0 < at && at <= pos {
@@ -101,7 +101,7 @@ func (r *Review) mayChangeAfter(l *timeline.Log, pos history.Pos) bool {
 
 // mayChangeInPause is mayChangeAfter for a run that a later one follows at a position. That may also undo the lasting split.
 func (r *Review) mayChangeInPause(l *timeline.Log, pos history.Pos) bool {
-	return r.answer.Culprit == nil || r.mayUndo(l, pos, r.answer.Culprit) || r.mayUndo(l, pos, r.answer.Lasting)
+	return r.claim.Culprit == nil || r.mayUndo(l, pos, r.claim.Culprit) || r.mayUndo(l, pos, r.claim.Lasting)
 }
 
 // mayUndo reports whether a run just before a position may explain a culprit, or go wrong before it.
@@ -122,7 +122,7 @@ func (r *Review) mayUndo(l *timeline.Log, pos history.Pos, c *report.Culprit) bo
 
 // mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.
 func (r *Review) mayPrecedeCulprit(e roster.End) bool {
-	c, behind, cut := r.answer.Culprit, r.answer.BehindOf(e.Replica()), r.cuts[e.Place()]
+	c, behind, cut := r.claim.Culprit, r.claim.BehindOf(e.Replica()), r.cuts[e.Place()]
 	switch {
 	case c == nil || behind == nil || r.q.AnySplit:
 		return false

@@ -33,7 +33,7 @@ func (r *Review) afterTheLeftBehind() (all Suspicions) {
 	return all
 }
 
-func (r *Review) isBehind(l *timeline.Log) bool { return r.answer.BehindOf(l.Replica) != nil }
+func (r *Review) isBehind(l *timeline.Log) bool { return r.claim.BehindOf(l.Replica) != nil }
 
 // unloadedTogether is scope.UnloadedTogether, for all the replicas in use.
 func (r *Review) unloadedTogether() bool {
@@ -119,7 +119,7 @@ func (r *Review) standsStill(l *timeline.Log) bool {
 	if !l.Running || !r.x.IsOpen(l) {
 		return false
 	}
-	behind := r.answer.BehindOf(l.Replica)
+	behind := r.claim.BehindOf(l.Replica)
 	mayBeIdle := l.Idle >= scope.Grace || r.x.Room.Window != nil // an export doesn't say
 	return behind != nil && (mayBeIdle || behind.Since.Before(r.q.Asked) && lastChange(l).Before(behind.Since.Add(scope.ClockSkew)))
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -38,9 +39,9 @@ func (r *Review) Lost(all Suspicions) (listed []*LostRun, _ error) {
 	if err := r.lostInRestore(all); err != nil {
 		return nil, err
 	}
-	for _, c := range []*report.Culprit{r.answer.Culprit, r.answer.Lasting} {
+	for _, c := range []*report.Culprit{r.claim.Culprit, r.claim.Lasting} {
 		if lost := r.LostRunBehind(c); lost != nil {
-			return nil, &Doubt{Reason: source.Undecided, Suspect: c, Detail: fmt.Sprintf(
+			return nil, &ruling.Doubt{Reason: source.Undecided, Suspect: c, Detail: fmt.Sprintf(
 				"replica %q may have had records at position %d that would clear it: %v. Only its spool could settle it, and a later --since asks about the rest",
 				lost.Log.Replica, lost.WriteOff.Pos, lost.WriteOff.Err())}
 		}
@@ -65,7 +66,7 @@ func (r *Review) lostInRestore(all Suspicions) error {
 	for i := range places {
 		places[i].Reason = source.Gap
 	}
-	return &Doubt{Reason: source.Gap, Missing: places, Suspect: r.answer.Culprit, Detail: fmt.Sprintf(
+	return &ruling.Doubt{Reason: source.Gap, Missing: places, Suspect: r.claim.Culprit, Detail: fmt.Sprintf(
 		"replica %q may have had records at position %d: %v. If they lack none, `admin confirm --nothing-lost` says so", places[0].Replica, places[0].From, source.ErrRestored)}
 }
 
@@ -75,7 +76,7 @@ func (r *Review) undoneJoiners() error {
 	if !r.agrees() || len(r.q.Named) > 0 || !r.beganBy(undone.Through) || !r.endsAfter(undone.From) {
 		return nil
 	}
-	return &Doubt{Reason: source.Gap, Unlisted: true, Detail: fmt.Sprintf(
+	return &ruling.Doubt{Reason: source.Gap, Unlisted: true, Detail: fmt.Sprintf(
 		"another replica may have joined: %v. Naming the replicas asks about those alone. If they lack none, `admin confirm --nothing-lost` says so", source.ErrRestored)}
 }
 

@@ -30,8 +30,8 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/roster"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -65,15 +65,15 @@ type Review struct {
 	ends    []roster.End
 	cuts    map[history.Place]*history.Cut
 	sources []*timeline.Log
-	answer  *report.Report
+	claim   ruling.Claim
 }
 
-// NewReview reads nothing yet. The answer is an agreement or a split. While the review is in use, it may only gain notes and unheard places.
-func NewReview(q Question, c Compared, answer *report.Report) *Review {
-	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Sources, answer}
+// NewReview reads nothing yet. The claim is an agreement or a split.
+func NewReview(q Question, c Compared, claim ruling.Claim) *Review {
+	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Sources, claim}
 }
 
-func (r *Review) agrees() bool { return r.answer.Outcome == report.Agree }
+func (r *Review) agrees() bool { return r.claim.Agrees }
 
 // Roll is the outcome of a roll call for one room.
 type Roll struct {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -67,7 +68,7 @@ func (all Suspicions) without(drop func(Suspicion) bool) Suspicions {
 
 // Suspicions lists the places at which a silent recorder's run would change the answer.
 func (r *Review) Suspicions() (Suspicions, error) {
-	culprit, lasting := r.answer.Culprit, r.answer.Lasting
+	culprit, lasting := r.claim.Culprit, r.claim.Lasting
 	pauses, err := r.inPauses()
 	hinted := slices.Concat(r.afterTheLeftBehind(), r.beforeBadLoad(culprit), r.beforeBadLoad(lasting))
 	return slices.Concat(
@@ -94,7 +95,7 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 	if len(places) > 0 {
 		detail = fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", places[0].Replica, roll.Silent)
 	}
-	doubt := r.doubtOver(places, source.Unflushed, detail)
+	doubt := *r.doubtOver(places, source.Unflushed, detail)
 	doubt.Silent = source.RecordersOf(roll.Silent)
 	doubt.Silence, doubt.Standing = silence, r.standingOver(all.without(r.precedesLoad).Places(silence))
 	for _, s := range all {
@@ -102,7 +103,7 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 			doubt.Loads = append(doubt.Loads, history.Place{Replica: s.Place.Replica, Pos: s.Place.From})
 		}
 	}
-	return doubt
+	return &doubt
 }
 
 // precedesLoad reports whether a run would lie just before an opening restore, which says what its replica held from there on.
@@ -114,7 +115,7 @@ func (r *Review) precedesLoad(s Suspicion) bool {
 // PlacesRefusing returns the places for which the answer would be refused during some silence.
 func (r *Review) PlacesRefusing(silence source.Silence) ([]source.Missing, error) {
 	traced := r.Traced()
-	if doubt, is := errors.AsType[*Doubt](traced); is {
+	if doubt, is := errors.AsType[*ruling.Doubt](traced); is {
 		return doubt.Missing, nil
 	}
 	all, err := r.Suspicions()

@@ -85,7 +85,7 @@ func (r *Review) takesInSeal(l *timeline.Log, part *scope.Part, seal history.Pos
 // By that one's word it ran too, so it must be on a server that is on no roll.
 func (r *Review) traceMembers() error {
 	all := r.afterTheLeftBehind()
-	for _, c := range []*report.Culprit{r.answer.Culprit, r.answer.Lasting} {
+	for _, c := range []*report.Culprit{r.claim.Culprit, r.claim.Lasting} {
 		if l := r.closedInYoungHole(c); l != nil { // the parent may have been on its way
 			all = append(all, after(l, source.SomeSilent))
 		}
@@ -95,7 +95,7 @@ func (r *Review) traceMembers() error {
 			continue
 		}
 		mayEndAgreement := r.agrees() && r.lacksEvents(l)
-		mayPrecedeSplit := r.answer.Outcome == report.Split && r.mayChangeAfter(l, l.End)
+		mayPrecedeSplit := r.claim.Culprit != nil && r.mayChangeAfter(l, l.End)
 		if mayEndAgreement || mayPrecedeSplit {
 			all = append(all, after(l, source.SomeSilent))
 		}
@@ -136,5 +136,5 @@ func (r *Review) traceOwnEvents() error {
 
 // hasLongStoodStill is standsStill, for longer than capture may lag.
 func (r *Review) hasLongStoodStill(l *timeline.Log) bool {
-	return l.Idle >= scope.Grace && r.standsStill(l) && r.q.Asked.Sub(r.answer.BehindOf(l.Replica).Since) >= scope.Grace
+	return l.Idle >= scope.Grace && r.standsStill(l) && r.q.Asked.Sub(r.claim.BehindOf(l.Replica).Since) >= scope.Grace
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/casefile"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -91,7 +92,7 @@ func (a *Archivist) caseFile(ctx context.Context, split *Finding, query verdict.
 	if err != nil {
 		return nil, err
 	} else if split.is(report.Lead) { // which no whole range gives
-		report = report.LeadAlone()
+		report = ruling.LeadAlone(report)
 	} else if !split.is(report.Incident) {
 		return nil, fmt.Errorf("the verdict gives no case: %s %s", report.Outcome, report.Reason)
 	}

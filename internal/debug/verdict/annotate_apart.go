@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -12,8 +11,7 @@ import (
 
 // apart returns the last states of two replicas in use that a split still has apart, or nil.
 // They needn't be the two that showed it, since a wrong state may live on only in a copy.
-func (d *decision) apart() ([]history.Place, error) {
-	c := cmp.Or(d.report.Incident, d.report.Lasting, d.report.Culprit)
+func (d *draft) apart(c *report.Culprit) ([]history.Place, error) {
 	if c == nil || c.Healed == report.Healed {
 		return nil, nil
 	}
@@ -64,7 +62,7 @@ func (d *decision) apart() ([]history.Place, error) {
 }
 
 // showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
-func (d *decision) showsBetween(c *report.Culprit, pair []*facts.End) (bool, error) {
+func (d *draft) showsBetween(c *report.Culprit, pair []*facts.End) (bool, error) {
 	if err := d.LearnCuts(pair); err != nil {
 		return false, err
 	}
@@ -138,7 +136,7 @@ func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *h
 
 // repeatsCut returns the events that a replica had when it applied one again, or nil for any other split.
 // A repeat lies where its cut does, so it shows only beside a replica that has those too.
-func (d *decision) repeatsCut(c *report.Culprit) (*history.Cut, error) {
+func (d *draft) repeatsCut(c *report.Culprit) (*history.Cut, error) {
 	if c.Kind != report.Duplicate {
 		return nil, nil
 	}

@@ -19,13 +19,6 @@ import (
 // checkSearch is how many records back a check is sought in a log whose lane the pass has let go.
 const checkSearch = 256
 
-func (d *decision) describeCoverage() {
-	d.report.Begins = d.beginnings()
-	if d.report.Outcome == report.Agree {
-		d.report.LastChecks = fromEach(d.InUse, d.lastCheck)
-	}
-}
-
 // fromEach asks about all the lineages at once, and keeps the answers that it gets, in their order.
 func fromEach[T any](ends []*facts.End, ask func(*facts.End) *T) (answers []T) {
 	byEnd := make(map[*facts.End]*T, len(ends))
@@ -45,7 +38,7 @@ func fromEach[T any](ends []*facts.End, ask func(*facts.End) *T) (answers []T) {
 	return answers
 }
 
-func (d *decision) lastCheck(e *facts.End) *report.LastCheck {
+func (d *draft) lastCheck(e *facts.End) *report.LastCheck {
 	first := e.Life.FirstRecord()
 	if e.Pos < first {
 		return nil
@@ -81,7 +74,7 @@ func givesWholeState(e *timeline.Entry) bool {
 }
 
 // beginnings returns nothing unless it is retention that bounds the range.
-func (d *decision) beginnings() []report.Beginning {
+func (d *draft) beginnings() []report.Beginning {
 	lost, reachesExpiry := history.NewCut(d.Origins), false
 	for _, e := range d.Extent.Ends {
 		if root := e.Life.Root(); root.Start == timeline.AfterExpiry && e.Lost != nil {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,15 +44,15 @@ func probed(x *facts.Extent) (pairs [][2]*facts.End) {
 	return pairs
 }
 
-// bisect looks for a split that lasts, and reports whether it found one. If name is set, it puts it in the report.
+// bisect probes for a split that lasts. If name is set, it returns the one that it finds, or nil.
 //
 // The hashes are equal at low, and differ at high. A difference that comes and goes
 // isn't monotone, so this finds a split that lasts for a time, and not always the earliest.
-func (in *inquiry) bisect(name bool) (bool, error) {
+func (in *inquiry) bisect(name bool) (*report.Culprit, error) {
 	for _, pair := range probed(in.extent) {
 		unequal, err := in.probe(pair, facts.AllEvents)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if !unequal.Sure() || unequal.Equal() {
 			continue
@@ -61,7 +62,7 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 			middle := low + (high-low)/2
 			p, err := in.probe(pair, middle)
 			if err != nil {
-				return false, err
+				return nil, err
 			}
 			if p.Equal() {
 				equal, low = p, middle
@@ -73,17 +74,17 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 			}
 		}
 		if !name {
-			return false, nil
+			return nil, nil
 		}
-		if found, err := in.nameBetween(equal, unequal); found || err != nil {
+		if found, err := in.nameBetween(equal, unequal); found != nil || err != nil {
 			return found, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // nameBetween passes over the records between two probes, as if all before them had expired.
-func (in *inquiry) nameBetween(equal, unequal facts.Probe) (bool, error) {
+func (in *inquiry) nameBetween(equal, unequal facts.Probe) (*report.Culprit, error) {
 	head, q := in.extent.Room.Head(), in.Query
 	q.States, q.Since, q.Until, q.Quick, q.Lead, q.Probes = nil, Bound{}, Bound{}, false, nil, false
 	for side, life := range unequal.Lives {
@@ -95,7 +96,7 @@ func (in *inquiry) nameBetween(equal, unequal facts.Probe) (bool, error) {
 		life = equal.Lives[side]
 		from, err := life.Seek(equal.At[side].Pos, func(c *history.Cut) bool { return !equal.Cut.Contains(c) || c.Contains(equal.Cut) })
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if i := slices.IndexFunc(head.Logs, func(l source.Log) bool { return l.Replica == life.Begins.Replica }); from.Pos > life.Base {
 			head.Logs[i].Expired = from.Pos
@@ -104,31 +105,24 @@ func (in *inquiry) nameBetween(equal, unequal facts.Probe) (bool, error) {
 	}
 	window := newInquiry(in.ctx, in.src, q)
 	window.replayer = in.replayer
-	err := window.measure(head)
-	if err == nil {
-		err = window.judge()
-	}
-	c := window.report.Lasting
-	if c == nil {
-		c = window.report.Culprit
-	}
+	claim, err := window.judgeUnder(head)
+	c := cmp.Or(claim.Lasting, claim.Culprit)
 	nothingLasts := err == nil && (c == nil || c.Healed == report.Healed)
 	if nothingLasts || errors.As(err, new(*ruling.Doubt)) {
-		return false, nil
+		return nil, nil
 	} else if err != nil {
-		return false, err
+		return nil, err
 	}
 	if sure, err := gate.StandsOutsideWindow(in.input(), window.reported); !sure || err != nil {
-		return false, err
+		return nil, err
 	}
 	// Whether one that lies across --since is in the range depends on all the replicas.
 	if before, err := in.showsBeforeSince(c); before || err != nil {
-		return false, err
+		return nil, err
 	}
 	// It may heal past its window, while another split keeps the hashes apart.
 	c.Healed, c.Unfollowed = report.HealingUnknown, true
-	in.report.Outcome, in.report.Culprit, in.report.Quick = report.Split, c, true
-	return true, nil
+	return c, nil
 }
 
 // showsBeforeSince reports whether any of a culprit's records precedes --since. A skip's include its first descendant.
@@ -185,8 +179,8 @@ func (in *inquiry) scout() (finish func(abandon bool)) {
 	go func() {
 		defer close(done)
 		if scout.measure(head) == nil {
-			if found, err := scout.bisect(awaited); found && err == nil {
-				in.Lead(scout.report.Culprit)
+			if found, err := scout.bisect(awaited); found != nil && err == nil {
+				in.Lead(found)
 			}
 		}
 	}()

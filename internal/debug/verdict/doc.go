@@ -11,10 +11,12 @@
 //	measure   Read a head, and have package facts work out the range. verdict.go and waits.go say what is worth a wait.
 //	examine   Resume the sweeper's pass from its last state inside the range, and end it there.
 //	          With no sweeper that is the whole history: slower, and the same answer.
-//	decide    Choose the splits to name: the earliest, the first that lasts, and the one that was asked for.
+//	claim     Choose the splits to name: the earliest, the first that lasts, and the one that was asked for.
 //	annotate  Say how far the answer reaches.
 //	unheard   Call the roll for package silence.
 //	lead      For a refusal, find the narrower questions that have an answer.
+//
+// The steps give a claim, or the first doubt against it. Package ruling then decides, once, in conclude.
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before

@@ -48,7 +48,7 @@ func (in *inquiry) hasteFrom(p *pass.Pass) *facts.Frontier {
 }
 
 // settled reports whether the answer stands, whatever the judge has missed in its haste.
-func (d *decision) settled() (settled bool, _ error) {
+func (d *draft) settled() (settled bool, _ error) {
 	if d.Frontier == nil {
 		return true, nil
 	}

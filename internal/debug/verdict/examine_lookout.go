@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -25,23 +26,25 @@ type lookout struct {
 	total int64 // records in range
 	due   int64 // the records read at the next look
 
-	lasting []history.Place // the splits that had lasted at the last look, or on which the haste rests
-	lanes   []history.Place // where the pass stood then
-	careful *pass.State     // from before the haste, or nil
+	frontier *facts.Frontier // nil unless the pass makes haste
+	lasting  []history.Place // the splits that had lasted at the last look, or on which the haste rests
+	lanes    []history.Place // where the pass stood then
+	careful  *pass.State     // from before the haste, or nil
 }
 
-// newLookout returns nil if the pass makes haste already, or may not. A page and a range's start bear on which splits count.
+// newLookout returns one that never looks if the pass makes haste already, or may not. A page and a range's start bear on which splits count.
 func (in *inquiry) newLookout(p *pass.Pass, total int64) *lookout {
 	wantsLaterSplits := in.needsEverySplit || in.Exhaustive || in.Oracle || in.Incident != IncidentName{}
+	l := &lookout{in: in, p: p, total: total, frontier: in.hasteFrom(p)}
 	if p.Hasty() || in.way != byShortCuts || wantsLaterSplits || len(in.States) > 0 || !in.Since.IsZero() {
-		return nil
+		l.due = math.MaxInt64
 	}
-	return &lookout{in: in, p: p, total: total}
+	return l
 }
 
-// review follows each round, and keeps the result's frontier true.
-func (l *lookout) review(passed *facts.PassResult) error {
-	if l == nil || l.p.Read() < l.due {
+// review follows each round, and keeps the frontier true.
+func (l *lookout) review() error {
+	if l.p.Read() < l.due {
 		return nil
 	}
 	lanes := l.p.Lanes()
@@ -56,13 +59,13 @@ func (l *lookout) review(passed *facts.PassResult) error {
 	lasted := slices.DeleteFunc(l.lasting, func(at history.Place) bool { return !slices.Contains(lasting, at) })
 	switch {
 	case l.careful != nil && len(lasted) == 0:
-		return l.goBack(passed)
+		return l.goBack()
 	case l.careful != nil:
 		l.lasting = lasted
 	case len(lasted) > 0 && l.hasMatchedPastLastLook():
 		l.careful, l.lasting = l.p.Clone(), lasted
 		l.p.MakeHaste()
-		passed.Frontier = l.in.hasteFrom(l.p)
+		l.frontier = l.in.hasteFrom(l.p)
 	default:
 		l.lasting, l.lanes = lasting, lanes
 	}
@@ -77,12 +80,12 @@ func (l *lookout) hasMatchedPastLastLook() bool {
 }
 
 // goBack has the pass go over all again that it took in haste. The next look is no sooner than it would have been.
-func (l *lookout) goBack(passed *facts.PassResult) error {
+func (l *lookout) goBack() error {
 	l.p.Rest()
-	l.p.State, l.careful, l.lasting, passed.Frontier = l.careful, nil, nil, nil
+	l.p.State, l.careful, l.lasting, l.frontier = l.careful, nil, nil, nil
 	if err := l.p.Bind(l.in.extent.Forest); err != nil {
 		return err
 	}
-	passed.Frontier = l.in.hasteFrom(l.p) // the book may allow it here
+	l.frontier = l.in.hasteFrom(l.p) // the book may allow it here
 	return nil
 }

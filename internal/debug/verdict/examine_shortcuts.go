@@ -58,7 +58,7 @@ func (in *inquiry) findByShortCuts() (*analysis.Analysis, error) {
 	if err != nil {
 		return nil, err
 	}
-	if settled, err := in.newDecision(f).settled(); settled || err != nil {
+	if settled, err := in.newDraft(f).settled(); settled || err != nil {
 		return f, err
 	}
 	in.needsEverySplit = true

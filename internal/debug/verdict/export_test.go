@@ -9,7 +9,7 @@ import (
 // DecideWithNoFindings decides as if the judge had missed every split of a room.
 func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error {
 	in := newInquiry(ctx, src, q)
-	if err := in.judgeOnceFlushed(); err != nil {
+	if _, err := in.judgeOnceFlushed(); err != nil {
 		return err
 	}
 	found, err := in.find()
@@ -21,5 +21,6 @@ func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error
 	if found, err = in.analyze(passed); err != nil {
 		return err
 	}
-	return in.newDecision(found).decide()
+	_, err = in.newDraft(found).claim()
+	return err
 }

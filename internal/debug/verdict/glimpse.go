@@ -50,16 +50,14 @@ func glimpse(ctx context.Context, src source.Source, q Query) *report.Culprit {
 		in.live = &liveQuestion{among: q.Replicas}
 		err = in.takeSavedStates(head)
 	}
-	if err == nil {
-		err = in.measure(head)
+	if err != nil {
+		return nil
 	}
-	if err == nil {
-		err = in.judge()
-	}
+	claim, err := in.judgeUnder(head)
 	if refused, is := errors.AsType[*ruling.Doubt](err); is {
 		return cmp.Or(refused.Lead, refused.Suspect)
 	} else if err != nil {
 		return nil
 	}
-	return cmp.Or(in.report.Incident, in.report.Lasting, in.report.Culprit)
+	return cmp.Or(claim.Incident, claim.Lasting, claim.Culprit)
 }

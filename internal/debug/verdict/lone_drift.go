@@ -21,78 +21,74 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
-	return in.conclude(func() error {
+	return in.conclude(func() (none ruling.Claim, _ error) {
 		room, err := timeline.Open(ctx, src, q.Room)
 		if err != nil {
-			return err
+			return none, err
 		}
-		in.report.Outcome = report.Agree
 		forest, err := lineage.Trace(room)
 		if err != nil {
-			return err
+			return none, err
 		}
 		reaches, err := reachesWhole(forest, peer, at)
 		if err != nil {
-			return err
+			return none, err
 		}
 		if agreed && reaches && peer.Replica != at.Replica {
-			return nil
+			return ruling.Claim{Agrees: true}, nil
 		}
 		c, claim, shown, err := culprit.DescribeLone(forest, at)
 		if err != nil {
-			return err
+			return none, err
 		}
 		c.Evidence.Pair = [2]string{peer.Replica, at.Replica}
 		if err := culprit.Prove(in.input(), room, claim, c); err != nil {
-			return err
+			return none, err
 		}
 		return in.admitLone(room, c, shown, peer)
 	})
 }
 
-// admitLone reports a drift that no pass has found, if it passes the gate. Shown has a split for each of its keys.
-func (in *inquiry) admitLone(room *timeline.Room, c *report.Culprit, shown []*judge.Split, peer history.Place) error {
+// admitLone claims a drift that no pass has found, if it passes the gate. Shown has a split for each of its keys.
+func (in *inquiry) admitLone(room *timeline.Room, c *report.Culprit, shown []*judge.Split, peer history.Place) (none ruling.Claim, _ error) {
 	at := shown[0].Shown()
 	in.Since, in.Until, in.States = Bound{}, Bound{}, []history.Place{peer, at}
 	if err := in.measure(room.Head()); err != nil {
-		return err
+		return none, err
 	} else if len(in.extent.Missing) > 0 {
-		return ruling.ForMissing(in.extent.Missing)
+		return none, ruling.ForMissing(in.extent.Missing)
 	}
 	for _, e := range in.extent.Ends {
 		if err := in.extent.ProbeStart(e.Life.Root()); err != nil {
-			return err
+			return none, err
 		}
 	}
 	incident := &judge.Incident{Splits: shown, Sides: [2]history.Place{peer, at}, Damage: c.Keys}
 	f, err := in.analyze(facts.PassResult{Closed: []*judge.Incident{incident}})
 	if err != nil {
-		return err
+		return none, err
 	}
 	found := f.BySplit[shown[0]]
 	if found == nil {
-		in.report.Outcome = report.Agree
-		return nil
+		return ruling.Claim{Agrees: true}, nil
 	}
 	if err := f.Gate.RefuseAcrossSeam(found); err != nil {
-		return err
+		return none, err
 	}
 	doubt, err := f.Gate.Doubt(found)
 	if err != nil {
-		return err
+		return none, err
 	} else if doubt != nil {
-		doubt.Suspect = c
-		return doubt
+		return none, doubt.WithSuspect(c)
 	}
 	convicted, err := f.Blame.Convicts(found)
 	if err != nil {
-		return err
+		return none, err
 	} else if !convicted {
 		c.Replica = ""
 	}
 	f.Describer.NoteTags(c)
-	in.report.Outcome, in.report.Culprit = report.Split, c
-	return nil
+	return ruling.Claim{Culprit: c}, nil
 }
 
 // reachesWhole reports whether a state's replica goes on from it, with no gap, to all the events of some place.

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/internal/debug/culprit"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -15,24 +16,27 @@ import (
 // events are no split. That it is the earliest, and whether it healed, are taken as given.
 func Prove(ctx context.Context, src source.Source, q Query, c *report.Culprit) (*report.Report, error) {
 	in := newInquiry(ctx, src, q)
-	return in.conclude(func() error {
+	var unproved error
+	r, err := in.conclude(func() (ruling.Claim, error) {
 		proved, err := culprit.ProveAgain(in.input(), c)
 		if errors.Is(err, proof.ErrUnproved) {
-			in.report.Outcome, in.report.Detail = report.Agree, err.Error()
-			return nil
+			unproved = err
+			return ruling.Claim{Agrees: true}, nil
 		}
-		in.report.Outcome, in.report.Culprit = report.Split, proved
-		return err
+		return ruling.Claim{Culprit: proved}, err
 	})
+	if err == nil && unproved != nil {
+		r.Detail = unproved.Error()
+	}
+	return r, err
 }
 
 // Recall is Prove for someone who lacks the reducer. It reads a culprit's evidence from the records,
 // and keeps the culprit's own values where only replay could give them again. Nothing is replayed.
 func Recall(ctx context.Context, src source.Source, q Query, c *report.Culprit) (*report.Report, error) {
 	in := newInquiry(ctx, src, q)
-	return in.conclude(func() error {
+	return in.conclude(func() (ruling.Claim, error) {
 		recalled, err := culprit.Recall(in.input(), c)
-		in.report.Outcome, in.report.Culprit = report.Split, recalled
-		return err
+		return ruling.Claim{Culprit: recalled}, err
 	})
 }

@@ -22,8 +22,7 @@ func (in *inquiry) needsOneRounding() bool {
 }
 
 // answerAsBefore gives the verdict on a room whose records are all rounded as before, or else the first answer.
-func (in *inquiry) answerAsBefore(ctx context.Context, q Query) (*report.Report, error) {
-	first := in.report
+func (in *inquiry) answerAsBefore(ctx context.Context, q Query, first *report.Report) (*report.Report, error) {
 	r, err := answer(timeline.RoundingAsBefore(ctx), in.src, q, in.live)
 	if err != nil {
 		return nil, err

@@ -14,14 +14,14 @@ import (
 )
 
 // judgeOnceLevel is judge, which it repeats if events on their way settle its refusal.
-func (in *inquiry) judgeOnceLevel() error {
+func (in *inquiry) judgeOnceLevel() (ruling.Claim, error) {
 	for {
-		outcome := in.judge()
+		claim, outcome := in.judge()
 		r, refused := errors.AsType[*ruling.Doubt](outcome)
 		if !refused {
-			return outcome
+			return claim, outcome
 		} else if came, err := in.awaitEvents(r.Awaits); !came {
-			return cmp.Or(err, outcome)
+			return claim, cmp.Or(err, outcome)
 		}
 	}
 }

@@ -5,29 +5,28 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/debug/finding"
-	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
+// claimAcrossSince is claim. But it says that the replicas already differed, or leaves a split
 // to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
-func (d *decision) decideAcrossSince() error {
-	err := d.decide()
+func (d *draft) claimAcrossSince() (ruling.Claim, error) {
+	claim, err := d.claim()
 	refused, isRefusal := errors.AsType[*ruling.Doubt](err)
 	excerpt := d.Extent.Room.Window != nil && !d.Extent.Room.Window.Since.IsZero() // which holds only a part of that range
 	saidToHaveDiffered := isRefusal && refused.Reason == source.Earlier && !excerpt
-	leftToRangeBefore := err == nil && d.report.Outcome == report.Agree && d.Ranking.HasRetained()
+	leftToRangeBefore := err == nil && claim.Agrees && d.Ranking.HasRetained()
 	switch {
 	case !saidToHaveDiffered && !leftToRangeBefore:
-		return err
+		return claim, err
 	case !d.inquiry.agreesBefore():
-		return err
+		return claim, err
 	case excerpt:
-		return &ruling.Doubt{Reason: source.Earlier, Detail: "a split lies before the file's range, and only records in it show that"}
+		return claim, &ruling.Doubt{Reason: source.Earlier, Detail: "a split lies before the file's range, and only records in it show that"}
 	}
 	d.agreedBefore = true
-	return d.decide()
+	return d.claim()
 }
 
 // agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
@@ -36,12 +35,12 @@ func (in *inquiry) agreesBefore() bool {
 		return false
 	}
 	before := in.rangeBefore()
-	err := in.judgeBefore(before)
+	claim, err := in.judgeBefore(before)
 	refused, ok := errors.AsType[*ruling.Doubt](err)
 	if ok {
 		return refused.Reason == source.Disjoint
 	}
-	return err == nil && before.report.Outcome == report.Agree
+	return err == nil && claim.Agrees
 }
 
 // rangeBefore returns the inquiry into the range that ends just before --since.
@@ -58,13 +57,10 @@ func (in *inquiry) rangeBefore() *inquiry {
 }
 
 // judgeBefore gives the verdict on the range before, from the same head as this one's.
-func (in *inquiry) judgeBefore(before *inquiry) error {
+func (in *inquiry) judgeBefore(before *inquiry) (ruling.Claim, error) {
 	before.borrowBook(in)
 	in.sat += before.sat
-	if err := before.measure(in.extent.Room.Head()); err != nil {
-		return err
-	}
-	return before.judge()
+	return before.judgeUnder(in.extent.Room.Head())
 }
 
 // findSplitsBefore returns all the splits of the range before --since, if its verdict is a split.
@@ -74,10 +70,10 @@ func (in *inquiry) findSplitsBefore() ([]*finding.Finding, error) {
 	}
 	before := in.rangeBefore()
 	before.needsEverySplit = true
-	switch err := in.judgeBefore(before); {
+	switch claim, err := in.judgeBefore(before); {
 	case errors.As(err, new(*ruling.Doubt)), errors.As(err, new(*source.MissingError)), errors.Is(err, errOneReplica):
 		return nil, nil
-	case err != nil || before.report.Outcome != report.Split:
+	case err != nil || claim.Culprit == nil:
 		return nil, err
 	}
 	splits, _, err := before.judged.Ranking.SortOut()

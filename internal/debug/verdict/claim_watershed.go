@@ -25,7 +25,7 @@ type watershed struct {
 }
 
 // contenders returns those of the range's splits that may be the culprit, or the earliest that lasts.
-func (d *decision) contenders(current []*finding.Finding) []*finding.Finding {
+func (d *draft) contenders(current []*finding.Finding) []*finding.Finding {
 	if d.inquiry.Oracle || !d.inquiry.Incident.IsZero() {
 		return current
 	}
@@ -50,7 +50,7 @@ func (d *decision) contenders(current []*finding.Finding) []*finding.Finding {
 }
 
 // firstToLast returns the split with the fewest events before it that doesn't seem healed, if it is proved to last.
-func (d *decision) firstToLast(current []*finding.Finding) (first *finding.Finding, events uint64) {
+func (d *draft) firstToLast(current []*finding.Finding) (first *finding.Finding, events uint64) {
 	for _, found := range current {
 		if n := d.eventsAt(found.Shown()); (first == nil || n < events) && !d.Damage.SeemsHealed(found) {
 			first, events = found, n
@@ -62,7 +62,7 @@ func (d *decision) firstToLast(current []*finding.Finding) (first *finding.Findi
 	return first, events
 }
 
-func (d *decision) eventsAt(at history.Place) uint64 {
+func (d *draft) eventsAt(at history.Place) uint64 {
 	life := d.Extent.At(at)
 	if life == nil {
 		return 0
@@ -71,7 +71,7 @@ func (d *decision) eventsAt(at history.Place) uint64 {
 }
 
 // watershedAt returns the one at each lineage's last checkpoint with some number of events, or nil.
-func (d *decision) watershedAt(events uint64) *watershed {
+func (d *draft) watershedAt(events uint64) *watershed {
 	for _, e := range d.Extent.Ends {
 		life, pos := e.Near(events)
 		go life.Log.Checkpoint(pos) //nolint:errcheck // it is asked again below
@@ -98,7 +98,7 @@ func (d *decision) watershedAt(events uint64) *watershed {
 }
 
 // splitsBefore returns the splits before a watershed, or nil unless all the others lie after it.
-func (d *decision) splitsBefore(w *watershed, current []*finding.Finding) (before []*finding.Finding) {
+func (d *draft) splitsBefore(w *watershed, current []*finding.Finding) (before []*finding.Finding) {
 	if w == nil {
 		return nil
 	}

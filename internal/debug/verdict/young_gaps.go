@@ -18,9 +18,9 @@ func (in *inquiry) isNewcomer(m source.Missing) bool {
 }
 
 // excuseYoungGaps rewords a refusal that is for nothing but its missing ranges.
-func (in *inquiry) excuseYoungGaps(r *ruling.Doubt) {
+func (in *inquiry) excuseYoungGaps(r *ruling.Doubt) *ruling.Doubt {
 	if r.Reason != source.Gap || in.extent == nil || r.Detail != ruling.ForMissing(r.Missing).Detail {
-		return
+		return r
 	}
 	missing := slices.Clone(r.Missing)
 	for i, m := range missing {
@@ -28,6 +28,7 @@ func (in *inquiry) excuseYoungGaps(r *ruling.Doubt) {
 			missing[i].Reason = source.Unflushed
 		}
 	}
-	reworded := ruling.ForMissing(missing)
-	r.Reason, r.Detail, r.Missing = reworded.Reason, reworded.Detail, missing
+	reworded, excused := ruling.ForMissing(missing), *r
+	excused.Reason, excused.Detail, excused.Missing = reworded.Reason, reworded.Detail, missing
+	return &excused
 }

@@ -14,22 +14,22 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// decision turns an analysis into the verdict. It is the only stage that has the report.
-type decision struct {
+// draft works out what to claim from an analysis, and looks for the doubts against that.
+type draft struct {
 	*analysis.Analysis
 	inquiry *inquiry
-	report  *report.Report
+	report  *report.Report // for its notes
 
 	// agreedBefore says that the range before --since has no split.
 	agreedBefore bool
 }
 
-func (in *inquiry) newDecision(a *analysis.Analysis) *decision {
-	return &decision{Analysis: a, inquiry: in, report: in.report}
+func (in *inquiry) newDraft(a *analysis.Analysis) *draft {
+	return &draft{Analysis: a, inquiry: in, report: in.report}
 }
 
-// SortOut parts the splits in the range from the differences that are older.
-func (d *decision) sortOut() (current, older []*finding.Finding, _ error) {
+// sortOut parts the splits in the range from the differences that are older.
+func (d *draft) sortOut() (current, older []*finding.Finding, _ error) {
 	if d.agreedBefore {
 		return d.Ranking.SortOutPastAgreement()
 	}
@@ -37,60 +37,54 @@ func (d *decision) sortOut() (current, older []*finding.Finding, _ error) {
 }
 
 // require puts one of an agreement's proofs to the test, and has the report say what that has noted.
-func (d *decision) require(prove func(*agree.Agreement) error) error {
+func (d *draft) require(prove func(*agree.Agreement) error) error {
 	a := agree.New(d.Gate, d.report.Background.Examined > 0)
 	err := prove(a)
 	d.report.Notes, d.report.Probes = append(d.report.Notes, a.Notes...), append(d.report.Probes, a.Probes...)
 	return err
 }
 
-// decide fills in the verdict.
-func (d *decision) decide() error {
-	r := d.report
-	r.Culprit, r.Lasting = nil, nil
-	if r.Background.Examined > 0 && !d.Book.SignedOnlyBy(d.Reducer) {
-		r.NoteAside("the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
+// claim chooses the splits to name, or else claims that the replicas agree.
+func (d *draft) claim() (none ruling.Claim, _ error) {
+	if d.report.Background.Examined > 0 && !d.Book.SignedOnlyBy(d.Reducer) {
+		d.report.NoteAside("the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
 	}
 	current, older, err := d.sortOut()
 	if err != nil {
-		return err
+		return none, err
 	}
 	first, err := d.Ranking.EarliestSure(current)
 	if err != nil {
-		return err
+		return none, err
 	} else if first == nil {
-		r.Outcome = report.Agree
-		return d.require(func(a *agree.Agreement) error { return a.RequireEqual(older) })
+		return ruling.Claim{Agrees: true}, d.require(func(a *agree.Agreement) error { return a.RequireEqual(older) })
 	}
 	lasting, err := d.lastingBeside(first, current, older)
 	if err != nil {
-		return err
+		return none, err
 	}
 	for _, found := range []*finding.Finding{first, lasting} {
 		if found == nil {
 			continue
 		} else if err := d.requireNeverCame(found); err != nil {
-			return err
+			return none, err
 		}
 	}
-	r.Outcome = report.Split
-	if r.Culprit, err = d.Describer.Name(first); err == nil && lasting != nil {
-		r.Lasting, err = d.Describer.Name(lasting)
+	var claim ruling.Claim
+	if claim.Culprit, err = d.Describer.Name(first); err == nil && lasting != nil {
+		claim.Lasting, err = d.Describer.Name(lasting)
 	}
-	if refused, ok := err.(*ruling.Doubt); ok && len(refused.Missing) == 0 { //nolint:errorlint // it is never wrapped here
-		refused.Lead, err = d.leadOf(refused, current)
-		if err == nil {
-			return refused
-		}
+	if doubt, is := errors.AsType[*ruling.Doubt](err); is && len(doubt.Missing) == 0 {
+		lead, err := d.leadOf(doubt, current)
+		return none, cmp.Or[error](err, doubt.WithLead(lead))
+	} else if err != nil {
+		return none, err
 	}
-	if err != nil {
-		return err
-	}
-	return d.requirePremises(first, lasting)
+	return claim, d.requirePremises(claim, first, lasting)
 }
 
 // leadOf returns the first event whose records differ from the same inputs. A reducer that has passed its trial takes a side in that.
-func (d *decision) leadOf(r *ruling.Doubt, current []*finding.Finding) (*report.Culprit, error) {
+func (d *draft) leadOf(r *ruling.Doubt, current []*finding.Finding) (*report.Culprit, error) {
 	lead, err := d.Describer.FirstDispute(current)
 	if lead == nil || err != nil || r.Reason == source.Reducer {
 		return lead, err
@@ -110,7 +104,7 @@ func (d *decision) leadOf(r *ruling.Doubt, current []*finding.Finding) (*report.
 
 // lastingBeside returns the split to name beside a culprit whose damage is no longer seen, or nil. Behind a healed culprit
 // that is the earliest which isn't proved to have healed. Behind one whose healing is unknown it is the earliest that is proved to last.
-func (d *decision) lastingBeside(first *finding.Finding, current, older []*finding.Finding) (*finding.Finding, error) {
+func (d *draft) lastingBeside(first *finding.Finding, current, older []*finding.Finding) (*finding.Finding, error) {
 	healing := d.Healer.Healing(first)
 	if healing == report.Unhealed || d.Damage.LastsBesideEchoes(first) {
 		return nil, nil
@@ -134,7 +128,7 @@ func (d *decision) lastingBeside(first *finding.Finding, current, older []*findi
 }
 
 // lastingBefore is for a range whose own splits all seem healed. If two replicas still differ, it returns the older split that is why, or refuses.
-func (d *decision) lastingBefore(older []*finding.Finding) (*finding.Finding, error) {
+func (d *draft) lastingBefore(older []*finding.Finding) (*finding.Finding, error) {
 	older = slices.DeleteFunc(older, d.Damage.SeemsHealed)
 	if i := slices.IndexFunc(older, d.Ranking.CauseIsUnrecorded); i >= 0 {
 		return nil, d.RefuseOlder(older[i])
@@ -145,7 +139,7 @@ func (d *decision) lastingBefore(older []*finding.Finding) (*finding.Finding, er
 }
 
 // withLead keeps a proved split in a refusal that only doubts whether all has healed since.
-func (d *decision) withLead(outcome error, found *finding.Finding) error {
+func (d *draft) withLead(outcome error, found *finding.Finding) error {
 	r, refused := errors.AsType[*ruling.Doubt](outcome)
 	if !refused || r.Reason != source.Expired && r.Reason != source.Earlier {
 		return outcome
@@ -154,48 +148,44 @@ func (d *decision) withLead(outcome error, found *finding.Finding) error {
 		return r
 	}
 	if lead, err := d.Describer.Name(found); err == nil { // the refusal stands without one
-		r.Lead = lead
+		return r.WithLead(lead)
 	}
 	return r
 }
 
-// requirePremises refuses the report's splits if either rests on a guess, or if a guess hides one that would be named in their place.
-func (d *decision) requirePremises(first, lasting *finding.Finding) error {
+// requirePremises doubts a claim's splits if either rests on a guess, or if a guess hides one that would be named in their place.
+func (d *draft) requirePremises(claim ruling.Claim, first, lasting *finding.Finding) error {
 	d.inquiry.reported = cmp.Or(lasting, first)
 	r, err := d.Gate.Doubt(first)
 	if err != nil {
 		return err
 	} else if r != nil { // the lasting one is no lead, since it may rest on the same guess
-		r.Suspect = d.report.Culprit
-		return r
+		return r.WithSuspect(claim.Culprit)
 	}
 	r, err = d.Gate.DoubtRank(first)
 	switch {
 	case r != nil || err != nil:
 	case lasting != nil:
-		r, err = d.Gate.Doubt(lasting)
-		if r != nil {
-			r.Suspect = d.report.Lasting
+		if r, err = d.Gate.Doubt(lasting); r != nil {
+			r = r.WithSuspect(claim.Lasting)
 		}
-	case d.report.Culprit.Healed == report.Healed: // such a report says that no split lasts
+	case claim.Culprit.Healed == report.Healed: // such a report says that no split lasts
 		r, err = d.Gate.DoubtEquality()
 	}
 	if r == nil || err != nil {
 		return err
 	}
-	r.Lead = d.report.Culprit
-	return r
+	return r.WithLead(claim.Culprit)
 }
 
 // requireWholeEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
-func (in *inquiry) requireWholeEdges() error {
+func (in *inquiry) requireWholeEdges(claim ruling.Claim) error {
 	edges := in.extent.Edges
 	if len(edges) == 0 {
 		return nil
 	}
-	r := ruling.ForMissing(edges)
-	r.Detail += ", which may hold a repeat, a check or a restore at the cut of --until"
-	if in.report.Outcome == report.Agree {
+	r := ruling.ForMissing(edges).Adding(", which may hold a repeat, a check or a restore at the cut of --until")
+	if claim.Agrees {
 		return r
 	}
 	in.report.Notes = append(in.report.Notes, r.Detail)

@@ -85,35 +85,33 @@ func (n IncidentName) Fits(c *report.Culprit) bool {
 
 func (n IncidentName) tags(c *report.Culprit) bool { return n.Tag == IncidentTag(c.Replica, c.Time) }
 
-// nameIncident adds the split that was asked for to a report that has a culprit, if it passes all that a culprit must.
-func (d *decision) nameIncident() error {
-	r := d.report
-	r.Incident = nil
-	if d.inquiry.Incident.IsZero() || r.Outcome != report.Split {
-		return nil
+// nameIncident returns the split that was asked for, if a claim has a culprit and that split passes all that a culprit must.
+func (d *draft) nameIncident(claim ruling.Claim) (*report.Culprit, error) {
+	if d.inquiry.Incident.IsZero() || claim.Culprit == nil {
+		return nil, nil
 	}
 	found, err := d.findIncident()
 	if found == nil {
-		return err
+		return nil, err
 	}
-	if r.Incident, err = d.nameIfSure(found); r.Incident == nil {
-		return err
+	incident, err := d.nameIfSure(found)
+	if incident == nil {
+		return nil, err
 	}
-	for _, named := range []*report.Culprit{r.Lasting, r.Culprit} {
-		if named != nil && string(named.Proof) == string(r.Incident.Proof) {
-			r.Incident = named
-			return nil
+	for _, named := range []*report.Culprit{claim.Lasting, claim.Culprit} {
+		if named != nil && string(named.Proof) == string(incident.Proof) {
+			return named, nil
 		}
 	}
-	if d.inquiry.mayBeExplained(r.Incident) {
-		r.Incident = nil
+	if d.inquiry.mayBeExplained(claim, incident) {
+		return nil, nil
 	}
-	return nil
+	return incident, nil
 }
 
 // leadWithIncident makes the split that was asked for a refusal's lead, if two records from the same inputs show it.
 // Any other may rest on the very guess, or the reducer, for which the room is refused.
-func (d *decision) leadWithIncident(outcome error) error {
+func (d *draft) leadWithIncident(outcome error) error {
 	refused, isRefusal := errors.AsType[*ruling.Doubt](outcome)
 	if !isRefusal || d.inquiry.Incident.IsZero() {
 		return outcome
@@ -127,13 +125,13 @@ func (d *decision) leadWithIncident(outcome error) error {
 		name = d.Describer.Dispute
 	}
 	if lead, err := name(found); lead != nil && err == nil { // the refusal stands without one
-		refused.Lead = lead
+		return refused.WithLead(lead)
 	}
 	return outcome
 }
 
 // findIncident returns the range's split that best fits the name, or nil.
-func (d *decision) findIncident() (*finding.Finding, error) {
+func (d *draft) findIncident() (*finding.Finding, error) {
 	current, _, err := d.sortOut()
 	if err != nil {
 		return nil, err
@@ -185,7 +183,7 @@ func (n IncidentName) candidates(all []*finding.Finding) []*finding.Finding {
 }
 
 // nameIfSure is name, and gives nil for a split that a verdict would refuse.
-func (d *decision) nameIfSure(found *finding.Finding) (*report.Culprit, error) {
+func (d *draft) nameIfSure(found *finding.Finding) (*report.Culprit, error) {
 	if doubt, err := d.Gate.Doubt(found); doubt != nil || err != nil {
 		return nil, err
 	}

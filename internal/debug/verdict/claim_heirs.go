@@ -12,7 +12,7 @@ import (
 
 // followHeirs keeps a split from passing for healed only because a named replica has moved to one that isn't named.
 // It passes over the range again, with those too. If that can't be done, nothing shows that the split healed.
-func (d *decision) followHeirs() error {
+func (d *draft) followHeirs() error {
 	x := d.Extent
 	if len(d.Replicas) == 0 || len(d.States) > 0 || len(d.All) == 0 {
 		return nil
@@ -92,7 +92,7 @@ func (d *decision) followHeirs() error {
 }
 
 // goesOn reports whether a side that was never seen to heal is held by one of some lineages. The right one matters while the other is in use.
-func (d *decision) goesOn(s finding.Sighting, moved []*facts.End) bool {
+func (d *draft) goesOn(s finding.Sighting, moved []*facts.End) bool {
 	return !s.Incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *facts.End) bool {
 		matters := func(side int) bool {
 			return d.Holds(e, s.Incident, side) && (s.MayBeWrong(side) || d.InSight(s.Incident, 1-side))

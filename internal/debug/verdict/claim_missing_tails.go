@@ -1,8 +1,6 @@
 package verdict
 
 import (
-	"fmt"
-
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/ruling"
@@ -11,7 +9,7 @@ import (
 )
 
 // requireNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
-func (d *decision) requireNeverCame(found *finding.Finding) error {
+func (d *draft) requireNeverCame(found *finding.Finding) error {
 	var missing []source.Missing
 	var doubted facts.Lack
 	sequel := scope.Sequel{Forest: d.Extent.Forest, Read: d.Read}
@@ -44,12 +42,11 @@ func (d *decision) requireNeverCame(found *finding.Finding) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	r := ruling.ForMissing(scope.Sort(missing))
-	r.Detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", d.Origins.ID(doubted.Dot))
+	r := ruling.ForMissing(scope.Sort(missing)).Adding(", and only those can say whether it skipped event %s or applied it late", d.Origins.ID(doubted.Dot))
 	if len(d.States) == 0 {
 		return r
 	} else if suspect, err := d.Describer.Name(found); err == nil { // the refusal stands without one
-		r.Suspect = suspect
+		return r.WithSuspect(suspect)
 	}
 	return r
 }
