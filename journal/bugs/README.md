@@ -21,7 +21,6 @@
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
-- [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
@@ -669,6 +668,7 @@
 - [An idle first event refused a diff](idle-first-event-refuses-a-diff.md)
 - [After a drift of 11 keys, a true hash was called a wrong call](page-after-a-drift-of-11-keys-is-called-a-wrong-call.md)
 - [The true hash of a late log was called a wrong call](page-of-a-late-log-is-called-a-wrong-call.md)
+- [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
 - [A hash that recurs moves a page to a later state](recurring-hash-moves-a-page-to-a-later-state.md)
 - [`show` hides the repeat of a duplicate](show-hides-the-repeat-of-a-duplicate.md)
 - [`show` said "not applied" of an event that it couldn't see](show-says-not-applied-of-an-event-that-it-cant-see.md)
@@ -681,6 +681,10 @@
 
 - [A drift deep in a value took minutes](drift-deep-in-a-value-takes-minutes-and-blocks-serve.md)
 - [Masking made different strings equal](masking-makes-different-strings-equal.md)
+
+## Fixed, tested in `internal/debug/listing`
+
+- [A late rejection put values of the state in alerts](late-rejection-puts-state-values-in-alerts.md)
 
 ## Fixed, tested in `internal/debug/marks`
 
@@ -880,7 +884,6 @@
 - [A parent that comes a second late pages on-call for a split in a healthy room](late-parent-pages-a-false-split.md)
 - [A parent that is one second late pages on-call, if the replica's recorder stalls meanwhile](late-parent-pages-when-its-recorder-stalls.md)
 - [A parent that comes late, shortly before a close, is posted as skipped](late-parent-then-a-close-posts-a-false-skip.md)
-- [A late rejection put values of the state in alerts](late-rejection-puts-state-values-in-alerts.md)
 - [A late resync stayed unknown](late-resync-stays-unknown.md)
 - [A later event was named where a whole snapshot had expired](later-culprit-where-a-whole-snapshot-has-expired.md)
 - [A later skip or drift is named where a whole snapshot has expired](later-skip-or-drift-is-named-where-a-whole-snapshot-has-expired.md)
@@ -1271,6 +1274,7 @@
 - [Rejecting every event passed for a fix just after a load](rejecting-all-still-fixes-a-loaded-room.md)
 - [The released reducer got a healthy replica blamed for a right rejection](released-reducer-blames-a-right-rejection.md)
 - [A Date that only a replay met split a healthy room](replay-meets-a-date-and-splits-a-healthy-room.md)
+- [`compare` and `rebuild` missed a new build's read from a copied collection](replay-misses-a-read-from-a-copy.md)
 - [A restarted recorder laid its own run after a later one](restarted-recorder-lays-its-own-run-after-a-later-one.md)
 - [A resync erased a rejected event](resync-erases-a-rejected-event.md)
 - [A rollback after a rejected event got a healthy replica named](rollback-after-a-rejection-blames-a-healthy-replica.md)

@@ -20,6 +20,8 @@
 | 65000003, 65000257 | `show` denied an event that a snapshot had brought. | Its fate is unknown if a place that had it fits the snapshot too. |
 | 65000167 | `show` exited 2 for an event that was rolled back and has expired. | In a room with expired records, any event that isn't found exits 3. |
 | 65000239, 65000304, 65000691, 67100001, 68000047, 68000191, 68000235, 68100006, 69000185 | A guessed source or a backlog supported a name or a healing. | [Rules for each](../guesses-and-healing.md) |
+| 69000077 | Two late logs opened at the empty cut with copies of one unrecorded drift, and outvoted a sound replica. | Against own hashes that were never equal, logs that open with a snapshot of unknown source have one voice, at any cut. |
+| 68000232 | A page exited 2 where one hash was of a drifted state, and the other of its copy. | A drift that is no split where a record shows it leaves the verdict as it is if the other state goes on from that record. Otherwise the page is refused as `undecided` (`TestAPageBetweenTwoLikeDriftsIsRefused`). |
 
 ## The judge's mistakes
 
@@ -29,6 +31,7 @@
 | 65000059 | Takes no lineage for a witness once all its heirs were abandoned |
 | 65000204 | Compares a late opening with another source by the recorded state only |
 | 62000005 and three more | Doesn't count `behind` where a snapshot has two sources and some lineage had a hole. That check is new. |
+| 68100008 | Takes a migrating restore with no `from`, that goes back over only checks, for a restart. It accepted `agree` for the restart, whose records are the same (`TestTwinRoomsAllowTheSameReport`). |
 
 ## Incomplete answers
 
@@ -41,13 +44,3 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 | 65000439, 68000026 | `behind` leaves out a replica with no captured record, or one that lacks an event which only such a replica still holds. |
 | 65000726 | The sweeper lists a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. The cause is that source's event, but a spoiled load leaves the same records. |
 | 67100016 | A real split is named before a flush, and is only a refusal's lead after it. |
-
-## Open
-
-`TestOpenSpecimens` has these. No fix was built.
-
-| Seed | How it shows |
-| --- | --- |
-| 69000077 | Two late logs open at the empty cut with copies of one unrecorded drift. They outvote a sound replica, which the sweeper lists, behind the right split. |
-| 68000232 | A page exits 2 where one hash is of a drifted state, and the other of its copy. |
-| 68100008 | Two replicas make the same change to their snapshots at different cuts, and agree. The judge wants a drift, and may be the one that is wrong. |

@@ -88,7 +88,7 @@ func (b *blame) outvote(accused party, opponents func(party) []party) bool {
 		since := cmp.Or(p.Agreed[p.side], p.At[p.side])
 		if neverEqual {
 			since = b.sureStart(since)
-			if life := b.Extent.At(since); life != nil && facts.StartsBlind(life) { // each of those may be another's copy, so they share a voice
+			if life := b.Extent.At(since); life != nil && mayBeginAsACopy(life) { // so those share a voice
 				since = history.Place{}
 			}
 		}
@@ -104,6 +104,12 @@ func (b *blame) outvote(accused party, opponents func(party) []party) bool {
 	}
 	delete(voices, accused.At[accused.side].Replica)
 	return len(voices) >= 2
+}
+
+// mayBeginAsACopy reports whether no record says whose unrecorded state a life began with.
+// A snapshot may hold such state even before the room's first event.
+func mayBeginAsACopy(life *lineage.Life) bool {
+	return facts.StartsBlind(life) || life.Source == nil && life.Start == timeline.Restored
 }
 
 // mayHaveLoadedItsHash reports whether a party's own hashes have differed since a snapshot of unknown source, which may be another voter's.

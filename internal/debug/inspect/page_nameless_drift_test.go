@@ -40,3 +40,24 @@ func TestAPagesHashesNameNoReplicaForADriftThatNoLogShows(t *testing.T) {
 		Equal(t, "by the product's own hashes", named("own6", "own10"), "")
 	}
 }
+
+// Both replicas change x between two events, so that is no split. But at the page only one had.
+func TestAPageBetweenTwoLikeDriftsIsRefused(t *testing.T) {
+	value := func(n int) []byte { return fmt.Append(nil, n) }
+	event := func(n int, key string, before []byte, after int) history.Record {
+		return history.Record{
+			Pos: history.Pos(n), ID: history.ID{Origin: "p", Seq: uint64(n)}, Payload: fmt.Appendf(nil, `"%s+1"`, key),
+			Changes: []history.Change{{Key: key, Before: before, After: value(after)}},
+		}
+	}
+	src := new(memory.Source)
+	for _, replica := range []string{"a", "b"} {
+		Check(src.Append("r", replica, event(1, "x", nil, 1), event(2, "y", nil, 1), event(3, "x", value(5), 6)))
+	}
+	stateWith := func(x int) history.StateHash {
+		return history.KeyHash("x", value(x)).Add(history.KeyHash("y", value(1)))
+	}
+	search := AlertQuery{Room: "r", Hashes: [2]string{fmt.Sprint("a=", stateWith(5)), fmt.Sprint("b=", stateWith(1))}}
+	answer := Must(AnswerPage(t.Context(), src, search, verdict.Query{Reducer: script.Calculator}))
+	Equal(t, "the answer", fmt.Sprint(answer.Report.Outcome, " ", answer.Report.Reason, " ", answer.Alert.Meaning), "refused undecided incomparable")
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -84,6 +85,8 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		spoiled    = sim.Act{Kind: sim.Load, Payload: u2.Payload}
 		mutated    = sim.Act{Kind: sim.Mutate, Payload: u2.Payload}
 
+		migrated, migratedNext = sim.Act{Kind: sim.Load, Payload: u2.Payload, Migrates: true}, sim.Act{Kind: sim.Load, Payload: u2.Payload, Migrates: true, Snapshot: 1}
+
 		// On j, w outranks all the others, so that they leave no trace there.
 		p, q    = write(id("p", 1), "put", "k"), write(id("q", 1), "put", "k")
 		w, f    = write(id("w", 1), "set", "j"), write(id("f", 1), "set", "j")
@@ -103,6 +106,10 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		opaque       bool
 		right, wrong report.Report
 	}{
+		"a replica that migrates like its peer restarts from its last check, or from just before that": {
+			rooms: [2][]acts{{{u1, save, migrated}, {u1, u3, check, saveNext, migratedNext}}, {{u1, save, migrated}, {u1, u3, saveNext, check, migratedNext}}},
+			right: report.Report{Outcome: report.Agree, Behind: []report.Behind{{Replica: "a", First: u3.ID, Events: 1, Since: time.Unix(0, u3.Time)}}}, wrong: skipped("a"),
+		},
 		"an event is skipped where records have expired, or a snapshot lacked it": {
 			style: sim.Style{From: true},
 			rooms: [2][]acts{{{u2, check, u3}, {u2, u1, u3}, {u1, u2, u3}}, {{check, load, u3}, {u2, save, u1, u3}, {u1, u2, u3}}},
@@ -319,4 +326,27 @@ func TestTwinsOfAnExpiredRestore(t *testing.T) {
 func orSharedFault(r report.Report) report.Report {
 	r.Culprit.Readings = []report.Reading{report.Reading(report.Drift), report.OrSharedFault}
 	return r
+}
+
+// The allowance for such a restart is only for a check that it went back over, and that has its state.
+func TestAMigrationIsVisibleAgainstAnyOtherAbandonedState(t *testing.T) {
+	type acts = []sim.Act
+	u1, u2, u3 := write(id("u", 1), "add", "k"), write(id("u", 2), "add", "j"), write(id("u", 3), "add", "i")
+	save, saveNext, check := sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Save, Snapshot: 1}, sim.Act{Kind: sim.Inspect}
+	migrated := sim.Act{Kind: sim.Load, Payload: u2.Payload, Migrates: true}
+	migratedNext, plain := migrated, sim.Act{Kind: sim.Load, Snapshot: 1}
+	migratedNext.Snapshot = 1
+	for name, c := range map[string]struct {
+		style sim.Style
+		b     acts
+	}{
+		"a from says that it went back": {sim.Style{From: true}, acts{u1, u3, saveNext, check, migratedNext}},
+		"it went back over an event":    {sim.Style{}, acts{u1, saveNext, u3, check, migratedNext}},
+		"it didn't migrate":             {sim.Style{}, acts{u1, u3, saveNext, check, plain}},
+	} {
+		judge := truth.NewJudge(sim.Enact(storyOf([]acts{{u1, save, migrated}, c.b}), c.style))
+		if class := classOf(judge.Check(&report.Report{Outcome: report.Agree}, truth.View{})); class != "agree despite a drift fault" {
+			t.Errorf("%s: got %q", name, class)
+		}
+	}
 }

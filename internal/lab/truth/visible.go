@@ -120,7 +120,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		return false
 	}
 	if f.kind == report.Drift {
-		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return h.mayRestart(m) == other.tip() }) {
+		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return h.mayRestart(m) == other.tip() }) || h.mayRestartWithItsLike(f, other) {
 			return false
 		}
 		drifted := slices.ContainsFunc(other.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
@@ -271,6 +271,20 @@ func (h *hearing) mayRestart(restore *sim.Moment) *sim.Moment {
 		}
 	}
 	return nil
+}
+
+// mayRestartWithItsLike reports whether a lineage was abandoned by a restore that went back over only checks, has no "from", and made
+// a like change. Had that gone on from the last check, the records would be the same, and the replicas would have been wrong alike.
+func (h *hearing) mayRestartWithItsLike(f *fault, other *lineage) bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		restore := l.changedOnLoad(f.keys[0])
+		if restore == nil || !l.hasLike(f) || h.mayRestart(restore) != other.tip() {
+			return false
+		}
+		taken := slices.IndexFunc(other.steps, func(s step) bool { return s.Moment == restore.Prev })
+		isCheck := func(s step) bool { return s.Moment != nil && s.Record != nil && s.Record.Kind == history.Check }
+		return taken >= 0 && all(other.steps[taken+1:], isCheck)
+	})
 }
 
 func sameInputs(a, b *history.Record) bool {
