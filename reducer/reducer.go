@@ -38,6 +38,12 @@ type Event struct {
 	Repeated bool `cbor:"-" json:"-"`
 }
 
+// Caveats says why the replica's outcome may be one that no replay gives. They are part of Build.
+func (e Event) Caveats() history.Caveats {
+	_, caveats := history.ParseBuild(e.Build)
+	return caveats
+}
+
 // Reducer replays events. It must be deterministic and safe for concurrent use.
 type Reducer interface {
 	// Name identifies the reducer in reports.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
@@ -28,7 +27,7 @@ func appendEvent(line []byte, event reducer.Event) []byte {
 	line = canon.AppendText(append(line, `{"id":`...), event.ID.String())
 	payload := event.Payload
 	// A command that knows nothing of late rejections still gets a payload of its own kind.
-	if strings.HasSuffix(event.Build, history.LateRejectionMark) && canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) {
+	if event.Caveats().Has(history.RejectedEarlier) && canon.IsObject(payload) && canon.IsObject(canon.Member(payload, "read")) {
 		line, payload = appendValue(append(line, `,"read":`...), canon.Member(payload, "read")), canon.Member(payload, "rejected")
 	}
 	return appendValue(append(line, `,"payload":`...), payload)

@@ -3,7 +3,6 @@ package replay
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -28,7 +27,7 @@ func AsLateRejection(r *history.Record) (LateRejection, bool) {
 // IsLateRejection reports whether a record is one. A reducer confirms that by changing nothing. It rejects the record
 // if the event was wrongly rejected, and another has since had its effect.
 func IsLateRejection(r *history.Record) bool {
-	return strings.HasSuffix(r.MarkedBuild(), history.LateRejectionMark) && IsLatePayload(r.Payload)
+	return r.Caveats().Has(history.RejectedEarlier) && IsLatePayload(r.Payload)
 }
 
 // IsLatePayload reports whether a payload has the form of one.
