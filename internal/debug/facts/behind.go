@@ -9,12 +9,9 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/report"
+	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/timeline"
-	"example.com/splitpoint/internal/format/source"
 )
-
-// inFlight is how long an event may take to reach a replica, with room for clocks that differ.
-const inFlight = time.Minute
 
 // Behind lists the replicas in use that lack events which another has.
 func (f *Facts) Behind() ([]report.Behind, error) {
@@ -157,8 +154,7 @@ func (f *Facts) brought(e *End) (*history.Cut, error) {
 	return brought, nil
 }
 
-// Lagging is behind, without the replicas that have left the room: each was sealed, or checked
-// its state and closed its log before it had lacked an event for long. It also returns Listing.Lacked.
+// Lagging is Behind, without the replicas that have left the room. It also returns Listing.Lacked.
 func (f *Facts) Lagging() (lagging []report.Behind, lacked map[string]uint64, err error) {
 	behind, lacks, err := f.behindBy()
 	if len(lacks) > 0 {
@@ -176,16 +172,11 @@ func (f *Facts) Lagging() (lagging []report.Behind, lacked map[string]uint64, er
 		if err != nil {
 			return nil, nil, err
 		}
-		if log.Tail == source.Sealed || log.HasDeparted() {
-			continue
-		} else if log.Tail == source.Closed && log.End > log.Expired {
-			if last, err := log.At(log.End); err != nil {
-				return nil, nil, err
-			} else if last.Kind == history.Check && TimeOf(last).Before(b.Since.Add(inFlight)) {
-				continue
-			}
+		if left, err := roster.LeftBeforeItLagged(log, b.Since); err != nil {
+			return nil, nil, err
+		} else if !left {
+			lagging = append(lagging, b)
 		}
-		lagging = append(lagging, b)
 	}
 	return lagging, lacked, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -79,18 +80,9 @@ func (f *Facts) RequireMatches() error {
 		"one of replicas %q and %q lacks events that the other applied before its records begin", tied[0].Life.Begins.Replica, rest[0].Life.Begins.Replica)})
 }
 
-// hasOutlivedItsEvents reports whether a closed log that wasn't asked for has only checks left. It has left the room, like one that has expired whole.
+// hasOutlivedItsEvents reports whether a lineage needs no match, since its replica has left and wasn't asked for.
 func (f *Facts) hasOutlivedItsEvents(e *End) bool {
-	l := e.Life.Log
-	if len(f.Replicas)+len(f.States) > 0 || l.Tail != source.Closed || l.Expired == 0 {
-		return false
-	}
-	for record, err := range l.Backward(l.Expired+1, l.End) {
-		if err != nil || record.Kind != history.Check {
-			return false
-		}
-	}
-	return true
+	return len(f.Replicas)+len(f.States) == 0 && roster.HasOutlivedItsEvents(e.Life.Log)
 }
 
 // Matches reports whether each of two lineages has the events that the other has lost.

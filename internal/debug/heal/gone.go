@@ -81,7 +81,7 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 				return false
 			}
 			hasLeft := !e.Continued && !e.Life.Replaced
-			if hasLeft && h.HasUnrecordedReplica() && !h.onlyWitnessesAnEcho(e, found) {
+			if hasLeft && h.Extent.Roster.HasUnrecorded() && !h.onlyWitnessesAnEcho(e, found) {
 				return true
 			}
 			if hasLeft && h.mayLiveOnInItsLike(e, found) {

@@ -188,17 +188,6 @@ func (h *Healer) MayBeNoMatch(incident *judge.Incident) bool {
 	return false
 }
 
-// HasUnrecordedReplica reports whether some log has expired whole, or a member has no record. A page asks about neither.
-func (h *Healer) HasUnrecordedReplica() bool {
-	if len(h.States) > 0 {
-		return false
-	}
-	room := h.Extent.Room
-	expired := func(l *timeline.Log) bool { return l.End > 0 && l.End <= l.Expired }
-	unrecorded := func(member string) bool { l, err := room.Log(member); return err != nil || l.End == 0 }
-	return slices.ContainsFunc(room.Logs, expired) || slices.ContainsFunc(room.Members, unrecorded)
-}
-
 // onlyHashesShow reports whether an incident that hasn't healed has no key to its damage.
 func onlyHashesShow(i *judge.Incident) bool { return strings.HasPrefix(i.Damage[0], finding.AnyKey) }
 

@@ -250,7 +250,7 @@ func (h *Healer) wrongSideStays(found *finding.Finding, s finding.Sighting) bool
 		return false
 	}
 	blank := func(l *timeline.Log) bool { return l.End == 0 }
-	if h.HasUnrecordedReplica() || slices.ContainsFunc(h.Extent.Room.Logs, blank) {
+	if h.Extent.Roster.HasUnrecorded() || slices.ContainsFunc(h.Extent.Room.Logs, blank) {
 		return false
 	}
 	wrong := h.stayer(found, s, s.Faulty)

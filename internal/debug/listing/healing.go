@@ -78,16 +78,7 @@ func (r *lister) seesAllIn(head source.Head) bool {
 	for _, e := range r.InUse {
 		read[e.Life.Log.Replica] = e.Pos
 	}
-	if roster.AwaitsMember(head, time.Now()) || roster.ListsMember(head, func(member string) bool { return read[member] == 0 }) {
-		return false
-	}
-	return !slices.ContainsFunc(head.Logs, func(l source.Log) bool {
-		pos, inUse := read[l.Replica]
-		silent := l.Tail == source.Silent || l.Tail == source.Unreachable
-		reloaded := len(l.Restores) > 0 && slices.Max(l.Restores) > pos
-		loading := slices.Contains(l.Unvouched, l.End+1)
-		return inUse && (silent || reloaded || loading)
-	})
+	return roster.AllStayAt(read, head, time.Now())
 }
 
 // holdListingToLastRecords is holdToLastRecords for what a listing says of healing and the last one didn't.

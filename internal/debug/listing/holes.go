@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -82,7 +83,6 @@ func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*find
 }
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.
-// One that has only just closed, or did so with a check, may be about to go on at another server.
 func (r *lister) openLogOf(found *finding.Finding) (_ *timeline.Log, shown history.Place, _ error) {
 	for _, s := range found.Sightings {
 		lacks, err := r.Lacks(s.Split)
@@ -97,10 +97,9 @@ func (r *lister) openLogOf(found *finding.Finding) (_ *timeline.Log, shown histo
 				continue
 			} else if !r.readToItsEnd(log) {
 				return log, shown, nil
-			} else if log.Tail == source.Closed && at.Pos == log.End && !r.Extent.HasExpired(at) {
-				last, err := log.At(at.Pos)
-				_, isLive := r.Src.(source.Follower) // no recorder's clock can say how long ago it closed
-				if err != nil || isLive || last.Kind == history.Check || r.Now().Sub(facts.TimeOf(last)).Abs() < facts.HoleGrace {
+			} else if at.Pos == log.End {
+				_, hasRecorders := r.Src.(source.Follower)
+				if moves, err := roster.MayMoveNext(log, hasRecorders, r.Now()); moves || err != nil {
 					return log, shown, err
 				}
 			}

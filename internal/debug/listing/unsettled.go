@@ -66,7 +66,7 @@ func (r *lister) followUp(last Listing) {
 
 // endsEqualAfter reports whether nothing differs where the lineages in use last matched, and no replica can hold another state unseen.
 func (r *lister) endsEqualAfter(was *report.Culprit) bool {
-	if len(r.InUse) == 0 || r.Healer.HasUnrecordedReplica() {
+	if len(r.InUse) == 0 || r.Extent.Roster.HasUnrecorded() {
 		return false
 	}
 	equal := !slices.ContainsFunc(r.All, r.partsUsers) && r.RequireMatches() == nil || r.checkedEqualAfter(was)

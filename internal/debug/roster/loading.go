@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -42,5 +43,19 @@ func AwaitsMember(head source.Head, now time.Time) bool {
 func ListsMember(head source.Head, is func(member string) bool) bool {
 	return slices.ContainsFunc(head.Logs, func(l source.Log) bool {
 		return l.Running && l.Tail == source.Live && slices.ContainsFunc(l.Members, is)
+	})
+}
+
+// AllStayAt reports whether a head shows no replica in use that may hold a state from outside some lineages. Read has where each of those ends.
+func AllStayAt(read map[string]history.Pos, head source.Head, now time.Time) bool {
+	if AwaitsMember(head, now) || ListsMember(head, func(member string) bool { return read[member] == 0 }) {
+		return false
+	}
+	return !slices.ContainsFunc(head.Logs, func(l source.Log) bool {
+		pos, inUse := read[l.Replica]
+		silent := l.Tail == source.Silent || l.Tail == source.Unreachable
+		reloaded := len(l.Restores) > 0 && slices.Max(l.Restores) > pos
+		loading := slices.Contains(l.Unvouched, l.End+1)
+		return inUse && (silent || reloaded || loading)
 	})
 }
