@@ -53,14 +53,9 @@ func (a *Agreement) requireNoOldHole(e *facts.End) error {
 			if s.Kind != judge.Skip || a.BySplit[s] != nil || a.Extent.At(s.Shown()) != e.Life || !a.Holds(e, incident, s.Side) {
 				continue
 			}
-			shown, err := a.Retained(s.Shown())
-			if shown == nil {
+			if lasted, err := a.SeemsToLastThrough(s.Shown(), e.Pos); err != nil {
 				return err
-			}
-			last, err := a.Extent.Entry(e.Place())
-			if err != nil {
-				return err
-			} else if facts.TimeOf(last).Sub(facts.TimeOf(shown)) >= facts.HoleGrace {
+			} else if lasted {
 				return ruling.Undecided("replica %q went on without event %s, and got it only after its restore at position %d", e.Life.Begins.Replica, s.ID, e.Pos+1)
 			}
 		}

@@ -6,7 +6,7 @@
 //	facts.go          The events that a lineage has applied, and those whose records it has lost.
 //	matches.go        Whether two lineages have a match at all, and whether a refusal is down to retention or to a gap.
 //	sides.go          Which lineages a side of an incident stands for.
-//	holes.go          How old a hole is, and in which logs its event may yet come.
+//	holes*.go         How old a hole is, and in which logs its event may yet come.
 //	late_parents*.go  Whether an event that seems skipped only came late. It waits for those on their way.
 //	sources.go        Whether a restore's source is proved, a guess, or perhaps a merge.
 //	restores.go       Whether a snapshot is the state that its source held.

@@ -51,32 +51,6 @@ func (f *Facts) Lacks(s *judge.Split) (lacks []Lack, err error) {
 	return lacks, nil
 }
 
-// Youth returns how much of HoleGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
-func (f *Facts) Youth(l Lack) (time.Duration, error) {
-	if f.hasLasted(l) {
-		return 0, nil
-	}
-	shown, err := f.Retained(l.Shown)
-	if shown == nil {
-		return 0, err
-	}
-	lasted, err := scope.ProvedAge(shown, shown.Log.End)
-	return HoleGrace - lasted, err
-}
-
-// hasLasted reports whether a sweeper saw a hole outlast its grace.
-func (f *Facts) hasLasted(l Lack) bool {
-	if f.lasted == nil {
-		f.lasted = map[string]history.Pos{}
-		for _, h := range f.ListedHoles() {
-			if h.Lasted {
-				f.lasted[h.At.Replica] = max(f.lasted[h.At.Replica], h.At.Pos)
-			}
-		}
-	}
-	return l.Shown.Pos <= f.lasted[l.Shown.Replica]
-}
-
 // PastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
 // In an idle log only a sweeper can have seen it last.
 func (f *Facts) PastSeal(e *End, l Lack) (missing []source.Missing, _ error) {
@@ -110,19 +84,6 @@ func (f *Facts) PastSeal(e *End, l Lack) (missing []source.Missing, _ error) {
 		}
 	}
 	return missing, nil
-}
-
-// ageOfLastLife returns how long a log is proved to have gone on from its last restore, up to the grace.
-func ageOfLastLife(log *timeline.Log) (time.Duration, error) {
-	from := slices.Max(append([]history.Pos{log.Expired + 1}, log.Restores...))
-	if from >= log.End {
-		return 0, nil
-	}
-	first, err := log.At(from)
-	if err != nil {
-		return 0, err
-	}
-	return scope.ProvedAge(first, log.End)
 }
 
 // PastExport returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.

@@ -7,7 +7,6 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/ruling"
-	"example.com/splitpoint/internal/debug/scope"
 )
 
 // A seal ends a run at an unknown place, so a parent that was on its way may have come in what is lost. If the log ends
@@ -22,7 +21,7 @@ func (g *Gate) OutlastedTheSeal(found *finding.Finding) (*ruling.Doubt, error) {
 		return nil, nil
 	}
 	return g.doubtEachHolder(found, func(e *facts.End, l facts.Lack) (*ruling.Doubt, error) {
-		if young, err := g.sealedYoung(e.Life, l); !young || err != nil {
+		if young, err := g.SealedYoung(e.Life, l); !young || err != nil {
 			return nil, err
 		}
 		if kept, err := g.keptPastTheSeal(e.Life, found); kept || err != nil {
@@ -31,31 +30,6 @@ func (g *Gate) OutlastedTheSeal(found *finding.Finding) (*ruling.Doubt, error) {
 		return ruling.Undecided("replica %q was sealed after position %d, while event %s may have been on its way: only its lost records could settle it, and a later --since asks about the rest",
 			e.Life.Begins.Replica, e.Life.End, g.Origins.ID(l.Dot)), nil
 	})
-}
-
-// sealedYoung reports whether a life ends at a seal, before its own records or a sweeper had seen a hole last.
-func (g *Gate) sealedYoung(life *lineage.Life, l facts.Lack) (bool, error) {
-	if !slices.Contains(life.Log.Seals, life.End) {
-		return false, nil
-	}
-	// A later hole that has lasted speaks for this one, unless it lies past the seal.
-	speaksForIt := func(h facts.Hole) bool {
-		return h.Lasted && h.At.Replica == l.Shown.Replica && h.At.Pos >= l.Shown.Pos && life.Through(life.End, h.At)
-	}
-	if slices.ContainsFunc(g.ListedHoles(), speaksForIt) {
-		return false, nil
-	}
-	shown, err := g.Retained(l.Shown)
-	if shown == nil {
-		return false, err
-	}
-	if shown.Log != life.Log { // it inherited the hole, and two clocks are never compared
-		if shown, err = life.Log.At(life.Base); err != nil {
-			return false, err
-		}
-	}
-	lasted, err := scope.ProvedAge(shown, life.End)
-	return err == nil && lasted < facts.HoleGrace, err
 }
 
 // keptPastTheSeal reports whether a skip lasts, and the snapshot after the seal has one of its keys just as the sealed life left it.

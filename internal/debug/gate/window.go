@@ -24,7 +24,7 @@ func StandsOutsideWindow(in *facts.Input, found *finding.Finding) (bool, error) 
 		if left, err := g.Youth(l); err != nil || mayHaveLostIt && left > 0 {
 			return false, err
 		}
-		if young, err := g.sealedYoung(life, l); young || err != nil {
+		if young, err := g.SealedYoung(life, l); young || err != nil {
 			return false, err
 		}
 	}

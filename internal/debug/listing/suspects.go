@@ -89,7 +89,6 @@ func (r *lister) endsYoung(l facts.Lack) bool {
 	if life == nil {
 		return true
 	}
-	first, err := life.Log.At(l.Shown.Pos)
-	last, lastErr := life.Log.At(life.End)
-	return err != nil || lastErr != nil || facts.TimeOf(last).Sub(facts.TimeOf(first)) < facts.HoleGrace
+	lasted, _ := r.SeemsToLastThrough(l.Shown, life.End) // the next listing tries again
+	return !lasted
 }
