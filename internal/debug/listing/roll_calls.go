@@ -81,17 +81,8 @@ func (r *lister) skipInDoubt(found *finding.Finding) (inDoubt bool, holding sour
 			return false, 0, err
 		}
 		for _, lack := range lacks {
-			young := lack.Hole().IsYoung(r.Extent.Forest)
-			refusing := silence.RefusingHole(r.Extent.Room, young)
-			end := s.Incident.Sides[lack.Side]
-			if log, err := r.Extent.Log(end.Replica); err == nil {
-				mayGoOn := log.Unwritten() && end.Pos == log.End
-				inDoubt = inDoubt || mayGoOn || slices.Contains(log.Unproved, end.Pos+1)
-				if mayGoOn && young && r.Extent.Roster.ListerOf(end.Replica) != nil { // as in silence.Review.Traced
-					refusing = source.AllHeard
-				}
-			}
-			holding = min(holding, refusing)
+			mayBeFilled, refusing := lack.Hole().MayBeFilledPast(s.Incident.Sides[lack.Side], r.Extent.Forest, r.Extent.Roster)
+			inDoubt, holding = inDoubt || mayBeFilled, min(holding, refusing)
 		}
 	}
 	log, _, err := r.openLogOf(found)
@@ -112,10 +103,7 @@ func (r *lister) mayRestOnLostRun(found *finding.Finding) (bool, error) {
 			return false, err
 		}
 		for _, lack := range lacks {
-			end := s.Incident.Sides[lack.Side] // in a joiner's log, if it inherited the hole
-			after := silence.LostRunAt(r.Extent.Room, end.Replica, end.Pos+1)
-			mayHaveGoneOn := after != nil && lack.Hole().IsYoung(r.Extent.Forest)
-			if mayHaveGoneOn || lack.Hole().LostRun(r.Extent.Forest) != nil {
+			if lack.Hole().MayBeFilledByLostRun(s.Incident.Sides[lack.Side], r.Extent.Forest) {
 				return true, nil
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -25,8 +26,8 @@ func (h Hole) IsYoung(forest *lineage.Forest) bool {
 	return life == nil || !h.lasted(forest, life, h.Shown.Pos)
 }
 
-// RefusingHole is the least silence that keeps a hole from being called a skip. An old one would be named in a live log too.
-func RefusingHole(room *timeline.Room, young bool) source.Silence {
+// refusingHole is the least silence that keeps a hole from being called a skip. An old one would be named in a live log too.
+func refusingHole(room *timeline.Room, young bool) source.Silence {
 	if young {
 		return source.SomeSilent
 	}
@@ -87,4 +88,26 @@ func lastMomentOf(life *lineage.Life) history.Pos {
 		return next
 	}
 	return life.End
+}
+
+// MayBeFilledPast reports whether an unheard run may have applied the event just past a place to which a sweeper has followed the
+// hole's lineage, and how much silence then holds the skip back. A query knows where its logs end, and asks behindSkip.
+func (h Hole) MayBeFilledPast(end history.Place, forest *lineage.Forest, members *roster.Roster) (bool, source.Silence) {
+	young := h.IsYoung(forest)
+	refusing := refusingHole(forest.Room, young)
+	log, err := forest.Log(end.Replica)
+	if err != nil {
+		return false, refusing
+	}
+	mayGoOn := log.Unwritten() && end.Pos == log.End
+	if mayGoOn && young && members.ListerOf(end.Replica) != nil { // as in Review.Traced
+		refusing = source.AllHeard
+	}
+	return mayGoOn || slices.Contains(log.Unproved, end.Pos+1), refusing
+}
+
+// MayBeFilledByLostRun is MayBeFilledPast for the runs that are written off. The place is in a joiner's log, if that inherited the hole.
+func (h Hole) MayBeFilledByLostRun(end history.Place, forest *lineage.Forest) bool {
+	mayHaveGoneOn := LostRunAt(forest.Room, end.Replica, end.Pos+1) != nil && h.IsYoung(forest)
+	return mayHaveGoneOn || h.LostRun(forest) != nil
 }

@@ -20,7 +20,7 @@ func (r *Review) behindSkip(c *report.Culprit) Suspicions {
 		return nil
 	}
 	young := r.isYoungSkip(c)
-	refusing := RefusingHole(r.x.Room, young)
+	refusing := refusingHole(r.x.Room, young)
 	endsInHole := log.Unwritten() && c.Healed != report.Healed
 	switch {
 	case !young && r.x.IsPage: // later records can't refuse a page
