@@ -189,6 +189,9 @@ func (c *Cut) Contains(other *Cut) bool {
 	return true
 }
 
+// Equal reports whether two cuts have the same events.
+func (c *Cut) Equal(other *Cut) bool { return c.Contains(other) && other.Contains(c) }
+
 // CountOutside counts the events in c that are not in other.
 func (c *Cut) CountOutside(other *Cut) (count uint64) {
 	for events := range c.outside(other) {

@@ -34,7 +34,7 @@ func NewDescriber(g *gate.Gate, h *heal.Healer) *Describer {
 
 // Name writes a split up, once the checker has proved it and the reducer has passed its trial.
 func (d *Describer) Name(found *finding.Finding) (*report.Culprit, error) {
-	named := cmp.Or(found.Cause, found)
+	named := found.Named()
 	repeated, err := finding.Repeatable(named.Split).Repeat(d.Extent.Room, d.Replayer)
 	if err == nil {
 		err = d.SeekLuckIn(named)
@@ -75,17 +75,17 @@ func (d *Describer) nameByReplay(found *finding.Finding) (*report.Culprit, error
 		return nil, ruling.Undecided("replicas %q and %q differ on key %q with the same events, and replay can't say why: some state may be missing from the records or from the hash, or the reducer fails on an order that no replica took",
 			sides[0].Replica, sides[1].Replica, found.Keys[0])
 	}
-	if err := d.gate.RefuseAcrossSeam(cmp.Or(found.Cause, found)); err != nil {
+	if err := d.gate.RefuseAcrossSeam(found.Named()); err != nil {
 		return nil, err
 	}
-	c, claim, err := d.Describe(cmp.Or(found.Cause, found))
+	c, claim, err := d.Describe(found.Named())
 	if err != nil {
 		return nil, err
 	}
 	if c.Evidence.Reproduced, err = TryReducer(d.Input, d.Extent.Room, claim, c.Witnessed); err != nil {
 		return nil, err
 	}
-	if err := d.tryOnOthers(cmp.Or(found.Cause, found), c.Evidence.Reproduced); err != nil {
+	if err := d.tryOnOthers(found.Named(), c.Evidence.Reproduced); err != nil {
 		return nil, err
 	}
 	err = Prove(d.Input, d.Extent.Room, claim, c)
@@ -100,7 +100,7 @@ func (d *Describer) nameByReplay(found *finding.Finding) (*report.Culprit, error
 	if disputed, err := d.tryAllOrders(found, c, claim); disputed != nil || err != nil {
 		return disputed, err
 	}
-	if err := d.nameSpoiledKey(cmp.Or(found.Cause, found), c); err != nil {
+	if err := d.nameSpoiledKey(found.Named(), c); err != nil {
 		return nil, err
 	}
 	if err := d.holdToOwnRecords(c); err != nil {

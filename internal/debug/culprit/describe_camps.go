@@ -25,7 +25,7 @@ type standpoint struct {
 }
 
 func (s *standpoint) equals(other *standpoint) bool {
-	return s != nil && other != nil && s.state == other.state && s.ownHash == other.ownHash && s.cut.Contains(other.cut) && other.cut.Contains(s.cut)
+	return s != nil && other != nil && s.state == other.state && s.ownHash == other.ownHash && s.cut.Equal(other.cut)
 }
 
 func (d *Describer) noteCamps(c *report.Culprit, claim *proof.Claim) {

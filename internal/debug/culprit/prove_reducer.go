@@ -122,7 +122,7 @@ func excusedByLuck(in *facts.Input, e *timeline.Entry, failures int, deadline ti
 // tryOnOthers is tryOnWholeState against every replica that a misapplied event was held against. Unless
 // one had the same inputs, the records show only that something is wrong, and not that this event is.
 func (d *Describer) tryOnOthers(found *finding.Finding, reproduced int) error {
-	if found.Kind != judge.Misapplied || slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return s.SameInputs }) {
+	if found.Kind != judge.Misapplied || found.HasSameInputs() {
 		return nil
 	}
 	thirds := d.soundAgainst(found)
@@ -164,7 +164,7 @@ func (d *Describer) soundAgainst(found *finding.Finding) (records []history.Plac
 		own := func(other *finding.Finding) bool {
 			return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
 				mayBeWrong := other.Blamed.Replica == "" || at == other.Blamed
-				return mayBeWrong && at.Replica != "" && d.Extent.At(end).Through(end.Pos, at)
+				return mayBeWrong && at.Replica != "" && d.Descends(end, at)
 			})
 		}
 		if at := s.At[1-s.Side]; s.Witnessed && at.Replica != "" && !d.Extent.HasExpired(at) && !slices.ContainsFunc(d.All, own) {

@@ -26,7 +26,7 @@ func (f *Facts) CompareLastChecks(x, y *End) (equal, sameEvents bool) {
 	if ours == nil || theirs == nil || ours.Rounding != theirs.Rounding {
 		return false, false
 	}
-	return ours.Extra.State == theirs.Extra.State, ourCut.Contains(theirCut) && theirCut.Contains(ourCut)
+	return ours.Extra.State == theirs.Extra.State, ourCut.Equal(theirCut)
 }
 
 // RecentCheck returns the newest check among a lineage's last records, and its events by then, or nothing.

@@ -86,8 +86,21 @@ func (f *Facts) Retained(at history.Place) (*timeline.Entry, error) {
 	return f.Extent.Entry(at)
 }
 
+// Descends reports whether the lineage of a place passes through another, or that very one.
+func (f *Facts) Descends(at, from history.Place) bool { return f.Extent.At(at).Through(at.Pos, from) }
+
+// LeadsTo reports whether one record comes before another in that one's lineage.
 func (f *Facts) LeadsTo(earlier, later history.Place) bool {
-	return earlier != later && f.Extent.At(later).Through(later.Pos, earlier)
+	return earlier != later && f.Descends(later, earlier)
+}
+
+// EventsAt returns about how many events a lineage had at a place, or zero if that has expired.
+func (f *Facts) EventsAt(at history.Place) uint64 {
+	life := f.Extent.At(at)
+	if life == nil {
+		return 0
+	}
+	return life.Size + uint64(at.Pos-life.Base)
 }
 
 // Traced reports whether the records say how a lineage came from one place to another. If not, it may be another's copy.

@@ -124,7 +124,7 @@ func (b *blame) seconded(p party) bool {
 	if p.Kind != judge.UnequalStart {
 		return false
 	}
-	through := func(end, at history.Place) bool { return b.Extent.At(end).Through(end.Pos, at) }
+	through := func(end, at history.Place) bool { return b.Descends(end, at) }
 	own, other := p.At[p.side], p.At[1-p.side]
 	opensAlike := func(life *lineage.Life) bool {
 		linkedByItsState := life.Source != nil && !life.Sure && !life.Guessed

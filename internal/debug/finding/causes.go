@@ -158,7 +158,7 @@ func (c *causes) skipBeforeTheMerge(skip *Finding) *Finding {
 	}
 	before := life.Place(shown.Pos - 1)
 	i := slices.IndexFunc(c.All, func(earlier *Finding) bool {
-		return earlier.Kind == judge.Skip && earlier.ID == skip.ID && c.Extent.At(before).Through(before.Pos, earlier.Shown())
+		return earlier.Kind == judge.Skip && earlier.ID == skip.ID && c.Descends(before, earlier.Shown())
 	})
 	if i < 0 {
 		return nil

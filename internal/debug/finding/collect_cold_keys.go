@@ -133,7 +133,7 @@ func (c *collector) findIn(incident *judge.Incident, side int, finds []firstFind
 		through = cmp.Or(incident.By[side], through)
 	}
 	for _, find := range finds {
-		if c.Holds(find.end, incident, side) && c.Extent.At(through).Through(through.Pos, find.at) {
+		if c.Holds(find.end, incident, side) && c.Descends(through, find.at) {
 			return find
 		}
 	}
@@ -211,7 +211,7 @@ func (c *collector) twoVoices(voters *camp, against history.Place) bool {
 // partedAt returns the life in which a lineage applied its first event that another record's lineage has no part in.
 func (c *collector) partedAt(e *facts.End, other history.Place) (parted *lineage.Life) {
 	for life, through := e.Life, e.Pos; life != nil; life, through = life.Source, life.From.Pos {
-		if through > life.Base && !c.Extent.At(other).Through(other.Pos, life.Place(through)) {
+		if through > life.Base && !c.Descends(other, life.Place(through)) {
 			parted = life
 		}
 	}

@@ -89,7 +89,7 @@ func (c *collector) completeRepeats(repeats []*judge.Incident) {
 		}
 		opposes := func(end history.Place) bool {
 			for earlier := range opponents {
-				if c.Extent.At(end).Through(end.Pos, earlier) {
+				if c.Descends(end, earlier) {
 					return true
 				}
 			}
@@ -101,7 +101,7 @@ func (c *collector) completeRepeats(repeats []*judge.Incident) {
 			}
 			for _, incident := range c.Damagers(key) {
 				for side, end := range incident.Sides {
-					if OlderThanRecords(incident) && c.Extent.At(end).Through(end.Pos, at) && opposes(incident.Sides[1-side]) {
+					if OlderThanRecords(incident) && c.Descends(end, at) && opposes(incident.Sides[1-side]) {
 						split := &judge.Split{Kind: judge.Duplicate, Side: side, ID: found.ID, Keys: []string{key}, Witnessed: true}
 						split.At[side] = at
 						found.Sightings = append(found.Sightings, Sighting{split, incident, side})

@@ -64,7 +64,7 @@ func (c *collector) beforeTheWholeLoad(split *judge.Split, incident *judge.Incid
 	}
 	at := history.Place{Replica: wrong.Log.Replica, Pos: wrong.Pos}
 	arose := &judge.Split{Kind: judge.Misapplied, Side: split.Side, ID: wrong.ID, Keys: []string{history.WholeKey}, Witnessed: true, Aside: split.Aside}
-	if other := incident.Sides[1-split.Side]; c.Extent.At(other).Through(other.Pos, at) {
+	if other := incident.Sides[1-split.Side]; c.Descends(other, at) {
 		arose.Side = 1 - split.Side
 	}
 	arose.At[arose.Side] = at
@@ -76,7 +76,7 @@ func (c *collector) beforeTheWholeLoad(split *judge.Split, incident *judge.Incid
 func (c *collector) unlessOlder(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
 	// Another lineage that came to the source's state by itself bears that out too.
 	other := incident.Sides[1-drift.Side]
-	bearsItOut := !c.Extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !OlderThanRecords(incident)
+	bearsItOut := !c.Descends(other, life.From) && !incident.Healed() && !OlderThanRecords(incident)
 	if life.Source.Start != timeline.AfterExpiry || bearsItOut {
 		return drift, nil
 	}

@@ -23,14 +23,14 @@ type damage struct {
 // SeemsHealed reports whether a split's damage is no longer seen: every lineage in use on its wrong side has been
 // equal with the other side since. Where no side is wrong, it is enough that no two in use still differ by it.
 func (d *damage) SeemsHealed(found *Finding) bool {
-	found = cmp.Or(found.Cause, found)
+	found = found.Named()
 	return !d.lasts(found) && !slices.ContainsFunc(found.Effects, d.lasts)
 }
 
 // LastsBesideEchoes reports whether a split's damage is still seen in more than the own hashes that echo it.
 // Which of several like drifts those are put down to depends on where two logs' cuts meet.
 func (d *damage) LastsBesideEchoes(found *Finding) bool {
-	found = cmp.Or(found.Cause, found)
+	found = found.Named()
 	return d.lasts(found) || slices.ContainsFunc(found.Effects, func(effect *Finding) bool { return effect.Kind != judge.OwnDrift && d.lasts(effect) })
 }
 
@@ -90,7 +90,7 @@ func (d *damage) Overwritten(keyless *Finding, hidden *judge.Split, incident *ju
 	for _, keyed := range keyless.Sightings {
 		if len(keyed.Keys) > 0 && !seen[keyed.Keys[0]] && slices.ContainsFunc(d.All, func(drift *Finding) bool {
 			onKey := func(s Sighting) bool { return slices.Equal(s.Keys, keyed.Keys) }
-			return d.MayBePart(drift, keyless) && slices.ContainsFunc(drift.Sightings, onKey) && d.Extent.At(end).Through(end.Pos, drift.Blamed) && !d.lasts(drift)
+			return d.MayBePart(drift, keyless) && slices.ContainsFunc(drift.Sightings, onKey) && d.Descends(end, drift.Blamed) && !d.lasts(drift)
 		}) {
 			rest, seen[keyed.Keys[0]] = rest-keyed.Change, true
 		}
@@ -105,7 +105,7 @@ func (d *damage) CarriedOn(s Sighting, inUse func(_ *judge.Incident, side int) b
 		return false
 	}
 	holds := func(incident *judge.Incident, side int, at history.Place) bool {
-		return d.Extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
+		return d.Descends(incident.Sides[side], at)
 	}
 	lost := func(incident *judge.Incident, side int) bool {
 		return slices.ContainsFunc(d.InUse, func(e *facts.End) bool {

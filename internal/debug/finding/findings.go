@@ -174,7 +174,7 @@ func (f *findings) Parted(x, y *facts.End) bool {
 	return len(f.Differences(x, y)) > 0
 }
 
-func (f *Finding) ListedAs() Identity { return Identify(cmp.Or(f.Cause, f).Split) }
+func (f *Finding) ListedAs() Identity { return Identify(f.Named().Split) }
 
 var Kinds = map[judge.Kind]report.Kind{
 	judge.UnequalStart: report.Drift, judge.Drift: report.Drift, judge.OwnDrift: report.Drift, judge.Content: report.Content, judge.Misapplied: report.Misapplied,
@@ -202,4 +202,12 @@ func (found *Finding) RestsOnStart() bool {
 		return found.Left.Replica == ""
 	}
 	return true
+}
+
+// Named returns the finding that a report gives for this one: its cause, or else itself.
+func (found *Finding) Named() *Finding { return cmp.Or(found.Cause, found) }
+
+// HasSameInputs reports whether some pair recorded different outcomes from the same inputs.
+func (found *Finding) HasSameInputs() bool {
+	return slices.ContainsFunc(found.Sightings, func(s Sighting) bool { return s.SameInputs })
 }

@@ -38,7 +38,7 @@ func (r *ranking) apartBeforeHealing(s Sighting) (bool, error) {
 		}
 		roots[side] = first.Cut
 	}
-	if roots[0].Contains(roots[1]) && roots[1].Contains(roots[0]) {
+	if roots[0].Equal(roots[1]) {
 		return !slices.ContainsFunc(s.Incident.By[:], r.Extent.HasExpired), nil
 	}
 	for side, at := range s.Incident.Apart {

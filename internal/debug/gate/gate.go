@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,7 +84,7 @@ var premises = []premise{
 // Doubt returns the refusal for a split that rests on a guess, or nil.
 func (g *Gate) Doubt(found *finding.Finding) (*ruling.Doubt, error) {
 	for _, premise := range premises {
-		if r, err := premise(g, cmp.Or(found.Cause, found)); r != nil || err != nil {
+		if r, err := premise(g, found.Named()); r != nil || err != nil {
 			return r, err
 		}
 	}
@@ -95,7 +94,7 @@ func (g *Gate) Doubt(found *finding.Finding) (*ruling.Doubt, error) {
 // reducerAccepts is the premise of a misapplied event that no record from the same inputs contradicts.
 // That rests on the reducer's outcome, and a rejection is none: the replica's build may have understood the payload.
 func (g *Gate) reducerAccepts(found *finding.Finding) (*ruling.Doubt, error) {
-	contradicted := slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return s.SameInputs })
+	contradicted := found.HasSameInputs()
 	if found.Kind != judge.Misapplied || contradicted {
 		return nil, nil
 	}

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -35,7 +34,7 @@ func (g *Gate) DoubtLater(found *finding.Finding, outlastsAllBefore func(*findin
 	if r, err := g.Doubt(found); r != nil || err != nil {
 		return r, err
 	}
-	if guessed, err := g.restsOnAGuess(cmp.Or(found.Cause, found)); !guessed || err != nil {
+	if guessed, err := g.restsOnAGuess(found.Named()); !guessed || err != nil {
 		return nil, err
 	}
 	if g.first != nil {

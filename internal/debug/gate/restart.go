@@ -97,7 +97,7 @@ func (g *Gate) seemingRestart(at history.Place) (*lineage.Life, error) {
 	if failed != nil || err != nil {
 		return nil, cmp.Or(failed, err)
 	}
-	if !had.Cut.Contains(loaded.Cut) || !loaded.Cut.Contains(had.Cut) {
+	if !had.Cut.Equal(loaded.Cut) {
 		return nil, nil
 	}
 	return next, nil

@@ -63,7 +63,7 @@ func (g *Gate) MixesRoundings(splits ...*finding.Finding) (bool, error) {
 
 // needsAReplay reports whether no two records show a split by themselves.
 func needsAReplay(found *finding.Finding) bool {
-	contradicted := slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return s.SameInputs })
+	contradicted := found.HasSameInputs()
 	return found.Kind == judge.Order || (found.Kind == judge.Misapplied || found.Kind == judge.Disputed) && !contradicted
 }
 

@@ -211,7 +211,7 @@ func (g *Gate) copiedTheHole(found *finding.Finding) (*ruling.Doubt, error) {
 	if found.Kind != judge.Skip {
 		return nil, nil
 	}
-	if slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return s.Witnessed }) && !g.Damage.SeemsHealed(found) {
+	if found.WitnessedByAny() && !g.Damage.SeemsHealed(found) {
 		return nil, nil
 	}
 	return g.doubtEachHolder(found, func(e *facts.End, l facts.Lack) (*ruling.Doubt, error) {

@@ -151,7 +151,7 @@ func (g *Gate) unlinkedHeir(s finding.Sighting) (*lineage.Life, error) {
 			ended, err := g.CutOf(e)
 			if err != nil {
 				return nil, err
-			} else if ended.Contains(loaded.Cut) && loaded.Cut.Contains(ended) {
+			} else if ended.Equal(loaded.Cut) {
 				return root, nil
 			}
 		}

@@ -248,7 +248,7 @@ func (h *Healer) mendedByADrifter(e *facts.End, found *finding.Finding) bool {
 			continue
 		}
 		third := s.Incident.Sides[1-s.Faulty]
-		onTheThird := func(at history.Place) bool { return h.Extent.At(third).Through(third.Pos, at) }
+		onTheThird := func(at history.Place) bool { return h.Descends(third, at) }
 		if mended = slices.ContainsFunc(s.Keys, func(key string) bool { return slices.ContainsFunc(h.keyDrifts[key], onTheThird) }); !mended {
 			break
 		}
@@ -370,7 +370,7 @@ func (h *Healer) lastWordsAgree(x, y *facts.End) bool {
 // level reports whether two lineages, whose cuts are known, end with the same events.
 func level(x, y *facts.End) bool {
 	ours, theirs := x.Cut.Filled(), y.Cut.Filled()
-	return ours.Contains(theirs) && theirs.Contains(ours)
+	return ours.Equal(theirs)
 }
 
 // hashesEndEqual reports whether two lineages have one hash at the events that both have. That the judge saw no difference

@@ -69,7 +69,7 @@ func New(g *gate.Gate) *Healer { return &Healer{Set: g.Set, gate: g} }
 
 // Healing says what the records prove of a split's damage. Reports and listings both take it from here.
 func (h *Healer) Healing(found *finding.Finding) report.Healing {
-	found = cmp.Or(found.Cause, found)
+	found = found.Named()
 	switch {
 	case slices.ContainsFunc(h.InUse, h.mayNotBeLast):
 		return report.HealingUnknown
@@ -107,7 +107,7 @@ func (h *Healer) placed(e *facts.End, found *finding.Finding) bool {
 
 // beganBefore reports whether a life began too early for its snapshot to have a split's damage.
 func (h *Healer) beganBefore(life *lineage.Life, found *finding.Finding) bool {
-	descends := func(at history.Place) bool { return at.Replica != "" && h.Extent.At(at).Through(at.Pos, life.Begins) }
+	descends := func(at history.Place) bool { return at.Replica != "" && h.Descends(at, life.Begins) }
 	return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool {
 		if life.Source != nil { // the incident may have been handed on by that very link
 			return slices.ContainsFunc(s.At[:], descends)
@@ -153,7 +153,7 @@ func (h *Healer) ownValue(e *facts.End, key string) lineage.Value {
 	}
 	value, err := h.Extent.Left(key, e.Place())
 	start := facts.UnknownStart(e.Life)
-	guessed := start != nil && start.Guessed && !h.Extent.At(value.At).Through(value.At.Pos, start.Begins)
+	guessed := start != nil && start.Guessed && !h.Descends(value.At, start.Begins)
 	if err != nil || guessed {
 		return lineage.Value{}
 	}

@@ -154,7 +154,7 @@ func (h *Healer) movesHashes(other *finding.Finding, s finding.Sighting) bool {
 			return h.LeadsTo(at, other.Shown()) || at == other.Shown() && other.ID.Seq == 0 // a check's own hash holds the drift that it shows
 		})
 	}
-	onASide := func(side history.Place) bool { return h.Extent.At(side).Through(side.Pos, other.Shown()) }
+	onASide := func(side history.Place) bool { return h.Descends(side, other.Shown()) }
 	return other.Load == nil || slices.ContainsFunc(s.Incident.Sides[:], onASide) // loads are compared with each other
 }
 
@@ -285,7 +285,7 @@ func (h *Healer) snapshotKeepsIt(found *finding.Finding, s finding.Sighting) boo
 // keepsValue reports whether a lineage of unknown start first gave a key just as some record left it, and has differed there from another ever since.
 func (h *Healer) keepsValue(heir, other *facts.End, key string, from history.Place) bool {
 	start := h.UnprovedStart(heir.Life).Begins
-	if h.Extent.At(from).Through(from.Pos, start) { // its own records can't say where it came from
+	if h.Descends(from, start) { // its own records can't say where it came from
 		return false
 	}
 	last := h.ownValue(heir, key)

@@ -66,7 +66,7 @@ func (r *lister) setAsideExpected(all []*finding.Finding) ([]*finding.Finding, e
 	known := r.listed.explained
 	r.listed.explained = make(map[finding.Identity]explanation, len(all))
 	for _, found := range slices.SortedFunc(slices.Values(all), r.compareAges) { // one may rest on an older
-		split := cmp.Or(found.Cause, found)
+		split := found.Named()
 		x, isKnown := known[found.ListedAs()]
 		if !isKnown || !x.holdsFor(split) {
 			rule, err := r.explain(split)
@@ -250,7 +250,7 @@ func (r *lister) listExpected() error {
 			continue
 		}
 		first := slices.MinFunc(explained, r.compareAges)
-		c, _, err := r.Describer.Describe(cmp.Or(first.Cause, first))
+		c, _, err := r.Describer.Describe(first.Named())
 		if err == nil {
 			c, err = abridge(outlineOf(c))
 		}

@@ -27,14 +27,14 @@ func (r *lister) healsByDeparture(found *finding.Finding) bool {
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report.Healing {
 	healing := r.Healer.Healing(found)
-	newDamage := r.Healer.LeavesOneStuck(cmp.Or(found.Cause, found))
+	newDamage := r.Healer.LeavesOneStuck(found.Named())
 	if healing == report.HealingUnknown && r.wasListedAsHealed(c) && !newDamage { // nothing else undoes a proof
 		return report.Healed
 	}
 	if _, hasRecorders := r.Src.(source.RollCaller); !hasRecorders || healing != report.Healed {
 		return healing
 	}
-	if !r.healsByDeparture(cmp.Or(found.Cause, found)) || r.wasListedAsHealed(c) || r.allAreHeard() {
+	if !r.healsByDeparture(found.Named()) || r.wasListedAsHealed(c) || r.allAreHeard() {
 		return report.Healed
 	}
 	r.listed.HoleDue = cmp.Or(r.listed.HoleDue, r.Now().Add(facts.HoleGrace)) // a vouch brings no visit

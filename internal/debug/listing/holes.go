@@ -1,7 +1,6 @@
 package listing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*find
 	fresh := map[string]source.Log{}
 	l.HoleDue, l.VouchDue = time.Time{}, time.Time{}
 	for _, found := range current {
-		if seam, err := r.Gate.SeamUnder(cmp.Or(found.Cause, found)); err != nil {
+		if seam, err := r.Gate.SeamUnder(found.Named()); err != nil {
 			return nil, nil, err
 		} else if seam.Pos > 0 {
 			unheard = append(unheard, found)

@@ -240,7 +240,7 @@ func (r *lister) listSplits(current, unnamed []*finding.Finding, stranger bool) 
 			c := ruled.Culprit
 			again := *c
 			again.Healed = r.listedHealing(found, c)
-			again.Witnessed = c.Witnessed || cmp.Or(found.Cause, found).WitnessedByAny()
+			again.Witnessed = c.Witnessed || found.Named().WitnessedByAny()
 			l.Splits, l.named[named] = append(l.Splits, &again), c
 		case ruled.Reason == source.Reducer && !stranger:
 			return r.listSplits(current, unnamed, true)
@@ -280,11 +280,7 @@ func (r *lister) ruleOn(found *finding.Finding, known *report.Culprit, stranger 
 
 // compareAges orders findings by about how many events precede each.
 func (r *lister) compareAges(x, y *finding.Finding) int {
-	events := func(found *finding.Finding) uint64 {
-		life := r.Extent.At(found.Shown())
-		return life.Size + uint64(found.Shown().Pos-life.Base)
-	}
-	return cmp.Or(cmp.Compare(events(x), events(y)), x.Compare(y.Split))
+	return cmp.Or(cmp.Compare(r.EventsAt(x.Shown()), r.EventsAt(y.Shown())), x.Compare(y.Split))
 }
 
 // reducerIsAtFault is for a reducer that has failed on most records. The pass replays only one replica's record of most events,
@@ -328,7 +324,7 @@ func (r *lister) stillDescribes(c *report.Culprit, found *finding.Finding) bool 
 	if c.Kind != report.Drift {
 		return true
 	}
-	now, claim, err := r.Describer.Describe(cmp.Or(found.Cause, found))
+	now, claim, err := r.Describer.Describe(found.Named())
 	if err == nil {
 		now, err = abridge(now)
 	}

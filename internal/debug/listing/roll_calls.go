@@ -37,7 +37,7 @@ func (r *lister) holdUnproved(current []*finding.Finding) (kept, held []*finding
 			continue
 		}
 		mayBeLate, level, err := r.skipInDoubt(found)
-		switch cause := cmp.Or(found.Cause, found); {
+		switch cause := found.Named(); {
 		case err != nil:
 			return nil, nil, err
 		case mayBeLate:
@@ -94,7 +94,7 @@ func (r *lister) mayRestOnLostRun(found *finding.Finding) (bool, error) {
 	if !slices.ContainsFunc(r.Extent.Room.Logs, func(l *timeline.Log) bool { return len(l.WrittenOff) > 0 }) {
 		return false, nil
 	}
-	if cause := cmp.Or(found.Cause, found); finding.Kinds[cause.Kind] == report.Drift && silence.MayHaveLoadedUnheard(r.Extent.Forest, cause.Blamed) {
+	if cause := found.Named(); finding.Kinds[cause.Kind] == report.Drift && silence.MayHaveLoadedUnheard(r.Extent.Forest, cause.Blamed) {
 		return silence.LostRunAt(r.Extent.Room, cause.Blamed.Replica, cause.Blamed.Pos) != nil, nil
 	}
 	for _, s := range found.Sightings {

@@ -37,7 +37,7 @@ func (r *lister) chooseSuspect(current, heldBack []*finding.Finding) (*Suspect, 
 		if reason == "" {
 			continue
 		}
-		split, _, err := r.Describer.Describe(cmp.Or(found.Cause, found))
+		split, _, err := r.Describer.Describe(found.Named())
 		if errors.Is(err, proof.ErrUnproved) || errors.As(err, new(*ruling.Doubt)) {
 			continue
 		} else if err != nil {
@@ -75,7 +75,7 @@ func (r *lister) whyHeldBack(found *finding.Finding) (source.Reason, error) {
 	if err != nil || slices.ContainsFunc(lacks, r.endsYoung) {
 		return "", err
 	}
-	seam, err := r.Gate.SeamUnder(cmp.Or(found.Cause, found))
+	seam, err := r.Gate.SeamUnder(found.Named())
 	if seam.Pos > 0 || err != nil {
 		return source.Gap, err
 	}

@@ -221,7 +221,7 @@ func (r *lister) checkRoundsAfter(c *report.Culprit) (rounds []*checkRound) {
 				break
 			}
 			i := slices.IndexFunc(rounds, func(r *checkRound) bool {
-				return r.rounding == check.Rounding && r.events.Contains(events) && events.Contains(r.events)
+				return r.rounding == check.Rounding && r.events.Equal(events)
 			})
 			if i < 0 {
 				i = len(rounds)

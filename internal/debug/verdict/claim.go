@@ -114,7 +114,7 @@ func (d *draft) lastingBeside(first *finding.Finding, current, older []*finding.
 	}
 	current = d.contenders(current)
 	mayLast := func(found *finding.Finding) bool {
-		return !d.Damage.SeemsHealed(found) || d.Healer.MayLiveOn(cmp.Or(found.Cause, found))
+		return !d.Damage.SeemsHealed(found) || d.Healer.MayLiveOn(found.Named())
 	}
 	if !slices.ContainsFunc(current, mayLast) {
 		if lasting, err := d.lastingBefore(older); lasting != nil || err != nil {

@@ -138,7 +138,7 @@ func (d *draft) findIncident() (*finding.Finding, error) {
 	}
 	var untagged *finding.Finding
 	for _, found := range d.inquiry.Incident.candidates(current) {
-		c, _, err := d.Describer.Describe(cmp.Or(found.Cause, found))
+		c, _, err := d.Describer.Describe(found.Named())
 		switch {
 		case ruling.IsDoubt(err):
 		case err != nil:
@@ -154,7 +154,7 @@ func (d *draft) findIncident() (*finding.Finding, error) {
 
 // namesAnEffect reports whether the name is of own hashes that differ, and that a drift has since explained. It may be the other log's position.
 func (n IncidentName) namesAnEffect(found *finding.Finding) bool {
-	return n.isDrift() && slices.ContainsFunc(cmp.Or(found.Cause, found).Effects, func(effect *finding.Finding) bool {
+	return n.isDrift() && slices.ContainsFunc(found.Named().Effects, func(effect *finding.Finding) bool {
 		return effect.Kind == judge.OwnDrift && (effect.At[0].Pos == n.Pos || effect.At[1].Pos == n.Pos)
 	})
 }
@@ -163,7 +163,7 @@ func (n IncidentName) namesAnEffect(found *finding.Finding) bool {
 func (n IncidentName) candidates(all []*finding.Finding) []*finding.Finding {
 	var inPlace, moved []*finding.Finding
 	for _, found := range all {
-		split := cmp.Or(found.Cause, found)
+		split := found.Named()
 		switch {
 		case split.Kind == judge.Unexplained || n.isDrift() != (finding.Kinds[split.Kind] == report.Drift):
 		case !n.isDrift():

@@ -39,7 +39,7 @@ func (d *draft) contenders(current []*finding.Finding) []*finding.Finding {
 	}
 	for _, rounds := range watershedDistances {
 		distance := rounds * d.inquiry.pace()
-		if !slices.ContainsFunc(current, func(found *finding.Finding) bool { return d.eventsAt(found.Shown()) > events+distance }) {
+		if !slices.ContainsFunc(current, func(found *finding.Finding) bool { return d.EventsAt(found.Shown()) > events+distance }) {
 			break
 		}
 		if before := d.splitsBefore(d.watershedAt(events+distance), current); slices.Contains(before, lasting) {
@@ -52,7 +52,7 @@ func (d *draft) contenders(current []*finding.Finding) []*finding.Finding {
 // firstToLast returns the split with the fewest events before it that doesn't seem healed, if it is proved to last.
 func (d *draft) firstToLast(current []*finding.Finding) (first *finding.Finding, events uint64) {
 	for _, found := range current {
-		if n := d.eventsAt(found.Shown()); (first == nil || n < events) && !d.Damage.SeemsHealed(found) {
+		if n := d.EventsAt(found.Shown()); (first == nil || n < events) && !d.Damage.SeemsHealed(found) {
 			first, events = found, n
 		}
 	}
@@ -60,14 +60,6 @@ func (d *draft) firstToLast(current []*finding.Finding) (first *finding.Finding,
 		return nil, 0
 	}
 	return first, events
-}
-
-func (d *draft) eventsAt(at history.Place) uint64 {
-	life := d.Extent.At(at)
-	if life == nil {
-		return 0
-	}
-	return life.Size + uint64(at.Pos-life.Base)
 }
 
 // watershedAt returns the one at each lineage's last checkpoint with some number of events, or nil.
