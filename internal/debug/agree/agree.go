@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/backstop"
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/gate"
@@ -166,6 +167,14 @@ func (a *Agreement) RequireKnownStarts() error {
 func (a *Agreement) refuseInherited() error {
 	if w := a.Extent.Room.Window; w != nil && w.Inherits {
 		return &ruling.Doubt{Reason: source.Earlier, Detail: "a split may lie before the file's range: ask its source, or export with the reducer and an earlier --since"}
+	}
+	return nil
+}
+
+// RequireUncontradicted doubts an agreement that the logs' last records go against, as package backstop reads them by themselves.
+func RequireUncontradicted(ends backstop.Ends) error {
+	if what := cmp.Or(ends.Contradiction(), ends.Dispute(), ends.LoneRepeat()); what != "" {
+		return ruling.Undecided("%s, and no split accounts for that", what)
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/finding"
-	"example.com/splitpoint/internal/debug/heal"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/scope"
@@ -81,7 +80,7 @@ func (r *lister) seesAllIn(head source.Head) bool {
 	return roster.AllStayAt(read, head, time.Now())
 }
 
-// holdListingToLastRecords is holdToLastRecords for what a listing says of healing and the last one didn't.
+// holdListingToLastRecords is Healer.HoldToLastRecords for what a listing says of healing and the last one didn't.
 // What it only repeats has passed already, so the logs' ends aren't read again at each visit.
 func (r *lister) holdListingToLastRecords() error {
 	last := r.ListedSplits()
@@ -92,15 +91,8 @@ func (r *lister) holdListingToLastRecords() error {
 		return nil
 	}
 	ends, err := r.ReadEnds()
-	if err != nil {
-		return err
+	if err == nil {
+		r.Healer.HoldToLastRecords(ends, r.listed.Splits, news)
 	}
-	someMayLast := slices.ContainsFunc(r.listed.Splits, func(c *report.Culprit) bool { return c.Healed != report.Healed })
-	apartForNoReason := !someMayLast && ends.EndApart(r.IsInUse)
-	for _, c := range news {
-		if apartForNoReason || c.Healed == report.Unhealed && heal.BelieItsLasting(ends, c) {
-			c.Healed = report.HealingUnknown
-		}
-	}
-	return nil
+	return err
 }
