@@ -8,7 +8,8 @@
 //	snapshot.go, sources.go, restart.go,
 //	unlinked.go, unsent.go, claims.go  A restore came from where it seems to, and had the events that its cut claims.
 //	blind.go, votes.go                 The other side didn't make the same change unseen.
-//	seams.go, seal.go                  No record was lost where a run ended.
+//	seams.go, seal.go,
+//	missing_tails.go                   No record was lost where a run or the range ended.
 //	rounding.go, rejections.go,
 //	whole_states.go                    Replay had all that the replica had.
 //	rank.go                            No split that a guess hides comes before this one.

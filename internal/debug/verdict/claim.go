@@ -144,10 +144,7 @@ func (d *draft) withLead(outcome error, found *finding.Finding) error {
 	if !refused || r.Reason != source.Expired && r.Reason != source.Earlier {
 		return outcome
 	}
-	if doubt, err := d.Gate.Doubt(found); doubt != nil || err != nil {
-		return r
-	}
-	if lead, err := d.Describer.Name(found); err == nil { // the refusal stands without one
+	if lead, _ := d.nameIfSure(found); lead != nil { // the refusal stands without one
 		return r.WithLead(lead)
 	}
 	return r
@@ -190,4 +187,34 @@ func (in *inquiry) requireWholeEdges(claim ruling.Claim) error {
 	}
 	in.report.Notes = append(in.report.Notes, r.Detail)
 	return nil
+}
+
+// requireNeverCame returns the gate's doubt over a split's hole, if it has one. A page gets the split as its suspect.
+func (d *draft) requireNeverCame(found *finding.Finding) error {
+	doubt, err := d.Gate.DoubtMissingTails(found)
+	if doubt == nil {
+		return err
+	} else if len(d.States) == 0 {
+		return doubt
+	}
+	if suspect, err := d.Describer.Name(found); err == nil { // the refusal stands without one
+		return doubt.WithSuspect(suspect)
+	}
+	return doubt
+}
+
+// nameIfSure writes a split up for a lead or an incident. It gives nil for one that a verdict would refuse as its culprit.
+func (d *draft) nameIfSure(found *finding.Finding) (*report.Culprit, error) {
+	for _, ask := range []func(*finding.Finding) (*ruling.Doubt, error){d.Gate.Doubt, d.Gate.DoubtMissingTails} {
+		if doubt, err := ask(found); doubt != nil || err != nil {
+			return nil, err
+		}
+	}
+	c, err := d.Describer.Name(found)
+	if ruling.IsDoubt(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return c, nil
 }

@@ -181,21 +181,3 @@ func (n IncidentName) candidates(all []*finding.Finding) []*finding.Finding {
 	}
 	return moved
 }
-
-// nameIfSure is name, and gives nil for a split that a verdict would refuse.
-func (d *draft) nameIfSure(found *finding.Finding) (*report.Culprit, error) {
-	if doubt, err := d.Gate.Doubt(found); doubt != nil || err != nil {
-		return nil, err
-	}
-	var c *report.Culprit
-	err := d.requireNeverCame(found)
-	if err == nil {
-		c, err = d.Describer.Name(found)
-	}
-	if ruling.IsDoubt(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return c, nil
-}
