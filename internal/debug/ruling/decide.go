@@ -14,6 +14,7 @@ type Claim struct {
 	Agrees                     bool
 	Culprit, Lasting, Incident *report.Culprit
 	Quick                      bool
+	Detail                     string // why an agreement holds, if that needs saying
 
 	Behind     []report.Behind
 	Apart      []history.Place
@@ -24,7 +25,7 @@ type Claim struct {
 // ClaimOf returns what a report claims, so that it can be decided again with more. A refusal claims nothing.
 func ClaimOf(r *report.Report) Claim {
 	return Claim{
-		Agrees: r.Outcome == report.Agree, Culprit: r.Culprit, Lasting: r.Lasting, Incident: r.Incident, Quick: r.Quick,
+		Agrees: r.Outcome == report.Agree, Culprit: r.Culprit, Lasting: r.Lasting, Incident: r.Incident, Quick: r.Quick, Detail: r.Detail,
 		Behind: r.Behind, Apart: r.Apart, Begins: r.Begins, LastChecks: r.LastChecks,
 	}
 }
@@ -53,7 +54,7 @@ func Decide(about report.Report, claim Claim, doubt *Doubt) *report.Report {
 	case claim.Culprit != nil:
 		r.Outcome, doubt = report.Split, new(Doubt)
 	default:
-		r.Outcome, doubt = report.Agree, new(Doubt)
+		r.Outcome, doubt = report.Agree, &Doubt{Detail: claim.Detail}
 	}
 	r.Culprit, r.Lasting, r.Incident, r.Quick = claim.Culprit, claim.Lasting, claim.Incident, claim.Quick
 	r.Behind, r.Apart, r.Begins, r.LastChecks = claim.Behind, claim.Apart, claim.Begins, claim.LastChecks

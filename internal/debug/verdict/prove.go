@@ -16,19 +16,13 @@ import (
 // events are no split. That it is the earliest, and whether it healed, are taken as given.
 func Prove(ctx context.Context, src source.Source, q Query, c *report.Culprit) (*report.Report, error) {
 	in := newInquiry(ctx, src, q)
-	var unproved error
-	r, err := in.conclude(func() (ruling.Claim, error) {
+	return in.conclude(func() (ruling.Claim, error) {
 		proved, err := culprit.ProveAgain(in.input(), c)
 		if errors.Is(err, proof.ErrUnproved) {
-			unproved = err
-			return ruling.Claim{Agrees: true}, nil
+			return ruling.Claim{Agrees: true, Detail: err.Error()}, nil
 		}
 		return ruling.Claim{Culprit: proved}, err
 	})
-	if err == nil && unproved != nil {
-		r.Detail = unproved.Error()
-	}
-	return r, err
 }
 
 // Recall is Prove for someone who lacks the reducer. It reads a culprit's evidence from the records,
