@@ -935,6 +935,7 @@
 - [A peer's snapshots don't keep a busy room from refusal](peers-snapshots-dont-keep-a-busy-room-from-refusal.md)
 - [A plain drift of a whole state was refused](plain-drift-of-a-whole-state-is-refused.md)
 - [A jump in positions kept a sweeper busy for hours](position-jump-keeps-the-sweeper-busy-for-hours.md)
+- [`--quick` named a snapshot whose cut claims too much](quick-names-a-snapshot-whose-cut-claims-too-much.md)
 - [An outcome that few orders of fields give gets a healthy replica blamed](rare-order-of-fields-blames-a-healthy-replica.md)
 - [A reducer that shares the wrong replica's bug blames a healthy one](reducer-wrong-on-a-rare-operation-blames-the-healthy.md)
 - [A rejected event refused a healthy room of whole states](rejected-event-refuses-a-healthy-whole-room.md)
