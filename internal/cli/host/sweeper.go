@@ -56,7 +56,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Prefix: nodes.Wire().View().Config().Prefix,
 		Visit: examiner.Visit, Release: examiner.Release, Reducer: examiner.Name, Delivery: options.Delivery, Log: options.Log,
-		Watcher: &sweep.Watcher{Source: nodes, Reducers: options.Reducers, MemoryBytes: uint64(size.state) / 4}, Zone: options.Zone,
+		Watcher: &sweep.Watcher{Source: nodes, Reducers: options.Reducers, Expected: expectations.Known, MemoryBytes: uint64(size.state) / 4}, Zone: options.Zone,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/format/block"
 )
 
@@ -21,9 +22,12 @@ type comparison struct {
 
 	keyIndex, eventIndex, pointIndex numbering
 	// These go by the outline's numbers.
-	originOf []uint32
-	keyOf    []int32
-	eventOf  []blockEvent
+	originOf     []uint32
+	keyOf        []int32
+	eventOf      []blockEvent
+	builds       []string        // of the logs and the outline, if the room has expectations
+	masks        []expected.Mask // by key, if the room is masked
+	maskedHashes []uint64        // by text, once they are known
 
 	sums    map[*lane][]tally // by key
 	spare   [][]tally
@@ -156,6 +160,7 @@ func (c *comparison) load(spans []block.Extent) error {
 			return errTooLarge
 		}
 	}
+	c.applyRules()
 	c.keyIndex.reset(1 + len(c.keys) + len(o.Keys))
 	c.keyIndex.number(wholeState)
 	for _, key := range c.keys {
@@ -169,7 +174,11 @@ func (c *comparison) load(spans []block.Extent) error {
 	for i := range c.events {
 		c.eventIndex.number(digestOf(c.events[i].Dot))
 	}
-	c.pointIndex.reset(len(c.points) + 2*len(o.Uses) + len(o.Cells))
+	pointsOfAUse := 2
+	if c.isMasked() {
+		pointsOfAUse += wholePoints
+	}
+	c.pointIndex.reset(len(c.points) + pointsOfAUse*len(o.Uses) + len(o.Cells))
 	for _, p := range c.points {
 		c.pointIndex.number(p.key + p.sum)
 	}

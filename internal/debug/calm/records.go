@@ -37,13 +37,16 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 			c.giveBit(l)
 		}
 	}
+	if c.expecting != nil {
+		l.noteBuild(x)
+	}
 	switch x.Kind {
 	case history.Event:
 		err = c.apply(l, sums, at)
 	case history.Check:
 		err = c.check(l, x)
 	}
-	if err != nil || x.OwnHash == "" || l.lacks > 0 {
+	if err != nil || x.OwnHash == "" || l.lacks > 0 || c.isMasked() { // which may cover an expected path
 		return sums, err
 	}
 	isNews, err := c.hold(l, wholeState, sums[wholeState], xxh3.HashString(x.OwnHash))
@@ -54,15 +57,21 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 
 // hold demands that a key's value, after some set of events, is the same on every log. It reports whether none had shown it yet.
 func (c *comparison) hold(l *lane, key uint64, events tally, value uint64) (isNews bool, _ error) {
-	number := int(c.pointIndex.number(key + events.sum))
-	if number == len(c.points) {
-		c.points = append(c.points, point{key, events.sum, value, events.newest, l.bit})
-		return true, nil
-	} else if c.points[number].value != value {
+	known := len(c.points)
+	if c.pointAt(l, key, events, value).value != value {
 		return false, errTwoValues
 	}
+	return len(c.points) > known, nil
+}
+
+// pointAt notes that a log has been at a point, which gets some value if it is new.
+func (c *comparison) pointAt(l *lane, key uint64, events tally, value uint64) *point {
+	number := int(c.pointIndex.number(key + events.sum))
+	if number == len(c.points) {
+		c.points = append(c.points, point{key: key, sum: events.sum, value: value, newest: events.newest})
+	}
 	c.points[number].shownBy |= l.bit
-	return false, nil
+	return &c.points[number]
 }
 
 func (c *comparison) dot(d block.OutlineDot) history.Dot {
@@ -90,6 +99,9 @@ func (c *comparison) apply(l *lane, sums []tally, at cursor) error {
 		before, after := o.Hash(use.Before), o.Hash(use.After)
 		l.state, variant = l.state+after-before, mix(mix(variant+before)+after)
 	}
+	if c.isMasked() {
+		variant = c.maskedVariant(keys, uses, variant)
+	}
 	if c.base.has(dot) { // from before the seed
 		l.lacks--
 		return nil
@@ -107,11 +119,16 @@ func (c *comparison) apply(l *lane, sums []tally, at cursor) error {
 		if *events = with(before); l.lacks > 0 {
 			continue
 		}
-		if _, err := c.hold(l, o.Keys[key].Hash, before, o.Hash(uses[i].Before)); err != nil {
+		if _, err := c.hold(l, o.Keys[key].Hash, before, c.hashOf(key, uses[i].Before)); err != nil {
 			return err
 		}
-		if _, err := c.hold(l, o.Keys[key].Hash, *events, o.Hash(uses[i].After)); err != nil {
+		if _, err := c.hold(l, o.Keys[key].Hash, *events, c.hashOf(key, uses[i].After)); err != nil {
 			return err
+		}
+		if c.isMasked() && c.masks[key].HidesAny() {
+			if err := c.holdWhole(l, o.Keys[key].Hash, uses[i], before, *events); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -120,13 +137,12 @@ func (c *comparison) apply(l *lane, sums []tally, at cursor) error {
 // repeat takes an event that a log has applied before.
 func (c *comparison) repeat(l *lane, sums []tally, keys []int32, uses []block.OutlineUse) error {
 	for i, key := range keys {
-		value := c.outline.Hash(uses[i].Before)
-		if value != c.outline.Hash(uses[i].After) {
+		if c.outline.Hash(uses[i].Before) != c.outline.Hash(uses[i].After) {
 			return errRepeat
 		} else if l.lacks > 0 {
 			continue
 		}
-		isNews, err := c.hold(l, c.outline.Keys[key].Hash, sums[c.keyOf[key]], value)
+		isNews, err := c.hold(l, c.outline.Keys[key].Hash, sums[c.keyOf[key]], c.hashOf(key, uses[i].Before))
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,12 @@
 package calm
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"unsafe"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
@@ -53,6 +53,7 @@ type record struct {
 	build   string
 	payload []byte
 	changes []history.Change
+	rules   expected.Set // by which the reducer may differ
 	isRight bool
 }
 
@@ -78,9 +79,8 @@ func (r *Replays) RunTogether(with reducer.Reducer) {
 	}
 	batcher.ApplyAll(each)
 	r.respell()
-	leavesTheSame := func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }
 	for i := range calls {
-		r.records[i].isRight = calls[i].Err == nil && slices.EqualFunc(calls[i].Keys, r.records[i].changes, leavesTheSame)
+		r.records[i].isRight = calls[i].Err == nil && r.records[i].isExplained(func(key int) []byte { return calls[i].Keys[key].After })
 	}
 }
 
@@ -112,11 +112,21 @@ func (r *Replays) Check(with reducer.Reducer, owed Owed) error {
 		if x.build != "" {
 			whole.Extra = &history.Extra{Build: x.build}
 		}
-		if verdict, err := replayer.Verify(&timeline.Entry{Record: &whole, Rounding: canon.Printed}); err != nil || verdict != replay.Right {
+		if !x.isReproduced(replayer, &timeline.Entry{Record: &whole, Rounding: canon.Printed}) {
 			return errReplay // a visit meets any error again, and reports it
 		}
 	}
 	return nil
+}
+
+func (x *record) isReproduced(by *replay.Replayer, e *timeline.Entry) bool {
+	if len(x.rules) == 0 {
+		verdict, err := by.Verify(e)
+		return err == nil && verdict == replay.Right
+	}
+	after, err := by.Apply(e, replay.Before(e))
+	isSure := err == nil && !slices.ContainsFunc(after, func(v replay.Value) bool { return v.Status != replay.Sure })
+	return isSure && x.isExplained(func(i int) []byte { return after[i].Seen })
 }
 
 // space holds copies of small things, in a few large allocations.

@@ -51,6 +51,8 @@ func (c *comparison) restore(l *lane, x *block.OutlineExtra) error {
 	case !l.retired && !l.stateless && !l.continued && !cut.equals(l.cut):
 		// Only replays can compare the last state of such a lineage with others that never pass through its cut.
 		return errAbandoned
+	case c.isMasked(): // the logs' hashes differ
+		c.out.Doubt = MaskedRestore
 	default:
 		if state, err := c.stateAt(cut); err != nil {
 			return err

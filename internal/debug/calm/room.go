@@ -37,6 +37,9 @@ type Room struct {
 	heldBytes int
 	strangers time.Time // since when its node has had more logs than it has lanes
 	warmUp
+
+	expecting *expecting // or nil
+	wasMasked bool       // it has left some path out
 }
 
 // lane follows one log.
@@ -51,6 +54,7 @@ type lane struct {
 
 	cut   tops
 	state uint64    // the low half of its state hash
+	build string    // the last that it named, while the room has expectations
 	heard time.Time // when it last took a record
 	// lacks counts the events from before a Seed that it has yet to apply. Until then its sums say nothing.
 	lacks uint64
@@ -92,6 +96,10 @@ const (
 	OtherRun        Doubt = "records of an earlier run"
 	ForgottenRecord Doubt = "an event that a joiner applies late"
 	LoneOwnHash     Doubt = "an own hash at a seed"
+	InFlightAtARule Doubt = "events in flight as an expected build began"
+	ExpectedSplit   Doubt = "an expected split"
+	ExpectedHealed  Doubt = "an expected split has healed"
+	MaskedRestore   Doubt = "a restore beside an expected split"
 	LoneRepeat      Doubt = "a repeat of an old event"
 )
 
@@ -145,13 +153,14 @@ func (r *Room) takeHeld(now time.Time, closed []history.Place, replays *Replays)
 			}
 		}
 	}
-	if r.hasTwoStatesAtOneCut(now) {
+	if !r.isMasked() && r.hasTwoStatesAtOneCut(now) {
 		return out, errStated
 	}
 	r.noteClosed(closed)
 	if r.retire(now.Add(-excusedFor)); out.Records > 0 {
 		c.findLevel()
 	}
+	r.dropRulesIfEqual(&out)
 	return out, c.tidy(r, now, &out)
 }
 
@@ -173,8 +182,11 @@ type End struct {
 	Epoch uint64 // of its run
 }
 
-// Ends returns each log's.
+// Ends returns each log's, unless the room may have had an expected split.
 func (r *Room) Ends() (ends []End) {
+	if r.wasMasked {
+		return nil
+	}
 	for _, l := range r.lanes {
 		ends = append(ends, End{history.Place{Replica: l.replica, Pos: l.pos}, l.epoch})
 	}

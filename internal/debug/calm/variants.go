@@ -66,6 +66,9 @@ func (c *comparison) recordAt(at cursor, in *space) record {
 		id: history.ID{Origin: c.origins.ID(c.dot(e.OutlineDot)).Origin, Seq: e.Seq}, build: in.copyString(c.extraAt(at).Build),
 		payload: in.copy(o.Bytes(e.Payload)), changes: in.newChanges(len(o.KeysOf(e))),
 	}
+	if c.expecting != nil {
+		copied.rules = c.expecting.inForce
+	}
 	for i, key := range o.KeysOf(e) {
 		use := o.Uses[int(at.use)+i]
 		copied.changes[i] = history.Change{Key: in.copyString(o.Keys[key].Name), Before: in.copy(o.Bytes(use.Before)), After: in.copy(o.Bytes(use.After))}

@@ -26,6 +26,9 @@ type Rule struct {
 	Until time.Time `json:"until"` // it is for the records through then
 }
 
+// HasSameScope reports whether two rules differ at most in their ends.
+func (r Rule) HasSameScope(other Rule) bool { return r.Build == other.Build && r.Path == other.Path }
+
 // CheckPath fails for a path that is likely to be a slip.
 func CheckPath(path string) error {
 	for part := range strings.SplitSeq(path, ".") {
@@ -85,7 +88,9 @@ func (s Set) trails() []trail {
 }
 
 // step returns the trails that go on through a name. One that has dots may be one part of a path, or as many as it has.
-func step(trails []trail, name string) (next []trail) {
+func step(trails []trail, name string) []trail { return appendSteps(nil, trails, name) }
+
+func appendSteps(next, trails []trail, name string) []trail {
 	for _, t := range trails {
 		if part, rest, more := strings.Cut(t.rest, "."); part == anyPart || part == name {
 			next = append(next, trail{t.rule, rest, !more})

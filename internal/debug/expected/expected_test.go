@@ -1,6 +1,7 @@
 package expected
 
 import (
+	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -36,6 +37,10 @@ func TestExplain(t *testing.T) {
 		rule, pair := Rule{Path: c.path}, Pair{c.key, []byte(c.x), []byte(c.y)}
 		for _, p := range []Pair{pair, {pair.Key, pair.Y, pair.X}} {
 			first, wholly := Set{{Path: "other"}, rule}.Explain(p)
+			mask := Set{{Path: "other"}, rule}.MaskOf(p.Key)
+			if !c.wholly || c.x != "{}" && c.y != "{}" && !strings.Contains(c.x+c.y, ":{}") && !strings.Contains(c.x, "[{}") { // an empty object is a value of its own
+				Equal(t, name+": equal hashes", mask.Hash(p.X) == mask.Hash(p.Y), c.wholly)
+			}
 			Equal(t, name, []bool{wholly, first != nil && *first == rule}, []bool{c.wholly, c.wholly})
 		}
 	}

@@ -67,13 +67,16 @@ type Listed struct {
 
 	// Expectations is the digest of those that the listing went by. The maps have what they were seen to explain.
 	Expectations uint64 `json:",omitempty"`
-	explained    map[finding.Identity]explanation
-	confined     map[sighted]bool
+	// Masked and Unread are what comparing the records without those paths has found, and where it goes on in each log.
+	Masked    *maskedFault           `json:",omitempty"`
+	Unread    map[string]history.Pos `json:",omitempty"`
+	explained map[finding.Identity]explanation
+	confined  map[sighted]bool
 }
 
 // IsBlank reports whether there is nothing to show, and no hole to wait for.
 func (l *Listed) IsBlank() bool {
-	return len(l.Splits)+len(l.Expected)+len(l.Lagging)+len(l.Holes) == 0 && !l.WrongReducer && l.Unexplained == ""
+	return len(l.Splits)+len(l.Expected)+len(l.Lagging)+len(l.Holes) == 0 && l.Suspect == nil && !l.WrongReducer && l.Unexplained == ""
 }
 
 func ReadListed(stored []byte) (l Listed) {
@@ -138,6 +141,7 @@ func Make(in *facts.Input, listed *Listed, o Occasion) error {
 	}
 	if digest := o.Expected.Digest(); digest != listed.Expectations {
 		listed.Expectations, listed.explained, listed.confined = digest, nil, nil
+		listed.Masked, listed.Unread = nil, nil
 	}
 	r := &lister{Analysis: a, Occasion: o, listed: listed}
 	if all, err = r.setAsideExpected(all); err != nil {
@@ -155,6 +159,9 @@ func Make(in *facts.Input, listed *Listed, o Occasion) error {
 	if err == nil && o.DoubtsReducer {
 		stranger, err = r.reducerIsAtFault()
 	}
+	if err == nil && stranger {
+		stranger, err = r.failsUnexpectedly()
+	}
 	if err == nil {
 		err = r.listSplits(slices.Clone(current), append(older, unheard...), stranger)
 	}
@@ -166,7 +173,7 @@ func Make(in *facts.Input, listed *Listed, o Occasion) error {
 		listed.Suspect, err = r.chooseSuspect(current, unheard)
 	}
 	if err == nil {
-		err = cmp.Or(r.listExpected(), r.listMasked())
+		err = cmp.Or(r.listExpected(), r.listMasked(), r.listMaskedRecords())
 	}
 	if err == nil && !o.InBacklog {
 		listed.Lagging, listed.Lacked, err = r.Lagging()

@@ -26,11 +26,12 @@ type sighted struct {
 	at  [2]history.Place
 }
 
+func lasts(c *report.Culprit) bool { return c.Healed == report.Unhealed }
+
 // listMasked says if two lineages in use differ by more than the expected splits that alone account for a key.
 func (r *lister) listMasked() error {
 	l, sound := r.listed, r.listed.confined
 	l.confined = map[sighted]bool{}
-	lasts := func(c *report.Culprit) bool { return c.Healed == report.Unhealed }
 	if len(r.excused) == 0 || r.InBacklog || l.Suspect != nil || slices.ContainsFunc(l.Splits, lasts) {
 		return nil
 	}
@@ -125,17 +126,28 @@ func (m masking) suspect(last [2]*timeline.Entry) error {
 	if err != nil {
 		return err
 	}
-	pair, c := pairs[0], &report.Culprit{Kind: report.Disputed, Keys: []string{m.key}, Healed: report.Unhealed, Positions: map[string]history.Pos{}}
-	for i := 0; i < min(len(pairs), maskedReplays) && c.Replica == ""; i++ {
-		var wrong [2]bool
+	pair, wrong := pairs[0], [2]bool{}
+	for i := 0; i < min(len(pairs), maskedReplays) && wrong[0] == wrong[1]; i++ {
 		for side, e := range pairs[i] {
 			if wrong[side], err = m.errsUnexpectedly(e); err != nil {
 				return err
 			}
 		}
 		if wrong[0] != wrong[1] {
-			pair, c.Kind, c.Replica = pairs[i], report.Misapplied, pairs[i][facts.Count(wrong[1])].Log.Replica
+			pair = pairs[i]
 		}
+	}
+	m.listed.Unexplained = fmt.Sprintf("replicas %q and %q differ by more than is expected, and the reducer gives neither: bisect may say why, given each build's with --build-cmd",
+		shorten(last[0].Log.Replica), shorten(last[1].Log.Replica))
+	m.listed.Suspect, err = suspectIn(pair, wrong, []string{m.key})
+	return err
+}
+
+// suspectIn writes up two records, given which of them the reducer doesn't give.
+func suspectIn(pair [2]*timeline.Entry, wrong [2]bool, keys []string) (*Suspect, error) {
+	c := &report.Culprit{Kind: report.Disputed, Keys: keys, Healed: report.Unhealed, Positions: map[string]history.Pos{}}
+	if wrong[0] != wrong[1] {
+		c.Kind, c.Replica = report.Misapplied, pair[slices.Index(wrong[:], true)].Log.Replica
 	}
 	c.Time, c.Evidence.Builds = facts.TimeOf(pair[0]), map[string]string{}
 	for side, e := range pair {
@@ -147,11 +159,37 @@ func (m masking) suspect(last [2]*timeline.Entry) error {
 	if c.ID == nil {
 		c.Kind, c.Between = report.Drift, &[2]history.Pos{0, pair[1].Pos}
 	}
-	m.listed.Unexplained = fmt.Sprintf("replicas %q and %q differ by more than is expected, and the reducer gives neither: bisect may say why, given each build's with --build-cmd",
-		shorten(last[0].Log.Replica), shorten(last[1].Log.Replica))
 	split, err := abridge(c)
-	m.listed.Suspect = &Suspect{split, source.Reducer}
-	return err
+	return &Suspect{split, source.Reducer}, err
+}
+
+// failsUnexpectedly is for a reducer that gives few of a room's records. It is only another build's
+// if it gives most of each lineage's last ones, but for the expected paths.
+func (r *lister) failsUnexpectedly() (bool, error) {
+	m := masking{lister: r, rules: r.rulesOfOutcomes()}
+	if len(m.rules) == 0 || len(r.InUse) == 0 {
+		return true, nil
+	}
+	lead := 0 // of the records that it gives
+	for _, end := range r.InUse {
+		for pos := end.Pos; pos > end.Life.Base && end.Pos-pos < maskedReplays; pos-- {
+			e, err := r.Retained(end.Life.Place(pos))
+			if err != nil {
+				return true, err
+			} else if e == nil || e.Kind != history.Event || e.Whole() || !e.Changed() {
+				continue
+			}
+			differences, err := m.errorsOf(e, e, nil)
+			if _, wholly := m.rules.Explain(differences...); err != nil {
+				return true, err
+			} else if wholly && len(differences) > 0 {
+				lead++
+			} else {
+				lead--
+			}
+		}
+	}
+	return lead <= 0, nil
 }
 
 func (m masking) errsUnexpectedly(e *timeline.Entry) (bool, error) {

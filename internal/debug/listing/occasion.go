@@ -25,6 +25,7 @@ type Occasion struct {
 	InBacklog     bool              // that has yet to read some records
 	DoubtsReducer bool              // as the function of that name says of its tally
 	Expected      expected.Set      // the room's expectations
+	Waiting       []history.Place   // each lane's first record that has yet to be matched
 	// A hole that the lanes had passed at the last visit is as old as that.
 	LastVisit time.Time
 	LastLanes []history.Place

@@ -103,7 +103,9 @@ func (c *comparer) use(ctx context.Context, r *room, w *watch, filed time.Time, 
 	if w.room != nil {
 		var out calm.Outcome
 		err := guarded(func() (err error) {
-			out, err = take(&b.replays)
+			if err = c.tellExpectations(r, w); err == nil {
+				out, err = take(&b.replays)
+			}
 			return err
 		})
 		if c.noteOutcome(r, w, filed, out, err) && out.Owed.Len() > 0 {

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/expected"
+	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -74,19 +75,26 @@ func (x *Expectations) Follow(ctx context.Context, changed func()) {
 	}
 }
 
+// Known returns a room's rules, as they were last heard.
+func (x *Expectations) Known(room string) (rules expected.Set) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, e := range x.inForce {
+		if e.Prefix.Covers(room) {
+			rules = append(rules, e.Rule)
+		}
+	}
+	return rules
+}
+
 // Of returns a room's rules, as of at most protocol.ExpectationsLag ago.
-func (x *Expectations) Of(ctx context.Context, room string) (rules expected.Set, _ error) {
+func (x *Expectations) Of(ctx context.Context, room string) (expected.Set, error) {
 	for due := time.Now().Add(-protocol.ExpectationsLag); ; {
 		x.mu.Lock()
-		inForce, asked, renewed := x.inForce, x.asked, x.renewed
+		asked, renewed := x.asked, x.renewed
 		x.mu.Unlock()
 		if asked.After(due) {
-			for _, e := range inForce {
-				if e.Prefix.Covers(room) {
-					rules = append(rules, e.Rule)
-				}
-			}
-			return rules, nil
+			return x.Known(room), nil
 		}
 		select {
 		case <-renewed:
@@ -115,6 +123,47 @@ func (s *Sweeper) Relist() {
 	}
 	s.mu.Unlock()
 	s.note(rooms, true)
+}
+
+// isTroubled reports whether there is a file, with more to it than expected splits. The stream can follow those.
+func (f *file) isTroubled() bool {
+	if f == nil {
+		return false
+	}
+	rest := f.Report
+	rest.Expected = nil
+	isSettled := !f.stale && !f.answers && !f.unread && len(f.suspects) == 0
+	return len(f.Expected) == 0 || !rest.empty() || !isSettled
+}
+
+// renewExpected keeps the report of a room whose expected splits the stream follows. While it changes, that takes no visit. It needs s.mu.
+func (s *Sweeper) renewExpected(r *room, now time.Time) {
+	if r.awaitsVisit() || !s.owned[r.partition] {
+		return
+	}
+	switch f, every := s.files[r.name], min(refreshEvery, s.shareOfRetention()); {
+	case f == nil || len(f.Expected) == 0:
+	case now.Sub(r.changed) > every: // so that it leaves the list once its records have expired
+		s.schedule(r, &s.quiet, r.visited.Add(every))
+	case f.age() > refreshEvery:
+		s.publish(f)
+	}
+}
+
+// tellExpectations gives a watch its room's. It needs w.mu.
+func (s *Sweeper) tellExpectations(r *room, w *watch) error {
+	if s.options.Watcher.Expected == nil {
+		return nil
+	}
+	isListed := func(rule expected.Rule) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		f := s.files[r.name]
+		return f != nil && slices.ContainsFunc(f.Expected, func(split Finding) bool {
+			return split.Healed != report.Healed && rule.HasSameScope(expected.Rule{Build: split.Build, Path: split.Paths[0]})
+		})
+	}
+	return w.room.Expect(s.options.Watcher.Expected(r.name), isListed, time.Now())
 }
 
 // expectedOf returns a listing's expected splits, each with the time at which it was first listed. An expectation is their cause.

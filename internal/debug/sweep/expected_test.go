@@ -25,6 +25,7 @@ import (
 // cardReducer adds to a card's count, in a key that holds many cards. Build v2 also marks the card.
 type cardReducer struct{ build string } // if it is empty, each event's own
 
+// cardEvent empties its key if it names no card.
 type cardEvent struct{ Key, Card string }
 
 type cards map[string]map[string]int
@@ -44,7 +45,9 @@ func (r cardReducer) Apply(e reducer.Event, keys []history.Change) error {
 
 func changeCard(value []byte, card string, by int, marks bool) []byte {
 	all := cards{}
-	if len(value) > 0 {
+	if card == "" {
+		return nil
+	} else if len(value) > 0 {
 		Check(json.Unmarshal(value, &all))
 	}
 	if all[card] == nil {
@@ -128,14 +131,30 @@ func (r *rollout) write(pairs int, atFault *cardReplica) (wrong string) {
 				if on == atFault && id == wrong {
 					by = 100
 				}
-				before := on.state[event.Key]
-				on.state[event.Key] = changeCard(before, event.Card, by, on.build == "v2")
-				r.record(on, map[string]any{"id": id, "parents": parents, "payload": event,
-					"before": map[string]any{event.Key: before}, "after": map[string]any{event.Key: on.state[event.Key]}})
+				r.apply(on, id, parents, event, by)
 			}
 		}
 	}
 	return wrong
+}
+
+func (r *rollout) apply(on *cardReplica, id string, parents []string, event cardEvent, by int) {
+	before := on.state[event.Key]
+	after := json.RawMessage(changeCard(before, event.Card, by, on.build == "v2"))
+	if on.state[event.Key] = after; after == nil {
+		delete(on.state, event.Key)
+	}
+	r.record(on, map[string]any{"id": id, "parents": parents, "payload": event, "before": map[string]any{event.Key: before}, "after": map[string]any{event.Key: after}})
+}
+
+// empty has all replicas empty each key, which heals any damage.
+func (r *rollout) empty() {
+	for key := range r.keys {
+		r.cut["p"]++
+		for _, on := range r.live {
+			r.apply(on, fmt.Sprint("p:", r.cut["p"]), []string{fmt.Sprint("q:", r.cut["q"])}, cardEvent{Key: fmt.Sprint("cards", key)}, 0)
+		}
+	}
 }
 
 // watcher sweeps a rollout, and keeps all that it would have paged for.
@@ -182,8 +201,9 @@ func onSteppedClock(t *testing.T, test func(*testing.T)) {
 func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
 	for _, build := range []string{"v1", "v2", ""} {
 		for _, fault := range []string{"none", "on the old build", "on the new build", "after the rollout"} {
-			for seed := range uint64(8) {
-				t.Run(fmt.Sprintf("reducer %s, %s, seed %d", build, fault, seed), func(t *testing.T) {
+			for variant := range uint64(16) {
+				seed, heals := variant%8, variant >= 8
+				t.Run(fmt.Sprintf("reducer %s, %s, seed %d, heals %t", build, fault, seed, heals), func(t *testing.T) {
 					t.Parallel()
 					onSteppedClock(t, func(t *testing.T) {
 						replicas := 2 + int(seed%2)
@@ -191,7 +211,9 @@ func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
 						w, want := newWatcher(r, build, marksCards, expected.Rule{Build: "one that never ran", Path: "*", Until: marksCards.Until}), ""
 						write := func(when string, on int) {
 							if r.write(10, nil); fault == when {
-								want = r.write(10, r.live[on])
+								if want = r.write(10, r.live[on]); heals { // before any listing
+									r.empty()
+								}
 							}
 							w.sweep(t)
 						}
@@ -205,6 +227,7 @@ func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
 						}
 						write("after the rollout", 1)
 						Equal(t, "pages", w.paged(), want)
+						Equal(t, "the reducer is called wrong", w.last.WrongReducer && fault == "none", false)
 						Equal(t, "expected splits", len(w.last.Expected), 1)
 					})
 				})

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/debug/calm"
+	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -53,7 +54,8 @@ const (
 type Watcher struct {
 	Source      source.Source
 	Reducers    Reducers
-	MemoryBytes uint64 // for all rooms; zero is the default
+	Expected    func(room string) expected.Set // optional; it must not wait
+	MemoryBytes uint64                         // for all rooms; zero is the default
 }
 
 // watch is a room's calm.Room.
@@ -105,7 +107,7 @@ func (s *Sweeper) streamFor(r *room) *stream {
 
 // needsVisits reports whether a room's changes need them even with a stream. It needs s.mu.
 func (s *Sweeper) needsVisits(r *room) bool {
-	return r.unwatched || !r.doubted.IsZero() || r.failures > 0 || s.files[r.name] != nil
+	return r.unwatched || !r.doubted.IsZero() || r.failures > 0 || s.files[r.name].isTroubled()
 }
 
 // leavesToStream reports whether a room's changes need no visit. It needs s.mu.
@@ -185,7 +187,7 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 
 // askForSeed reports whether a room that has no watch is to get one soon. It needs s.mu.
 func (s *Sweeper) askForSeed(r *room, now time.Time) bool {
-	mayHaveOne := !now.Before(r.nextSeed) && r.failures == 0 && s.files[r.name] == nil
+	mayHaveOne := !now.Before(r.nextSeed) && r.failures == 0 && !s.files[r.name].isTroubled()
 	if !mayHaveOne || !s.sendErrand(func(ctx context.Context) { s.seed(ctx, r) }) {
 		return false
 	}
@@ -235,7 +237,7 @@ func (s *Sweeper) briefOn(r *room) (brief visit.Brief) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	brief.InDoubt = !r.doubted.IsZero() && s.files[r.name] == nil
+	brief.InDoubt = !r.doubted.IsZero() && !s.files[r.name].isTroubled()
 	if isVouchedFor := w != nil && w == r.watch && w.room != nil && r.debts == 0 && s.leavesToStream(r); isVouchedFor {
 		brief.Calm = w.room.Ends()
 	}

@@ -58,10 +58,10 @@ func lastListed(book *marks.Book) listed {
 	return readListed(book.Listing)
 }
 
-// showsOnlyLag is IsBlank, but for the newest events that some replica of a live room always lacks.
+// showsOnlyLag is IsBlank, but for the newest events that some replica of a live room always lacks, and for expected splits.
 func (l *listed) showsOnlyLag() bool {
 	rest := l.Listed
-	rest.Lagging = nil
+	rest.Lagging, rest.Expected = nil, nil
 	return rest.IsBlank()
 }
 
@@ -129,7 +129,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 	}
 	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
 	l.owed, l.reducerDoubted = !l.HoleDue.IsZero(), reducerDoubted
-	l.isClear = stir == 0
+	l.isClear = stir == 0 || len(l.Expected) > 0
 	if behind {
 		l.Stir++ // so that it is listed again
 	} else {
@@ -145,6 +145,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 	if l.repeats++; news || !reflect.DeepEqual(was.Splits, now.Splits) {
 		l.repeats = 0
 	}
+	was.Unread, now.Unread = nil, nil // which only spares work
 	return endsBacklog || !reflect.DeepEqual(was.Listed, now.Listed), err
 }
 
@@ -178,7 +179,7 @@ func (r *room) listAgain(rules expected.Set, reducerDoubted, behind bool) error 
 		return err
 	}
 	return r.watch.List(&r.listed.Listed, verdict.Occasion{
-		Driver: driver{r}, Pass: r.copyOfPass, InBacklog: behind, DoubtsReducer: reducerDoubted, Expected: rules,
+		Driver: driver{r}, Pass: r.copyOfPass, InBacklog: behind, DoubtsReducer: reducerDoubted, Expected: rules, Waiting: r.Oldest(),
 		LastVisit: r.listed.visited, LastLanes: r.listed.lanes,
 	})
 }
