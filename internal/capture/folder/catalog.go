@@ -75,21 +75,24 @@ func appendSpan(b []byte, room string, e *block.Extent, at location) []byte {
 func (c *catalog) apply(commit []byte) error {
 	in := field.NewReader(commit)
 	for len(in.Rest()) > 0 {
-		kind, room, replica := in.Byte(), in.Text(), in.Text()
-		l, ok := c.rooms[room][replica], false
+		kind, room, replica := in.Byte(), in.Bytes(), in.Bytes()
+		l, ok := c.rooms[string(room)][string(replica)], false
+		runs := len(l)
 		switch kind {
 		case claimItem:
 			ok = l.addClaim(in.Bytes())
 		case oldSpanItem, spanItem:
-			ok = c.addSpan(&l, &in, kind, history.ChainStart(room, replica))
+			ok = c.addSpan(&l, &in, kind, func() history.ChainHash { return history.ChainStart(string(room), string(replica)) })
 		}
 		if !ok {
 			return ErrDamaged
+		} else if len(l) == runs { // it has changed in place
+			continue
 		}
-		if c.rooms[room] == nil {
-			c.rooms[room] = map[string]log{}
+		if c.rooms[string(room)] == nil {
+			c.rooms[string(room)] = map[string]log{}
 		}
-		c.rooms[room][replica] = l
+		c.rooms[string(room)][string(replica)] = l
 	}
 	if !in.Done() {
 		return ErrDamaged
@@ -114,7 +117,7 @@ func (l *log) addClaim(stored []byte) bool {
 	return true
 }
 
-func (c *catalog) addSpan(l *log, in *field.Reader, kind byte, start history.ChainHash) bool {
+func (c *catalog) addSpan(l *log, in *field.Reader, kind byte, start func() history.ChainHash) bool {
 	pos := func() history.Pos { return history.Pos(in.Uint()) }
 	s := span{first: pos(), last: pos(), at: location{int64(in.Uint()), int(in.Uint())}, checkpoint: pos()}
 	e := protocol.Extent{From: s.first, To: s.last, Time: int64(in.Uint())}
@@ -128,7 +131,7 @@ func (c *catalog) addSpan(l *log, in *field.Reader, kind byte, start history.Cha
 		r, e.Gap, e.Prev = l.add(in.Uint()), in.Uint(), in.Hash()
 	} else if len(*l) > 0 {
 		r = &(*l)[len(*l)-1]
-		e.Gap, e.Prev = uint64(s.first-r.tip().Pos-1), cmp.Or(r.tip().Chain, start)
+		e.Gap, e.Prev = uint64(s.first-r.tip().Pos-1), cmp.Or(r.tip().Chain, start())
 	}
 	if r == nil || s.first <= r.tip().Pos || s.last < s.first || s.last > history.MaxPos || s.at.offset < 0 || uint(s.at.size) > 2*block.MaxContentBytes {
 		return false

@@ -84,14 +84,36 @@ func readStatus(dir string) (s status, err error) {
 }
 
 func readFrame(path string, offset int64, size int) ([]byte, error) {
+	file := openFrames(path)
+	defer file.close()
+	return file.read(location{offset, size})
+}
+
+// frames is a file that is open for the reads of one call. Each read meets any error of opening it.
+type frames struct {
+	file *os.File
+	err  error
+}
+
+func openFrames(path string) frames {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, frame.ErrDamaged
-	} else if err != nil {
-		return nil, err
+		err = frame.ErrDamaged
 	}
-	defer file.Close()
-	return payloadAt(file, offset, size)
+	return frames{file, err}
+}
+
+func (f frames) read(at location) ([]byte, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	return payloadAt(f.file, at.offset, at.size)
+}
+
+func (f frames) close() {
+	if f.err == nil {
+		f.file.Close()
+	}
 }
 
 func payloadAt(file io.ReaderAt, offset int64, size int) ([]byte, error) {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,10 +36,10 @@ type Folder struct {
 
 	mu         sync.Mutex
 	catalog    catalog
-	catalogEnd int64 // how far it has been read
-	damaged    bool  // the catalog or the status is, so no log's end can be proved
-	changes    int   // counts commits and damaged spans
-	looked     view  // the last, kept since resolving a room takes as long as it has logs and gaps
+	catalogEnd int64           // how far it has been read
+	damaged    bool            // the catalog or the status is, so no log's end can be proved
+	changes    int             // counts commits and damaged spans
+	looked     map[string]view // by room: the last few, kept since resolving a room takes as long as it has logs and gaps
 }
 
 // Open opens a folder for reading.
@@ -52,7 +53,7 @@ func Open(dir string) (*Folder, error) {
 	if unused(dir) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrNotCapture)
 	}
-	f := &Folder{dir: dir, catalog: catalog{rooms: map[string]map[string]log{}}}
+	f := &Folder{dir: dir, catalog: catalog{rooms: map[string]map[string]log{}}, looked: map[string]view{}}
 	_, err := f.refresh()
 	return f, err
 }
@@ -168,45 +169,80 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 // check reads the blocks of a room's spans that it hasn't yet, or again all, and notes the damaged.
 // It reports whether the catalog itself is.
 func (f *Folder) check(ctx context.Context, room string, again bool) (damaged bool, _ error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var runs []*run
-	for _, l := range f.catalog.rooms[room] {
-		for i := range l {
-			if runs = append(runs, &l[i]); again {
-				l[i].checked = 0
-			}
-		}
-	}
-	verdicts := map[location]*error{}
-	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
+	runs := f.unchecked(room, again)
+	var blocks []location
 	for _, r := range runs {
-		for _, s := range r.spans[r.checked:] {
-			if verdicts[s.at] == nil && ctx.Err() == nil {
-				verdict := new(error)
-				verdicts[s.at] = verdict
-				readers.Go(func() error {
-					if _, *verdict = readFrame(f.path(blocksFile), s.at.offset, s.at.size); errors.Is(*verdict, frame.ErrDamaged) {
-						return nil
-					}
-					return *verdict
-				})
-			}
+		for _, s := range r.spans {
+			blocks = append(blocks, s.at)
 		}
 	}
-	if err := errors.Join(readers.Wait(), ctx.Err()); err != nil {
+	slices.SortFunc(blocks, func(a, b location) int { return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.size, b.size)) })
+	unsound, err := f.findUnsound(ctx, slices.Compact(blocks))
+	if err != nil {
 		return false, err
 	}
-	for _, r := range runs {
-		for ; r.checked < len(r.spans); r.checked++ {
-			if s := r.spans[r.checked]; *verdicts[s.at] != nil {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, read := range runs {
+		r := f.catalog.rooms[room][read.replica].find(read.epoch)
+		for _, s := range read.spans {
+			if unsound[s.at] {
 				r.Damaged = succession.Set(r.Damaged).Union(succession.Between(s.first, s.last))
 				f.changes++
 			}
 		}
+		r.checked = max(r.checked, read.end)
 	}
 	return f.damaged, nil
+}
+
+// uncheckedRun is the last spans of a run, which had so many in all.
+type uncheckedRun struct {
+	replica string
+	epoch   uint64
+	spans   []span
+	end     int
+}
+
+func (f *Folder) unchecked(room string, again bool) (runs []uncheckedRun) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for replica, l := range f.catalog.rooms[room] {
+		for i := range l {
+			if again {
+				l[i].checked = 0
+			}
+			runs = append(runs, uncheckedRun{replica, l[i].Claim.Epoch, l[i].spans[l[i].checked:], len(l[i].spans)})
+		}
+	}
+	return runs
+}
+
+// findUnsound reads some blocks on all cores, and returns those that are damaged.
+func (f *Folder) findUnsound(ctx context.Context, blocks []location) (map[location]bool, error) {
+	const blocksOfAReader = 64
+	file := openFrames(f.path(blocksFile))
+	defer file.close()
+	var mu sync.Mutex
+	unsound := map[location]bool{}
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range slices.Chunk(blocks, blocksOfAReader) {
+		readers.Go(func() error {
+			for i := 0; i < len(part) && ctx.Err() == nil; i++ {
+				if _, err := file.read(part[i]); errors.Is(err, frame.ErrDamaged) {
+					mu.Lock()
+					unsound[part[i]] = true
+					mu.Unlock()
+				} else if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := errors.Join(readers.Wait(), ctx.Err())
+	return unsound, err
 }
 
 // uncatalogued names what a damaged catalog can't vouch for in a room: the

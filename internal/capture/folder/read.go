@@ -19,6 +19,9 @@ import (
 // blocksAnswerBytes is where Blocks stops short.
 const blocksAnswerBytes = 4 << 20
 
+// mostLooked bounds the rooms whose views are kept. It is more than are read at once.
+const mostLooked = 512
+
 // BytesRead implements source.Source. Head's check is not among it.
 func (f *Folder) BytesRead() int64 { return f.bytesRead.Load() }
 
@@ -70,9 +73,9 @@ func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) 
 
 func (f *Folder) settled(ctx context.Context, room string) view {
 	f.mu.Lock()
-	v, changes := f.looked, f.changes
+	v, changes := f.looked[room], f.changes
 	f.mu.Unlock()
-	if v.folder != nil && v.room == room && v.changes == changes {
+	if v.folder != nil && v.changes == changes {
 		return v
 	}
 	var failure error // which is among a log's Missing, and may pass
@@ -83,7 +86,10 @@ func (f *Folder) settled(ctx context.Context, room string) view {
 	if failure == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.looked = v
+		if len(f.looked) >= mostLooked {
+			clear(f.looked)
+		}
+		f.looked[room] = v
 	}
 	return v
 }
@@ -101,9 +107,9 @@ func (v view) spans(n succession.Need) (spans []span) {
 }
 
 // fetch reads the block of one of a need's spans.
-func (v view) fetch(n succession.Need, s span) (*block.Block, []byte, error) {
+func (v view) fetch(file frames, n succession.Need, s span) (*block.Block, []byte, error) {
 	v.folder.bytesRead.Add(int64(s.at.size))
-	encoded, err := readFrame(v.folder.path(blocksFile), s.at.offset, s.at.size)
+	encoded, err := file.read(s.at)
 	if errors.Is(err, frame.ErrDamaged) {
 		n.Left = succession.Between(s.first, s.last)
 		err = &source.MissingError{Missing: []source.Missing{{Range: n.Range(), Reason: source.Chain}}}
@@ -117,6 +123,8 @@ func (v view) fetch(n succession.Need, s span) (*block.Block, []byte, error) {
 
 // Spans implements succession.Store.
 func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []history.Span, _ error) {
+	file := openFrames(v.folder.path(blocksFile))
+	defer file.close()
 	seen, weight := map[location]bool{}, 0
 	for _, n := range needs {
 		for _, s := range v.spans(n) {
@@ -124,7 +132,7 @@ func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []histo
 				continue
 			}
 			seen[s.at] = true
-			b, _, err := v.fetch(n, s)
+			b, _, err := v.fetch(file, n, s)
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return nil, err
 			}
@@ -142,6 +150,8 @@ func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []histo
 
 // Checkpoint implements succession.Store.
 func (v view) Checkpoint(_ context.Context, needs []succession.Need, _ bool) (history.Checkpoint, error) {
+	file := openFrames(v.folder.path(blocksFile))
+	defer file.close()
 	for _, n := range slices.Backward(needs) {
 		last := n.Left[len(n.Left)-1].To
 		for _, s := range slices.Backward(v.spans(n)) {
@@ -151,7 +161,7 @@ func (v view) Checkpoint(_ context.Context, needs []succession.Need, _ bool) (hi
 			if !n.Run.Held.Has(s.checkpoint) { // it is known to be damaged, which whoever reads on from an earlier one meets
 				continue
 			}
-			b, _, err := v.fetch(n, s)
+			b, _, err := v.fetch(file, n, s)
 			if err != nil {
 				return history.Checkpoint{}, err
 			}
@@ -188,8 +198,10 @@ func (f *Folder) Blocks(ctx context.Context, room string, r source.Range) (block
 		return nil, err
 	}
 	spans := slices.CompactFunc(v.spans(needs[0]), func(a, b span) bool { return a.at == b.at })
+	file := openFrames(v.folder.path(blocksFile))
+	defer file.close()
 	for i, size := 0, 0; i < len(spans) && size < blocksAnswerBytes; i++ {
-		b, encoded, err := v.fetch(needs[0], spans[i])
+		b, encoded, err := v.fetch(file, needs[0], spans[i])
 		if err == nil {
 			encoded, err = succession.PresentBlock(v.logs, b, encoded)
 		}

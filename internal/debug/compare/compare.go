@@ -71,7 +71,6 @@ const roomSteps = 1 << 10
 type run struct {
 	Query
 	src     source.Source
-	sound   *soundSet
 	readers *semaphore.Weighted // bounds the segments that are in memory
 
 	records, replays, steps atomic.Int64
@@ -90,7 +89,7 @@ func Rooms(ctx context.Context, src source.Source, q Query, yield func(Result) e
 		return Work{}, err
 	}
 	atOnce := 2*runtime.GOMAXPROCS(0) + 8 // some wait for a node
-	r := &run{Query: q, src: src, sound: new(soundSet), readers: semaphore.NewWeighted(int64(atOnce)), totalSteps: roomSteps * int64(len(names))}
+	r := &run{Query: q, src: src, readers: semaphore.NewWeighted(int64(atOnce)), totalSteps: roomSteps * int64(len(names))}
 	results := make([]chan Result, len(names))
 	for i := range results {
 		results[i] = make(chan Result, 1)

@@ -34,6 +34,7 @@ var errUnknown = errors.New("its replay is unknown")
 type examination struct {
 	*run
 	seed     uint64 // of its fingerprints
+	sound    soundSet
 	replayer *replay.Replayer
 	found    differences
 	first    *difference // once it is over, or nil
@@ -97,6 +98,7 @@ func (x *examination) screen(ctx context.Context, room *timeline.Room, ranges []
 		return err
 	}
 	defer x.readers.Release(segments)
+	x.sound = newSoundSet(x.length)
 	room.ReadTogether(room.Logs)
 	return timeline.Skim(ranges, segment)
 }

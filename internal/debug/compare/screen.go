@@ -2,6 +2,7 @@ package compare
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -15,14 +16,21 @@ import (
 
 // soundSet has the fingerprints of records that the reducer has lately reproduced. It forgets one when another
 // takes its slot, which costs only a replay. So replicas share replays even where their positions lie far apart.
-type soundSet [1 << 21]atomic.Uint64
+type soundSet []atomic.Uint64
 
-func (s *soundSet) add(mark uint64)      { s[mark%uint64(len(s))].Store(mark) }
-func (s *soundSet) has(mark uint64) bool { return s[mark%uint64(len(s))].Load() == mark }
+// newSoundSet returns one for a room's records. That of a small room stays in a core's cache.
+func newSoundSet(records int64) soundSet {
+	const mostBits = 20
+	return make(soundSet, 1<<min(bits.Len64(uint64(2*records)), mostBits))
+}
+
+func (s soundSet) slot(mark uint64) *atomic.Uint64 { return &s[mark&uint64(len(s)-1)] }
+func (s soundSet) add(mark uint64)                 { s.slot(mark).Store(mark) }
+func (s soundSet) has(mark uint64) bool            { return s.slot(mark).Load() == mark }
 
 // fingerprint covers all that a replay is given or is held to. Each part seeds the hash of the next.
-func fingerprint(room uint64, r *history.Record) uint64 {
-	sum := xxh3.HashStringSeed(r.ID.Origin, room+r.ID.Seq)
+func fingerprint(seed uint64, r *history.Record) uint64 {
+	sum := xxh3.HashStringSeed(r.ID.Origin, seed+r.ID.Seq)
 	sum = xxh3.HashSeed(r.Payload, xxh3.HashStringSeed(r.MarkedBuild(), sum))
 	for _, c := range r.Changes {
 		sum = xxh3.HashSeed(c.After, xxh3.HashSeed(c.Before, xxh3.HashStringSeed(c.Key, sum)))

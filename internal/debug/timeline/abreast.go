@@ -105,19 +105,21 @@ func (a *Abreast) Release(from []history.Pos) {
 	})
 }
 
-// Read fills a strip with a range of the i-th log, which must go on past it. It reports whether it could.
+// Read fills a strip with a range of the i-th log. It reports whether it could.
 func (a *Abreast) Read(s *Strip, i int, from, to history.Pos) bool {
 	l := a.logs[i]
 	s.Records, s.Anchors = s.Records[:0], s.Anchors[:0]
-	if l.Room.ctx.Err() != nil || len(l.Lacks(from, to+1)) > 0 {
+	// It goes one record further, so that the last anchor lies in whatever is read next.
+	beyond := min(to+1, l.End)
+	if l.Room.ctx.Err() != nil || len(l.Lacks(from, beyond)) > 0 {
 		return false
 	}
 	blocks, stored := l.Room.src.(block.Source)
 	if !stored || RoundsAsBefore(l.Room.ctx) {
 		return s.readCached(l, from, to)
 	}
-	// It goes one record further, so that the last anchor lies in whatever is read next.
-	for last := (*block.Extent)(nil); from <= to+1; from = last.Last + 1 {
+	var last *block.Extent
+	for ; from <= beyond; from = last.Last + 1 {
 		b, span := a.find(l, from)
 		if b == nil && a.fetch(blocks, source.Range{Replica: l.Replica, From: from, To: min(a.ends[i]+1, l.End)}) {
 			b, span = a.find(l, from)
@@ -138,7 +140,7 @@ func (a *Abreast) Read(s *Strip, i int, from, to history.Pos) bool {
 			s.Records = append(s.Records, &records[j])
 		}
 	}
-	return true
+	return to < l.End || last != nil && last.Chain == l.Chain // nothing is read next, so it must be what the head has
 }
 
 func (s *Strip) readCached(l *Log, from, to history.Pos) bool {

@@ -149,7 +149,7 @@ func (p *skimmedPart) read(s *skimmer, i int, from, to history.Pos) {
 		return
 	}
 	var opening, closing Anchor
-	if to < p.Log.End && s.Read(&s.strip, i, from, to) {
+	if s.Read(&s.strip, i, from, to) {
 		opening, closing = s.strip.AnchorPast(from-1), s.strip.AnchorPast(to)
 		p.digest.Add(s.strip.Records)
 	} else {
