@@ -10,6 +10,10 @@ import (
 // AllKeys is a key that is always absent. It tells a reducer which has set Event.Unwatched that the other keys are the whole state.
 const AllKeys = "(all keys)"
 
+// ViewKey is a further key beside a whole state that is a text, such as an encoded document. A reducer may
+// set it to that state's content as JSON, and need not apply the event then. Reports show the paths that differ in it.
+const ViewKey = "view"
+
 // Event is what a reducer is told about an event.
 type Event struct {
 	ID      history.ID

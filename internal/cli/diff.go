@@ -68,7 +68,7 @@ func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSO
 	x, y := render.Contrast(d.Values[0], d.Values[1], render.TextWidth)
 	table := render.Table(out)
 	fmt.Fprintf(table, "key %s\n  %s\t%s\n  %s\t%s\n", render.Name(d.Key), render.Name(a), x, render.Name(b), y)
-	inside, more := jsondiff.Differences(d.Key, d.Values[0], d.Values[1], differencesShown)
+	inside, more := jsondiff.Differences(d.Key, d.Contents[0], d.Contents[1], differencesShown)
 	for _, place := range inside {
 		fmt.Fprintf(table, "  %s\n", render.Difference(place, "on "+render.Name(a), "on "+render.Name(b), render.TextWidth))
 	}

@@ -9,6 +9,9 @@ export interface Document {
   /** Is equal on such documents too, and covers hidden state that `hash` leaves out. It is recorded as `own_hash`. */
   ownHash?(): string;
 
+  /** Gives the content as JSON, so that reports can name the paths that differ. */
+  view?(): unknown;
+
   /** Saves the whole document, and brings `hash` up to date with any change made behind the library's back. */
   save(): Uint8Array;
 

@@ -4,10 +4,10 @@ import { fromText, toText, type Document, type Library } from "./document.js";
 
 /** What the debugger asks: one event with the whole state before it, or something of a document that it has had loaded. */
 export type Request =
-  | { payload: string; before: { "*"?: string | null } }
+  | { payload: string; before: { "*"?: string | null; view?: null } }
   | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }));
 
-export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[]; own_hashes?: string[] }; holds?: true } | { rejected: string };
+export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[]; own_hashes?: string[]; view?: unknown }; holds?: true } | { rejected: string };
 
 /** Replays events for the debugger. */
 export class Reducer {
@@ -21,6 +21,7 @@ export class Reducer {
   answer(request: Request): Answer {
     if ("before" in request) {
       const document = this.#load(request.before["*"]);
+      if ("view" in request.before) return { after: { view: document.view?.() }, holds: true };
       const answer = apply(document, [request]);
       return "after" in answer ? { after: { "*": toText(document.save()), hash: document.hash() }, holds: true } : answer;
     }

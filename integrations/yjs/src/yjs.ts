@@ -3,6 +3,7 @@ import * as Y from "yjs";
 import type { Document, Library } from "./document.js";
 import { Replica, type ReplicaOptions } from "./replica.js";
 import { YjsHash } from "./yjs-hash.js";
+import { viewOf } from "./yjs-view.js";
 
 const { version } = createRequire(import.meta.url)("yjs/package.json") as { version: string };
 
@@ -73,6 +74,10 @@ class YjsDocument implements Document {
 
   ownHash(): string {
     return this.#hash.layout;
+  }
+
+  view(): unknown {
+    return viewOf(this.#doc);
   }
 
   save(): Uint8Array {

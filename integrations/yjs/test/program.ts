@@ -12,7 +12,7 @@ export interface Report {
   outcome: string;
   reason?: string;
   replayed: number;
-  culprit?: { id: string | null; kind: string; replica?: string | null; with?: string };
+  culprit?: { id: string | null; kind: string; replica?: string | null; with?: string; evidence?: { differences?: { path: string }[] } };
 }
 
 export const folder = mkdtempSync(join(tmpdir(), "splitpoint-yjs-"));
@@ -28,12 +28,11 @@ after(async () => {
 
 export const local = (name: string): string[] => ["--local", join(folder, name)];
 
+export const runWithReducer = (...args: string[]) =>
+  spawnSync(program, [...args, "--reducer-cmd", "node yjs-reducer.js"], { cwd: fileURLToPath(new URL("../src", import.meta.url)), encoding: "utf8", maxBuffer: Infinity });
+
 export function bisect(room: string, source: string[], ...flags: string[]): Report {
-  const run = spawnSync(program, ["bisect", room, ...source, "--json", "--reducer-cmd", "node yjs-reducer.js", ...flags], {
-    cwd: fileURLToPath(new URL("../src", import.meta.url)),
-    encoding: "utf8",
-    maxBuffer: Infinity,
-  });
+  const run = runWithReducer("bisect", room, ...source, "--json", ...flags);
   assert.notEqual(run.status, 2, run.stderr);
   return JSON.parse(run.stdout) as Report;
 }

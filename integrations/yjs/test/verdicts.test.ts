@@ -8,7 +8,7 @@ import * as encoding from "lib0/encoding";
 import { readSyncMessage, writeSyncStep1 } from "y-protocols/sync";
 import * as Y from "yjs";
 import { Recorder, recordYjs, type Sink, type Snapshot } from "../src/index.js";
-import { bisect, brief, local, program, verdictOn } from "./program.js";
+import { bisect, brief, local, program, runWithReducer, verdictOn } from "./program.js";
 import { editConcurrently, faults, join, settle, shareClientID, skipTrace, typeFriendsForever, typeLargeDocument, type Member } from "./rooms.js";
 
 test("concurrent maps and rich text agree", async () => {
@@ -44,6 +44,8 @@ test("two writers that share a client id give their two events", async () => {
   const report = await verdictOn("shared", (recorder) => (clash = shareClientID(recorder, "shared")));
   assert.equal(report.culprit?.kind, "order", JSON.stringify(report));
   assert.deepEqual([report.culprit.id, report.culprit.with].sort(), clash);
+  assert.deepEqual(report.culprit.evidence?.differences?.map(({ path }) => path), ["map.title"]);
+  assert.match(runWithReducer("diff", "shared", "a", "b", ...local("shared")).stdout, /map\.title.*"from b".*"from a"/);
 });
 
 /** Brings a document up to date with another, as a provider does. */
@@ -66,6 +68,21 @@ async function verdictOnPair(room: string, edit: (a: Member, b: Member, recorder
   });
   return [brief(report), errors.join()];
 }
+
+test("a drift in a nested type is given with its path", async () => {
+  const report = await verdictOn("nested", (recorder) => {
+    const members = join(recorder, "nested", [1, 2]);
+    const [a, b] = members as [Member, Member];
+    const [paragraph, card] = [new Y.XmlElement("p"), new Y.Map([["size", { w: 1n, bytes: new Uint8Array(2) }]])];
+    a.doc.getXmlFragment("page").push([paragraph]);
+    paragraph.push([new Y.XmlText("hello")]);
+    a.doc.getArray("cards").push([7, card]);
+    settle(members);
+    ((b.doc.getArray("cards").get(1) as Y.Map<unknown>).get("size") as { w: unknown }).w = 2;
+    b.replica.save();
+  });
+  assert.deepEqual([brief(report), report.culprit?.evidence?.differences?.map(({ path }) => path)], ["split drift b", ["cards[1].size.w"]]);
+});
 
 test("replicas that sync through y-protocols get no verdict, and say why", async () => {
   const [verdict, errors] = await verdictOnPair("bare", (a, b) => {

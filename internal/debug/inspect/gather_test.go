@@ -29,5 +29,5 @@ func TestAStateHasTheKeyThatAnEventOnlyFound(t *testing.T) {
 	}
 	points := Must(Match(f.logs(), replay.New(reducer.Func("test", apply))))
 	Equal(t, "b's state", fmt.Sprintf("%s", Must(State(points[1], StateQuery{}))), "[{lock 1} {n 512}]")
-	Equal(t, "the differences", fmt.Sprintf("%s", Must(Diff(points[0], points[1], StateQuery{}))), "[{lock [ 1]}]")
+	Equal(t, "the differences", fmt.Sprintf("%s", Must(Diff(points[0], points[1], StateQuery{}))), "[{lock [ 1] [ 1]}]")
 }

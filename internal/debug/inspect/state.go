@@ -32,6 +32,8 @@ type Value struct {
 type Difference struct {
 	Key    string
 	Values [2]json.RawMessage
+	// Contents are what has paths: the values or, for a whole state's hashes, the states if both are known.
+	Contents [2]json.RawMessage
 }
 
 // State returns the keys at a point, in order. Where the log can't supply
@@ -108,10 +110,25 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 		return nil, err
 	}
 	found, err := gatherDifferences(a, b, q)
-	if err != nil {
-		return found, err
+	if err == nil {
+		found, err = doubtStarts(a, b, found)
 	}
-	return doubtStarts(a, b, found)
+	for i, d := range found {
+		if found[i].Contents = d.Values; d.Key == history.WholeKey && a.whole != nil && b.whole != nil {
+			if x, y := a.view(), b.view(); len(x) > 0 && len(y) > 0 {
+				found[i].Contents = [2]json.RawMessage{x, y}
+			}
+		}
+	}
+	return found, err
+}
+
+// view returns a whole state in a form that has paths, or nil. The difference stands without it.
+func (g *gatherer) view() []byte {
+	if g.point.replayer == nil || g.expandWhole() != nil {
+		return nil
+	}
+	return g.point.replayer.View(g.whole, g.values[history.WholeKey])
 }
 
 func gatherDifferences(a, b *gatherer, q StateQuery) (_ []Difference, err error) {
@@ -198,7 +215,7 @@ func differences(a, b *gatherer) (found []Difference) {
 		x, knownX := a.get(key)
 		y, knownY := b.get(key)
 		if knownX && knownY && !bytes.Equal(x, y) {
-			found = append(found, Difference{key, [2]json.RawMessage{raw(x), raw(y)}})
+			found = append(found, Difference{Key: key, Values: [2]json.RawMessage{raw(x), raw(y)}})
 		}
 	}
 	for key := range a.values {

@@ -2,10 +2,12 @@ package proof
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -34,7 +36,12 @@ type Difference struct {
 // Contents returns a value's key and its two sides. For the hashes of a whole state it returns no key, and those of the states that are known.
 func (k *Checker) Contents(value Value, mayReplay bool) (key string, expected, actual []byte) {
 	if value.Key == history.WholeKey && k.isWhole() {
-		return "", k.wholeState(value.Expected, mayReplay), k.wholeState(value.Actual, mayReplay)
+		expected, actual = k.wholeState(value.Expected, mayReplay), k.wholeState(value.Actual, mayReplay)
+		if mayReplay && len(expected) > 0 && len(actual) > 0 {
+			near := cmp.Or(k.at[1], k.at[0])
+			expected, actual = k.replayer.View(near, expected), k.replayer.View(near, actual)
+		}
+		return "", expected, actual
 	}
 	return value.Key, value.Expected, value.Actual
 }
@@ -91,14 +98,31 @@ func (k *Checker) wholeState(hash []byte, mayReplay bool) []byte {
 			}
 		}
 	}
-	for _, e := range k.at {
-		if !mayReplay || e == nil || e.Kind != history.Event || !e.Whole() || k.Kind == Drift {
+	records := slices.Concat(k.at[:], k.with[:])
+	if k.Kind == Drift { // only what was left before it is a replay's
+		records = nil
+		for _, at := range k.Left {
+			e, _ := ReadIfKept(k.room, at)
+			records = append(records, e)
+		}
+	}
+	for _, e := range records {
+		if !mayReplay || e == nil || e.Kind != history.Event || !e.Whole() {
 			continue
 		}
-		if after, err := k.Start(e).After(k.replayer, e); err == nil && bytes.Equal(after[history.WholeKey].Seen, hash) {
-			state, _, _ := k.replayer.State(after[history.WholeKey])
+		if left, err := k.stateLeftBy(e); err == nil && bytes.Equal(left.Seen, hash) {
+			state, _, _ := k.replayer.State(left)
 			return raw(state)
 		}
 	}
 	return nil
+}
+
+// stateLeftBy replays an event of whole states. A drift's claim begins after it.
+func (k *Checker) stateLeftBy(e *timeline.Entry) (replay.Value, error) {
+	if k.Kind == Drift {
+		return k.replayer.AfterKey(e, 0)
+	}
+	after, err := k.Start(e).After(k.replayer, e)
+	return after[history.WholeKey], err
 }
