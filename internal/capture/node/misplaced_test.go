@@ -125,7 +125,7 @@ func TestAnUndatedRunInTheWrongPlaceBlamesNobodyAndIsNoted(t *testing.T) {
 			if !restores {
 				return
 			}
-			const note = `the runs of replica "b" are in order by a clock that no node could check`
+			const note = `replica "b" was restarted, and only a clock that no node could check says which records came first`
 			for _, src := range []source.Source{r.reader, r.exported()} {
 				report := Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
 				Equal(r.T, "the report notes it", strings.Contains(strings.Join(report.Notes, "; "), note), true)

@@ -143,6 +143,6 @@ func TestADiffAtACutInsideAnUnheardRunSaysSo(t *testing.T) {
 		room, replayer := Must(timeline.Open(r.soon(), r.reader, "r")), replay.New(kv.Reducer{})
 		defer replayer.Close()
 		_, err := inspect.Match(room.Logs, replayer, source.Bound{})
-		Equal(r.T, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "an unheard run from position 2"), true)
+		Equal(r.T, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "no node has heard of, from position 2"), true)
 	})
 }

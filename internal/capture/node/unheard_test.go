@@ -195,7 +195,7 @@ func (r *rig) notesOn(src source.Source, until source.Bound) [2]string {
 }
 
 func unheardFrom(pos int) [2]string {
-	note := fmt.Sprintf(`replica "b" may have an unheard run from position %d`, pos)
+	note := fmt.Sprintf(`replica "b" may lack records, which no node has heard of, from position %d`, pos)
 	return [2]string{note, note}
 }
 

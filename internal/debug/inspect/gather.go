@@ -323,7 +323,7 @@ func (g *gatherer) shortfall() error {
 		return fmt.Errorf("%w, as the hash at position %d of replica %q shows, so the keys that no event has touched since are unknown", ErrDisproved, g.doubter.Pos, g.doubter.Replica)
 	}
 	if n := len(g.tears); n > 0 {
-		return fmt.Errorf("the keys that no event has touched since a run was sealed are unknown, until a check: %w", Lacking(g.tears[n-1:]))
+		return fmt.Errorf("the keys that no event has touched since the log was sealed are unknown, until a check: %w", Lacking(g.tears[n-1:]))
 	}
 	if life = g.life; life.Attached {
 		return fmt.Errorf("%w on replica %q, so the keys that no event has touched since are unknown", ErrLateStart, life.Log.Replica)

@@ -151,10 +151,10 @@ func runNotes(log *timeline.Log, first, last history.Pos, open bool) (notes []st
 		last = log.End + 1
 	}
 	if pos, why := log.Unheard(first, last); pos > 0 {
-		notes = append(notes, fmt.Sprintf("replica %q may have an unheard run from position %d: %s", log.Replica, pos, why))
+		notes = append(notes, fmt.Sprintf("replica %q may lack records, which no node has heard of, from position %d: %s", log.Replica, pos, why))
 	}
 	if log.Undated {
-		notes = append(notes, fmt.Sprintf("the runs of replica %q are in order by a clock that no node could check", log.Replica))
+		notes = append(notes, fmt.Sprintf("replica %q was restarted, and only a clock that no node could check says which records came first", log.Replica))
 	}
 	return notes
 }

@@ -19,7 +19,7 @@ func Kind(kind report.Kind, readings []report.Reading) string {
 		case report.OrLateStart:
 			words = append(words, "late start")
 		case report.OrUnheardRun:
-			words = append(words, "unheard run")
+			words = append(words, "missing records")
 		case report.OrSharedFault:
 			words = append(words, "others' fault")
 		default:
