@@ -187,7 +187,7 @@ func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) err
 		}
 	}
 	isRepeat := wrong[0] && !pair[0].Changed() || wrong[1] && !pair[1].Changed() // or else a fault that the values show
-	isKnown := func(found *finding.Finding) bool { // it is listed, or is part of an incident that is
+	isKnown := func(found *finding.Finding) bool {                               // it is listed, or is part of an incident that is
 		return found.ID == pair[0].ID && c.ruleFor(found) == nil && len(c.listed.Splits) > 0
 	}
 	isSuspected := c.listed.Suspect != nil && c.listed.Suspect.Split.ID != nil && *c.listed.Suspect.Split.ID == pair[0].ID
