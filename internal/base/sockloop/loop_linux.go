@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,7 @@ const Supported = true
 
 const (
 	// pace is the pause after a round, and so the most that the loop adds to a message's time.
-	pace = 10 * time.Millisecond
+	pace, hurriedPace = 10 * time.Millisecond, time.Millisecond
 	// idleMilliseconds is how soon a loop ends after its last socket.
 	idleMilliseconds = 1000
 	eventsInRound    = 1024
@@ -27,6 +28,33 @@ type Loop struct {
 	mu    sync.Mutex
 	epoll int
 	conns map[int32]*conn // by descriptor; nil while it doesn't run
+
+	hurrying atomic.Int64
+	pause    *time.Timer // the last one
+}
+
+// Hurry shortens the pauses until end is called, since a person waits for some socket's next message.
+func (l *Loop) Hurry() (end func()) {
+	if l.hurrying.Add(1) == 1 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.pause != nil {
+			l.pause.Reset(0)
+		}
+	}
+	return func() { l.hurrying.Add(-1) }
+}
+
+func (l *Loop) rest() {
+	l.mu.Lock()
+	length := pace
+	if l.hurrying.Load() > 0 {
+		length = hurriedPace
+	}
+	pause := time.NewTimer(length)
+	l.pause = pause
+	l.mu.Unlock()
+	<-pause.C
 }
 
 // Take moves a socket from Go's poller to the loop, and closes it when the context ends.
@@ -90,7 +118,7 @@ func (l *Loop) run(epoll int) {
 			return
 		}
 		if n < len(events) {
-			time.Sleep(pace)
+			l.rest()
 		}
 	}
 }

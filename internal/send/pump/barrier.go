@@ -19,9 +19,10 @@ type barrier struct {
 	waits  []awaited // nil until it is raised
 	passed chan struct{}
 
-	// While the nodes shed, a vouch that a reader waits for comes as soon as the promoted logs are saved.
-	urged    []awaited
-	relieved chan struct{}
+	// A vouch that a reader waits for comes as soon as that one's logs are saved: see summons.go.
+	isAwaited bool
+	urged     []awaited
+	relieved  chan struct{}
 }
 
 type awaited struct {
@@ -33,7 +34,7 @@ type awaited struct {
 // newBarrier marks all that was accepted before the call. Its cost grows with
 // the logs that have work left, not with idle ones.
 func (p *pump) newBarrier(ctx context.Context, flush bool, before func(), checks ...protocol.RoomDigest) *barrier {
-	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{}), relieved: make(chan struct{})}
+	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{}), relieved: make(chan struct{}, 1)}
 	raise := func() {
 		if flush || !p.recorder.missed.Load() {
 			p.raise(b)
@@ -62,9 +63,8 @@ func (p *pump) vouchBarrier(ctx context.Context, awaited bool, checks []protocol
 			p.awaitedUntil = time.Now().Add(awaitedFor)
 		}
 	}, checks...)
-	relieved := b.relieved
 	return func(patience time.Duration) ([]cluster.Partition, error) {
-		answer := make(chan []cluster.Partition, 2)
+		answer, relieved := make(chan []cluster.Partition, 2), b.relieved
 		for impatient := time.After(patience); ; {
 			select {
 			case <-b.passed:
@@ -149,9 +149,9 @@ func (p *pump) raise(b *barrier) {
 		}
 	}
 	p.barriers = append(p.barriers, b)
-	if time.Now().Before(p.awaitedUntil) {
-		p.urge(b)
-	}
+	now := time.Now()
+	b.isAwaited = now.Before(p.awaitedUntil)
+	p.urge(b, now)
 }
 
 func (p *pump) flushing() bool {

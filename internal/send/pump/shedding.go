@@ -1,7 +1,6 @@
 package pump
 
 import (
-	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -40,29 +39,6 @@ func (p *pump) shedding(now time.Time) protocol.Shedding {
 
 // yields reports whether logs may wait. A full spool would hold up a host that waits for room, and with it all its rooms. Any other would lose records.
 func (r *Recorder) yields() bool { return !r.options.WaitWhenFull && !r.spool.IsTight() }
-
-// urge has the promoted logs saved at once that a reader's barrier waits for.
-func (p *pump) urge(b *barrier) {
-	s := p.shedding(time.Now())
-	for _, w := range b.waits {
-		if s.Promotes(w.partition) && !b.isPast(&w) {
-			b.urged, p.hurry = append(b.urged, w), true
-		}
-	}
-}
-
-// relieve takes each of their further steps at once too, and tells the barrier's vouch when they are done.
-func (p *pump) relieve(b *barrier) {
-	if len(b.urged) == 0 {
-		return
-	}
-	if b.urged = slices.DeleteFunc(b.urged, func(w awaited) bool { return b.isPast(&w) }); len(b.urged) == 0 {
-		close(b.relieved)
-	}
-	if slices.ContainsFunc(b.urged, func(w awaited) bool { return w.writer.listed }) {
-		p.urgedDue = true
-	}
-}
 
 // isShed reports whether a run is to take no step for now. Its opening waits too: the run
 // before it may not have closed, and an opening that can't go on from a close costs far more.

@@ -187,6 +187,9 @@ func (r *Roll) Poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 		}()
 	}
 	s.announce()
+	if request.Partition != nil && isUrgent(ctx) {
+		r.summoner.summon(s.caller, *request.Partition)
+	}
 	patience := pokeConnected
 	if request.Partition != nil {
 		patience = protocol.MaxLag // it must also save all that it has, which may take that long
