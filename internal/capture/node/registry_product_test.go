@@ -22,9 +22,10 @@ import (
 // product is the host of room r.
 type product struct {
 	*rig
-	table    *table.Table // its registry
-	members  []string
-	unclosed *recorder.Log // that a replica has left behind
+	table     *table.Table // its registry
+	members   []string
+	unclosed  *recorder.Log // that a replica has left behind
+	isCrowded bool
 }
 
 func withProduct(t *testing.T, play func(*product)) {
@@ -46,6 +47,18 @@ func (p *product) hostWith(options recorder.Options) *recorder.Recorder {
 	p.Cleanup(func() { crash(rec) })
 	time.Sleep(time.Second)
 	return rec
+}
+
+// crowd makes it a large fleet, whose verdicts are asked for as a person's questions.
+func (p *product) crowd() {
+	for i := range 33 {
+		options := recorder.Options{Name: fmt.Sprint("bystander ", i), Registry: p.table, Spool: p.TempDir()}
+		config := Must(p.admin.Authority.Issue(options.Name, cluster.RoleRecorder, p.admin.Map))
+		rec := Must(hook.Open(uplink.Cluster(config, p.dialer(options.Name)), options))
+		p.Cleanup(func() { crash(rec) })
+	}
+	p.isCrowded = true
+	time.Sleep(3 * time.Second)
 }
 
 // stored is a snapshot of a counter to which each event adds one.
@@ -93,7 +106,11 @@ func (s *tenure) apply(n, excess int) {
 
 func (p *product) ask(src source.Source, q verdict.Query) string {
 	q.Room, q.Reducer = "r", kv.Reducer{}
-	answer, err := verdict.Bisect(p.soon(), src, q)
+	ctx := p.soon()
+	if p.isCrowded {
+		ctx = source.ForQuestion(ctx, nil)
+	}
+	answer, err := verdict.Bisect(ctx, src, q)
 	if err != nil {
 		return "error"
 	} else if c := answer.Culprit; c != nil {

@@ -25,11 +25,21 @@ var (
 // heard, and one is cut off midway. No answer may change once they are back, and none may be refused for them if they held nothing
 // and the registry is sound. It may be slow, down, made anew, or given to only some servers.
 func TestARegisteredAnswerIsGivenAgainAfterTheCuts(t *testing.T) {
-	for i := range *registryCount {
+	playSchedules(t, *registryCount, func(*product) {})
+}
+
+// In a large fleet a question reads the registry while it judges, and flushes no recorder twice.
+func TestAnEarlyRollCallChangesNoAnswerAfterTheCuts(t *testing.T) {
+	playSchedules(t, *registryCount/4, (*product).crowd)
+}
+
+func playSchedules(t *testing.T, count uint64, prepare func(*product)) {
+	for i := range count {
 		seed := *registryFrom + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			withProduct(t, func(p *product) {
+				prepare(p)
 				r, dice := p.rig, rand.New(rand.NewPCG(seed, 1))
 				midway := source.Bound{Time: time.Now().Add(16 * time.Second)}
 				servers, touched, story := p.wander(dice)

@@ -34,6 +34,11 @@ var (
 // holdersAmong returns those of some unheard recorders that have a run of a room open on the nodes. The rest had saved
 // all that they had for it at the call. If that can't be proved, it fails.
 func (c *Client) holdersAmong(ctx context.Context, room string, unheard []protocol.Enrolled) ([]protocol.Session, error) {
+	return c.holdersIn(ctx, room, unheard, func() (*view, error) { return c.lookForRuns(ctx, room) })
+}
+
+// holdersIn is holdersAmong, given a way to take a view with all that is saved.
+func (c *Client) holdersIn(ctx context.Context, room string, unheard []protocol.Enrolled, look func() (*view, error)) ([]protocol.Session, error) {
 	registries := registriesOf(unheard)
 	if slices.Contains(registries, 0) {
 		return nil, errUnregistered
@@ -46,7 +51,7 @@ func (c *Client) holdersAmong(ctx context.Context, room string, unheard []protoc
 		}
 		rows = append(rows, more...)
 	}
-	v, err := c.lookForRuns(ctx, room) // only now, since a row goes once the nodes have its run
+	v, err := look() // only now, since a row goes once the nodes have its run
 	if err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(v.writeOffs, func(w protocol.WriteOff) bool { return w.Restored }) {

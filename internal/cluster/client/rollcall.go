@@ -38,7 +38,7 @@ func (c *rollCall) addReply(reply protocol.RollReply) {
 // CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
 func (c *Client) CallRoll(ctx context.Context, room string) error {
 	waited := source.Waited(ctx)
-	defer source.Await(ctx, awaitedRoll)()
+	defer source.Await(ctx, source.AwaitedRoll)()
 	if waited == 0 {
 		return c.callRoll(ctx, room)
 	}
@@ -62,8 +62,6 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 
 // rollOvertime lets a call at the very end of a question's wait give a frozen recorder its half second.
 const rollOvertime = 600 * time.Millisecond
-
-const awaitedRoll = "all recorders to answer a roll call, since one may hold records of this room"
 
 func (c *Client) callRoll(ctx context.Context, room string) error {
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {

@@ -14,6 +14,7 @@ const unremarkable = 500 * time.Millisecond
 type waits struct {
 	tell   func(awaited string)
 	inVain sync.Map // as a set
+	notes  sync.Map // see OfQuestion
 
 	mu       sync.Mutex
 	total    time.Duration // before since
@@ -41,6 +42,16 @@ func ForQuestion(ctx context.Context, tell func(awaited string)) context.Context
 
 // IsForQuestion reports whether a context comes from ForQuestion.
 func IsForQuestion(ctx context.Context) bool { return ctx.Value(waitsKey{}) != nil }
+
+// OfQuestion returns the T that a question keeps under a comparable key, and that starts as the zero one. Outside of a question it returns nil.
+func OfQuestion[T any](ctx context.Context, key any) *T {
+	w, inQuestion := ctx.Value(waitsKey{}).(*waits)
+	if !inQuestion {
+		return nil
+	}
+	note, _ := w.notes.LoadOrStore(key, new(T))
+	return note.(*T)
+}
 
 // Waited returns how long the question has waited so far. Outside of one, that is zero.
 func Waited(ctx context.Context) time.Duration {
