@@ -143,6 +143,9 @@ func (w *world) checkEveryRoom(when string) {
 		}
 		if whole && w.forkHasSurfaced(ctx, nodes, r, report) {
 			w.demandForksInReads(ctx, src, r, report, when)
+		} else if until, lost := w.lacksOnlyLostRuns(r, report); whole && lost {
+			asked = time.Now()
+			w.demandVerdict(r.name, r.began(), w.ask(ctx, src, r, verdict.Query{Until: until}), asked, when)
 		} else if whole {
 			w.demandVerdict(r.name, r.began(), report, asked, when)
 		}
@@ -191,6 +194,29 @@ func (w *world) writeOffHarmedSpools(ctx context.Context, nodes *client.Client) 
 	absent, _ := nodes.Absent(ctx, 0) // a failure shows as a refusal
 	dead := slices.DeleteFunc(absent, func(e protocol.Enrolled) bool { return !slices.Contains(harmed, life{e.About.Name, e.About.Since}) })
 	w.note("writing off %d recorders: %v", len(dead), nodes.Excuse(ctx, dead))
+}
+
+// lacksOnlyLostRuns reports whether a refusal is for just the runs that followed some closes, and were lost with their spools before
+// any node heard of them. An agreement would cover records that nobody compared. It returns the earliest of those closes, up to which a verdict is due.
+func (w *world) lacksOnlyLostRuns(r *room, answer *report.Report) (until verdict.Bound, only bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if answer == nil || answer.Reason != source.Unflushed {
+		return until, false
+	}
+	for _, m := range answer.Missing {
+		l := r.logs[slices.Index(r.replicas, m.Replica)]
+		followsClose := m.To == nil && m.From > 1 && slices.Contains(l.closedAt, m.From-1)
+		wasAccepted := l.lowest(m.From, l.end(), func(e *entry) bool { return e.accepted }) > 0
+		isOwed := l.lowest(m.From, l.end(), func(e *entry) bool { return e.owed }) > 0
+		if !followsClose || !wasAccepted || isOwed {
+			return until, false
+		}
+		if until.IsZero() || m.From-1 < until.Pos {
+			until = verdict.Bound{Replica: m.Replica, Pos: m.From - 1}
+		}
+	}
+	return until, !until.IsZero()
 }
 
 // checkOwed looks for all that a recorder accepted and had no excuse to lose, and reports whether the log is whole.

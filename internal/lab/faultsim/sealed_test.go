@@ -11,11 +11,17 @@ import (
 // checkSeals demands that no agreement rests on a sealed log, nor a split whose ancestors that lacks.
 // It reports whether a refusal is for just such logs' unknown ends.
 // One with a suspect may leave out those that have its ancestors, and no others. It is needless if all have got past the suspect.
+// A sealed log that has wholly expired counts only while another retains an event that it lacks.
 func (w *world) checkSeals(r *room, answer *report.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	named := func(log report.Log) bool {
+		return slices.ContainsFunc(answer.Missing, func(m report.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
+	}
 	sealed := slices.DeleteFunc(slices.Clone(answer.Logs), func(log report.Log) bool {
-		return !log.Sealed || !r.logs[slices.Index(r.replicas, log.Replica)].sealed || log.From > max(log.To, 1)
+		hasExpired := log.From > max(log.To, 1)
+		stillCounts := (named(log) || answer.Outcome == report.Agree) && r.retainsMoreThan(log, answer.Logs)
+		return !log.Sealed || !r.logs[slices.Index(r.replicas, log.Replica)].sealed || hasExpired && !stillCounts
 	})
 	if len(sealed) > 0 && answer.Outcome == report.Agree {
 		w.violate(promise4, "%s agrees, though the log of %s is sealed", r.name, sealed[0].Replica)
@@ -27,9 +33,6 @@ func (w *world) checkSeals(r *room, answer *report.Report) bool {
 	}
 	if answer.Suspect != nil && !slices.ContainsFunc(sealed, func(log report.Log) bool { return !r.hasAllThrough(answer.Suspect, log) }) {
 		return false
-	}
-	named := func(log report.Log) bool {
-		return slices.ContainsFunc(answer.Missing, func(m report.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
 	}
 	due := slices.DeleteFunc(sealed, func(log report.Log) bool { return !named(log) && r.hasAncestorsOf(answer.Suspect, log) })
 	return answer.Reason == source.Gap && len(due) > 0 && len(due) == len(answer.Missing) && !slices.ContainsFunc(due, func(log report.Log) bool { return !named(log) })
@@ -56,5 +59,14 @@ func (r *room) hasAncestorsOf(split *report.Culprit, log report.Log) bool {
 	return !lacks(history.ID{Origin: split.ID.Origin, Seq: split.ID.Seq - 1}) && !slices.ContainsFunc(r.logs, func(l *ledger) bool {
 		pos := l.places[*split.ID]
 		return pos > 0 && slices.ContainsFunc(l.entries[pos-1].record.Parents, lacks)
+	})
+}
+
+// retainsMoreThan reports whether one of some logs retains an event that another ends before.
+func (r *room) retainsMoreThan(short report.Log, logs []report.Log) bool {
+	own := r.logs[slices.Index(r.replicas, short.Replica)]
+	return slices.ContainsFunc(logs, func(log report.Log) bool {
+		retained := r.logs[slices.Index(r.replicas, log.Replica)].entries[min(max(log.From, 1)-1, log.To):log.To]
+		return slices.ContainsFunc(retained, func(e entry) bool { return own.places[e.record.ID] > short.To })
 	})
 }
