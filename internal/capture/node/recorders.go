@@ -68,7 +68,10 @@ func (n *Node) poke(ctx context.Context, from *wire.Session, request protocol.Po
 	return n.roll.Poke(ctx, from, request)
 }
 
-func (n *Node) readRegistry(ctx context.Context, _ *wire.Session, query protocol.RegistryQuery) ([]protocol.Row, error) {
+func (n *Node) readRegistry(ctx context.Context, from *wire.Session, query protocol.RegistryQuery) ([]protocol.Row, error) {
+	if classOf(from) == schedule.Page {
+		ctx = liveness.Urgent(ctx)
+	}
 	return n.roll.ReadRegistry(ctx, n.cluster, query)
 }
 

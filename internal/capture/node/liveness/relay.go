@@ -35,7 +35,7 @@ type relay struct {
 // offer is a recorder's call that waits for one question. It makes the next once it has answered, so one that is stuck takes no second.
 type offer struct {
 	registry protocol.RegistryID
-	prefix   cluster.Prefix
+	from     *wire.Session
 	taken    chan *question
 }
 
@@ -52,7 +52,7 @@ type answer struct {
 }
 
 func (o *offer) fits(q *question) bool {
-	return o.registry == q.Registry && (q.Room == "" || o.prefix.Covers(q.Room))
+	return o.registry == q.Registry && (q.Room == "" || o.from.Prefix.Covers(q.Room))
 }
 
 func (r *relay) register(server *wire.Server) {
@@ -65,7 +65,9 @@ func (r *relay) read(ctx context.Context, query protocol.RegistryQuery) (none an
 	defer r.withdraw(q)
 	failure := errNobodyReads
 	for try := range mostRelayed {
-		r.pose(q)
+		if to := r.pose(q); to != nil && isUrgent(ctx) {
+			defer to.Prefer()()
+		}
 		select {
 		case told := <-q.answers:
 			if told.Failure == "" {
@@ -80,8 +82,8 @@ func (r *relay) read(ctx context.Context, query protocol.RegistryQuery) (none an
 	return none, failure
 }
 
-// pose gives a question to the newest offer that fits, whose recorder is the likeliest to be well, or else to the next.
-func (r *relay) pose(q *question) {
+// pose gives a question to the newest offer that fits, whose recorder is the likeliest to be well, and returns its connection. Or else the next offer gets it.
+func (r *relay) pose(q *question) *wire.Session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.open[q.serial] = q
@@ -89,12 +91,13 @@ func (r *relay) pose(q *question) {
 		if o.fits(q) {
 			r.offers = slices.Delete(r.offers, i, i+1)
 			o.taken <- q
-			return
+			return o.from
 		}
 	}
 	if !slices.Contains(r.waiting, q) {
 		r.waiting = append(r.waiting, q)
 	}
+	return nil
 }
 
 func (r *relay) withdraw(q *question) {
@@ -105,7 +108,7 @@ func (r *relay) withdraw(q *question) {
 }
 
 func (r *relay) offer(ctx context.Context, from *wire.Session, registry protocol.RegistryID) (none protocol.RegistryQuestion, _ error) {
-	own := &offer{registry, from.Prefix, make(chan *question, 1)}
+	own := &offer{registry, from, make(chan *question, 1)}
 	r.mu.Lock()
 	if i := slices.IndexFunc(r.waiting, own.fits); i >= 0 {
 		own.taken <- r.waiting[i]
