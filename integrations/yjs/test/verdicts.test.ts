@@ -48,6 +48,21 @@ test("two writers that share a client id give their two events", async () => {
   assert.match(runWithReducer("diff", "shared", "a", "b", ...local("shared")).stdout, /map\.title.*"from b".*"from a"/);
 });
 
+test("the hashes of a page lead to its split, and those from before it to none", async () => {
+  const pages: string[][] = [];
+  await verdictOn("paged", (recorder) => {
+    const members = join(recorder, "paged", [7, 7]);
+    const page = () => pages.push(members.flatMap(({ replica }) => ["--hash", replica.forPage()]));
+    page();
+    for (const [i, { doc }] of members.entries()) doc.getMap("map").set("title", `from ${i}`);
+    settle(members);
+    page();
+  });
+  const [before, after] = pages.map((hashes) => bisect("paged", local("paged"), ...hashes));
+  assert.equal(before?.outcome, "agree", JSON.stringify(before));
+  assert.equal(after?.culprit?.kind, "order", JSON.stringify(after));
+});
+
 /** Brings a document up to date with another, as a provider does. */
 function sync(from: Y.Doc, to: Y.Doc, origin: string): void {
   const [question, answer] = [encoding.createEncoder(), encoding.createEncoder()];
