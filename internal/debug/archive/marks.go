@@ -8,9 +8,6 @@ import (
 	"sort"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
-	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/format/frame"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -77,37 +74,4 @@ func (f *File) Mark(_ context.Context, room, key string, atLeast uint64) (source
 		}
 	}
 	return source.Mark{}, err
-}
-
-// CollectMarks fetches the sweeper's work on a room, for a Plan. Call it before
-// asking for the plan's Head, or the marks may rest on records that the file lacks.
-func CollectMarks(ctx context.Context, src source.Source, room string) ([]source.Mark, error) {
-	// The sweeper moves on, so the book must be the very one that listed the rest.
-	book := &lastMark{Source: src}
-	refs, err := marks.Keys(ctx, book, room)
-	if err != nil || len(refs) == 0 {
-		return nil, err
-	}
-	collected := make([]source.Mark, len(refs))
-	collected[0] = book.mark
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fetchers)
-	for i, ref := range refs[1:] {
-		group.Go(func() (err error) {
-			collected[i+1], err = src.Mark(ctx, room, ref.Key, ref.Version)
-			return err
-		})
-	}
-	return collected, group.Wait()
-}
-
-// lastMark remembers the last mark that was read through it.
-type lastMark struct {
-	source.Source
-	mark source.Mark
-}
-
-func (s *lastMark) Mark(ctx context.Context, room, key string, atLeast uint64) (_ source.Mark, err error) {
-	s.mark, err = s.Source.Mark(ctx, room, key, atLeast)
-	return s.mark, err
 }

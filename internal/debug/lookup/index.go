@@ -12,6 +12,7 @@ package lookup
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 )
@@ -83,6 +84,14 @@ func (x *Index) Expire(expired history.Pos, shelf Shelf) {
 		x.retire(old)
 		x.deleteRetired(shelf)
 	}
+}
+
+// KeepRecent forgets the first runs, whose records are all older than the newest by some time, and deletes nothing. It returns where they end.
+func (x *Index) KeepRecent(recent time.Duration) (through history.Pos) {
+	for len(x.Runs) > 1 && time.Unix(0, x.Runs[len(x.Runs)-1].Earliest).Sub(time.Unix(0, x.Runs[0].Latest)) > recent {
+		through, x.Runs = x.end(x.Runs[0]), x.Runs[1:]
+	}
+	return through
 }
 
 // stored is a run or a list.

@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/debug/visit"
@@ -256,7 +257,7 @@ func export(ctx context.Context, src source.Source) (*archive.File, error) {
 	}
 	defer os.RemoveAll(dir)
 	plan, path := archive.Plan{Room: roomName}, filepath.Join(dir, "room")
-	if plan.Marks, err = archive.CollectMarks(ctx, src, roomName); err != nil {
+	if plan.Marks, err = marks.Copy(ctx, src, roomName, time.Second); err != nil {
 		return nil, err
 	}
 	if plan.Head, err = src.Head(ctx, roomName); err != nil {
