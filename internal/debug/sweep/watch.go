@@ -237,6 +237,7 @@ func (s *Sweeper) briefOn(r *room) (brief visit.Brief) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	brief.Sparing = s.streaming
 	brief.InDoubt = !r.doubted.IsZero() && !s.files[r.name].isTroubled()
 	if isVouchedFor := w != nil && w == r.watch && w.room != nil && r.debts == 0 && s.leavesToStream(r); isVouchedFor {
 		brief.Calm = w.room.Ends()

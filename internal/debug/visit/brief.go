@@ -9,6 +9,8 @@ import (
 type Brief struct {
 	// InDoubt asks for a listing even if the pass has found nothing so far, so that one visit can settle the matter.
 	InDoubt bool
+	// Sparing says that the sweeper has many rooms. One that has a listed split, and goes on, then gets no listing until the last is stale.
+	Sparing bool
 	// Calm is how far the logs are known to hold no split. The reducer has reproduced what differs there, and isn't asked again.
 	Calm []calm.End
 }
