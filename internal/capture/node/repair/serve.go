@@ -149,9 +149,17 @@ func (s *server) check(ctx context.Context, _ *wire.Session, parts []protocol.Pa
 	return holdings.CoverageOf(blocks).Leaves(parts[reply.Answered:]), nil
 }
 
+// gateForLists is for the calls that name no haste. One is needed only if some node doesn't vote.
+func (s *server) gateForLists() schedule.Gate {
+	if s.standing.IsDispensable(s.view.Map()) {
+		return s.schedule.Reading(schedule.Mend)
+	}
+	return s.schedule.Reading(schedule.CatchUp)
+}
+
 func (s *server) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
 	budget := calls.ReplyBytes
-	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.CatchUp), rooms, func(room string) error {
+	err = schedule.InSteps(ctx, s.gateForLists(), rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}
@@ -172,7 +180,7 @@ func (s *server) floors(ctx context.Context, _ *wire.Session, rooms []string) (r
 // listMarks answers for as many of the rooms, from the first on, as fit in a reply.
 func (s *server) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
 	budget := calls.ReplyBytes
-	err = schedule.InSteps(ctx, s.schedule.Reading(schedule.CatchUp), rooms, func(room string) error {
+	err = schedule.InSteps(ctx, s.gateForLists(), rooms, func(room string) error {
 		if budget <= 0 {
 			return nil
 		}
