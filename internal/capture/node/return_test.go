@@ -73,3 +73,17 @@ func TestLoadsStopHurryingNodesThatLoseToTheRegistry(t *testing.T) {
 		}
 	})
 }
+
+func TestAClosedRunEndsWithACheckpoint(t *testing.T) {
+	withProduct(t, func(p *product) {
+		a := p.load(p.host("home"), "a", firstStored)
+		time.Sleep(time.Second)
+		a.apply(2, 0)
+		time.Sleep(time.Millisecond) // so that the next round is a while off
+		a.apply(3, 0)
+		a.unload()
+		time.Sleep(time.Second)
+		end := Must(p.reader.Head(p.soon(), "r")).Logs[0].End
+		Equal(p.T, "the last checkpoint", Must(p.reader.Checkpoint(p.soon(), "r", "a", end)).Pos, end)
+	})
+}

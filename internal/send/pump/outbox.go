@@ -63,6 +63,11 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
 	// The next opening then needn't look further back, nor a node that expires the run, if the record before it lies elsewhere.
 	lapped = lapped || (!w.wrote && w.base.Pos > 0)
+	checkpoint := func() {
+		w.checkpointed, lapped = now, false
+		c := progress.Checkpoint(history.ChainHash{})
+		run.Checkpoints, size = append(run.Checkpoints, c), size+bytesOfCheckpoint+len(c.Cut)
+	}
 	w.jumps, w.large = false, false
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
@@ -85,9 +90,7 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 		}
 		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
 		if !w.lacksTail && (progress.CheckpointDue(&r.record, interval) || lapped) {
-			w.checkpointed, lapped = now, false
-			checkpoint := progress.Checkpoint(history.ChainHash{})
-			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
+			checkpoint()
 		}
 		if w.recall != nil {
 			w.recall.note(pos, protocol.DigestOf(content))
@@ -99,11 +102,27 @@ func (w *writer) fill(b *batch, r *reader, maxBytes int) (added bool) {
 	if len(b.contents) == first {
 		return false
 	}
+	hasLast := len(run.Checkpoints) > 0 && run.Checkpoints[len(run.Checkpoints)-1].Pos == progress.Pos
+	if !hasLast && w.wantsLastCheckpoint() {
+		checkpoint()
+	}
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
 	b.receipts = append(b.receipts, receipt{from: w, sent: &w.sent, first: run.First, pos: run.Last(), lastTag: w.lastTag, offset: w.unread, bytes: size, restore: restore})
 	return true
+}
+
+// wantsLastCheckpoint reports whether all is read of a run that a server has closed, and may soon open again. With a
+// checkpoint at its end, no node has to read and spell out its last records for a run that opens before it has its restore.
+func (w *writer) wantsLastCheckpoint() bool {
+	l := w.log
+	if w.lacksTail || w.told.numbered || l.recorder.options.Input == Complete {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ending == closed && w.unread == l.queue.End()
 }
 
 func (w *writer) returned(err error) {
