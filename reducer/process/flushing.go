@@ -18,10 +18,11 @@ const (
 // One that holds its answers back looks just like one that is slow. Closing its input is always safe, but
 // costs a process. So a trial waits longer than any closed copy has taken, which a command that flushes passes.
 type flushing struct {
-	trusted  bool          // it has answered with its input open, and not run out of patience since
-	longest  time.Duration // from the closing of an input to the answer
-	requests int           // since it was last trusted
-	trialAt  int           // the request from which trials are due
+	trusted    bool          // it has answered with its input open, and not run out of patience since
+	hasFlushed bool          // it has ever been trusted
+	longest    time.Duration // from the closing of an input to the answer
+	requests   int           // since it was last trusted
+	trialAt    int           // the request from which trials are due
 }
 
 // patience is how long to wait for one answer.
@@ -47,7 +48,7 @@ func (f *flushing) next(timeout time.Duration) patience {
 // note takes in how a copy answered.
 func (f *flushing) note(c *child, waited patience) {
 	if !c.spent {
-		f.trusted, f.requests, f.trialAt = true, 0, 0
+		f.trusted, f.hasFlushed, f.requests, f.trialAt = true, true, 0, 0
 		return
 	}
 	f.longest = max(f.longest, c.afterClosing)
@@ -58,5 +59,7 @@ func (f *flushing) note(c *child, waited patience) {
 	}
 }
 
-// absent reports whether it is plain by now that the command doesn't flush.
-func (f *flushing) absent() bool { return f.requests > unflushedAfter && f.requests < f.trialAt }
+// absent reports whether it is plain by now that the command doesn't flush. One that has flushed is only slow at times.
+func (f *flushing) absent() bool {
+	return !f.hasFlushed && f.requests > unflushedAfter && f.requests < f.trialAt
+}

@@ -216,6 +216,16 @@ test("compare reproduces random rooms under the build that wrote them", async ()
   assert.deepEqual(JSON.parse(room.run("compare", "--json", "--reducer-cmd", "node board.js").stdout), { room: "own build", outcome: "reproduced" });
 });
 
+test("a load may have a build of its own, which later events don't take", async () => {
+  const room = newRoom("mend");
+  let state = newRoot(1);
+  const log = new ImmutableLog(room.recorder, { room: "mend", replica: "a", build: "v3", keys, state: () => state });
+  log.restore({ cut: {} }, { build: "mend" });
+  state = log.reduce(state, { id: "x:1", payload: actions.vote("c0") }, toolkit);
+  await room.recorder.close();
+  assert.deepEqual(room.run("cat", "a").stdout.match(/(?<="reducer":")[^"]*/g)?.slice(0, 3), ["v3", "mend", "v3"]);
+});
+
 test("own hashes are recorded, and show state that the keys lack", async () => {
   const room = newRoom("own hashes");
   for (const [replica, hidden] of Object.entries({ a: "", b: "!" })) {

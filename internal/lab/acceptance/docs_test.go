@@ -74,8 +74,9 @@ func prepare(t *testing.T, name, dir string) (exchanges []exchange) {
 	return exchanges
 }
 
-// glimpse is what bisect prints once it has waited a tenth of a second, as it may on a busy machine.
-var glimpse = regexp.MustCompile(`(?m)^so far, unless what is on its way clears it: .*\n`)
+// glimpse is what only a busy machine brings out: bisect's first sight once it has waited a tenth of a second,
+// and the advice for a reducer command that is so slow to start that it seems not to flush.
+var glimpse = regexp.MustCompile(`(?m)^(so far, unless what is on its way clears it: |note: ".*" answers only when its input ends).*\n`)
 
 // converse runs the commands, and returns what each printed on either stream.
 func converse(t *testing.T, dir string, exchanges []exchange) []string {
