@@ -14,7 +14,17 @@ After a buggy rollout, an adopter's ten rooms were all wrong on every replica. F
 | 5,000 rooms in a folder, one run | 2,000,000 | 2,016,000 | 10.9 s | 32 s | 590 MB |
 | 2,000 rooms on three nodes that share those cores, a Python command, one run | 240,000 | 480,000 | 8.3 s | 13 s | |
 
-The target was two million events a second on 16 cores. The first row gives 0.85 million on four, and it wasn't run on 16. There 42% is decoding, 34% replays, 10% the table's cache misses and 8% fingerprints. Small rooms miss the target: a third of the second row is opening the folder's files.
+In the first row 42% is decoding, 34% replays, 10% the table's cache misses and 8% fingerprints. A third of the second was opening the folder's files.
+
+The target was two million events a second on 16 cores. Three changes followed. A folder opens its file once a call, checks a room outside its lock and keeps many rooms' views: on four busy cores that alone took the second row from 19 s to 8. A log's last window is read past the cache too, so a small room's blocks are decoded once. And each room has a table of its own size. Those two were expected to gain a third, and gained next to nothing:
+
+| Million events a second, on 16 quiet cores, three runs | Before | After |
+| --- | --- | --- |
+| One room in a folder | 2.17 to 2.44 | 2.13 to 2.44 |
+| 5,000 rooms in a folder | 0.26 to 0.27 | 0.64 to 0.66 |
+| 20,000 rooms on three nodes | 1.39 to 1.47 | 1.44 to 1.49 |
+
+**Small rooms still miss the target.** On the cluster an event takes 8.6 µs of the command's CPU, for three records and 1.5 replays, since crossed events have several records. In the folder a block holds about four events, and a third of the time is reading the catalog on one core.
 
 **Which event is first?** Each log's first difference isn't enough: a later one there may be the ancestor of another log's first. Keeping all differences takes unbounded memory. But an origin's events descend from each other, so one for each origin is enough, and its later events need no replay. That also makes a wrong reducer cheap.
 

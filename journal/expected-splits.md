@@ -15,7 +15,7 @@ One added field sent 30 pages for ten rooms, and put the sweepers minutes behind
 
 Only the last was built. It left two holes, both found by tests:
 
-- **Masking.** With one build's reducer, a fault on the other build's peer makes both records wrong from different inputs, which the judge takes as shared. So a listing holds the values of such keys against each other, and posts a suspect if they differ elsewhere. A masked fault that heals between two listings is missed. With each build's reducer nothing is masked.
+- **Masking.** With one build's reducer, a fault on the other build's peer makes both records wrong from different inputs, which the judge takes as shared. So a listing holds the values of such keys against each other, and posts a suspect if they differ elsewhere. That missed [a fault that healed between two listings](bugs/expected-split-masks-a-fault-that-heals.md), so each event's records are now compared as well. With each build's reducer nothing is masked.
 - **A rule that excused too much.** Two old replicas may differ by what a new one left, so at first any difference of their inputs at the path let a rule apply. An expectation of `*` for a build that had never run then silenced a real fault. Now that build must have begun the incident.
 
 An expectation goes on explaining the records from before its end. Otherwise its end would page every room at once.
@@ -46,6 +46,25 @@ On a cluster that shared four cores with its load, 2,000 rooms all split on purp
 | Replays an event | Next to none | 2.2 | 3.2 |
 | Sweepers' CPU an event, without the reducer's | 12 µs | 145 µs | 190 µs |
 
-**That misses the target** of a whole fleet. 250,000 events a second would take about 35 cores of sweepers, and it wasn't run. A room that lists anything leaves the stream for visits, at 3 ms each, and stays so until its replicas are equal again.
+That missed the target: 250,000 events a second would take about 35 cores of sweepers. A room that listed anything left the stream for visits, at 3 ms each.
 
-Comparing the stream's values without the expected path would make detection cheap. But exact marks need those replays sooner or later, so it would only put the work off. The way on is marks of the sweeper's own for such rooms, which `bisect` passes over.
+## Keeping such rooms in the stream
+
+The stream now hashes values without the expected paths, from when a rule's build runs beside another until the logs are equal again. So a rule for a build that never ran hides nothing. What lies at the path is still compared between logs of one build that have once held the same value there: a tag goes from each value to the next.
+
+With `tools/rollout`, 2,000 rooms at 4,000 events a second and a Go command for both builds, on four shared cores:
+
+| | Sweeper's CPU an event | Lag |
+| --- | --- | --- |
+| Before the deploy | 6.5 µs | 8 s |
+| All rooms split as expected | 10 to 12 µs | 10 s |
+
+The deploy itself took 1.3 visits and 7 ms a room. All 2,000 were listed as expected, and four planted faults within 3 to 11 s.
+
+What went wrong on the way:
+
+- **A visit every five minutes**, as any listed room gets to renew its report, was kept at first. All 2,000 came due together, took 20 s of CPU in each 20 s, and grew the sweeper to 5.9 GB. The report is now renewed with no visit.
+- **Batches were expected to make visits cheap.** One visit for 600 events still takes 95 µs an event, two fifths of it clearing fresh memory, since each event is a split to judge and store.
+- A term of zero in a tag's sum met the key's own point whenever a key was absent. The unit test had no absent keys, and the first run on a cluster raised 311 false alarms.
+
+**So only detection meets the budget of 12 µs.** Exact marks still cost what they did. They are made in the lane for upkeep, which gives way to the stream and to alarms, and until then a query or an alarm's visit pays for what is unmarked. A whole fleet wasn't run. Marks of the sweeper's own for such rooms, which `bisect` passes over, would end that cost, and weren't built.
