@@ -53,8 +53,8 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 }
 
 // ReadSome is Read, but also stops once the short records that it has spelled out pass a block.Weight, which it returns.
-// They take a hundred times as long as a block that is only copied. It may answer with what it has lately
-// spelled out, so unlike Read it doesn't prove that the records could be read again.
+// They take a hundred times as long as a block that is only copied. It joins neighbouring ones, and may answer with
+// what it has lately spelled out, so unlike Read it doesn't prove that the records could be read again.
 func (s *Store) ReadSome(room string, wants []Want, maxBytes, maxSpelled int) (_ []Block, spelled int, _ error) {
 	sp := s.spelling(room, new(hand))
 	sp.allowance, sp.cache = maxSpelled, &s.spelled
@@ -118,41 +118,42 @@ type shelfReader struct {
 }
 
 // readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
-func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
+func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []view, maxBytes int) (_ []Block, _ int, err error) {
 	defer h.close()
-	room, seen, left := sp.room, map[location]bool{}, slices.Clone(wants)
+	room, left := sp.room, slices.Clone(wants)
+	out := reply{spelling: sp, heading: &h.heading, seen: map[location]bool{}, maxBytes: maxBytes}
 	for i := range left {
-		for w := left[i]; (maxBytes > 0 || len(blocks) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
-			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, seen, maxBytes); err != nil {
+		for w := left[i]; (out.maxBytes > 0 || len(out.seen) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
+			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, out.seen, out.maxBytes); err != nil {
 				return nil, 0, err
 			} else if len(h.entries) == 0 {
 				break
 			}
 			s.shelf.announce(&h.hand, h.entries)
 			for n, e := range h.entries {
+				if out.seen[e.at] {
+					continue
+				}
 				s.shelf.readAhead(&h.hand, h.entries[n:])
 				b, now, err := s.fetchAndLocate(&h.hand, w.run(room), e)
-				if b.Data != nil && !seen[now.at] {
-					b, err = sp.whole(b, now.at)
-				}
-				if b.Data != nil && !seen[now.at] {
-					blocks, seen[now.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
-					err = h.passOver(left[i+1:], b.Data)
+				if b.Data != nil && !out.seen[now.at] {
+					err = out.add(b, now.at, left[i+1:])
 				}
 				if err != nil {
 					return nil, 0, err
 				} else if sp.allowance <= 0 {
-					maxBytes = 0
+					out.maxBytes = 0
 				}
 				haveMoved := now.at != e.at // and so have the next ones, perhaps into this very block
-				if haveMoved || maxBytes <= 0 {
+				if haveMoved || out.maxBytes <= 0 {
 					h.entries = h.entries[:n+1]
 					break
 				}
 			}
 		}
 	}
-	return blocks, maxBytes, nil
+	err = out.endJoin()
+	return out.blocks, out.maxBytes, err
 }
 
 // unseen appends a want's first entries whose blocks are yet to be read, until those pass maxBytes.
@@ -164,26 +165,6 @@ func (s *Store) unseen(entries []entry, id RunID, w Want, seen map[location]bool
 		return e.To < w.To && (maxBytes > 0 || len(entries) == 0)
 	})
 	return entries, err
-}
-
-// passOver moves wants past what a block holds of their starts. Replicas share
-// blocks, so mostly the index is asked about only one of them.
-func (h *shelfReader) passOver(wants []Want, data []byte) error {
-	if len(wants) == 0 {
-		return nil
-	}
-	if err := h.heading.ReadBlock(data); err != nil {
-		return err
-	}
-	for n := range h.heading.Extents {
-		span := &h.heading.Extents[n]
-		for i := range wants {
-			if w := &wants[i]; span.First <= w.From && w.From <= span.Last && span.Epoch == w.Epoch && span.Replica == w.Replica {
-				w.From = span.Last + 1
-			}
-		}
-	}
-	return nil
 }
 
 // inViews reports whether drafts hold all of a want, which saves a look at the index.

@@ -24,7 +24,7 @@ type spelling struct {
 	hand      *hand
 	runs      map[RunID]*spelledRun
 	allowance int            // what is left of the weight after which a read should stop
-	cache     *spelledBlocks // nil unless it may answer from that
+	cache     *spelledBlocks // nil unless it may join blocks, and answer from that
 	// leavesShort has reads give blocks as they are stored.
 	leavesShort bool
 	// It has no memory until it meets a short record.
@@ -39,6 +39,7 @@ type spellingMemory struct {
 	batches []*block.BatchMemory
 	used    int // of those
 	records block.Memory
+	joined  joinedSpans // for a reply
 }
 
 var spellingMemories = sync.Pool{New: func() any { return &spellingMemory{decoded: map[location]*decodedBlock{}} }}
@@ -63,14 +64,17 @@ func (sp *spelling) release() {
 func (m *spellingMemory) reset() {
 	m.speller.Reset()
 	m.records.Reset()
+	m.joined.reset()
 	clear(m.decoded)
 	m.weight, m.used = 0, 0
 }
 
+// recycleFrom is the weight from which that is worth it.
+const recycleFrom = 2 << 20
+
 // recycle may end the life of the spans so far, which bounds the memory of a long read.
 func (sp *spelling) recycle() {
-	const worthIt = 2 << 20
-	if sp.spellingMemory == nil || sp.weight < worthIt {
+	if sp.spellingMemory == nil || sp.weight < recycleFrom {
 		return
 	}
 	for _, run := range sp.runs {
@@ -107,23 +111,16 @@ func (sp *spelling) whole(b Block, at location) (Block, error) {
 	if !block.IsShort(b.Data) || sp.leavesShort {
 		return b, nil
 	}
-	if known := sp.cache.get(at); known != nil {
-		return Block{Data: known, Arrived: b.Arrived}, nil
-	}
 	opened, err := block.Open(b.Data)
 	if err != nil {
 		return Block{}, err
 	}
 	defer sp.recycle()
-	sp.allowance -= opened.Weight()
 	spans, err := sp.shelved(opened, at, nil)
 	if len(spans) == 0 || err != nil {
 		return Block{}, err
 	}
 	b.Data, err = block.Append(nil, sp.room, spans)
-	if err == nil && slices.EqualFunc(spans, opened.Extents, func(s history.Span, e block.Extent) bool { return len(s.Records) == e.Len() }) {
-		sp.cache.put(at, b.Data)
-	}
 	return b, err
 }
 

@@ -113,6 +113,10 @@ func playShortLives(t *testing.T, spellingRate int64) {
 					for i, l := range s.logs {
 						others := slices.Concat(s.logs[i:], s.logs[:i])
 						read := wantSpans(t, Must(s.Read(l.Room, []Want{{l.Replica, 1, 1, l.End()}}, math.MaxInt)), others...)
+						if step%4 == 0 {
+							joined, _, err := s.ReadSome(l.Room, []Want{{others[1].Replica, 1, 1, l.End()}, {l.Replica, 1, 1, l.End()}}, math.MaxInt, math.MaxInt)
+							read = read.Without(read.Without(wantSpans(t, Must(joined, err), others...)))
+						}
 						if h := holdingOf(s.Store, l, 1); len(h.Damaged) > 0 || len(history.Between(h.Expired+1, s.sent[i]).Without(read)) > 0 {
 							t.Fatalf("step %d: of %s's %d records, %v can be read, and it holds %+v", step, l.Replica, s.sent[i], read, h)
 						}

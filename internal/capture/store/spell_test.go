@@ -298,6 +298,18 @@ func TestNoRoomOfALargeFleetIsBusy(t *testing.T) {
 	})
 }
 
+func TestAReaderGetsSmallShortBlocksAsOne(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, a, b := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 400), packtest.NewKeyedLog("r", "b", 1, 400)
+		s.shelveBoth(a, b, 10)
+		for _, from := range []history.Pos{201, 201, 1, 1, 105} { // with what earlier reads have left
+			blocks, _, err := s.ReadSome("r", []Want{{"a", 1, from, 400}, {"b", 1, from, 400}}, math.MaxInt, math.MaxInt)
+			Equal(t, "at most two blocks", len(Must(blocks, err)) <= 2, true)
+			Equal(t, "read", []bool{wantSpans(t, blocks, a, b).Covers(from, 400), wantSpans(t, blocks, b, a).Covers(from, 400)}, []bool{true, true})
+		}
+	})
+}
+
 func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 400)
