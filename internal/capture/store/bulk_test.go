@@ -12,7 +12,6 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/store/index"
-	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
@@ -36,10 +35,10 @@ func TestAFloorIsFoundInBoundedMemoryWhereverTheBulkIs(t *testing.T) {
 				put(t, s, packtest.FromSpan("r", &span))
 			}
 			Check(s.Flush(t.Context()))
-			finder := floorFinder{store: s, reads: s.spelling("r", nil), held: Must(s.Room("r")), memory: new(block.Memory)}
+			finder := floorFinder{store: s, reads: s.spelling("r", nil), held: Must(s.Room("r"))}
 			floor, ok, err := finder.at(RunID{"r", "a", 1}, records)
 			Equal(t, "floor", []any{floor.Chain, ok, err}, []any{chain, true, nil})
-			Equal(t, "it holds a read's worth and a block", finder.weight < source.ReadBytes+3*draftBytes, true)
+			Equal(t, "it holds a read's worth and a block", finder.reads.weight < source.ReadBytes+3*draftBytes, true)
 		})
 	}
 }

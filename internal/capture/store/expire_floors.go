@@ -1,27 +1,18 @@
 package store
 
 import (
-	"math"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/format/block"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // floorFinder finds where to cut one room's runs. It works out a checkpoint
 // where the recorder wrote none, or a log's last records would never expire.
 type floorFinder struct {
-	store  *Store
-	held   Room
-	memory *block.Memory
-	reads  *spelling
-	spans  map[RunID][]history.Span // of the last blocks: replicas share them, so most runs need no read of their own
-	weight int                      // of those
+	store *Store
+	held  Room
+	reads *spelling // replicas share its blocks, so most runs need no read of their own
 }
-
-var floorMemory = sync.Pool{New: func() any { return new(block.Memory) }}
 
 // floors returns the checkpoints to keep of a run, in order. It expires up to the last.
 func (w *floorFinder) floors(run ending) (floors []history.Checkpoint, err error) {
@@ -83,52 +74,13 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 		if next == len(held.Extents) {
 			return start, false, nil
 		}
-		span, err := w.spanAt(id, max(progress.Pos+1, held.Extents[next].From))
+		span, err := w.reads.spanFrom(id, max(progress.Pos+1, held.Extents[next].From))
 		if err != nil || span == nil || !advance(progress, span, pos) {
 			return start, false, err
 		} else if progress.Pos == pos {
 			return progress.Checkpoint(span.ChainAt(pos)), true, nil
 		}
 	}
-}
-
-// spanAt returns a span that holds a run's record, or nil. It is valid until the next call.
-func (w *floorFinder) spanAt(id RunID, pos history.Pos) (*history.Span, error) {
-	find := func() *history.Span {
-		for i, span := range slices.Backward(w.spans[id]) {
-			if span.First() <= pos && pos <= span.Last() {
-				return &w.spans[id][i]
-			}
-		}
-		return nil
-	}
-	if span := find(); span != nil {
-		return span, nil
-	}
-	if w.spans == nil || w.weight > source.ReadBytes {
-		w.memory.Reset()
-		w.spans, w.weight = map[RunID][]history.Span{}, 0
-	}
-	blocks, err := w.store.read(w.reads, []Want{{id.Replica, id.Epoch, pos, pos}}, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	for _, b := range blocks {
-		opened, err := block.Open(b.Data)
-		if err != nil {
-			return nil, err
-		}
-		spans, err := opened.SpansIn(w.memory)
-		if err != nil {
-			return nil, err
-		}
-		w.weight += opened.Weight()
-		for _, span := range spans {
-			of := RunID{id.Room, span.Replica, span.Epoch}
-			w.spans[of] = append(w.spans[of], span)
-		}
-	}
-	return find(), nil
 }
 
 // base returns the checkpoint that a run begins from.

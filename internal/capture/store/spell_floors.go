@@ -77,7 +77,7 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 			}
 		}
 		if found.batch != nil {
-			lacking.Need(found.batch, found.short[pos-found.From:min(found.To, resting.To)+1-found.From], nil)
+			lacking.Need(found.batch, found.short.Records[pos-found.From:min(found.To, resting.To)+1-found.From], nil)
 		}
 		if pos = found.To + 1; found.To == 0 || e.checkpoint >= floor { // nothing rests on a record across damage, or that
 			kept.end = 0
