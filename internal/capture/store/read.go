@@ -122,6 +122,7 @@ func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []
 	defer h.close()
 	room, left := sp.room, slices.Clone(wants)
 	out := reply{spelling: sp, heading: &h.heading, seen: map[location]bool{}, maxBytes: maxBytes}
+	out.encoders.SetLimit(2)
 	for i := range left {
 		for w := left[i]; (out.maxBytes > 0 || len(out.seen) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
 			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, out.seen, out.maxBytes); err != nil {
@@ -152,8 +153,8 @@ func (s *Store) readShelved(h *shelfReader, sp *spelling, wants []Want, views []
 			}
 		}
 	}
-	err = out.endJoin()
-	return out.blocks, out.maxBytes, err
+	blocks, err := out.finish()
+	return blocks, out.maxBytes, err
 }
 
 // unseen appends a want's first entries whose blocks are yet to be read, until those pass maxBytes.

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
@@ -14,12 +17,13 @@ import (
 type reply struct {
 	*spelling
 	heading  *block.Heading
-	blocks   []Block
+	blocks   []*Block
 	seen     map[location]bool // the stored blocks that it has taken in
 	maxBytes int               // that are left
 
-	joining spelledBlock // which has no data yet. Its spans are the spelling's
-	isWhole bool         // no record of those is left out
+	joining  spelledBlock // which has no data yet. Its spans are the spelling's
+	isWhole  bool         // no record of those is left out
+	encoders errgroup.Group
 }
 
 // add takes in a stored block, and moves some other wants past what that holds of their starts.
@@ -41,7 +45,7 @@ func (r *reply) add(b Block, at location, others []Want) (err error) {
 	for _, at := range sources {
 		r.seen[at] = true
 	}
-	if r.blocks, r.maxBytes = append(r.blocks, b), r.maxBytes-len(b.Data); len(others) == 0 {
+	if r.blocks, r.maxBytes = append(r.blocks, &b), r.maxBytes-len(b.Data); len(others) == 0 {
 		return nil
 	} else if err := r.heading.ReadBlock(b.Data); err != nil {
 		return err
@@ -87,24 +91,47 @@ func (r *reply) join(b Block, at location, others []Want) error {
 	if r.weight < recycleFrom {
 		return nil
 	}
-	defer r.recycle()
-	return r.endJoin()
+	// Encoding takes as long as spelling, so it goes on beside the next blocks'.
+	memory := r.takeMemory()
+	encode := r.encoder(memory)
+	r.encoders.Go(func() error {
+		defer memory.release()
+		return encode()
+	})
+	return nil
 }
 
 // endJoin encodes the spans that have been joined, if there are any.
-func (r *reply) endJoin() (err error) {
+func (r *reply) endJoin() error {
 	if len(r.joining.sources) == 0 {
 		return nil
 	}
-	if r.joining.data, err = block.Append(nil, r.room, r.joined.spans); err != nil {
+	defer r.joined.reset()
+	return r.encoder(r.spellingMemory)()
+}
+
+// encoder ends a join, and returns what fills in its block from the spans in some memory.
+func (r *reply) encoder(m *spellingMemory) func() error {
+	joined, isWhole, b := r.joining, r.isWhole, new(Block)
+	r.blocks, r.joining = append(r.blocks, b), spelledBlock{}
+	return func() (err error) {
+		if joined.data, err = block.Append(nil, r.room, m.joined.spans); err == nil && isWhole {
+			r.cache.put(joined)
+		}
+		b.Data = joined.data
 		return err
 	}
-	if r.isWhole {
-		r.cache.put(r.joining)
+}
+
+// finish returns the blocks, in the order in which they were added.
+func (r *reply) finish() (blocks []Block, _ error) {
+	if err := errors.Join(r.endJoin(), r.encoders.Wait()); err != nil {
+		return nil, err
 	}
-	r.blocks, r.joining = append(r.blocks, Block{Data: r.joining.data}), spelledBlock{}
-	r.joined.reset()
-	return nil
+	for _, b := range r.blocks {
+		blocks = append(blocks, *b)
+	}
+	return blocks, nil
 }
 
 // joinedSpans are spans that grow, in memory of their own that is used again.

@@ -52,13 +52,19 @@ func (sp *spelling) needMemory() {
 
 // release ends the spelling, and the life of its spans. One that isn't released only leaves garbage.
 func (sp *spelling) release() {
+	if sp.spellingMemory != nil {
+		sp.spellingMemory.release()
+	}
+	sp.runs, sp.spellingMemory = nil, nil
+}
+
+func (m *spellingMemory) release() {
 	const mostBatchesKept = 64
-	if m := sp.spellingMemory; m != nil && m.weight < source.ReadBytes {
+	if m.weight < source.ReadBytes {
 		m.reset()
 		m.batches = slices.Delete(m.batches, min(len(m.batches), mostBatchesKept), len(m.batches))
 		spellingMemories.Put(m)
 	}
-	sp.runs, sp.spellingMemory = nil, nil
 }
 
 func (m *spellingMemory) reset() {
@@ -77,6 +83,20 @@ func (sp *spelling) recycle() {
 	if sp.spellingMemory == nil || sp.weight < recycleFrom {
 		return
 	}
+	sp.keepValues()
+	sp.reset()
+}
+
+// takeMemory is recycle for a caller that needs the spans so far, and releases them itself.
+func (sp *spelling) takeMemory() *spellingMemory {
+	sp.keepValues()
+	taken := sp.spellingMemory
+	sp.spellingMemory = nil
+	return taken
+}
+
+// keepValues copies those that the runs' next spans may need.
+func (sp *spelling) keepValues() {
 	for _, run := range sp.runs {
 		if run.next == short.Earliest(run.next) {
 			run.next = 0
@@ -84,7 +104,6 @@ func (sp *spelling) recycle() {
 			run.left = run.left.Clone()
 		}
 	}
-	sp.reset()
 }
 
 // spelledRun is how far a run has been spelled out.

@@ -310,6 +310,19 @@ func TestAReaderGetsSmallShortBlocksAsOne(t *testing.T) {
 	})
 }
 
+func TestALongReadOfShortBlocksComesInOrder(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 16_000)
+		s.shelve(l, 1, l.End(), 500)
+		blocks, _, err := s.ReadSome("r", []Want{{"a", 1, 1, l.End()}}, math.MaxInt, math.MaxInt)
+		Equal(t, "it has several blocks", len(Must(blocks, err)) > 2, true)
+		for n := range blocks {
+			Equal(t, "stretches so far", len(wantSpans(t, blocks[:n+1], l)), 1)
+		}
+		Equal(t, "read", wantSpans(t, blocks, l), history.Between(1, l.End()))
+	})
+}
+
 func TestAReadCanBeHeldToSoMuchSpelling(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		s, l := openShort(t, vfs.NewMem()), packtest.NewKeyedLog("r", "a", 1, 400)
