@@ -9,7 +9,7 @@ import (
 
 const (
 	// mirrorEvery is how far the file lags, and so what is lost with the segment.
-	// Under a heavy load it is up to five times that, to keep to a tenth of a core.
+	// Under load it is up to five times that, to keep to a hundredth of a core: the longer, the fewer and larger the writes.
 	mirrorEvery = 10 * time.Millisecond
 	// retryEvery takes its place while the disk fails.
 	retryEvery = 200 * time.Millisecond
@@ -79,7 +79,7 @@ func (sp *spiller) run() {
 			timer.Reset(retryEvery)
 		case worked:
 			sp.trouble.Store(nil)
-			timer.Reset(min(max(mirrorEvery, 9*time.Since(began)), 5*mirrorEvery))
+			timer.Reset(min(max(mirrorEvery, 99*time.Since(began)), 5*mirrorEvery))
 		case !sp.asleep.Swap(true):
 			timer.Reset(mirrorEvery) // for a change that came too soon to wake it
 		}

@@ -123,7 +123,7 @@ type Spool struct {
 	unsynced atomic.Pointer[error] // see keepSynced
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
-	free       [2][]page  // stacks, so that the same few pages are used again; the second is for twins
+	free       [2]pageSet // the second is for twins
 	freeOnDisk []page
 	diskChunks int
 	held       int // pages of entries
@@ -204,7 +204,7 @@ func newSpool(dir, destination string, limitBytes int64) (*Spool, error) {
 	s.spiller = newSpiller(s)
 	s.segment.use(2 * chunkPages)
 	for pool, first := range []page{0, twinHeader} {
-		s.free[pool] = pushChunk(nil, first)[:chunkPages-1]
+		s.free[pool].addChunk(first + 1)
 		copy(s.segment.page(first), header(version, destination))
 		s.spiller.changed(first)
 	}
@@ -353,15 +353,15 @@ func (s *Spool) allot(st *stream, n int) error {
 		return ErrFull
 	}
 	free := &s.free[st.id/twinBit]
-	for len(*free) < n {
+	for free.count < n {
 		first := s.segment.used()
 		if first == memoryPages {
 			return ErrFull
 		}
 		s.segment.use(first + chunkPages)
-		*free = pushChunk(*free, first)
+		free.addChunk(first)
 	}
-	st.pages, *free = take(st.pages, *free, n)
+	st.pages = free.take(st.pages, n)
 	if st.entries() {
 		s.held, s.resident = s.held+n, s.resident+n
 	}
@@ -375,7 +375,10 @@ func (s *Spool) allotOnDisk(pages []page, n int) []page {
 	for ; len(s.freeOnDisk) < n; s.diskChunks++ {
 		s.freeOnDisk = pushChunk(s.freeOnDisk, movedChunk(s.diskChunks))
 	}
-	pages, s.freeOnDisk = take(pages, s.freeOnDisk, n)
+	for range n {
+		last := len(s.freeOnDisk) - 1
+		pages, s.freeOnDisk = append(pages, s.freeOnDisk[last]), s.freeOnDisk[:last]
+	}
 	return pages
 }
 
@@ -384,13 +387,6 @@ func pushChunk(free []page, first page) []page {
 		free = append(free, first+chunkPages-1-i)
 	}
 	return free
-}
-
-func take(pages, free []page, n int) (more, left []page) {
-	for range n {
-		pages, free = append(pages, free[len(free)-1]), free[:len(free)-1]
-	}
-	return pages, free
 }
 
 // giveBack frees a stream's pages, and notes how many fewer entries hold, in all and in memory.
@@ -402,7 +398,7 @@ func (s *Spool) giveBack(stream uint64, pages []page, held, resident int) {
 	defer s.mu.Unlock()
 	for i := len(pages) - 1; i >= 0; i-- { // in reverse, so that they are handed out in order
 		if pages[i]&onDisk == 0 {
-			s.free[stream/twinBit] = append(s.free[stream/twinBit], pages[i])
+			s.free[stream/twinBit].add(pages[i])
 		} else {
 			s.freeOnDisk = append(s.freeOnDisk, pages[i])
 		}
