@@ -4,6 +4,7 @@ package field
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"unsafe"
 )
 
@@ -72,6 +73,14 @@ func (r *Reader) Uint() uint64 {
 		r.at++
 		return uint64(r.input[r.at-1])
 	}
+	if len(r.input)-r.at >= 8 { // a loop's end would be guessed wrong, where lengths vary
+		const tops = 0x8080808080808080
+		if word := binary.LittleEndian.Uint64(r.input[r.at:]); word&tops != tops {
+			ends := ^word & tops
+			r.at += bits.TrailingZeros64(ends)/8 + 1
+			return packSevens(word & (ends ^ (ends - 1)) &^ tops)
+		}
+	}
 	n, size := binary.Uvarint(r.Rest())
 	if size <= 0 {
 		r.Fail()
@@ -79,6 +88,13 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.at += size
 	return n
+}
+
+// packSevens closes up the low seven bits of each byte.
+func packSevens(w uint64) uint64 {
+	w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+	w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+	return w&0x000000000fffffff | w&0x0fffffff00000000>>4
 }
 
 // Int reads what binary.AppendVarint wrote.
