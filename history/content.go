@@ -108,7 +108,10 @@ func (x *Extra) append(b []byte) []byte {
 // ReadContent fills r from what AppendContent wrote, and leaves Pos and a
 // stamped Time to the caller. Text and values alias content, which must not
 // change while r is in use. The room in r.Parents and r.Changes is reused.
-func (r *Record) ReadContent(content []byte) error {
+func (r *Record) ReadContent(content []byte) error { return r.ReadContentUsing(content, nil) }
+
+// ReadContentUsing is ReadContent, but if the record has an Extra it fills in spare, unless that is nil.
+func (r *Record) ReadContentUsing(content []byte, spare *Extra) error {
 	body, time := SplitContent(content)
 	in := newReader(body)
 	flags := in.Byte()
@@ -136,7 +139,10 @@ func (r *Record) ReadContent(content []byte) error {
 	}
 	if flags&hasExtra != 0 {
 		flags := in.Byte()
-		r.Extra = &Extra{
+		if r.Extra = spare; spare == nil {
+			r.Extra = new(Extra)
+		}
+		*r.Extra = Extra{
 			Whole: flags&extraWhole != 0, Listed: flags&extraListed != 0,
 			Build: in.View(), OwnHash: in.View(), Snapshot: in.text(), Cut: in.text(), State: in.state(),
 		}

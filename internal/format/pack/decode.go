@@ -33,6 +33,7 @@ type Decoder struct {
 	prints   []uint64
 	repeats  []bool
 	record   history.Record
+	extra    history.Extra
 	chainer  history.Chainer
 	checker  short.Checker
 }
@@ -289,7 +290,7 @@ func (r *Run) startsAstray() bool {
 
 // takesWhole reads a run's content into d.record, and notes a restore. It reports false if that is malformed.
 func (d *Decoder) takesWhole(r *Run, pos history.Pos, content []byte) bool {
-	if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
+	if len(content) > history.MaxRecordBytes || d.record.ReadContentUsing(content, &d.extra) != nil {
 		return false
 	}
 	if d.record.Kind == history.Restore {

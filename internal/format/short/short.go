@@ -63,6 +63,7 @@ func Size(content []byte) int {
 type Checker struct {
 	bare   []byte
 	record history.Record
+	extra  history.Extra
 }
 
 // Check reports whether a short content is well formed. Only spelling it out can tell whether it is right.
@@ -81,7 +82,7 @@ func (k *Checker) Check(content []byte) bool {
 	}
 	// History checks the extra and the time, as those of an event with nothing else.
 	k.bare = append(append(k.bare[:0], e.flags, 0, 1, 0, 0, 0), rest...)
-	return k.record.ReadContent(k.bare) == nil
+	return k.record.ReadContentUsing(k.bare, &k.extra) == nil
 }
 
 // event reads an event's content in place, whole or short.
