@@ -50,7 +50,7 @@ func HandleFollow(server *wire.Server, answer func(context.Context, []FollowRequ
 		if err := admit(from, trail.Read, RoomsOf(requests, func(r FollowRequest) string { return r.Room })); err != nil {
 			return nil, err
 		}
-		w := &FollowWriter{Body: wire.ReplyMemory()}
+		w := &FollowWriter{Body: Follow.ReplyMemory()}
 		w.Reset()
 		err := answer(ctx, requests, w)
 		return w.Body, err

@@ -128,7 +128,7 @@ func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.
 		if err != nil {
 			return nil, err
 		}
-		return appendEncoded(wire.ReplyMemory(), reply), nil
+		return appendEncoded(m.ReplyMemory(), reply), nil
 	})
 }
 

@@ -34,19 +34,34 @@ func (s *Server) HandleInto(m Method, h func(ctx context.Context, from *Session,
 }
 
 // ReplyMemory returns an empty slice that an earlier reply may have used. Take it only once the call has done its waiting.
-func ReplyMemory() []byte { return (*spentReplies.Get().(*[]byte))[:0] }
+func (m Method) ReplyMemory() []byte {
+	if spent, ok := spentReplies[m.ID].Get().(*[]byte); ok {
+		return (*spent)[:0]
+	}
+	return nil
+}
 
-var spentReplies = sync.Pool{New: func() any { return new([]byte) }}
+// spentReplies has a pool for each method, since their sizes differ a thousandfold.
+var spentReplies [256]sync.Pool
 
 // sent is told of a reply that is no longer needed.
 func (r *route) sent(reply []byte) {
 	if r.reusesReplies {
-		spentReplies.Put(new(reply))
+		spentReplies[r.ID].Put(new(reply))
 	}
 }
 
-// lent holds buffers by size: each pool's are a power of two, up to a megabyte.
-var lent [21]sync.Pool
+// lent holds buffers by size: four sizes to each power of two, up to a megabyte.
+var lent [4 * (21 - leastLentBits)]sync.Pool
+
+const leastLentBits = 8
+
+// sizeClass returns the first of those that has room for so many bytes, and its size.
+func sizeClass(bytes int) (class, size int) {
+	last := max(bytes-1, 1<<(leastLentBits-1))
+	shift := bits.Len(uint(last)) - 3
+	return 4*(shift+3-leastLentBits) + last>>shift - 4, (last>>shift + 1) << shift
+}
 
 // readRequest returns a request's body, and what to call once that has been handled.
 func (s *Session) readRequest(r *route, h header) (body []byte, handled func(), err error) {
@@ -87,13 +102,13 @@ func lend(ctx context.Context, from *semaphore.Weighted, size int) (body []byte,
 	if err := from.Acquire(ctx, weight); err != nil {
 		return nil, nil, err
 	}
-	class := bits.Len(uint(max(size, 1) - 1))
+	class, room := sizeClass(size)
 	if class >= len(lent) {
 		return make([]byte, size), func() { from.Release(weight) }, nil
 	}
 	buffer, ok := lent[class].Get().(*[]byte)
 	if !ok {
-		buffer = new(make([]byte, 1<<class))
+		buffer = new(make([]byte, room))
 	}
 	return (*buffer)[:size:size], func() {
 		lent[class].Put(buffer)

@@ -76,7 +76,7 @@ func TestAReplysMemoryIsNotUsedAgainBeforeItHasLeft(t *testing.T) {
 			return append(memory, bytes.Repeat([]byte{mark}, int(mark)*partLen/8)...)
 		}
 		r.server.HandleInto(custom, func(_ context.Context, _ *Session, request []byte) ([]byte, error) {
-			memory := ReplyMemory()
+			memory := custom.ReplyMemory()
 			return reply(memory, request[0]), nil
 		})
 		r.serve()
