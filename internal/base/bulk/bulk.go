@@ -22,3 +22,16 @@ func Slot[T any](table []T, hash uint64) *T {
 
 // Expect prefetches the first cache line of something that may be nil.
 func Expect[T any](p *T) { Prefetch(uintptr(unsafe.Pointer(p))) }
+
+// Line is the size of a cache line.
+const Line = 64
+
+// ExpectLines prefetches so many lines from a pointer on.
+func ExpectLines[T any](p *T, lines uintptr) {
+	for i := range lines {
+		Prefetch(uintptr(unsafe.Pointer(p)) + i*Line)
+	}
+}
+
+// ExpectAll prefetches all of something small.
+func ExpectAll[T any](p *T) { ExpectLines(p, (unsafe.Sizeof(*p)+Line-1)/Line) }

@@ -73,7 +73,7 @@ func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 		dr.backlog.repin(d, pin)
 	}
 	chunks, bytes, beside := len(d.tape.chunks), int(d.bytes), 0
-	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {
+	if passesWaypoint(r) && r.First > p.from {
 		p.waypoints, beside = append(p.waypoints, waypoint{r.First, r.Prev}), int(unsafe.Sizeof(waypoint{}))
 	}
 	p.to, p.chain, p.time = r.Last(), r.Chain, r.Times[len(r.Times)-1]
@@ -167,6 +167,9 @@ var pieceCopies = sync.Pool{New: func() any { return new([]piece) }}
 // handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
 // in their places. That spares each log the long way. It needs the room's lock.
 func (dr *drafter) handOn(d *draft) {
+	for _, p := range d.pieces {
+		bulk.ExpectAll(p)
+	}
 	var next *draft
 	d.copies = pieceCopies.Get().(*[]piece)
 	*d.copies = slices.Grow((*d.copies)[:0], len(d.pieces))[:len(d.pieces)]

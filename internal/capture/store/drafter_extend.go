@@ -35,14 +35,22 @@ func (dr *drafter) findTips(g *tipGroup, runs []pack.Run) {
 	for i, log := range logs {
 		tips[i] = dr.tips.find(log)
 	}
-	for _, p := range tips {
-		bulk.Expect(p)
+	for i, p := range tips {
+		if bulk.Expect(p); passesWaypoint(&runs[i]) {
+			bulk.ExpectAll(p)
+		}
 	}
 	for _, p := range tips {
 		p.expectDraft()
 	}
 	for i, p := range tips {
 		p.expectTape(len(runs[i].Contents[0]))
+	}
+	dr.chunks.expect()
+	for i := range runs { // again, since a whole pack's pages don't stay in the TLB
+		for n := range min(len(runs[i].Bodies), groupRuns) {
+			bulk.Expect(dr.models.bucket(&runs[i].Bodies[n]))
+		}
 	}
 }
 
@@ -51,19 +59,23 @@ func (dr *drafter) findTips(g *tipGroup, runs []pack.Run) {
 //go:norace
 func (p *piece) expectDraft() {
 	if p != nil {
-		bulk.Prefetch(uintptr(unsafe.Pointer(p.room)))
-		bulk.Prefetch(uintptr(unsafe.Pointer(p.draft)))
+		bulk.Expect(p.room)
+		bulk.Expect(p.draft)
 	}
 }
 
 //go:norace
 func (p *piece) expectTape(contentBytes int) {
 	if p != nil && !p.passed {
-		t := &p.draft.tape
-		next := uintptr(unsafe.Pointer(t.last)) + chunkBytes - uintptr(t.free)
+		d := p.draft
+		next, bytes := uintptr(unsafe.Pointer(d.tape.last))+chunkBytes-uintptr(d.tape.free), modelHeadBytes+contentBytes
 		bulk.Prefetch(next)
-		bulk.Prefetch(next + lineBytes)
-		bulk.Prefetch(next + uintptr(min(modelHeadBytes+contentBytes, 2*lineBytes)))
+		bulk.Prefetch(next + bulk.Line)
+		bulk.Prefetch(next + uintptr(min(bytes, 2*bulk.Line)))
+		if bytes > d.tape.free { // it may take another chunk
+			bulk.Expect(&d.counted)
+			bulk.Prefetch(uintptr(unsafe.Pointer(unsafe.SliceData(d.tape.chunks))) + uintptr(len(d.tape.chunks))*unsafe.Sizeof(d.tape.last))
+		}
 	}
 }
 

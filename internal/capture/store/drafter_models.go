@@ -28,26 +28,30 @@ func (m models) bucket(body *history.BodyHash) *modelBucket {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
+// slotOf returns the slot with a body's first half, or else the number of slots. It has no branch to guess.
+func (b *modelBucket) slotOf(low uint64) uint64 {
+	differs := func(slot int) uint64 {
+		x := b.slots[slot][0].Load() ^ low
+		return (x | -x) >> 63
+	}
+	return differs(0) * (1 + differs(1)*(1+differs(2)))
+}
+
 // Recall implements pack.Recent.
 func (m *models) Recall(known []bool, bodies []history.BodyHash) {
 	for i := range bodies {
 		bulk.Expect(m.bucket(&bodies[i]))
 	}
 	for i := range bodies {
-		slots, low := &m.bucket(&bodies[i]).slots, binary.LittleEndian.Uint64(bodies[i][:])
-		known[i] = min(slots[0][0].Load()^low, slots[1][0].Load()^low, slots[2][0].Load()^low) == 0
+		bucket := m.bucket(&bodies[i])
+		known[i] = bucket.slotOf(binary.LittleEndian.Uint64(bodies[i][:])) < uint64(len(bucket.slots))
 	}
 }
 
 // find returns the number of a draft's model with this body, or else numbers a new one.
 func (m models) find(d *draft, body *history.BodyHash) (model uint16, known bool) {
 	bucket, low, high := m.bucket(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])
-	at := uint64(len(bucket.slots))
-	for i := range uint64(len(bucket.slots)) { // it has no branch to guess
-		if bucket.slots[i][0].Load() == low {
-			at = i
-		}
-	}
+	at := bucket.slotOf(low)
 	if at == uint64(len(bucket.slots)) {
 		at = bucket.filled.Add(1) % uint64(len(bucket.slots))
 	} else if owner := bucket.slots[at][1].Load() ^ high; owner>>16 == d.serial {

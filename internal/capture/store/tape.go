@@ -8,10 +8,7 @@ import (
 	"example.com/splitpoint/internal/base/bulk"
 )
 
-const (
-	chunkBytes = 1 << 10
-	lineBytes  = 64 // of the cache
-)
+const chunkBytes = 1 << 10
 
 type chunk [chunkBytes]byte
 
@@ -74,11 +71,17 @@ func (p *chunkPool) get() *chunk {
 	}
 	last := len(p.free) - 1
 	c := p.free[last]
-	if p.free = p.free[:last]; last > 0 {
-		bulk.Expect(p.free[last-1])
-		bulk.Prefetch(uintptr(unsafe.Pointer(p.free[last-1])) + lineBytes)
-	}
+	p.free = p.free[:last]
 	return c
+}
+
+// expect prefetches the beginnings of as many chunks as a group of runs usually takes.
+func (p *chunkPool) expect() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.free[max(len(p.free)-groupRuns/8, 0):] {
+		bulk.ExpectLines(c, 3)
+	}
 }
 
 func (p *chunkPool) put(chunks []*chunk) {

@@ -3,6 +3,7 @@ package store
 import (
 	"hash/maphash"
 	"sync/atomic"
+	"unsafe"
 
 	"example.com/splitpoint/internal/base/bulk"
 	"example.com/splitpoint/internal/format/short"
@@ -84,6 +85,7 @@ func (r *room) catchUp() {
 		return
 	}
 	r.ahead = false
+	r.expectRuns()
 	for _, d := range r.drafts {
 		for _, p := range d.pieces {
 			if p.ahead {
@@ -92,6 +94,29 @@ func (r *room) catchUp() {
 				last := run.held.last()
 				p.ahead, last.To, last.Chain, last.Time = false, p.to, p.chain, p.time
 			}
+		}
+	}
+}
+
+// expectRuns prefetches what catchUp needs of a locked room, in three steps. Each piece would wait for five misses of its own.
+func (r *room) expectRuns() {
+	const fewRuns = 12 // of more, most are past
+	if len(r.runs) > fewRuns {
+		return
+	}
+	for i := range r.runs {
+		bulk.ExpectLines(&r.runs[i], 3)
+	}
+	for _, d := range r.drafts {
+		bulk.ExpectLines(d, 2)
+	}
+	for i := range r.runs {
+		bulk.Expect(unsafe.StringData(r.runs[i].replica))
+		bulk.ExpectLines(r.runs[i].held.last(), 2)
+	}
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			bulk.ExpectLines(p, 2)
 		}
 	}
 }
