@@ -30,4 +30,4 @@ The plan was to give it more rooms, and saved heads and roll calls. But the test
 
 An answer counts as changed only if the old commit gives it in four runs of four and the new one in none, since some tests of clusters depend on the order of goroutines. So a change that shows only in such an answer is missed. A test that was renamed reads as a difference.
 
-**Five premises have no case yet.** `idWasSpent` was tested only from Node. `matchedInTruth` and `noLateLogGaveTheHole` are never the first to refuse. Without `onlyOwnHashesDiffer` or `snapshotsHadTheirCuts`, their one test each gets the same answers. Each needs a room of its own, or should go.
+**Five premises had no case.** `idWasSpent` was tested only from Node. `matchedInTruth` and `noLateLogGaveTheHole` are never the first to refuse. Without `onlyOwnHashesDiffer` or `snapshotsHadTheirCuts`, their one test each gets the same answers. [Each has a room now](one-owner-for-each-fact.md#the-premises).

@@ -24,4 +24,4 @@ Neither new package waits, reads the clock or calls a recorder. `verdict/unheard
 
 ## Left to do
 
-The rules were moved, and not merged. `roster` still orders lists in two ways: by how far their logs got, for who is in use, and by time, for who ran on unheard. [Each drop's position](where-a-list-was-given.md) could replace both, but only for runs of level 3. The sweeper still has its own, shorter, test of skips in `verdict`, built from the same `Hole`.
+The rules were moved, and not merged. `roster` still orders lists in two ways: by how far their logs got, for who is in use, and by time, for who ran on unheard. [Each drop's position](where-a-list-was-given.md) could replace both, but only for runs of level 3. The sweeper's shorter test of skips [has since joined them](one-owner-for-each-fact.md).

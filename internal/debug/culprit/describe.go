@@ -62,7 +62,7 @@ func undecidedByLuck(id history.ID) *ruling.Doubt {
 	return ruling.Undecided("the reducer gives two outcomes from one input at event %s, so no replay proves a split there", id)
 }
 
-// nameByReplay is name for a split whose events the reducer gives one outcome.
+// nameByReplay is Name for a split whose events the reducer gives one outcome.
 func (d *Describer) nameByReplay(found *finding.Finding) (*report.Culprit, error) {
 	if found.Kind == judge.Unexplained && !d.Extent.Intact() { // a replay may lack a snapshot that is gone
 		return nil, d.RefuseOlder(found)

@@ -19,7 +19,7 @@ func (f *Facts) Behind() ([]report.Behind, error) {
 	return found, err
 }
 
-// behindBy is behind, with the distinct sets of events that they lack.
+// behindBy is Behind, with the distinct sets of events that they lack.
 func (f *Facts) behindBy() ([]report.Behind, []*history.Cut, error) {
 	placed := slices.DeleteFunc(slices.Clone(f.InUse), func(e *End) bool { return e.Life.Root().FollowsGap() || Unwritten(e.Place()) })
 	if err := f.LearnCuts(placed); err != nil {

@@ -20,6 +20,7 @@ func (f *Facts) CheckedEqual(e *End) bool {
 	})
 }
 
+// CompareLastChecks compares two lineages' recent checks. Both are false if one has none, or they were rounded otherwise.
 func (f *Facts) CompareLastChecks(x, y *End) (equal, sameEvents bool) {
 	ours, ourCut := f.RecentCheck(x)
 	theirs, theirCut := f.RecentCheck(y)

@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/internal/debug/backstop"
 )
 
+// ReadEnds has package backstop read the last records of the range.
 func (in *Input) ReadEnds() (backstop.Ends, error) {
 	var parts []backstop.Part
 	if len(in.States) > 0 {
@@ -35,6 +36,7 @@ func (in *Input) ReadEnds() (backstop.Ends, error) {
 	return backstop.ReadEnds(parts)
 }
 
+// IsInUse reports whether a replica has a compared lineage in use.
 func (f *Facts) IsInUse(replica string) bool {
 	return slices.ContainsFunc(f.InUse, func(e *End) bool { return e.Life.Log.Replica == replica })
 }

@@ -84,6 +84,7 @@ type End struct {
 	Lost      *history.Cut // those from before a blind root, or nil
 }
 
+// Place is that of the lineage's last record in the range.
 func (e *End) Place() history.Place { return e.Life.Place(e.Pos) }
 
 // Stop is where its lane ends. That is past the range if a copy rests on later records.
@@ -385,6 +386,7 @@ func (x *Extent) gapBeforeCheck(life *lineage.Life) (history.Pos, error) {
 	return gaps[len(gaps)-1].To, nil
 }
 
+// PlaceBefore returns the last place before a missing range.
 func PlaceBefore(m source.Missing) history.Place {
 	return history.Place{Replica: m.Replica, Pos: m.From - 1}
 }
@@ -403,6 +405,7 @@ func (x *Extent) Collators(cores int) int {
 	return cores
 }
 
+// StartsBlind reports whether some compared lineage begins from a state that no record explains.
 func (x *Extent) StartsBlind() bool {
 	return slices.ContainsFunc(x.Ends, func(e *End) bool { return e.Life.Root().Blind() })
 }
@@ -427,6 +430,7 @@ func (x *Extent) OddStart() string {
 	return ""
 }
 
+// IsRestore reports whether a life begins with the record at a place, from a snapshot.
 func (x *Extent) IsRestore(at history.Place) bool {
 	life := x.At(at)
 	return life != nil && life.Start == timeline.Restored && life.Begins == at

@@ -20,10 +20,12 @@ func (x *Extent) makeRoster(q Question) {
 	x.Roster = roster.New(x.Scope)
 }
 
+// ForRoster gives the end in package roster's form.
 func (e *End) ForRoster() roster.End {
 	return roster.End{Life: e.Life, Pos: e.Pos, InUse: e.InUse, Continued: e.Continued}
 }
 
+// RosterEnds is ForRoster for all the ends.
 func (x *Extent) RosterEnds() []roster.End {
 	ends := make([]roster.End, len(x.Ends))
 	for i, e := range x.Ends {

@@ -25,7 +25,7 @@ type Facts struct {
 	// These keep answers that are asked for again and again.
 	below       map[*lineage.Life]owners              // of ownersFrom, for a whole life
 	lasted      map[string]history.Pos                // by replica, through where the sweeper saw holes last
-	mendings    map[*lineage.Life]map[string]*mending // of mend
+	mendings    map[*lineage.Life]map[string]*mending // of Mend
 	soundHashes wait.Memo[history.Place, bool]        // of RunningHashIsSound
 }
 

@@ -24,6 +24,7 @@ type Lack struct {
 	Shown, held history.Place
 }
 
+// Hole gives it in package silence's form.
 func (l Lack) Hole() silence.Hole { return silence.Hole{Event: l.Dot, Shown: l.Shown, Held: l.held} }
 
 // Lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.

@@ -29,6 +29,7 @@ func (f *Facts) RequirePlaced() error {
 	return f.RequireMatches()
 }
 
+// RefuseAfterGap returns the doubt over a lineage that has had no cut since a gap.
 func RefuseAfterGap(root *lineage.Life) *ruling.Doubt {
 	lacking := root.Log.Lacks(root.Base, root.Base)
 	return &ruling.Doubt{Reason: source.Gravest(lacking).Reason, Missing: lacking, Detail: fmt.Sprintf(

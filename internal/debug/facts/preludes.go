@@ -30,4 +30,5 @@ func (in *Input) Settle(l *timeline.Log, wanted func(timeline.Find) bool) error 
 	return l.Prelude.Settle(wanted)
 }
 
+// AnyFind wants all of a prelude's finds.
 func AnyFind(timeline.Find) bool { return true }

@@ -18,8 +18,10 @@ type Probe struct {
 	At    [2]replay.AtCut
 }
 
+// Sure reports whether both hashes are known.
 func (p Probe) Sure() bool { return p.At[0].Sure && p.At[1].Sure }
 
+// Equal reports whether both hashes are known, and the same.
 func (p Probe) Equal() bool { return p.Sure() && p.At[0].Hash == p.At[1].Hash }
 
 // Near returns the life of a lineage that had about some number of events, and the position at which it did.

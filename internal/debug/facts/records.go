@@ -12,10 +12,13 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// TimeOf returns a record's own time.
 func TimeOf(e *timeline.Entry) time.Time { return time.Unix(0, e.Time).UTC() }
 
+// IsEvent reports whether a record is no check and no restore.
 func IsEvent(e *timeline.Entry) bool { return e.Kind == history.Event }
 
+// Touches reports whether a record gives any of some keys.
 func Touches(e *timeline.Entry, keys []string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return e.Change(key) != nil })
 }
@@ -28,6 +31,7 @@ func HashFound(e *timeline.Entry, key string) uint64 {
 	return lineage.Hash(key, proof.ValueFound(e, key))
 }
 
+// KeysOf lists the keys that some records give, in order.
 func KeysOf(events []*timeline.Entry) (keys []string) {
 	for _, e := range events {
 		for _, c := range e.Changes {
@@ -46,10 +50,12 @@ func ParentsOf(e *timeline.Entry) []history.Dot {
 	return append(slices.Clone(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
 }
 
+// Overlap reports whether two lists share a key.
 func Overlap(keys, others []string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return slices.Contains(others, key) })
 }
 
+// Count is 1 for true, and 0 for false.
 func Count(b bool) int {
 	if b {
 		return 1
@@ -66,6 +72,7 @@ func RecordedAlike(a, b *timeline.Entry) bool {
 // KnownEqual reports whether records give both of two values, and they are the same.
 func KnownEqual(x, y lineage.Value) bool { return x.Known && y.Known && x.Hash == y.Hash }
 
+// FoundAlike reports whether two changes found one value in one key.
 func FoundAlike(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) }
 
 // CutBefore returns a log's cut at a position, once it has heard of an event's parents.
@@ -78,6 +85,7 @@ func CutBefore(e *timeline.Entry, pos history.Pos) (*history.Cut, error) {
 	return progress.Cut, nil
 }
 
+// MentionParents has a cut hear of an event's parents.
 func MentionParents(cut *history.Cut, e *timeline.Entry) {
 	cut.Mention(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
 	for _, parent := range e.ParentDots {
@@ -118,6 +126,7 @@ func repeatsAmong(incidents []*judge.Incident) (repeats []*judge.Split) {
 	return repeats
 }
 
+// PlacesOf lists the records that a split rests on. Some may be zero.
 func PlacesOf(s *judge.Split) []history.Place {
 	return []history.Place{s.At[0], s.At[1], s.WithAt[0], s.WithAt[1], s.Left}
 }

@@ -19,6 +19,7 @@ type mending struct {
 	Fault    *Fault // the first
 }
 
+// Fault is an event that a lineage's own records show it to have got wrong.
 type Fault struct {
 	Kind judge.Kind
 	Id   history.ID

@@ -19,6 +19,7 @@ func AwaitsSource(life *lineage.Life) bool {
 	return life != nil && life.Awaits.Pos != 0 && life.Awaits.Replica != life.Begins.Replica
 }
 
+// HasUnsourced reports whether any life of the room has an unknown source, or a guessed one.
 func (f *Facts) HasUnsourced() bool {
 	return slices.ContainsFunc(f.Extent.Lives, func(life *lineage.Life) bool { return life.Guessed || StartsBlind(life) })
 }

@@ -25,6 +25,7 @@ func (o *owners) add(other owners) {
 	o.Count, o.Replica, o.InUse = max(o.Count, other.Count), other.Replica, o.InUse || other.InUse
 }
 
+// Owners sums up the compared lineages on one side of an incident.
 func (f *Facts) Owners(incident *judge.Incident, side int) owners {
 	at := incident.Sides[side]
 	life := f.Extent.At(at)
@@ -74,6 +75,7 @@ func (f *Facts) Holds(e *End, incident *judge.Incident, side int) bool {
 	}
 }
 
+// Between reports whether two lineages are on an incident's two sides.
 func (f *Facts) Between(i *judge.Incident, x, y *End) bool {
 	xIsOn := func(side int) bool { return f.Holds(x, i, side) && f.Holds(y, i, 1-side) }
 	return xIsOn(0) || xIsOn(1)

@@ -20,6 +20,7 @@ func UnknownStart(life *lineage.Life) *lineage.Life {
 	return nil
 }
 
+// FromAnUnknownSnapshot reports whether a lineage goes back to a snapshot whose source is unknown or guessed.
 func FromAnUnknownSnapshot(e *End) bool {
 	start := UnknownStart(e.Life)
 	return start != nil && start.Restored()
@@ -66,6 +67,7 @@ func (f *Facts) mayHaveHeldUnseen(root, life *lineage.Life) bool {
 	return !opening.Extra.Listed || !loaded.Cut.Contains(opened.Cut)
 }
 
+// StartsBlind reports whether a life is a root whose first state no record explains.
 func StartsBlind(life *lineage.Life) bool { return life.Source == nil && life.Blind() }
 
 // MayBeAMerge reports whether a restore in mid-log names no source, and adds events to those that its log had.
@@ -77,6 +79,7 @@ func (f *Facts) MayBeAMerge(life *lineage.Life) bool {
 	return adds || err != nil // nothing unread is a proof
 }
 
+// CrossesAMerge reports whether some restore in a lineage may be a merge.
 func (f *Facts) CrossesAMerge(e *End) bool {
 	for life := e.Life; life != nil; life = life.Source {
 		if f.MayBeAMerge(life) {

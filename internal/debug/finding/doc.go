@@ -5,7 +5,7 @@
 //	collect       Which splits there are: one for all the pairs that saw it, named where it arose, and none that only a replay's luck showed.
 //	blame         Which replica is at fault, if the records or a vote convict one.
 //	causes        Which splits only echo a drift or a skip, and so are named by that.
-//	damage        Which lineages seem to hold a split still. That chooses what to name; only package heal proves it.
+//	damage        Which lineages seem to hold a split still. That only chooses what to name: a wrong `healed` is mended in package heal.
 //	rank          Which splits lie in the range, and which of some is the earliest.
 //	last_records  Whether two lineages' own last records differ.
 //

@@ -23,8 +23,8 @@ type findings struct {
 
 	selfConvicted []history.Place // the records that show a cold drift for which no vote is needed
 
-	damaging  map[string][]*judge.Incident        // the answers of damagers
-	differing map[[2]*facts.End][]*judge.Incident // and of differences
+	damaging  map[string][]*judge.Incident        // the answers of Damagers
+	differing map[[2]*facts.End][]*judge.Incident // and of Differences
 }
 
 // RestsOnLuck reports whether the reducer has been seen to vary since these were collected, so that they must be again.
@@ -61,6 +61,7 @@ type Finding struct {
 	OnHeirs  *report.Healing // what became of it on the unnamed replicas that its side moved to, if any
 }
 
+// Sighting is a split as one pair of lineages has seen it.
 type Sighting struct {
 	*judge.Split
 	Incident *judge.Incident
@@ -74,6 +75,7 @@ type Identity struct {
 	at   [2]history.Place
 }
 
+// Identify returns a split's Identity.
 func Identify(s *judge.Split) Identity {
 	switch {
 	case s.Side != judge.Neither:
@@ -174,8 +176,10 @@ func (f *findings) Parted(x, y *facts.End) bool {
 	return len(f.Differences(x, y)) > 0
 }
 
-func (f *Finding) ListedAs() Identity { return Identify(f.Named().Split) }
+// ListedAs is the identity of the split that is named for this one.
+func (found *Finding) ListedAs() Identity { return Identify(found.Named().Split) }
 
+// Kinds has a report's word for each of the judge's that can be named.
 var Kinds = map[judge.Kind]report.Kind{
 	judge.UnequalStart: report.Drift, judge.Drift: report.Drift, judge.OwnDrift: report.Drift, judge.Content: report.Content, judge.Misapplied: report.Misapplied,
 	judge.Disputed: report.Disputed, judge.Skip: report.Skipped, judge.Duplicate: report.Duplicate, judge.Order: report.Order,
@@ -194,6 +198,7 @@ func (found *Finding) WitnessedByAny() bool {
 	return slices.ContainsFunc(found.Sightings, func(s Sighting) bool { return s.Witnessed })
 }
 
+// RestsOnStart reports whether a split might be none if a log had begun with some state.
 func (found *Finding) RestsOnStart() bool {
 	switch found.Kind { //nolint:exhaustive // any other may
 	case judge.Duplicate, judge.Order, judge.Content, judge.Disputed:

@@ -174,7 +174,7 @@ func (r *ranking) Ancestry(found *Finding) (*history.Cut, error) {
 	return r.gatherAncestors(places[0])
 }
 
-// EarliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
+// EarliestSure is Earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
 // that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
 func (r *ranking) EarliestSure(candidates []*Finding) (*Finding, error) {
 	// Where own hashes first meet depends on unrelated events, so the search doesn't start from a finding that only echoes a drift.

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// HasRetained reports whether the records of some split and its cause are still there.
 func (r *ranking) HasRetained() bool { return slices.ContainsFunc(r.All, r.isRetained) }
 
 func (r *ranking) isRetained(found *Finding) bool {

@@ -26,7 +26,7 @@ func (g *Gate) AdmitFirst(current []*finding.Finding) error {
 	return err
 }
 
-// DoubtLater is doubt for a split that others may precede. One that rests on a guess still passes if it outlasts them all.
+// DoubtLater is Doubt for a split that others may precede. One that rests on a guess still passes if it outlasts them all.
 func (g *Gate) DoubtLater(found *finding.Finding, outlastsAllBefore func(*finding.Finding) (bool, error)) (*ruling.Doubt, error) {
 	if g.first != nil && found.ListedAs() == g.first.ListedAs() {
 		return nil, nil

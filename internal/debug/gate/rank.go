@@ -167,7 +167,7 @@ func (s *startSearch) doubtLacked(first *finding.Finding) (*ruling.Doubt, error)
 	return nil, nil
 }
 
-// FoundAlike reports whether another log's record of an event finds the same value in a key. The pass has compared a check's.
+// foundAlike reports whether another log's record of an event finds the same value in a key. The pass has compared a check's.
 func (g *Gate) foundAlike(own *timeline.Entry, key string) (bool, error) {
 	if own.Kind != history.Event {
 		return true, nil

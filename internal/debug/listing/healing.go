@@ -3,7 +3,6 @@ package listing
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/facts"
@@ -22,7 +21,7 @@ func (r *lister) healsByDeparture(found *finding.Finding) bool {
 	return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool { return r.Damage.Unmended(found, s) })
 }
 
-// listedHealing is healer.healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
+// listedHealing is Healer.Healing for a listing. That names neither its ends nor what is unheard, and no silence refuses it,
 // so it says that a side has gone only on the word of all the recorders. Once it has, no later silence takes that back.
 func (r *lister) listedHealing(found *finding.Finding, c *report.Culprit) report.Healing {
 	healing := r.Healer.Healing(found)
@@ -77,7 +76,7 @@ func (r *lister) seesAllIn(head source.Head) bool {
 	for _, e := range r.InUse {
 		read[e.Life.Log.Replica] = e.Pos
 	}
-	return roster.AllStayAt(read, head, time.Now())
+	return roster.AllStayAt(read, head, r.Now())
 }
 
 // holdListingToLastRecords is Healer.HoldToLastRecords for what a listing says of healing and the last one didn't.

@@ -79,6 +79,7 @@ func (l *Listed) IsBlank() bool {
 	return len(l.Splits)+len(l.Expected)+len(l.Lagging)+len(l.Holes) == 0 && l.Suspect == nil && !l.WrongReducer && l.Unexplained == ""
 }
 
+// ReadListed reads the listing in a room's book. One that can't be read is empty.
 func ReadListed(stored []byte) (l Listed) {
 	if json.Unmarshal(stored, &l) != nil {
 		return Listed{}

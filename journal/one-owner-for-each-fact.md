@@ -1,0 +1,75 @@
+# One owner for each fact, and one place that decides
+
+**The problem.** `verdict` had 21,184 lines in one package, after [`report`, `visit`, `roster` and `silence`](roster-and-silence.md) had left it. [Its stages](verdict-stages.md) were types, but each embedded the driver's own query, which the search for a lead changes as it goes. Outcomes were set first and taken back later, in `verdict`, `inspect` and `casefile`. Of the last 84 bugs, 39 had come from fixes.
+
+## The design
+
+| Package | Lines | Takes | Gives |
+| --- | --- | --- | --- |
+| `facts` | 2,800 | An `Input`, which is a copy of the question, and a pass's result | `Extent`, `Facts` |
+| `finding` | 4,000 | Those | A `Set` of splits, blamed and ranked |
+| `gate` | 4,400 | A finding | A `Doubt`, or none |
+| `heal` | 1,500 | A finding | Its healing |
+| `culprit` | 1,700 | A finding | A proved `report.Culprit` |
+| `analysis` | 200 | An `Input` | All of the above, in order |
+| `agree` | 1,100 | A set with no split in range | A `Doubt`, or none |
+| `listing` | 1,900 | An analysis, and the last listing | The next |
+| `verdict` | 4,100 | A query | A `Claim`, or the first `Doubt` |
+| `ruling` | 200 | Those | The report |
+
+`Decide` refuses a claim of nothing. Before, a query's outcome was `agree` from the moment that no split was found, until some check took it back.
+
+## Options
+
+| Question | Tried or weighed | Outcome |
+| --- | --- | --- |
+| How are values kept read-only? | Private fields with a method for each would have changed nearly every line, and `judge.Split` lies open inside a finding anyway. | A test type-checks `debug`, and fails on a write to another stage's field through a pointer. It found four that I had missed. It can't see a method that changes its own value. |
+| Should each value be complete, and embed no earlier one? | A fact may cost a whole log to read, and an answer needs two of up to 64,000 splits. | Values are lazy, and embed the earlier ones. Across packages only exported names are promoted. |
+| Should `Decide` get all doubts? | The same cost: most are reads. | It gets the first. `pipeline.go` has their order. |
+| Should a doubt say which part of a claim it blocks, and `Decide` derive the lead and the suspect? | About half of the places that give one name a split that is in no claim. | A doubt names them itself. |
+| A stored field for what can't be replayed? | The marks are content: the chain's hash covers them, and reducer commands of 98968dba read them from the build. Go code needs only one of the five. | No format changed. `history/build.go` alone parses them, into `history.Caveats`. |
+
+**A wrong guess.** A trial partition had had 89 names that pointed upwards, so I expected a long untangling. Once about 70 declarations had moved to their owners' files and the stages had a copy of the question, one constant was left.
+
+**What is still changed after it is made.** A driver may end an extent's lineages or excuse its edges, before any stage has it. `FollowOnHeirs` tells a finding what a second pass has shown. `RestsOnExpired` may change the sighting that one stands for. `facts` waits for late parents, and two replays have deadlines, so the drivers aren't the only readers of the clock.
+
+**It is no smaller.** `debug` grew by about 800 lines through the split and `ruling`, most of them imports and package comments. The review had hoped to lose 2,000. Few rules were copies: the rest ask nearly the same question, and must err in opposite directions.
+
+## Rules that were merged
+
+| Rule | Was in | Is in | Changes an answer |
+| --- | --- | --- | --- |
+| Six tests of whether a replica has left | `facts`, `heal`, `listing` | `roster` | No |
+| A hole's age, by proof and by the log's own times | `facts`, `gate`, `agree`, `listing` | `facts/holes_age.go` | No |
+| Whether an unheard run may fill a hole | `silence`, `listing` | `silence` | No |
+| Healing against the last records | The query, the listing | `heal` | The split that was asked for can lose its healing too. |
+| What a lead must pass | Two functions | `nameIfSure` | A skip is no lead while missing records may hold its event. |
+| Who is behind, as `silence` needs it | Known for a culprit, and not yet for an incident | Known for both | An incident's skip on a closed log that was left behind is doubted like a culprit's. |
+
+The last three come from reading. No test's answer shows them.
+
+## The premises
+
+Five had no room in which their loss changed an answer, and two more had been added since. Six have one in `gate_cases_test.go`, and `noLateLogGaveTheHole` has gained a specimen. None was deleted. One of the new rooms showed [a wrong answer of `--quick`](bugs/quick-names-a-snapshot-whose-cut-claims-too-much.md).
+
+The two about rounding had none because a `memory.Source` has epoch zero, which passes for the first release. So the campaign too compares all its numbers by that release's rule.
+
+## Where ten bugs would be fixed
+
+These were drawn at random from the 274 that `verdict` or `truth` tests. I placed them myself, so this is no independent review.
+
+| Bug | Owner | It also had |
+| --- | --- | --- |
+| [Two payloads with no snapshot](bugs/two-payloads-with-no-snapshot-are-refused.md) | `culprit` | |
+| [Two outvote a healthy loader](bugs/two-that-share-a-fault-outvote-a-healthy-loader.md) | `finding` | A second cause, in `verdict`'s haste |
+| [A replica that moved stays listed](bugs/replica-that-moved-after-a-gap-stays-listed.md) | `roster` | A test of its own in `listing`, now moved |
+| [A lasting split is called healed](bugs/late-capture-calls-a-lasting-split-healed.md) | `heal` | `finding`'s damage, whose comment now says that it isn't the place |
+| [A bad first snapshot replays a log](bugs/bad-first-snapshot-replays-the-whole-lone-log.md) | `facts` | |
+| [A deploy swamps the sweeper](bugs/one-deploy-swamps-the-sweeper-for-an-hour.md) | `pass` | |
+| [An unheard member's snapshot](bugs/snapshot-from-an-unheard-member-blames-the-loader.md) | `finding` | The backstop, which the manual now calls a second opinion |
+| [A late parent while its replica moves](bugs/sweeper-lists-a-late-parent-at-once-if-the-replica-is-moving.md) | `roster` | A test of its own in `listing`, now moved |
+| [A cascade after a drift](bugs/cascade-after-a-drift-is-called-misapplied.md) | `culprit` | |
+| [Logs begun with a write in flight](bugs/healthy-logs-begun-with-a-write-in-flight-are-refused.md) | `analysis` | `lineage`, where a log's own records suffice. They stay two, by their evidence. |
+
+## Checked
+
