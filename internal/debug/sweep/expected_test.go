@@ -282,3 +282,31 @@ func TestAnExpectationComesAndGoesAndChangesNoVerdict(t *testing.T) {
 		}
 	})
 }
+
+func TestASplitOfOrderPagesBesideAnExpectedOne(t *testing.T) {
+	for _, build := range []string{"v1", "v2", ""} {
+		for _, heals := range []bool{false, true} {
+			t.Run(fmt.Sprintf("reducer %s, heals %t", build, heals), func(t *testing.T) {
+				onSteppedClock(t, func(t *testing.T) {
+					r := newRollout(1, 2, 1)
+					w := newWatcher(r, build, marksCards)
+					r.deploy(0, false)
+					r.write(10, nil)
+					w.sweep(t)
+					events, ids := []cardEvent{{"cards0", "c1"}, {Key: "cards0"}}, []string{"p:11", "q:11"}
+					for first, on := range r.live {
+						for _, i := range []int{first, 1 - first} {
+							r.apply(on, ids[i], []string{"p:10", "q:10"}, events[i], 1)
+						}
+					}
+					if r.cut["p"], r.cut["q"] = 11, 11; heals {
+						r.empty()
+					}
+					r.write(3, nil)
+					w.sweep(t)
+					Equal(t, "pages", w.paged() == "p:11" || w.paged() == "q:11", true)
+				})
+			})
+		}
+	}
+}
