@@ -23,7 +23,7 @@ const (
 	heldEvents = 1 << 16
 	// clockSlack is how long before the first expected split the reading begins, by each log's own clock.
 	clockSlack = time.Minute
-	// maskedFor is how long such a suspect stays listed, which is the time that its post has.
+	// maskedFor is how long a listing keeps such a suspect, which is the time that its post has.
 	maskedFor = time.Hour
 )
 
