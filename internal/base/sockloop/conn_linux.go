@@ -36,11 +36,11 @@ type conn struct {
 
 func newConn(loop *Loop, tcp net.Conn, fd int) *conn {
 	c := &conn{Conn: tcp, loop: loop, fd: fd, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
-	c.alarm = time.AfterFunc(math.MaxInt64, c.wake)
+	c.alarm = time.AfterFunc(math.MaxInt64, c.Wake)
 	return c
 }
 
-func (c *conn) wake() {
+func (c *conn) Wake() {
 	for _, ready := range [...]chan struct{}{c.readable, c.writable} {
 		select {
 		case ready <- struct{}{}:
@@ -174,6 +174,6 @@ func (c *conn) Close() error {
 	}
 	c.closed = true
 	c.alarm.Stop()
-	c.wake()
+	c.Wake()
 	return errors.Join(c.loop.remove(c), unix.Close(c.fd))
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +16,7 @@ const Supported = true
 
 const (
 	// pace is the pause after a round, and so the most that the loop adds to a message's time.
-	pace, hurriedPace = 10 * time.Millisecond, time.Millisecond
+	pace = 10 * time.Millisecond
 	// idleMilliseconds is how soon a loop ends after its last socket.
 	idleMilliseconds = 1000
 	eventsInRound    = 1024
@@ -28,33 +27,6 @@ type Loop struct {
 	mu    sync.Mutex
 	epoll int
 	conns map[int32]*conn // by descriptor; nil while it doesn't run
-
-	hurrying atomic.Int64
-	pause    *time.Timer // the last one
-}
-
-// Hurry shortens the pauses until end is called, since a person waits for some socket's next message.
-func (l *Loop) Hurry() (end func()) {
-	if l.hurrying.Add(1) == 1 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.pause != nil {
-			l.pause.Reset(0)
-		}
-	}
-	return func() { l.hurrying.Add(-1) }
-}
-
-func (l *Loop) rest() {
-	l.mu.Lock()
-	length := pace
-	if l.hurrying.Load() > 0 {
-		length = hurriedPace
-	}
-	pause := time.NewTimer(length)
-	l.pause = pause
-	l.mu.Unlock()
-	<-pause.C
 }
 
 // Take moves a socket from Go's poller to the loop, and closes it when the context ends.
@@ -118,7 +90,7 @@ func (l *Loop) run(epoll int) {
 			return
 		}
 		if n < len(events) {
-			l.rest()
+			time.Sleep(pace)
 		}
 	}
 }
@@ -139,7 +111,7 @@ func (l *Loop) tell(events []unix.EpollEvent) bool {
 		if e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			c.ending.Store(true)
 		}
-		c.wake()
+		c.Wake()
 	}
 	return true
 }

@@ -16,6 +16,3 @@ type Loop struct{}
 
 // Take fails.
 func (*Loop) Take(context.Context, *net.TCPConn) (Conn, error) { return nil, errors.ErrUnsupported }
-
-// Hurry does nothing.
-func (*Loop) Hurry() (end func()) { return func() {} }

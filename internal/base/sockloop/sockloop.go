@@ -16,6 +16,8 @@ type Conn interface {
 	Unsent() int
 	// Flush waits until the socket has taken them. It is for one goroutine at a time.
 	Flush() error
+	// Wake has a Read that waits look at the socket now, and not at the loop's next round. Any goroutine may call it.
+	Wake()
 }
 
 // MaxUnsent is in bytes.

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"net"
+	"sync/atomic"
+	"time"
 
 	"example.com/splitpoint/internal/base/sockloop"
 )
@@ -21,6 +23,25 @@ func (l *link) joinLoop(loop *sockloop.Loop) error {
 	looped, err := loop.Take(l.ctx, tcp)
 	if err == nil {
 		l.raw.Conn, l.raw.looped = looped, looped
+		l.looped.Store(&looped)
 	}
 	return err
+}
+
+// A socket for which a person waits is looked at every closeLook. One that takes over closeWatch is held up by more than the loop.
+const closeLook, closeWatch = time.Millisecond, 50 * time.Millisecond
+
+// watchClosely spares the link's next messages the wait for the loop's round, until end. Other sockets keep their pace, and so their batches.
+func (l *link) watchClosely() (end func()) {
+	looped := l.looped.Load()
+	if looped == nil {
+		return func() {}
+	}
+	var ended atomic.Bool
+	go func() {
+		for began := time.Now(); !ended.Load() && time.Since(began) < closeWatch; time.Sleep(closeLook) {
+			(*looped).Wake()
+		}
+	}()
+	return func() { ended.Store(true) }
 }

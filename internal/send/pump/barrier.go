@@ -20,9 +20,10 @@ type barrier struct {
 	passed chan struct{}
 
 	// A vouch that a reader waits for comes as soon as that one's logs are saved: see summons.go.
-	isAwaited bool
-	urged     []awaited
-	relieved  chan struct{}
+	isAwaited   bool
+	urged       []awaited
+	urgedRounds int
+	relieved    chan struct{}
 }
 
 type awaited struct {

@@ -53,9 +53,10 @@ func (p *pump) urge(b *barrier, now time.Time) {
 	for _, w := range b.waits {
 		isUrgent := s.Promotes(w.partition) || p.isSummoned(w.partition, now)
 		if isUrgent && !b.isPast(&w) && !slices.ContainsFunc(b.urged, func(u awaited) bool { return u.writer == w.writer }) {
-			b.urged, p.hurry = append(b.urged, w), p.hurry || p.mayHurry()
+			b.urged = append(b.urged, w)
 		}
 	}
+	p.hurry = p.hurry || p.takesARound(b)
 	if anySummoned && len(b.urged) == 0 {
 		b.tellRelief()
 	}
@@ -69,9 +70,7 @@ func (p *pump) relieve(b *barrier) {
 	if b.urged = slices.DeleteFunc(b.urged, func(w awaited) bool { return b.isPast(&w) }); len(b.urged) == 0 {
 		b.tellRelief()
 	}
-	if slices.ContainsFunc(b.urged, func(w awaited) bool { return w.writer.listed }) && p.mayHurry() {
-		p.urgedDue = true
-	}
+	p.urgedDue = p.urgedDue || p.takesARound(b)
 }
 
 // tellRelief has the barrier's vouch go now, with the partitions that are still behind.
@@ -82,7 +81,17 @@ func (b *barrier) tellRelief() {
 	}
 }
 
-// mayHurry keeps to an interval that the host has chosen, unless the nodes shed.
-func (p *pump) mayHurry() bool {
-	return p.recorder.options.FlushInterval == 0 || !p.shedding(time.Now()).IsZero()
+// mostUrgedRounds is enough to open a run, and to save it. More would undo the flow's hold on busy nodes, since each takes all logs along.
+const mostUrgedRounds = 3
+
+// takesARound reports whether a barrier's urged logs are to have a round out of turn, and counts that.
+func (p *pump) takesARound(b *barrier) bool {
+	switch {
+	case !slices.ContainsFunc(b.urged, func(w awaited) bool { return w.writer.listed }):
+		return false
+	case !p.shedding(time.Now()).IsZero(): // it is only for the promoted
+		return true
+	}
+	b.urgedRounds++
+	return b.urgedRounds <= mostUrgedRounds && p.recorder.options.FlushInterval == 0 // the host's choice stands
 }
