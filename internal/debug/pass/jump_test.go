@@ -231,27 +231,52 @@ func TestBatchesOfReplaysFindWhatSingleOnesDo(t *testing.T) {
 	}
 }
 
+// storedCopy serves a scripted room in blocks.
+func storedCopy(ctx context.Context, room *script.Room) stored {
+	src := stored{Source: &memory.Source{SpanSize: blockRecords, Interval: 64}}
+	for _, log := range expect.Must(room.Source().Head(ctx, "r")).Logs {
+		for _, span := range expect.Must(room.Source().Read(ctx, "r", []source.Range{{Replica: log.Replica, From: 1, To: log.End}})) {
+			expect.Check(src.Append("r", log.Replica, span.Records...))
+		}
+	}
+	return src
+}
+
+// count has a replica apply an origin's first events, which add to a key of the origin's name.
+func count(room *script.Room, replica, origin string, events int) {
+	for n := 1; n <= events; n++ {
+		room.Play(fmt.Sprintf("%s: %s:%d %s+1", replica, origin, n, origin))
+	}
+}
+
+func requireAJumpAndNoSplit(t *testing.T, room *script.Room) {
+	t.Helper()
+	before := pass.Audited.Landings.Load()
+	opened := expect.Must(timeline.Open(t.Context(), storedCopy(t.Context(), room), "r"))
+	splits := expect.Must(splitsIn(opened, pass.Options{Replayer: replay.New(script.Calculator), Pace: 128, Collators: 2}))
+	expect.Equal(t, "the splits", splits, []string{"no split\n"})
+	expect.Equal(t, "whether it jumped", pass.Audited.Landings.Load() > before, true)
+}
+
 // A landing learns each lane's last match from its run-up. The audit fails if it goes without.
 func TestAJumpDoesNotLandWhereAWholeRunUpWaits(t *testing.T) {
 	const firstLanding, runUp = 2048, 256
-	src := stored{Source: &memory.Source{SpanSize: blockRecords, Interval: 64}}
 	room := script.NewRoom("")
-	play := func(replica, origin string, events int) {
-		for n := 1; n <= events; n++ {
-			room.Play(fmt.Sprintf("%s: %s:%d %s+1", replica, origin, n, origin))
-		}
-	}
 	for replica, origins := range map[string][2]string{"a": {"x", "y"}, "b": {"y", "x"}} {
-		play(replica, "p", firstLanding-runUp)
-		play(replica, origins[0], runUp)
-		play(replica, origins[1], runUp)
-		play(replica, "q", runUp)
-		whole := source.Range{Replica: replica, From: 1, To: firstLanding + 2*runUp}
-		for _, span := range expect.Must(room.Source().Read(t.Context(), "r", []source.Range{whole})) {
-			expect.Check(src.Append("r", replica, span.Records...))
-		}
+		count(room, replica, "p", firstLanding-runUp)
+		count(room, replica, origins[0], runUp)
+		count(room, replica, origins[1], runUp)
+		count(room, replica, "q", runUp)
 	}
-	before := pass.Audited.Landings.Load()
-	expect.Equal(t, "the splits", expect.Must(splitsOf(t.Context(), src, 2)), []string{"no split\n"})
-	expect.Equal(t, "whether it jumped", pass.Audited.Landings.Load() > before, true)
+	requireAJumpAndNoSplit(t, room)
+}
+
+func TestAKeyThatDriftsAlikeOnAllLanesBetweenTwoBlocksIsJumped(t *testing.T) {
+	room := script.NewRoom("")
+	for replica, next := range map[string]string{"a": "r:1 p+1, s:1 p+2", "b": "s:1 p+2, r:1 p+1"} {
+		count(room, replica, "p", 2*blockRecords)
+		room.Play(replica + ": secretly p+500, " + next)
+		count(room, replica, "q", 8*blockRecords)
+	}
+	requireAJumpAndNoSplit(t, room)
 }
