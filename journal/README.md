@@ -169,6 +169,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A page with no hashes](a-page-with-no-hashes.md) | How is a page answered beside a silent server, or after a crash, and which waits prove nothing? |
 | [The time to a page's answer](time-to-a-page.md) | Which waits made the p99, which are left, and may the chart seal registered servers? |
 | [Collating and jumping](collating-and-jumping.md) | How does a pass cross calm history without decoding it, and what replaced the sieve? |
+| [A week's room, unswept](a-week-unswept.md) | What kept a scan of hundreds of millions of events off its cores, and do its answers equal `--exhaustive`'s? |
 | [Hard rooms](hard-rooms.md) | Why did a rollout, a long partition and large values cost many times their records, and what is left? |
 | [Recording an immutable reducer](recording-an-immutable-reducer.md) | How are a Redux event's keys found, when it copies a thousand cards to change one? |
 | [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |

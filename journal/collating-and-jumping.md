@@ -12,9 +12,9 @@ is the first split that lasts. And each cold key cost a reading of all earlier b
 | --- | --- |
 | `block.Outline` | Finds from a block's flags the keys whose records are the same on every replica, and builds only the others' values |
 | `collate.Collator` | Matches those as the pass does, replays each distinct record once, and carries what waits. It says "calm", or raises an alarm. |
-| `collate.Survey` | Runs collators on legs of up to 131,072 positions, no further ahead than the pass has come, and at most three legs a core |
+| `collate.Survey` | Runs collators on legs of up to 524,288 positions, no further ahead than the pass has come, and at most three legs a core |
 | The jump | Holds what each leaf assumed against the pass's state, ties it to the logs' chains, and lands from checkpoints and 1,024 records |
-| Filters of keys | A byte for each key of each block, by leg. A search for a cold key reads one leg in thirty. |
+| Filters of keys | Twelve bits for each key of each block, by leg. A search for a cold key reads under one leg in a hundred. |
 | Haste | Once a witnessed split has lasted for 65,536 events, nothing is replayed but a new difference. If all such splits heal, the pass goes back. |
 
 Collation names nothing, so it can't give a false culprit by itself. A wrong "calm" could hide a split. So tests repeat each jump by
@@ -23,7 +23,7 @@ rounds and compare the whole states, and `--exhaustive` never jumps.
 ## What each part gains
 
 All of it together, on a new room with faults, 20M events on three replicas, from an export, on 16 cores of a quiet AMD EPYC. Three runs
-each, in turn. Both name the same culprit. A room of 400M wasn't run.
+each, in turn. Both name the same culprit. [A far longer room](a-week-unswept.md) came later.
 
 | | Seconds | CPU-s | Replays | GB read | GB of memory |
 | --- | --- | --- | --- | --- | --- |

@@ -32,9 +32,20 @@ decoded the partition up to three times. `--shape long-partition`, a million eve
 The first gains little here, but without it the cost is the room's length times its drifts. The second gains partly because a block
 that the cache has dropped is often still in memory. So a room many times larger will gain less, and none was run.
 
+**`--with all`, 300,000 events,** one run each. A trace of the cache's reads showed the room read seven times over.
+
+| Change | Millions of records read for it, before and after |
+| --- | --- |
+| A life's index of uses keeps up with the pass, paid for by the whole forest's searches. It read each life ahead, apart from the others. | 1.57; under 0.03 |
+| The search for a skipped key's first use passes over blocks that don't name it | 0.81; 0.04 |
+| A survey's misses are counted across lives, so it pauses though each is short | 0.79; 0.40 |
+| A shared block is known by its header and checksum | None; its SHA-256 took 2.6 CPU-s |
+
+Together they take it from 54 CPU-s to 41, and from 5.8 GB read to 2.9.
+
 ## Tried, and not kept
 
-**To end a moved replica's lane at once.** A closed lane holds back every match until 1,024 steps wait, and each listing of a split room judges
+**[To end a moved replica's lane at once](../experiments/moved-lanes).** A closed lane holds back every match until 1,024 steps wait, and each listing of a split room judges
 them all again. In `overdue`, it was ended as soon as a copy had begun near its end, all others were past it and no lane was blind. A listed room
 was opened for that once 64 steps waited.
 These are replays for each event of `sweep`'s test rollout, with a replica replaced every 400 events and two visits every 20:
@@ -62,8 +73,8 @@ in rooms that list an expected split gained nothing, which wasn't traced either.
   Only a stream that compares values apart from the expected path would spare the visits.
 - **The partition** is still decoded about seven times. Each round of its healing matches some keys, whose records lie all along it.
   The collector takes three tenths of the CPU, for the steps that wait, and numbering them anew in each round a tenth.
-- **`--with all`** takes 44 µs a record, against a target of 10. Decoding is 43% of that, and the reducer about an eighth. Its live heap
-  grows from 0.6 to 1.5 GB, nearly all of it blocks' values. What holds them wasn't traced.
-- **[A bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md)** is as it was.
+- **`--with all`** takes 45 µs a record in the longer room, against a target of 10, and up to 2.6 GB. Decoding is a third of that, the judge
+  a fifth and the collector a sixth. Two fifths of its reads are for the states behind drifts that checks show. Its heap is nearly all blocks' values.
+- **[A bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md)** still takes seconds.
 - **Events of 30,000 keys** (`bench limits wide`) take 7.7 s with a fault: a third in the reducer, mostly for the two seconds of
   repeating the culprit, a fifth in the judge and a sixth in decoding. Nothing was changed. `bench limits crowd`, 1,500 replicas, takes 0.4 s.

@@ -125,6 +125,10 @@ func (p *Pass) plot() *course {
 		}
 		plan.Tracks, plan.From[i], c.lives = append(plan.Tracks, track), l.At.Pos, append(c.lives, l.life)
 	}
+	if p.opt.Limit != nil && !p.endWithinLimit(plan.Tracks, history.Pos(least)) {
+		p.luck.resumes = p.Reach() + least
+		return nil
+	}
 	if !p.Hasty() {
 		plan.Replayer = p.opt.Replayer
 	}
@@ -133,6 +137,22 @@ func (p *Pass) plot() *course {
 	}
 	c.Survey = collate.NewSurvey(ctx, plan)
 	return c
+}
+
+// endWithinLimit ends each track about where its lane takes an event out of range, and reports whether all still have far to go.
+// With a bound inside a partition that is at its start, though a lane must be read to its end.
+func (p *Pass) endWithinLimit(tracks []collate.Track, least history.Pos) bool {
+	for i, l := range p.lanes {
+		last, err := l.life.Seek(tracks[i].Stop, func(cut *history.Cut) bool { return !p.opt.Limit.Contains(cut) })
+		if err != nil { // rounds will meet it, if it matters
+			return false
+		}
+		nextCheckpoint := last.Pos + history.Pos(last.Spacing(history.DefaultInterval))
+		if tracks[i].Stop = min(tracks[i].Stop, nextCheckpoint); tracks[i].Stop < l.At.Pos+least {
+			return false
+		}
+	}
+	return true
 }
 
 // lastPlain returns the last position before the one at which a lane ends or forks.
