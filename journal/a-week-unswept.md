@@ -34,13 +34,24 @@ another 177 million. From a cold disk, the check of every byte comes first, and 
 Of 286 CPU-s, outlines take 147, numbering and matching 70, replays and their choice 29, decoding 15 and the collector 11. The pass itself takes 2.
 
 **A short room can be slower than a long one.** With 12 million events the same cores took 13.3 s, since more faults then lie inside partitions. Each
-sends its partition to rounds, for 2 to 3 s on about one core.
+sends its partition to rounds, for 2 to 3 s on about one core. The bisection that looks for a lead beside the pass may end in one too, and
+then searched backwards for thousands of keys. [An index that keeps up](hard-rooms.md) since took a room of 6 million from 4.4 GB read to 0.4, and from 86 CPU-s to 47.
 
 ## The answers of `--exhaustive`
 
-CAMPAIGN
+10,048 new rooms of `TestCampaign`, from seeds 9200000 and 9300000, with the audit on. For this run each was asked exhaustively, unswept, swept and from an
+export, and then within a range exhaustively and unswept. The judge of real states graded each answer.
 
-Two things came of the audit.
+| | Rooms |
+| --- | --- |
+| One answer in all ways, which the judge accepted | 10,008 |
+| Two answers | 0 |
+| A needless refusal, or a needless doubt of healing, which ends the room's questions. Each one that was printed came from `--exhaustive` itself, so those rooms weren't compared. | 38 |
+| The audit failed, as below. With its replacement, all 76 rooms of that kind pass. | 2 |
+
+208,000 landings were audited, 4,800 of them with damaged keys. Most of these rooms have a few hundred events, in blocks of a few records.
+
+Two things came of the audit, the first before this run.
 
 - [A landing could lose a lane's last match](bugs/landing-loses-a-lanes-last-match.md).
 - **The audit was too narrow.** In `one_key_drifts_on_most_replicas`, seed 9200039, a key drifts alike on all replicas, which is no split. A round notes
@@ -62,4 +73,5 @@ with no wrong answer. The target is 100 ms and 3,000 replays at the 99th percent
 
 The five slowest of the random bounds each examined 40,000 events or more, as [a bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md) does. In two profiles of those, the
 rounds took 1.0 s, the last judgement 0.8 to 1.4, and a survey whose leaves all lay out of range 0.6 to 0.75. A survey now ends where a lane first takes
-an event out of range. UNTIL
+an event that not all have in the range. In three runs each, in turn, those two read 14 and 15 MB in place of 23 and 24. They took 2.3 to 3.3 s against 2.6 to 3.8,
+so the gain in time is within the noise. My first two cures missed: a bound by time has no cut as its limit, and a search for a cut runs on past the range's end.

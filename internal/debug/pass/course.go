@@ -1,6 +1,7 @@
 package pass
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -125,7 +126,8 @@ func (p *Pass) plot() *course {
 		}
 		plan.Tracks, plan.From[i], c.lives = append(plan.Tracks, track), l.At.Pos, append(c.lives, l.life)
 	}
-	if p.opt.Limit != nil && !p.endWithinLimit(plan.Tracks, history.Pos(least)) {
+	isBounded := p.opt.Limit != nil || slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.life.Stop < l.life.End })
+	if isBounded && !p.endWithinRange(plan.Tracks, history.Pos(least)) {
 		p.luck.resumes = p.Reach() + least
 		return nil
 	}
@@ -139,20 +141,39 @@ func (p *Pass) plot() *course {
 	return c
 }
 
-// endWithinLimit ends each track about where its lane takes an event out of range, and reports whether all still have far to go.
-// With a bound inside a partition that is at its start, though a lane must be read to its end.
-func (p *Pass) endWithinLimit(tracks []collate.Track, least history.Pos) bool {
-	for i, l := range p.lanes {
-		last, err := l.life.Seek(tracks[i].Stop, func(cut *history.Cut) bool { return !p.opt.Limit.Contains(cut) })
+// endWithinRange ends the tracks about where a jump can last land, and reports whether all still have far to go.
+// With a bound inside a partition that is at its start: a later event is out of range, or some lane lacks it until it has left the range.
+func (p *Pass) endWithinRange(tracks []collate.Track, least history.Pos) bool {
+	common := p.opt.Limit
+	for _, l := range p.lanes {
+		reached, err := l.life.Reached()
 		if err != nil { // rounds will meet it, if it matters
 			return false
 		}
+		common = reached.Cut.Filled().Intersect(cmp.Or(common, reached.Cut.Filled()))
+	}
+	common, ok := p.endWithin(common, tracks, least)
+	if ok {
+		_, ok = p.endWithin(common, tracks, least)
+	}
+	return ok
+}
+
+// endWithin ends each track at the checkpoint by which its lane has left a cut. It returns what all had at the checkpoint before.
+func (p *Pass) endWithin(within *history.Cut, tracks []collate.Track, least history.Pos) (common *history.Cut, ok bool) {
+	common = within
+	for i, l := range p.lanes {
+		last, err := l.life.Seek(tracks[i].Stop, func(cut *history.Cut) bool { return !within.Contains(cut) })
+		if err != nil {
+			return nil, false
+		}
 		nextCheckpoint := last.Pos + history.Pos(last.Spacing(history.DefaultInterval))
 		if tracks[i].Stop = min(tracks[i].Stop, nextCheckpoint); tracks[i].Stop < l.At.Pos+least {
-			return false
+			return nil, false
 		}
+		common = common.Intersect(last.Cut.Filled())
 	}
-	return true
+	return common, true
 }
 
 // lastPlain returns the last position before the one at which a lane ends or forks.
