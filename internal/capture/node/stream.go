@@ -2,9 +2,9 @@ package node
 
 import (
 	"context"
+	"sync"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
@@ -12,23 +12,26 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// streamPageBlocks keeps a page to a few milliseconds of work.
-const streamPageBlocks = 1024
+// These keep a page to a few milliseconds of work.
+const streamPageBlocks, streamPageBytes = 1024, 4 << 20
+
+var pageMemory = sync.Pool{New: func() any { return new([streamPageBytes]byte) }}
 
 func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.StreamRequest) (page protocol.StreamPage, _ error) {
 	wanted := func(room string) bool {
 		return request.Share.Has(cluster.PartitionOf(room)) && from.Prefix.Covers(room)
 	}
 	err := n.schedule.Reading(schedule.Stream).Do(ctx, func() error {
+		memory := pageMemory.Get().(*[streamPageBytes]byte)
 		found, err := n.store.NewBlocks(store.BlocksWanted{
 			Reader: from, Rooms: wanted, After: store.Cursor{Life: request.After.Life, Serial: request.After.Serial}, Back: request.Back,
 			Had:        func(room string) bool { return request.Had.Has(cluster.PartitionOf(room)) },
 			HadThrough: store.Cursor{Life: request.HadThrough.Life, Serial: request.HadThrough.Serial},
-			Count:      streamPageBlocks, Bytes: calls.ReplyBytes,
+			Count:      streamPageBlocks, Bytes: streamPageBytes * 7 / 8, Memory: memory[:0],
 		})
 		page = protocol.StreamPage{
 			Blocks: make([]protocol.StreamBlock, len(found.Blocks)), Next: protocol.Cursor{Life: found.Next.Life, Serial: found.Next.Serial},
-			Continues: found.Continues, Behind: found.Behind, Within: found.Within,
+			Continues: found.Continues, Behind: found.Behind, Within: found.Within, Release: func() { pageMemory.Put(memory) },
 		}
 		for i, b := range found.Blocks {
 			page.Blocks[i] = protocol.StreamBlock{Room: b.Room, Data: b.Data, Age: b.Age, Logs: b.Logs, Others: b.Others, Closed: closedEnds(b.Ends)}
@@ -41,7 +44,7 @@ func (n *Node) stream(ctx context.Context, from *wire.Session, request protocol.
 // closedEnds takes a claim that can't be read for an open one's, which costs only a visit.
 func closedEnds(logs []store.LogEnd) (ends []history.Place) {
 	for _, log := range logs {
-		if claim, err := protocol.DecodeClaim(log.Claim); err == nil && claim.Closed && claim.End == log.Pos {
+		if end, isClosed := protocol.ClosedEnd(log.Claim); isClosed && end == log.Pos {
 			ends = append(ends, log.Place)
 		}
 	}

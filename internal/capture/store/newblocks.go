@@ -82,7 +82,8 @@ type BlocksWanted struct {
 	// If After is of no use, the page begins with the blocks that are younger than Back.
 	After        Cursor
 	Back         time.Duration
-	Count, Bytes int // about the most
+	Count, Bytes int    // about the most
+	Memory       []byte // that the blocks are read into, as far as they fit
 	// The blocks up to HadThrough are left out of the rooms for which Had holds.
 	Had        func(room string) bool
 	HadThrough Cursor
@@ -98,7 +99,7 @@ func (s *Store) NewBlocks(want BlocksWanted) (page NewBlocks, _ error) {
 	blocks, page.Next, page.Continues = s.newlyFiled.after(want.After, want.Back)
 	s.newlyFiled.noteReader(want, !page.Continues)
 	page.Within = streamedDraft
-	var h hand
+	h := hand{memory: &want.Memory}
 	defer h.close()
 	for _, b := range blocks {
 		if len(page.Blocks) >= want.Count || want.Bytes <= 0 {

@@ -128,6 +128,9 @@ func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.
 		if err != nil {
 			return nil, err
 		}
+		if borrower, borrows := any(&reply).(interface{ release() }); borrows {
+			defer borrower.release()
+		}
 		return appendEncoded(m.ReplyMemory(), reply), nil
 	})
 }

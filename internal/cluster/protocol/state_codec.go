@@ -110,16 +110,36 @@ func (c *Claim) appendTo(b items) items {
 	return appendList(b, c.Jumps, func(j *Jump, b items) items { return b.array(3).pos(j.From).pos(j.To).bytes(j.Prev[:]) })
 }
 
-func (c *Claim) readFrom(r *itemReader) {
+// ClosedEnd returns where a stored claim says that its run has closed, for much less than DecodeClaim. One of an earlier version may seem open.
+func ClosedEnd(stored []byte) (end history.Pos, isClosed bool) {
+	if len(stored) == 0 || stored[0] != claimVersion {
+		return 0, false
+	}
+	var c Claim
+	r := itemReader{rest: stored[1:]}
+	c.readEnd(&r, false)
+	return c.End, c.Closed && !r.gaveUp
+}
+
+// readEnd reads a claim as far as how its run has ended.
+func (c *Claim) readEnd(r *itemReader, withMembers bool) {
 	r.array(claimFields[claimVersion])
 	c.Epoch = r.uint()
 	r.bytes(c.Session[:])
-	c.Members = r.members()
+	if withMembers {
+		c.Members = r.members()
+	} else if !r.skip(itemNull) {
+		r.skipTexts()
+	}
 	r.array(3)
 	c.Base.Pos = r.pos()
 	r.bytes(c.Base.Chain[:])
 	c.Base.Epoch = r.uint()
 	c.End, c.Closed, c.Sealed, c.Unfenced = r.pos(), r.bool(), r.bool(), r.bool()
+}
+
+func (c *Claim) readFrom(r *itemReader) {
+	c.readEnd(r, true)
 	r.array(3)
 	c.Spent = Spent{Oldest: r.uint(), After: r.uint(), Before: r.uint()}
 	c.Fencing, c.Tag, c.After = r.bool(), r.uint(), r.pos()
@@ -140,10 +160,7 @@ func (r *itemReader) members() Members {
 		return nil
 	}
 	list := *r
-	for n := r.head(kindArray); n > 0 && !r.gaveUp; n-- {
-		r.take(r.head(kindText))
-	}
-	if r.gaveUp {
+	if r.skipTexts(); r.gaveUp {
 		return nil
 	}
 	if encoded := list.rest[:len(list.rest)-len(r.rest)]; len(encoded) >= longList {
@@ -158,4 +175,10 @@ func (r *itemReader) members() Members {
 		names[i] = list.text()
 	}
 	return names
+}
+
+func (r *itemReader) skipTexts() {
+	for n := r.head(kindArray); n > 0 && !r.gaveUp; n-- {
+		r.take(r.head(kindText))
+	}
 }

@@ -88,5 +88,9 @@ func FuzzLogsAndClaimsAreReadAsTheirTagsSay(f *testing.F) {
 		got, gotErr := DecodeClaim(append([]byte{claimVersion}, encoded...))
 		want, wantErr := decodeByTags(claimVersion, encoded)
 		same(got, gotErr, want, wantErr)
+		if wantErr == nil {
+			end, isClosed := ClosedEnd(EncodeClaim(want))
+			same([]any{end, isClosed}, nil, []any{want.End, want.Closed}, nil)
+		}
 	})
 }

@@ -37,6 +37,14 @@ type StreamPage struct {
 	Behind time.Duration
 	// Within is how long a record may take to be in a block, on a node that keeps up.
 	Within time.Duration
+	// Release, if a node sets it, is called once the page has been encoded.
+	Release func() `cbor:"-"`
+}
+
+func (p StreamPage) release() {
+	if p.Release != nil {
+		p.Release()
+	}
 }
 
 // StreamBlock is a new block, with its room's logs as the node has them now.
