@@ -58,6 +58,9 @@ Two things came of the audit, the first before this run.
   that only if it also has the key's use before. The audit's one long round did, and the jump didn't, since the uses lay in two blocks. Rounds that end
   with those blocks don't either. So a landing must now equal one round, or else a round for each block. It never accepts a state that no rounds give.
 
+A later run of 40,548 rooms with habits failed the audit in seven, of which three were read. Two were [an own hash that a landing dropped](bugs/landing-drops-an-own-hash-that-is-given-again.md).
+The third is [still open](open-leads.md#verdicts-and-ranges).
+
 ## Swept, with a node down
 
 A closed room of 12 million events on three nodes, of which one was killed, with a sweeper, all on the four cores that asked. `bench verdicts`, in one run,

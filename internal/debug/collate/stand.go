@@ -18,7 +18,8 @@ type Track struct {
 type Standing struct {
 	*history.Progress
 	Applied []*timeline.Entry      // the run-up's new events
-	Waiting []*timeline.Entry      // those of them that are in no match of all the logs
+	Others  []*timeline.Entry      // its repeats and checks
+	Waiting []*timeline.Entry      // those of Applied that are in no match of all the logs
 	Tied    map[string]history.Pos // the last of the others to lack a key that another log's record of its event has
 }
 
@@ -69,6 +70,7 @@ func (t *Track) runUp(pos, length history.Pos) Standing {
 		return Standing{}
 	}
 	applied := entries[:0]
+	var others []*timeline.Entry
 	for _, e := range entries {
 		state, isNew := progress.State, e.Kind == history.Event && !progress.Cut.Has(e.Dot)
 		if e.Kind == history.Restore || e.Whole() || e.Advance(progress) != nil {
@@ -78,9 +80,11 @@ func (t *Track) runUp(pos, length history.Pos) Standing {
 			applied = append(applied, e)
 		} else if state != progress.State {
 			return Standing{}
+		} else {
+			others = append(others, e)
 		}
 	}
-	return Standing{Progress: progress, Applied: applied}
+	return Standing{Progress: progress, Applied: applied, Others: others}
 }
 
 // standings is Stand at work.

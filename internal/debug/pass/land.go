@@ -92,8 +92,9 @@ func (f *flight) ownsToKeep(lane int, stands []collate.Standing, compared map[[2
 		least = min(least, stand.Cut.Size())
 	}
 	applied, ahead := stands[lane].Applied, int(stands[lane].Cut.Filled().Size()-least)
-	for _, e := range applied[max(len(applied)-1-ahead, 0):] {
-		if e.Extra != nil && e.Extra.OwnHash != "" {
+	unpassed := applied[max(len(applied)-1-ahead, 0):]
+	for _, e := range slices.Concat(unpassed, stands[lane].Others) { // a repeat or a check may give an own hash again
+		if e.Pos >= unpassed[0].Pos && e.Extra != nil && e.Extra.OwnHash != "" {
 			places = append(places, e.Pos)
 		}
 	}
@@ -123,7 +124,7 @@ func (f *flight) landOwns(lane int, places []history.Pos) error {
 		}
 		own := judge.Own{Applied: base.Add(eventsOf(progress.Cut)), Skipped: l.Skips, Unlogged: l.unlogged(), N: l.nAt(pos), At: l.life.Place(pos)}
 		own.Hash, own.Sum = xxh3.HashString(e.Extra.OwnHash), progress.State.Lo+f.shift(lane)
-		f.noteOwn(l, own, history.Event)
+		f.noteOwn(l, own, e.Kind)
 	}
 	return nil
 }

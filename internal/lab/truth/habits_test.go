@@ -135,6 +135,12 @@ func TestPinnedRoomsWithHabits(t *testing.T) {
 	examinePinned(t, pinnedRoom{"listed", "a_fault_in_a_whole_state", 45000019}, pinnedRoom{"skewed", "healthy_lives", 45000008})
 }
 
+// The audit fails here unless a landing keeps the own hash that a check gives again.
+func TestALandingKeepsAnOwnHashThatIsGivenAgain(t *testing.T) {
+	const scenario = "after_a_skip_and_then_such_a_change"
+	examinePinned(t, pinnedRoom{"whole", scenario, 71000232}, pinnedRoom{"whole", scenario, 71000326})
+}
+
 func TestOpenBugAClocksStepRefusesNoLateParent(t *testing.T) {
 	expect.OpenBug(t, "clock-step-refuses-a-parent-that-follows-a-rollback")
 	examinePinned(t, pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014})
