@@ -1069,6 +1069,7 @@
 - [A restore of a whole state with no hash passes for a healing](hashless-restore-of-a-whole-state-passes-for-a-healing.md)
 - [An heir whose start expires before its source passes for a healing](heir-whose-start-expires-first-passes-for-a-healing.md)
 - [A hole between two lives of one replica was a skip only in short rounds](hole-between-two-lives-of-one-replica-depends-on-the-pace.md)
+- [A landing dropped an own hash that a check gave again](landing-drops-an-own-hash-that-is-given-again.md)
 - [A split that lives on in a late log's snapshot is called healed](late-capture-calls-a-lasting-split-healed.md)
 - [A guess at an opening snapshot's source blames a healthy replica](late-guess-blames-a-healthy-replica.md)
 - [Late logs agree though their last own hashes differ](late-logs-agree-over-unequal-own-hashes.md)
