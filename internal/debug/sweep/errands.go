@@ -10,11 +10,21 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// runErrands reads for watches what no stream brings, until ctx ends.
-func (s *Sweeper) runErrands(ctx context.Context) {
+const (
+	// headWorkers mostly wait, and the client puts their calls together. Every room needs one once all have opened their logs.
+	headWorkers = 256
+	seedWorkers = 16
+	mostErrands = 1 << 12
+)
+
+// errands read for watches what no stream brings.
+type errands chan func(context.Context)
+
+// run is one worker, until ctx ends.
+func (e errands) run(ctx context.Context) {
 	for {
 		select {
-		case errand := <-s.errands:
+		case errand := <-e:
 			errand(ctx)
 		case <-ctx.Done():
 			return
@@ -22,10 +32,10 @@ func (s *Sweeper) runErrands(ctx context.Context) {
 	}
 }
 
-// sendErrand reports false if too many wait. Whoever needs it asks again.
-func (s *Sweeper) sendErrand(errand func(context.Context)) bool {
+// send reports false if too many wait. Whoever needs it asks again.
+func (e errands) send(errand func(context.Context)) bool {
 	select {
-	case s.errands <- errand:
+	case e <- errand:
 		return true
 	default:
 		return false

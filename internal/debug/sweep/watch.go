@@ -29,9 +29,7 @@ const (
 	// reseedAfter doubles with each alarm of a room, up to mostReseedDoublings times.
 	reseedAfter, mostReseedDoublings = 15 * time.Second, 7
 	// seedWait is how long a visit waits for a seed that has been asked for.
-	seedWait = 3 * time.Second
-	// errandWorkers read seeds and heads.
-	errandWorkers     = 16
+	seedWait          = 3 * time.Second
 	defaultWatchBytes = 2 << 30
 )
 
@@ -188,7 +186,7 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 // askForSeed reports whether a room that has no watch is to get one soon. It needs s.mu.
 func (s *Sweeper) askForSeed(r *room, now time.Time) bool {
 	mayHaveOne := !now.Before(r.nextSeed) && r.failures == 0 && !s.files[r.name].isTroubled()
-	if !mayHaveOne || !s.sendErrand(func(ctx context.Context) { s.seed(ctx, r) }) {
+	if !mayHaveOne || !s.seeds.send(func(ctx context.Context) { s.seed(ctx, r) }) {
 		return false
 	}
 	r.nextSeed = now.Add(reseedAfter)
@@ -208,7 +206,7 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 		r.unwatched = true
 		s.doubt(r, &s.quiet, eventWaits, now)
 	case !s.needsVisits(r) && len(r.lacks) > 0 && st.isOverdue(later(r.oldestLack(), r.sounded)):
-		if s.sendErrand(func(ctx context.Context) { s.sound(ctx, r) }) {
+		if s.heads.send(func(ctx context.Context) { s.sound(ctx, r) }) {
 			r.sounded = now
 		}
 	case r.deferred.IsZero() && hasMissedBlocks:
@@ -218,7 +216,7 @@ func (s *Sweeper) reviewWatch(r *room, now time.Time) {
 	case s.needsVisits(r):
 		s.visitSoon(r, &s.quiet, ceasedCalm, now)
 	case st.isOverdue(later(r.deferred, r.resumed)):
-		r.awaitsGlance = s.sendErrand(func(ctx context.Context) { s.glance(ctx, r) })
+		r.awaitsGlance = s.heads.send(func(ctx context.Context) { s.glance(ctx, r) })
 	}
 }
 
