@@ -66,6 +66,40 @@ func TestAHoleInAnIdleLogGetsOnlyTheRestOfItsGrace(t *testing.T) {
 	}
 }
 
+// Replica b seems to skip an event, and applies another after each pause. Its own clock proves nothing of the longest.
+func TestAPauseCountsTowardAHolesGraceByTheNodesClocks(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		pauses          []time.Duration
+		parentIn, takes time.Duration
+		want            string
+	}{
+		{pauses: []time.Duration{11 * s}, want: "skipped on b"},
+		{pauses: []time.Duration{3 * s, 5 * s, 3 * s}, want: "skipped on b"},
+		{pauses: []time.Duration{7 * s}, takes: 3 * s, want: "skipped on b"},
+		{pauses: []time.Duration{9 * s}, parentIn: 700 * time.Millisecond, want: "agree "},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			logs := loadAt(r.recorder("home"), 1, "a", "b")
+			time.Sleep(15 * s)
+			addOne(logs[0], 2, 2)
+			last := 3
+			for _, pause := range append([]time.Duration{0}, c.pauses...) {
+				time.Sleep(pause)
+				addOne(logs[0], last, last)
+				applyFound(logs[1], last, last-2)
+				last++
+			}
+			if c.parentIn > 0 {
+				time.AfterFunc(c.parentIn, func() { applyFound(logs[1], 2, last-2) })
+			}
+			asked := time.Now()
+			Equal(r.T, "the answer", r.answer(r.reader), c.want)
+			Equal(r.T, "its time", (time.Since(asked) + s/10).Truncate(s), c.takes)
+		})
+	}
+}
+
 func TestARecorderThatStallsWhileAMemberIsAwaitedGetsOnlyTheRestOfTheWait(t *testing.T) {
 	for cutAt := 5 * time.Second; cutAt < 10*time.Second; cutAt += 2 * time.Second {
 		withCluster(t, 3, func(r *rig) {

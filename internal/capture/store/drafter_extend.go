@@ -105,8 +105,8 @@ func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64, now time.Duration
 		return false
 	}
 	run.Prev, p.sound = p.chain, min(p.sound+uint16(len(run.Contents)), short.Reach)
+	r.noteArrival(now)
 	r.used, r.ahead, p.ahead = true, true, true
-	r.aheadBy = max(r.aheadBy, now)
 	dr.addToPiece(p, run, pin)
 	dr.feed.note(r)
 	return true

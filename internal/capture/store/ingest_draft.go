@@ -124,10 +124,12 @@ func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ er
 			if !ok || arrived.Short && !g.bears(r, run, arrived.Footing(from), from) {
 				return last, ErrUnfounded
 			}
+			now := g.clock.uptime()
+			r.noteArrival(now)
 			last = g.drafter.draftFor(r, &part).pieceFor(run.replica, &part)
 			g.drafter.addToPiece(last, &part, pin)
 			run.held.add(extentOfRun(&part))
-			run.grew = growth{part.Last(), g.clock.uptime()}
+			run.grew = growth{part.Last(), now}
 			g.feed.note(r)
 			g.milestones.note(r.name, from, part.Last())
 			if from = part.Last() + 1; from > windowEnd {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Idle is source.Log.Idle, given what the nodes have said of this log.
@@ -23,4 +24,18 @@ func (l *Log) Idle(arrivals []protocol.Arrival) time.Duration {
 		return 0
 	}
 	return max(slices.Min(ages), 0)
+}
+
+// Arrivals is source.Log.Arrivals, given the same.
+func (l *Log) Arrivals(arrivals []protocol.Arrival) (earlier []source.Arrival) {
+	if len(l.Pieces) == 0 {
+		return nil
+	}
+	last := l.Pieces[len(l.Pieces)-1]
+	for _, a := range arrivals {
+		if pos := a.Pos + last.Move.By; a.Epoch == last.Run.Epoch && last.From <= pos && pos < last.To {
+			earlier = append(earlier, source.Arrival{Pos: pos, Ago: a.Ago})
+		}
+	}
+	return earlier
 }

@@ -26,13 +26,13 @@ func SettleHoles(l *timeline.Log, events *history.Cut, seen time.Time) (came, ov
 	if l.Tail == source.Closed || l.Tail == source.Excerpt && !madeLive {
 		return came, nil, nil
 	}
-	holes, left, err := youngHoles(l, events)
+	holes, opened, left, err := youngHoles(l, events)
 	if err != nil || left <= 0 {
 		return came, nil, err
 	}
 	ctx, _ := l.Room.Source()
 	defer source.Await(ctx, "an event that seems skipped, and may only be late")()
-	for began, due := time.Now(), seen.Add(left-l.Idle); ; {
+	for began, due := time.Now(), seen.Add(GraceLeft(l, opened, left)); ; {
 		last := !time.Now().Before(due)
 		room, err := l.Room.Fresh([]string{l.Replica})
 		if err != nil {
@@ -72,36 +72,55 @@ func Overdue(l *timeline.Log) *history.Cut {
 	return history.NewCut(l.Room.Origins)
 }
 
-// youngHoles returns the holes that a log's last life has opened and not filled, and how much of Grace the newest isn't proved to have lasted.
-func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, left time.Duration, err error) {
+// youngHoles returns the holes that a log's last life has opened and not filled, where the newest opened, and how much of Grace it isn't proved to have lasted.
+func youngHoles(l *timeline.Log, events *history.Cut) (holes *history.Cut, opened history.Pos, left time.Duration, err error) {
 	lives := l.Lives(l.End)
 	if len(lives) == 0 || lives[len(lives)-1].FollowsGap() {
-		return nil, 0, nil
+		return nil, 0, 0, nil
 	}
 	life := lives[len(lives)-1]
 	first, err := life.First()
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	last, err := life.Last()
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	holes = last.Cut.Filled().Without(last.Cut).Without(Overdue(l))
 	if holes = holes.Intersect(cmp.Or(events, holes)); first.Cut.Filled().Contains(holes) {
-		return nil, 0, nil
+		return nil, 0, 0, nil
 	}
-	opened := life.Base + 1 + history.Pos(sort.Search(int(life.End-life.Base-1), func(i int) bool {
+	opened = life.Base + 1 + history.Pos(sort.Search(int(life.End-life.Base-1), func(i int) bool {
 		at, failed := l.ProgressAt(life.Base + 1 + history.Pos(i))
 		err = cmp.Or(err, failed)
 		return err != nil || at.Cut.Filled().Contains(holes)
 	}))
 	shown, failed := l.At(opened)
 	if err = cmp.Or(err, failed); err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	lasted, err := ProvedAge(shown, l.End)
-	return holes, Grace - lasted, err
+	return holes, opened, Grace - lasted, err
+}
+
+// GraceLeft returns how much of a record's Grace was left when its log's head was read, by the nodes' steady
+// clocks. It takes what is left by the log's own records, which counts from the last of those.
+func GraceLeft(l *timeline.Log, shown history.Pos, byRecords time.Duration) time.Duration {
+	left := byRecords - l.Idle
+	for _, a := range l.Arrivals {
+		if a.Pos < shown {
+			continue
+		}
+		var before time.Duration // a record that can't be read only proves nothing
+		if e, err := l.At(shown); err == nil {
+			if age, err := ProvedAge(e, a.Pos); err == nil {
+				before = age
+			}
+		}
+		left = min(left, Grace-before-a.Ago)
+	}
+	return left
 }
 
 // ProvedAge returns how long a log went on from a record through a position, up to Grace.
