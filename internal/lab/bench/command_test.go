@@ -72,6 +72,15 @@ func TestWeek(t *testing.T) {
 	}
 }
 
+// With a registry no brief skip is excused, so each refusal counts against the week's 99%.
+func TestWeekWithARegistry(t *testing.T) {
+	dir := t.TempDir()
+	output := program(t, "bench", "week", "--names", "stable", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
+	if !strings.Contains(output, " right, 0 wrong") || !strings.Contains(output, " 0 refused for a brief skip") {
+		t.Error(output)
+	}
+}
+
 func TestFailures(t *testing.T) {
 	t.Parallel()
 	runBench(t, []string{"failures"}, "paused", "refill when idle", "all as sent")

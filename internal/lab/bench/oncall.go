@@ -149,12 +149,6 @@ func (p *page) suspectIsRight() bool {
 	return answered.judge() == nil
 }
 
-// hasSilentLog reports whether a killed pod held a page's board. Its lost tail may have taken over any replica's last state.
-func (o *onCall) hasSilentLog(p *page) bool {
-	head, err := o.cluster.Source.Head(o.ctx, p.args[1])
-	return err == nil && slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Tail == source.Silent })
-}
-
 // lostRecords reports whether a page rests on records that went with a killed pod's spool.
 func (o *onCall) lostRecords(p *page) bool {
 	head, err := o.cluster.Source.Head(o.ctx, p.args[1])
@@ -165,7 +159,7 @@ func (o *onCall) lostRecords(p *page) bool {
 }
 
 func (o *onCall) report(out Output) (err error) {
-	const listed = 10
+	const listed = 20
 	o.wait()
 	var right, wrong, refused, lost, brief int
 	var times []time.Duration
@@ -175,7 +169,7 @@ func (o *onCall) report(out Output) (err error) {
 		case (p.report.Outcome == report.Refused || p.unknown) && o.lostRecords(p):
 			lost++
 			continue
-		case 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight() && (o.Registry == nil || o.hasSilentLog(p)):
+		case o.Registry == nil && 6*o.Hour < protocol.MaxLag && p.suspectsBriefSkip() && p.suspectIsRight():
 			brief++
 			continue
 		case p.report.Outcome != report.Refused:
