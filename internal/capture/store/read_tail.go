@@ -29,7 +29,11 @@ func (s *Store) Tail(id RunID, from, to history.Pos, maxBytes int) (since histor
 
 // advance takes progress over a run's next records, as far toward a position as they go without a break.
 func (s *Store) advance(progress *history.Progress, id RunID, to history.Pos, maxBytes int) error {
-	spans, err := s.spans(id.Room, Want{id.Replica, id.Epoch, progress.Pos + 1, to}, maxBytes)
+	var h hand
+	defer h.close()
+	sp := s.spelling(id.Room, &h)
+	defer sp.release()
+	spans, err := s.spans(sp, Want{id.Replica, id.Epoch, progress.Pos + 1, to}, maxBytes)
 	if err != nil {
 		return err
 	}
@@ -48,16 +52,13 @@ func (s *Store) advance(progress *history.Progress, id RunID, to history.Pos, ma
 }
 
 // spans returns those of a want's run that meet it, in order. It returns none if its blocks decode to over maxBytes.
-func (s *Store) spans(room string, w Want, maxBytes int) (spans []history.Span, _ error) {
+func (s *Store) spans(sp *spelling, w Want, maxBytes int) (spans []history.Span, _ error) {
 	if err := s.calls.enter(); err != nil {
 		return nil, err
 	}
 	defer s.calls.leave()
-	views := s.views(room, w)
+	views := s.views(sp.room, w)
 	defer s.drafter.closeViews(views)
-	var h hand
-	defer h.close()
-	sp := s.spelling(room, &h)
 	blocks, _, err := s.readShelved(new(shelfReader), sp, []Want{w}, views, maxBytes)
 	if err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func (s *Store) spans(room string, w Want, maxBytes int) (spans []history.Span, 
 		spans = append(spans, filed...)
 	}
 	for _, v := range views {
-		drafted, err := sp.drafted(new(expander), v)
+		drafted, err := sp.drafted(sp.expander(), v)
 		if err != nil {
 			return nil, err
 		}

@@ -33,13 +33,14 @@ type spelling struct {
 
 // spellingMemory holds all that a spelling has decoded and spelled out.
 type spellingMemory struct {
-	speller short.Speller
-	decoded map[location]*decodedBlock // which a look back may need, for this run or another
-	weight  int                        // of those
-	batches []*block.BatchMemory
-	used    int // of those
-	records block.Memory
-	joined  joinedSpans // for a reply
+	speller   short.Speller
+	decoded   map[location]*decodedBlock // which a look back may need, for this run or another
+	weight    int                        // of those
+	batches   []*block.BatchMemory
+	used      int         // of those
+	expanders []*expander // that are in use
+	records   block.Memory
+	joined    joinedSpans // for a reply
 }
 
 var spellingMemories = sync.Pool{New: func() any { return &spellingMemory{decoded: map[location]*decodedBlock{}} }}
@@ -48,6 +49,17 @@ func (sp *spelling) needMemory() {
 	if sp.spellingMemory == nil {
 		sp.spellingMemory = spellingMemories.Get().(*spellingMemory)
 	}
+}
+
+// expander returns one that is its caller's for as long as the spans so far live.
+func (sp *spelling) expander() *expander {
+	const mostHeld = 8 // a crowded room's are garbage sooner
+	if sp.needMemory(); len(sp.expanders) == mostHeld {
+		return new(expander)
+	}
+	x := expanders.Get().(*expander)
+	sp.expanders = append(sp.expanders, x)
+	return x
 }
 
 // release ends the spelling, and the life of its spans. One that isn't released only leaves garbage.
@@ -70,6 +82,10 @@ func (m *spellingMemory) release() {
 func (m *spellingMemory) reset() {
 	m.speller.Reset()
 	m.records.Reset()
+	for _, x := range m.expanders {
+		expanders.Put(x)
+	}
+	m.expanders = slices.Delete(m.expanders, 0, len(m.expanders))
 	m.joined.reset()
 	clear(m.decoded)
 	m.weight, m.used = 0, 0

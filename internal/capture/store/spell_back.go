@@ -55,7 +55,7 @@ func (sp *spelling) draftsOf(id RunID, from, to history.Pos) (drafts []*decodedB
 	views := sp.store.views(sp.room, Want{id.Replica, id.Epoch, from, to})
 	defer sp.store.drafter.closeViews(views)
 	for _, v := range views {
-		x := new(expander)
+		x := sp.expander()
 		x.load(v)
 		drafts = append(drafts, &decodedBlock{batch: &x.batch})
 	}

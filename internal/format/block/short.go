@@ -43,6 +43,9 @@ func AppendShortToKeep(b []byte, room string, batch *short.Batch) ([]byte, error
 	return appendShort(b, room, batch, true)
 }
 
+// heavyBodyBytes is the mean size from which a closer search for repeats saves over a byte a record.
+const heavyBodyBytes = 200
+
 func appendShort(b []byte, room string, batch *short.Batch, toKeep bool) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer e.release()
@@ -72,7 +75,11 @@ func appendShort(b []byte, room string, batch *short.Batch, toKeep bool) ([]byte
 	b = e.appendCheckpoints(b, len(batch.Spans), func(i int) []history.Checkpoint { return batch.Spans[i].Checkpoints })
 	b = field.Uints(b, e.clock.word(), uint64(len(batch.Bodies)), 0, 0, uint64(whole))
 	b = e.appendSection(e.appendSection(b, order, numbers), times, numbers)
-	if e.matched = s2.Encode(e.matched[:cap(e.matched)], bodies); toKeep {
+	match := s2.Encode
+	if toKeep && len(bodies) > heavyBodyBytes*len(batch.Bodies) {
+		match = s2.EncodeBetter
+	}
+	if e.matched = match(e.matched[:cap(e.matched)], bodies); toKeep {
 		return appendChecksum(e.appendSection(b, e.matched, numbers), start), nil
 	}
 	return appendChecksum(append(field.Uints(b, uint64(len(e.matched))<<2|uint64(asIs)), e.matched...), start), nil
