@@ -83,7 +83,7 @@ func appendRuns(b []byte, runs []run) []byte {
 
 func readRuns(encoded []byte) (runs []run, err error) {
 	for in := field.NewReader(encoded); !in.Done(); {
-		r := run{replica: in.Text(), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
+		r := run{replica: sharedName(in.View()), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
 		if in.Failed() {
 			return nil, fmt.Errorf("a room's entry: %w", ErrIndex)
 		}
