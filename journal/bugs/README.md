@@ -10,6 +10,7 @@
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
 - [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
+- [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
 - [A lagging peer gets an old skip refused](lagging-peer-refuses-an-old-skip.md)
 - [The opening after a long moved run read all of it](long-moved-run-delays-the-next-opening.md)
