@@ -49,7 +49,7 @@ export, and then within a range exhaustively and unswept. The judge of real stat
 | A needless refusal, or a needless doubt of healing, which ends the room's questions. Each one that was printed came from `--exhaustive` itself, so those rooms weren't compared. | 38 |
 | The audit failed, as below. With its replacement, all 76 rooms of that kind pass. | 2 |
 
-208,000 landings were audited, 4,800 of them with damaged keys. Most of these rooms have a few hundred events, in blocks of a few records.
+208,000 landings were audited, 4,800 of them with damaged keys. Most of these rooms are short, in blocks of a few records. Eighty new rooms of 3,000 events, from seed 9400000 of `collate`'s test, also got the exhaustive report.
 
 Two things came of the audit, the first before this run.
 
@@ -74,7 +74,7 @@ with no wrong answer. The target is 100 ms and 3,000 replays at the 99th percent
 | Two recent hashes | 5 | 136 | 231 | 579 |
 | `diff`, beside a compiler | 10 | 578 | 826 | |
 
-The five slowest of the random bounds each examined 40,000 events or more, as [a bound inside a partition](bugs/until-inside-a-partition-replays-it-all.md) does. In two profiles of those, the
+The two slowest of the random bounds lay [inside a partition](bugs/until-inside-a-partition-replays-it-all.md). In their profiles the
 rounds took 1.0 s, the last judgement 0.8 to 1.4, and a survey whose leaves all lay out of range 0.6 to 0.75. A survey now ends where a lane first takes
 an event that not all have in the range. In three runs each, in turn, those two read 14 and 15 MB in place of 23 and 24. They took 2.3 to 3.3 s against 2.6 to 3.8,
 so the gain in time is within the noise. My first two cures missed: a bound by time has no cut as its limit, and a search for a cut runs on past the range's end.
