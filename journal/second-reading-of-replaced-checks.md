@@ -103,3 +103,10 @@ Read by a model that had made none of these changes. Two checks were looser with
 | `TestAPackThatIsSpoiltInTheRecordersMemoryIsSentAgain`; `TestAVerdictOnShortRecordsReadsNoMoreThanOnWholeOnes` | The same demands. Every send of the first pack is now spoilt, where a second flip could mend it. Later packs no longer are. |
 
 **The short schedules hardly test that a node takes a short run only on what it holds.** With `bears` made to allow any footing, four of the store's tests fail, and 160 schedules pass. The case arose in one schedule of 40, in a live room, which the audit doesn't read: a plain hole is caught earlier, by its unknown chain hash. An audit of all rooms for records that a store claims and can't read, after each spell of missed packs, caught nothing either, and was dropped. What lacks is a schedule that leaves a hole behind a whole run, and keeps repair away.
+
+## With the jump's audit, and two refusals in schedules
+
+| Check | Reading |
+| --- | --- |
+| The jump's audit | **It accepts more than it did:** the state of one long round or, failing that, of a round for each block. Both are states that the plain pass reaches, since where its rounds end is arbitrary, and equality is still byte for byte. Neither alone will do. The long round fails on a key that drifts alike on all lanes, and a round for each block fails in the campaign, on when a lane was last active. |
+| `checkEveryRoom` and `checkSeals` | They are the replacements that an earlier reader proposed, with all of its conditions. Each accepts one right refusal, and demands something new: a verdict up to the close, and no `agree` beside the expired seal. |
