@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,19 +36,28 @@ func (s *Server) HandleInto(m Method, h func(ctx context.Context, from *Session,
 
 // ReplyMemory returns an empty slice that an earlier reply may have used. Take it only once the call has done its waiting.
 func (m Method) ReplyMemory() []byte {
-	if spent, ok := spentReplies[m.ID].Get().(*[]byte); ok {
+	replies := &spentReplies[m.ID]
+	usual := int(replies.largest.Load())
+	if spent, ok := replies.Get().(*[]byte); ok && cap(*spent) >= usual {
 		return (*spent)[:0]
 	}
-	return nil
+	return make([]byte, 0, usual+usual/4) // to grow to that by appending would leave five times as much garbage
 }
 
 // spentReplies has a pool for each method, since their sizes differ a thousandfold.
-var spentReplies [256]sync.Pool
+var spentReplies [256]struct {
+	sync.Pool
+	largest atomic.Int64 // of late, up to largestKeptReply
+}
+
+const largestKeptReply = 8 << 20
 
 // sent is told of a reply that is no longer needed.
 func (r *route) sent(reply []byte) {
-	if r.reusesReplies {
-		spentReplies[r.ID].Put(new(reply))
+	if r.reusesReplies && len(reply) <= largestKeptReply {
+		replies := &spentReplies[r.ID]
+		replies.largest.Store(max(int64(len(reply)), replies.largest.Load()*31/32)) // a race only spoils a guess
+		replies.Put(new(reply))
 	}
 }
 
