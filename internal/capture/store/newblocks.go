@@ -1,53 +1,13 @@
 package store
 
 import (
+	"iter"
 	"slices"
-	"sort"
-	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
 )
-
-// recentFor and recentBlocks bound the list of new blocks.
-const recentFor, recentBlocks = 2 * time.Minute, 1 << 20
-
-// newlyFiled lists the blocks that have just been filed, for sweepers to read in order. It is only in memory, and has no content.
-type newlyFiled struct {
-	mu      sync.Mutex
-	life    uint64
-	dropped uint64 // how many came before these
-	blocks  []filedBlock
-	readers map[any]blockReader
-}
-
-type filedBlock struct {
-	room  string
-	at    location
-	filed time.Time
-}
-
-func (l *newlyFiled) add(room string, at location) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Now()
-	for len(l.blocks) >= recentBlocks || len(l.blocks) > 0 && now.Sub(l.blocks[0].filed) > recentFor {
-		l.blocks, l.dropped = l.blocks[1:], l.dropped+1
-	}
-	l.blocks = append(l.blocks, filedBlock{room, at, now})
-}
-
-// after returns the blocks after a cursor, which never change, and the cursor just before them.
-func (l *newlyFiled) after(since Cursor, back time.Duration) (_ []filedBlock, from Cursor, continues bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	skipped := since.Serial - l.dropped
-	if continues = since.Life == l.life && skipped <= uint64(len(l.blocks)); !continues {
-		skipped = uint64(sort.Search(len(l.blocks), func(i int) bool { return time.Since(l.blocks[i].filed) <= back }))
-	}
-	return l.blocks[skipped:], Cursor{l.life, l.dropped + skipped}, continues
-}
 
 // NewBlock is a block that has just been filed, with its room's logs as they are now.
 type NewBlock struct {
@@ -95,13 +55,13 @@ func (s *Store) NewBlocks(want BlocksWanted) (page NewBlocks, _ error) {
 		return page, err
 	}
 	defer s.calls.leave()
-	var blocks []filedBlock
+	var blocks iter.Seq[filedBlock]
 	blocks, page.Next, page.Continues = s.newlyFiled.after(want.After, want.Back)
 	s.newlyFiled.noteReader(want, !page.Continues)
 	page.Within = streamedDraft
 	h := hand{memory: &want.Memory}
 	defer h.close()
-	for _, b := range blocks {
+	for b := range blocks {
 		if len(page.Blocks) >= want.Count || want.Bytes <= 0 {
 			page.Behind = max(time.Since(b.filed), 1)
 			break

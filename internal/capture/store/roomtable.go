@@ -78,7 +78,8 @@ func (t *roomTable) lock(name string) (*room, error) {
 			r.mu.Unlock()
 			return nil, err
 		}
-		for i := range r.runs { // a room is evicted only once it has been idle
+		r.runs = slices.Clone(r.runs) // with none of the room that appending has left
+		for i := range r.runs {       // a room is evicted only once it has been idle
 			r.runs[i].heldBy = max(t.clock.uptime()-evictEvery, 0)
 		}
 		r.loaded = true
