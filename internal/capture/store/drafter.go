@@ -28,7 +28,7 @@ type drafter struct {
 func newDrafter(b *backlog, f *feed, c *cutter, memory int64) *drafter {
 	return &drafter{
 		backlog: b, feed: f, cutter: c, tips: newTips(memory / 64),
-		models: bulk.Table[modelBucket](memory / 32), chunks: chunkPool{slabBytes: memory / 64},
+		models: bulk.Table[modelBucket](memory / 64), chunks: chunkPool{slabBytes: memory / 64},
 	}
 }
 
@@ -81,7 +81,7 @@ func (dr *drafter) addToPiece(p *piece, r *pack.Run, pin uint64) {
 		p.checkpoints, beside, bytes = append(p.checkpoints, c), beside+len(c.Cut), bytes+len(c.Cut)
 	}
 	for i, content := range r.Contents {
-		model, known := dr.models.find(d, &r.Bodies[i])
+		model, known := dr.models.find(d, r, i)
 		var spare [modelHeadBytes]byte
 		size := modelHeadBytes
 		if bytes += short.Size(content); known {

@@ -43,15 +43,25 @@ func (dr *drafter) findTips(g *tipGroup, runs []pack.Run) {
 	for _, p := range tips {
 		p.expectDraft()
 	}
+	var bytes [groupRuns]int
+	for i := range runs {
+		bytes[i] = dr.expectModels(&runs[i])
+	}
 	for i, p := range tips {
-		p.expectTape(len(runs[i].Contents[0]))
+		p.expectTape(bytes[i])
 	}
 	dr.chunks.expect()
-	for i := range runs { // again, since a whole pack's pages don't stay in the TLB
-		for n := range min(len(runs[i].Bodies), groupRuns) {
-			bulk.Expect(dr.models.bucket(&runs[i].Bodies[n]))
+}
+
+// expectModels prefetches where a run's new bodies will be noted, and returns what it is likely to add to a tape.
+func (dr *drafter) expectModels(r *pack.Run) (bytes int) {
+	for i := range min(len(r.Bodies), groupRuns) {
+		if bytes += recordHeadBytes; r.Recalled == nil || r.Recalled[i] == 0 {
+			bulk.Expect(dr.models.bucket(&r.Bodies[i]))
+			bytes += len(r.Contents[i])
 		}
 	}
+	return bytes
 }
 
 // expectDraft and expectTape read without the room's lock. They only choose what to prefetch, so a stale word does no harm.
@@ -65,13 +75,14 @@ func (p *piece) expectDraft() {
 }
 
 //go:norace
-func (p *piece) expectTape(contentBytes int) {
+func (p *piece) expectTape(bytes int) {
 	if p != nil && !p.passed {
 		d := p.draft
-		next, bytes := uintptr(unsafe.Pointer(d.tape.last))+chunkBytes-uintptr(d.tape.free), modelHeadBytes+contentBytes
-		bulk.Prefetch(next)
-		bulk.Prefetch(next + bulk.Line)
-		bulk.Prefetch(next + uintptr(min(bytes, 2*bulk.Line)))
+		end := uintptr(unsafe.Pointer(d.tape.last)) + chunkBytes
+		next := end - uintptr(d.tape.free)
+		for line := next &^ (bulk.Line - 1); line < min(next+uintptr(bytes), end); line += bulk.Line {
+			bulk.Prefetch(line)
+		}
 		if bytes > d.tape.free { // it may take another chunk
 			bulk.Expect(&d.counted)
 			bulk.Prefetch(uintptr(unsafe.Pointer(unsafe.SliceData(d.tape.chunks))) + uintptr(len(d.tape.chunks))*unsafe.Sizeof(d.tape.last))

@@ -25,7 +25,7 @@ import (
 //   - The same again, for packs that take over 250 ms to arrive, which so hold up only each other: 64 MB.
 //   - Packs of over 8 MB once expanded, while they are checked: 144 MB.
 //   - The index's cache and write buffers: about 200 MB, and up to 384 MB more while writes fail.
-//   - Tables of recent bodies and of logs' ends: 64 MB.
+//   - Tables of recent bodies and of logs' ends: 48 MB.
 //   - Short blocks that were spelled out for readers: 64 MB.
 //   - Rooms that are being written to: about 5 KB each, with four replicas, and their `members` lines, of up
 //     to 100 MiB.

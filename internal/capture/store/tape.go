@@ -52,26 +52,49 @@ func (t *tape) appendTo(b []byte) []byte {
 	return b
 }
 
-// chunkPool keeps all the chunks that it ever made, and so has as many as were once needed.
+// chunkPool hands out the chunks of its first slabs first, so that the last ones empty once a backlog is over, and can go.
+// Each that it kept would count as live, and leave the collector so much less to work with.
 type chunkPool struct {
 	slabBytes int64
 
-	mu   sync.Mutex
-	free []*chunk
+	mu    sync.Mutex
+	slabs []*slab
+	first int // no slab before it has a free chunk
+	free  int // chunks in all
+}
+
+type slab struct {
+	chunks []chunk
+	free   []uint32
+}
+
+// numberOf returns a chunk's place in the slab, which is past the end for another's.
+func (s *slab) numberOf(c *chunk) uintptr {
+	return (uintptr(unsafe.Pointer(c)) - uintptr(unsafe.Pointer(unsafe.SliceData(s.chunks)))) / chunkBytes
+}
+
+// nextSlab returns the first with a free chunk. It needs p.mu.
+func (p *chunkPool) nextSlab() *slab {
+	for p.first < len(p.slabs) && len(p.slabs[p.first].free) == 0 {
+		p.first++
+	}
+	if p.first == len(p.slabs) {
+		s := &slab{chunks: bulk.Table[chunk](p.slabBytes)}
+		for i := range s.chunks {
+			s.free = append(s.free, uint32(i))
+		}
+		p.slabs, p.free = append(p.slabs, s), p.free+len(s.free)
+	}
+	return p.slabs[p.first]
 }
 
 func (p *chunkPool) get() *chunk {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.free) == 0 {
-		slab := bulk.Table[chunk](p.slabBytes)
-		for i := range slab {
-			p.free = append(p.free, &slab[i])
-		}
-	}
-	last := len(p.free) - 1
-	c := p.free[last]
-	p.free = p.free[:last]
+	s := p.nextSlab()
+	last := len(s.free) - 1
+	c := &s.chunks[s.free[last]]
+	s.free, p.free = s.free[:last], p.free-1
 	return c
 }
 
@@ -79,13 +102,22 @@ func (p *chunkPool) get() *chunk {
 func (p *chunkPool) expect() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, c := range p.free[max(len(p.free)-groupRuns/8, 0):] {
-		bulk.ExpectLines(c, 3)
+	s := p.nextSlab()
+	for _, i := range s.free[max(len(s.free)-groupRuns/8, 0):] {
+		bulk.ExpectLines(&s.chunks[i], 3)
 	}
 }
 
 func (p *chunkPool) put(chunks []*chunk) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.free = append(p.free, chunks...)
+	for _, c := range chunks {
+		i := slices.IndexFunc(p.slabs, func(s *slab) bool { return s.numberOf(c) < uintptr(len(s.chunks)) })
+		s := p.slabs[i]
+		s.free, p.first, p.free = append(s.free, uint32(s.numberOf(c))), min(p.first, i), p.free+1
+		// The others keep a slab's worth, or the usual ups and downs would make and drop one again and again.
+		if len(s.free) == len(s.chunks) && p.free >= 2*len(s.chunks) {
+			p.slabs, p.free = slices.Delete(p.slabs, i, i+1), p.free-len(s.chunks)
+		}
+	}
 }

@@ -31,7 +31,7 @@ type Decoder struct {
 	chains   []history.ChainHash
 	bodies   []history.BodyHash
 	prints   []uint64
-	repeats  []bool
+	recalled []uint64
 	record   history.Record
 	extra    history.Extra
 	chainer  history.Chainer

@@ -50,6 +50,9 @@ const (
 	linkBytes = 4
 	// shortZstdFromBytes is the size of a body that repays zstd's tables.
 	shortZstdFromBytes = 1 << 10
+	// A smaller body is compressed harder, which saves 4% of the bytes and an eighth of each node's time to expand it.
+	// A larger one is a backlog's, whose sender has no time to spare.
+	shortTightBelowBytes = 192 << 10
 
 	millisecond = int64(time.Millisecond)
 )

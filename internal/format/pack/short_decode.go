@@ -90,19 +90,19 @@ func (r *Run) reuseAsShort() {
 
 // Recent knows the fingerprints of some bodies that have passed a Decoder's checks.
 type Recent interface {
-	// Recall reports, for each fingerprint, whether it is known.
-	Recall(known []bool, prints []history.BodyHash)
+	// Recall gives each fingerprint a word of its own choice, which is zero if that isn't known.
+	Recall(words []uint64, prints []history.BodyHash)
 }
 
 // checkShort checks the sum and the form of the runs from readShort, and fingerprints their bodies.
 func (d *Decoder) checkShort(pack []byte) error {
 	count := len(d.contents)
-	d.bodies, d.repeats = slices.Grow(d.bodies[:0], count)[:count], slices.Grow(d.repeats[:0], count)[:count]
+	d.bodies, d.recalled = slices.Grow(d.bodies[:0], count)[:count], slices.Grow(d.recalled[:0], count)[:count]
 	sum, start := binary.LittleEndian.Uint64(pack[1:]), 0
 	for i := range d.runs {
 		r := &d.runs[i]
 		end := start + len(r.Contents)
-		r.Bodies, start = d.bodies[start:end:end], end
+		r.Bodies, r.Recalled, start = d.bodies[start:end:end], d.recalled[start:end:end], end
 		for n, content := range r.Contents {
 			body, _ := history.SplitContent(content)
 			hash := xxh3.Hash(body)
@@ -116,20 +116,18 @@ func (d *Decoder) checkShort(pack []byte) error {
 	if sum != 0 {
 		return fmt.Errorf("%w: its records don't match their sum", ErrMalformed)
 	}
-	if clear(d.repeats); d.Recent != nil {
-		d.Recent.Recall(d.repeats, d.bodies)
+	if clear(d.recalled); d.Recent != nil {
+		d.Recent.Recall(d.recalled, d.bodies)
 	}
-	repeats := d.repeats
 	for i := range d.runs {
-		if err := d.checkShortRun(&d.runs[i], repeats); err != nil {
+		if err := d.checkShortRun(&d.runs[i]); err != nil {
 			return err
 		}
-		repeats = repeats[len(d.runs[i].Contents):]
 	}
 	return nil
 }
 
-func (d *Decoder) checkShortRun(r *Run, repeats []bool) error {
+func (d *Decoder) checkShortRun(r *Run) error {
 	if r.startsAstray() {
 		return ErrChain
 	}
@@ -138,7 +136,7 @@ func (d *Decoder) checkShortRun(r *Run, repeats []bool) error {
 		var isSound bool
 		if short.Is(content) {
 			stated += short.Size(content)
-			isSound = (repeats[i] || d.checker.Check(content)) && stated <= maxStatedBytes
+			isSound = (r.Recalled[i] != 0 || d.checker.Check(content)) && stated <= maxStatedBytes
 		} else {
 			isSound = d.takesWhole(r, r.First+history.Pos(i), content)
 		}

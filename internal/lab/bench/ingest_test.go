@@ -70,6 +70,7 @@ func BenchmarkAStoreTakesTheDay(b *testing.B) {
 		b.ReportMetric(float64(amount)/records, unit+"/record")
 	}
 	b.ReportMetric(records/float64(after.Blocks-before.Blocks), "records/block")
+	b.ReportMetric(float64(after.HeldBytes>>20), "drafts-MB")
 	b.ReportMetric(float64(memory.HeapSys>>20), "heap-MB")
 }
 
