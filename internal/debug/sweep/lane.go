@@ -33,9 +33,9 @@ const (
 	// splitWorkers follow quiet rooms that are listed already, while there is a stream.
 	splitWorkers = 64
 	// upkeepWorkers store the marks of calm rooms. They are few, since a node serves all visits' reads in one line.
-	upkeepWorkers = 6
-	// leastWorkers is how many of each of those two go on when there is no time to spare.
-	leastWorkers = 2
+	upkeepWorkers = 4
+	// With no time to spare one of the split lane's goes on, and calm rooms get a visit for their marks so often.
+	leastUpkeepEvery = 10 * time.Second
 )
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
@@ -44,7 +44,9 @@ type lane struct {
 	oldestsTurn       bool
 	queue             []*room
 	ready             chan struct{}
-	visits            uint64 // so far
+	taken             time.Time     // its last room
+	visits            uint64        // so far
+	took              time.Duration // by those that have ended
 }
 
 func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
@@ -90,7 +92,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		}
 		if r.inLane = s.owned[r.partition] && !s.passesToStream(r); r.inLane {
 			r.began, r.hasOnlyChanged = now, false
-			l.underWay, l.visits = l.underWay+1, l.visits+1
+			l.underWay, l.visits, l.taken = l.underWay+1, l.visits+1, now
 			return r, r.unswept
 		}
 	}
@@ -110,10 +112,15 @@ func (s *Sweeper) laneOf(r *room, usual *lane) *lane {
 // mayTake holds busy rooms back while alarmed ones wait, and quiet rooms while either do. All visits under way
 // share the cores equally, so the only way to put some first is not to start the others.
 func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	if len(l.queue) > 0 && (l == &s.upkeep || l == &s.split) {
-		return l.underWay < leastWorkers || s.hasTimeToSpare(now)
-	} else if len(l.queue) == 0 || l != &s.quiet && l != &s.busy {
-		return len(l.queue) > 0
+	switch {
+	case len(l.queue) == 0:
+		return false
+	case l == &s.split:
+		return l.underWay == 0 || s.hasTimeToSpare(now)
+	case l == &s.upkeep:
+		return now.Sub(l.taken) > leastUpkeepEvery || s.hasTimeToSpare(now)
+	case l != &s.quiet && l != &s.busy:
+		return true
 	}
 	givesWay := len(s.alarmed.queue) > 0 || l == &s.quiet && len(s.busy.queue) > 0
 	switch {
@@ -127,14 +134,14 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 
 // hasTimeToSpare reports whether no room that may hold an unlisted split is kept waiting. It needs s.mu.
 func (s *Sweeper) hasTimeToSpare(now time.Time) bool {
-	return len(s.alarmed.queue)+len(s.quiet.queue) == 0 && s.streamsLag(now) < blockGrace && !crowded()
+	return len(s.alarmed.queue)+len(s.quiet.queue) == 0 && s.alarmed.underWay < alarmedWorkers/2 && s.streamsLag(now) < blockGrace && !crowded()
 }
 
-// giveWay waits a little while alarmed rooms do.
+// giveWay waits a little while alarmed rooms do, or the stream.
 func (s *Sweeper) giveWay(ctx context.Context) {
 	for range maxGivingWay / beat {
 		s.mu.Lock()
-		someWait := len(s.alarmed.queue) > 0
+		someWait := len(s.alarmed.queue) > 0 || s.streaming && !s.hasTimeToSpare(time.Now())
 		s.mu.Unlock()
 		if !someWait || wait.For(ctx, beat) != nil {
 			return

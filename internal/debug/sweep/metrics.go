@@ -15,9 +15,9 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	s.takeStock() // or the gauges could lag behind what `splits` lists
 	streamed, referrals, watchBytes := s.streamed, maps.Clone(s.streamed.referrals), s.watchBytes
 	streamsLag := s.streamsLag(time.Now())
-	visits, queued := map[string]uint64{}, map[string]int{}
+	lanes := map[string]lane{}
 	for name, l := range s.lanes() {
-		visits[name], queued[name] = l.visits, len(l.queue)
+		lanes[name] = *l
 	}
 	s.mu.Unlock()
 	status := s.Status()
@@ -40,9 +40,10 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Gauge("sweeper_calm_bytes", "Memory that it keeps for those comparisons.", float64(watchBytes))
 	m.Counter("sweeper_streamed_records_total", "Records that it has compared in new blocks.", float64(streamed.records))
 	m.Gauge("sweeper_stream_lag_seconds", "Age of the oldest block that it has yet to compare.", streamsLag.Seconds())
-	for name := range visits {
-		m.Counter("sweeper_lane_visits_total", "Visits begun, by their lane.", float64(visits[name]), "lane", name)
-		m.Gauge("sweeper_lane_rooms", "Rooms whose turn has come, by their lane.", float64(queued[name]), "lane", name)
+	for name, l := range lanes {
+		m.Counter("sweeper_lane_visits_total", "Visits begun, by their lane.", float64(l.visits), "lane", name)
+		m.Counter("sweeper_lane_seconds_total", "The time that those have lasted, waits included.", l.took.Seconds(), "lane", name)
+		m.Gauge("sweeper_lane_rooms", "Rooms whose turn has come, by their lane.", float64(len(l.queue)), "lane", name)
 	}
 	for why, times := range referrals {
 		m.Counter("sweeper_referrals_total", "Times that such a comparison has asked for a visit.", float64(times), "why", why)

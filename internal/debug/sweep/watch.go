@@ -352,6 +352,13 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 func (s *Sweeper) markIfDue(r *room, now time.Time) {
 	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && !r.awaitsUpkeep && s.owesMarks(r, now) {
 		s.streamed.referrals[marksDue]++
+		s.queueUpkeep(r)
+	}
+}
+
+// queueUpkeep needs s.mu.
+func (s *Sweeper) queueUpkeep(r *room) {
+	if !r.awaitsUpkeep {
 		r.awaitsUpkeep, s.upkeep.queue = true, append(s.upkeep.queue, r)
 		signal(s.upkeep.ready)
 	}

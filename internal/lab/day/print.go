@@ -145,6 +145,7 @@ func (f *Figures) printSweeping(w io.Writer) {
 	row("events that visits passed", "events_total")
 	row("replays", "replayed_total")
 	rows("visits: ", "lane_visits_total")
+	rows("their seconds: ", "lane_seconds_total")
 	rows("longest queue: ", "lane_rooms")
 	rows("why: ", "referrals_total")
 }
