@@ -25,18 +25,6 @@ The results on generated rooms are in [the wider campaign](wider-campaign.md#res
 - By reading: an unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
-## Two schedules whose checker is wrong
-
-Both fail the fault simulation's check of liveness on a right refusal. `checkOwed` calls a log whole if what is held has no hole, and asks nothing about its end. The checker is unchanged, and neither seed is in a test's range. The cores of both replacements were tried on these two seeds alone, which then pass.
-
-**Seed 57200259,** always, and at a6d1b1e4 too. Replica c closes at 69 and moves. Its next recorder accepts 70 to 76, and loses its spool before any node hears of them. Its peers reach 76 and still list it, so the room is refused as `unflushed`, from c's 70 on. That is just what is lost, and an `agree` would cover records that nobody compared. `seal` finds the log closed, so `checkSeals` excuses nothing.
-
-*Proposed:* `checkEveryRoom` accepts `unflushed` only if each missing range is open-ended, begins right after one of the ledger's `closedAt`, and holds a record that was accepted and none that is owed. It then demands a verdict up to that close, which it asks for nowhere today. That last demand wasn't tried.
-
-**Seed 57340090,** in 14 runs of 30. Replica b loses 19 to 45 with its spool and is sealed at 18, while a reaches 45. Every run gets the same `gap`, from b's 19 on, as a seal must. But b's 1 to 18 expire within some milliseconds of the last question. `checkSeals` leaves out a sealed log that has wholly expired, so in the runs where expiry comes first it has no excuse for the refusal. Yet a's 19 to 45 are retained, and b's were never compared with them.
-
-*Proposed:* `checkSeals` keeps such a log if the refusal names its open end. To be as strict, it should do so only if another log of the report retains an event that the sealed one lacks, and count an `agree` there as a breach of promise 4, which it allows today. Those two conditions weren't tried.
-
 ## Logs and nodes
 
 - Six copies of `TestPromisesHoldWhileNodesFail` on four cores, at a load of 360, twice had an acknowledgement after 11 to 12 s.

@@ -65,11 +65,32 @@ Each miss of two hashes, of `--live` or of a lead was a bad load. One of them, u
 
 **The week** has a registry too. Its brief skips count as misses again, except on a board that a killed pod held. Seed 7103 got all 744 pages with stable names. With pods' names it got 726: 3 others were refused, 1 had lost records, and 14 were brief skips on such boards. **We had hoped that the registry would end those, as numbered runs did.** But a dead pod's unsaved tail may have loaded the closed replica's last state and then got the parent, which any log may do. Numbered runs didn't ask that.
 
+## Under the whole day's load
+
+At scale 1 a page's median was 113 ms when calm, 304 with a node down and 1,013 during its return. `--timing` now shares a question's time out among its waits, its calls and its own work, and `bench day` prints that by quarter. The flush was the largest term in every quarter, and for `agree` the roll calls. A busy node also takes 5 to 40 ms over any call, and a page made 13 in a row.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| A recorder that holds a routine token waits for its next round, 250 ms in a busy fleet, and meanwhile has no call at the node that a poke could end. All nodes' tokens come together. | A standing call, the summons, brings the reader's partition. | Up to a round, in about one flush of seven (by arithmetic) |
+| A reader's vouch covered all of a recorder's logs, and looked at them after 20, 50, 95 ms and so on. | The summoned logs get up to three rounds out of turn, and the vouch goes when they are saved. | 25 ms to under 15 on a simulated clock, with the row above. On four cores an idle flush went from 13 to 30 ms to 2 to 10, with the next row. |
+| A node looks at its recorders' sockets every 10 ms: twice in a flush, and once for the registry. | The awaited socket is looked at each millisecond, for 50. | Up to 30 ms |
+| The search and the verdict each fetched the same blocks, and four or five checkpoints in turn. | A question keeps its first blocks, finds checkpoints in them, and reads the logs' ends during its flush. | Two hashes: 13 trips in a row; 7 |
+| A flush began with a head, just after another. | It goes by that one, if all its recorders are live. | One trip |
+| `agree` called the roll twice, after it had judged, and flushed the room's recorders again for each. | In a large fleet one read of the registry runs beside the judging, and serves both. | Up to 12 trips and two flushes; 3 trips |
+| A skip over 10 s old waited up to 10 s more, since its log's longest pause proves nothing. | A node keeps how far each run had come before its room's last four pauses of 2 s. | 10 s; none, after a pause of 11 s |
+
+The early roll call loosens nothing. It begins after the head that is judged, as the usual one does, and is dropped if the question takes another head or waits. A holder's second flush could only bring a new run, which the registry's row or the last head shows.
+
+**What went wrong.** The first version ran the node's whole loop each millisecond while any question waited, and took a round out of turn for as long as the summoned log wasn't saved. On the day some question always waits, so that shrank every batch just when the nodes were full. We saw that by reading, after a run that collapsed on a host that had stolen up to six cores, so its share of that collapse is unknown.
+
+**`bench fleet` in 60,000 rooms,** with no registry (seed 9101, one run, 154 s on 32 cores), got 86 of 86 pages of the guide's rooms with two hashes and with `--live`, at a median of 50 ms. Its 93% had been the mean of three forms: the bare command got 76%, and 72% of healthy rooms agreed. Each of those was refused as `unflushed`, and the example that was read named a silent recorder, which only a registry can rule out.
+
 ## What is left
 
-- **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. The refusal now names the replica and its restore. Beside a silent server with no registry, stable names are refused too.
+- **A bad load with no provenance,** under pods' names, is refused as `earlier`: about 1% of all pages, which alone keeps the share under 99.5%. It may be a faithful load of [an unheard run's](bugs/unheard-repeat-is-called-drift.md) snapshot. Linking it where all its possible sources hold one state was tried, and changed nothing, since lineages are grown before any roll is called. The refusal now names the replica and its restore. Beside a silent server with no registry, stable names are refused too. In the two that were traced again, all logs begin with a snapshot from before capture, so the new pod may be a replica that differed all along. And a link would give only a drift with no replica, since a guessed source never convicts.
 - **A member that is loading** holds up a bare question and `agree` until its log opens, as the room's own list points to it. That is 1 to 4 s for a tenth of the fleet's loads, and about one question in a hundred, so it sets the p99 of `agree`. Two hashes and `--live` don't wait.
-- **A skip that is over 10 s old** still waits in a quiet room, up to 6 s, since its log's longest pause proves nothing. The nodes could say when each position arrived, but a store's fast path no longer touches a run for each pack. The benchmarks count these waits in a page's p99, and give it without them too.
+- **A skip that is over 10 s old** can still wait about 2 s, and longer if its room has had more than four pauses, has many runs, or was just loaded by the nodes. The benchmarks count these waits in a page's p99, and give it without them too.
+- **The week with pods' names** counts all its brief skips now, and so misses its 99%: seed 8101 got 728 of the 738 pages whose records were saved, and 739 of 739 with stable names. Nine of the ten were skips whose replica closed within a second or so, on a board that a killed pod held.
 - A node that is paused, and not dead, costs each muster half a second (read, not measured).
 
 ## Sealing by default
@@ -84,3 +105,14 @@ Of 3,000 new ones of `TestARegisteredAnswerIsGivenAgainAfterTheCuts` (seeds 7000
 | --- | --- | --- |
 | 700700, 701017, 702751 | `--until a:3` agrees; it names a split | A replica that had passed that cut went back to an older snapshot on a silent server, and erred inside it. The report lists that place as missing outside its range. A rollback that has yet to happen does the same, so this is [a limit](../docs/limits.md#if-you-are-on-call). |
 | 700505 | A drift with no replica; the same drift on `a` | A log that wasn't compared might have been the snapshot's source, until it came. |
+
+Seeds 700700, 701017 and 702751 were traced again, and stay. In each the first answer says which positions it compared, and lists the silent run's place as missing outside them. Ending the change takes one of two things. Either every gap after a cut refuses `--until` at that cut, which is the step that refusals offer. Or a rollback's records lie outside the range, and then neither `--until` nor `--since` at that cut would name a split among them. Seed 700505 claims less and then more, of the same drift.
+
+## Two checkers that were replaced
+
+Both failed the fault simulation's check of liveness on a right refusal.
+
+| Seed | The refusal | The checker now |
+| --- | --- | --- |
+| 57200259 | A replica closed at 69 and moved, and its next recorder lost 70 to 76 with its spool. The room is `unflushed` from 70 on. | Accepts that only if each missing range is open-ended, follows a close, and holds an accepted record and none that is owed. It then demands a verdict up to that close. |
+| 57340090, in about half its runs | A sealed log lacks events that a peer retains, and expires just before the question. The room has its `gap`. | Keeps such a log if the refusal names its end, and counts an `agree` there as a breach. So too while [its seal is younger than the retention](bugs/seal-refuses-a-log-that-came-whole.md). |

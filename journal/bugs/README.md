@@ -25,7 +25,6 @@
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
-- [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [Skips are listed late through deploys](skips-are-listed-late-through-deploys.md)
 - [Very many splits or gaps make a query slow](some-rooms-cost-seconds-or-gigabytes.md)
 - [Some splits are listed later than 30 s](some-splits-are-listed-late.md)
@@ -1054,6 +1053,7 @@
 - [After two kills a log passed for up to date without the second recorder's run](heir-vouches-over-the-next-dead-recorders-run.md)
 - [A run that arrived during a query crashed it](late-run-during-a-query-crashes-bisect.md)
 - [A later split was named past a newcomer's wrong snapshot](later-split-is-named-past-a-newcomers-wrong-snapshot.md)
+- [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [The cluster was called whole before records that could be read again were copied](whole-before-mended-records-are-copied.md)
 
 ## Fixed, tested in `internal/lab/install`

@@ -1,9 +1,12 @@
 # A seal refuses a log that has come whole
 
-**Open.** Found by the fault simulation's closing run, in seeds 41000533, 41000672, 841000672 and 941000672.
+**Fixed.** Found by the fault simulation's closing run, in seeds 41000533, 41000672, 841000672 and 941000672.
 
-**How it shows.** A sealed log's room is refused as `gap`, though the simulation holds it to be whole.
+**How it showed.** A sealed log's room was refused as `gap`, though the simulation held it to be whole.
 
-**Cause.** Not traced. In the one seed that was read a recorder had lost its spool, so the refusal may be right and the checker wrong. No fix was tried, and it wasn't run on real processes.
+**Cause.** Each refusal was right, since a seal leaves an unknown end. There were two causes of the complaint.
 
-**Test.** `TestASealRefusesNoLogThatHasComeWhole`.
+- In 41000672 two logs were sealed, and the refusal named only the one that lacked events. Leaving that replica out would have met the other seal. It now names both.
+- In 41000533 the sealed log had expired, but its seal was two seconds old, so its lost records may have been within the retention. The checker forgot such a log. It now accepts that refusal, and counts an `agree` there as a breach.
+
+**Test.** `TestARefusalNamesEverySealedLog`.

@@ -25,12 +25,13 @@ func (a *Agreement) refuseSealedLacks() error {
 	if len(a.Replicas) == 0 && remaining >= 2 {
 		return nil
 	}
-	var lost []source.Missing
+	var lost, unknown []source.Missing
 	for _, l := range a.Extent.Logs {
 		last := slices.IndexFunc(a.Extent.Ends, func(e *facts.End) bool { return e.Life.Log == l.Log && e.Pos == l.End })
 		if !l.Sealed() || last < 0 || a.Extent.Ends[last].Continued {
 			continue
 		}
+		unknown = append(unknown, scope.Tail(l.Log, 0))
 		own, err := a.CutOf(a.Extent.Ends[last])
 		if err != nil {
 			return err
@@ -52,7 +53,11 @@ func (a *Agreement) refuseSealedLacks() error {
 	if len(lost) == 0 {
 		return nil
 	}
-	return &ruling.Doubt{Reason: source.Gap, Missing: lost, Detail: fmt.Sprintf("the log of replica %q was sealed, and lacks events that another has", lost[0].Replica)}
+	detail := fmt.Sprintf("the log of replica %q was sealed, and lacks events that another has", lost[0].Replica)
+	if isWholeHistory := a.Since.IsZero() && !a.EndsEarly(); isWholeHistory { // each of the other seals would refuse it next
+		lost = unknown
+	}
+	return &ruling.Doubt{Reason: source.Gap, Missing: lost, Detail: detail}
 }
 
 // requireCompared refuses to agree where a replica wasn't really compared.

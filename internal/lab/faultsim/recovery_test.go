@@ -252,10 +252,11 @@ func (w *world) abandoned(l *ledger) bool {
 // sealAbandoned reports whether each log now has a known end.
 func (w *world) sealAbandoned(ctx context.Context, nodes *client.Client, r *room) bool {
 	for _, l := range slices.DeleteFunc(slices.Clone(r.logs), func(l *ledger) bool { return !w.abandoned(l) }) {
+		asked := time.Now()
 		_, err := nodes.Seal(ctx, protocol.LogID{Room: r.name, Replica: l.replica})
 		w.note("sealing %v: %v", l, err)
 		w.mu.Lock()
-		l.sealed = err == nil
+		l.sealed, l.sealedAt = err == nil, asked
 		w.mu.Unlock()
 		if err != nil && err != client.ErrClosed && err != client.ErrAlive { //nolint:errorlint // they are not wrapped
 			return false

@@ -2,6 +2,7 @@ package faultsim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/report"
@@ -11,7 +12,7 @@ import (
 // checkSeals demands that no agreement rests on a sealed log, nor a split whose ancestors that lacks.
 // It reports whether a refusal is for just such logs' unknown ends.
 // One with a suspect may leave out those that have its ancestors, and no others. It is needless if all have got past the suspect.
-// A sealed log that has wholly expired counts only while another retains an event that it lacks.
+// A sealed log that has wholly expired counts only while its lost records may be newer than the retention, or another retains an event that it lacks.
 func (w *world) checkSeals(r *room, answer *report.Report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -19,9 +20,11 @@ func (w *world) checkSeals(r *room, answer *report.Report) bool {
 		return slices.ContainsFunc(answer.Missing, func(m report.Missing) bool { return m.Replica == log.Replica && m.From == log.To+1 && m.To == nil })
 	}
 	sealed := slices.DeleteFunc(slices.Clone(answer.Logs), func(log report.Log) bool {
+		l := r.logs[slices.Index(r.replicas, log.Replica)]
+		sealIsRetained := !l.sealedAt.IsZero() && !w.tooOld(l.sealedAt, time.Now())
 		hasExpired := log.From > max(log.To, 1)
-		stillCounts := (named(log) || answer.Outcome == report.Agree) && r.retainsMoreThan(log, answer.Logs)
-		return !log.Sealed || !r.logs[slices.Index(r.replicas, log.Replica)].sealed || hasExpired && !stillCounts
+		stillCounts := (named(log) || answer.Outcome == report.Agree) && (sealIsRetained || r.retainsMoreThan(log, answer.Logs))
+		return !log.Sealed || !l.sealed || hasExpired && !stillCounts
 	})
 	if len(sealed) > 0 && answer.Outcome == report.Agree {
 		w.violate(promise4, "%s agrees, though the log of %s is sealed", r.name, sealed[0].Replica)
