@@ -8,7 +8,6 @@
 - [A room that has not been swept takes a full scan](an-unswept-room-takes-a-full-scan.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
-- [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
@@ -1214,6 +1213,7 @@
 - [`recorder.close()` gave up 5 s after a service's stop signal](close-gives-up-after-a-services-stop-signal.md)
 - [A closed proxy passes for a kill](closed-proxy-passes-for-a-kill.md)
 - [A cold key's drift after equal hashes is refused as expired](cold-drift-after-equal-hash-checks-is-refused-as-expired.md)
+- [A concurrent write gets the right reducer refused](concurrent-write-blames-the-right-reducer.md)
 - [A Node server's crash lost a whole run, and its room agreed](crashed-node-server-loses-a-reload-and-the-room-agrees.md)
 - [A Date beside a text like it split a healthy room](date-beside-an-iso-text-splits-a-healthy-room.md)
 - [`diff` showed a false difference where keys depend on the state](diff-invents-a-difference-where-keys-depend-on-the-state.md)

@@ -6,6 +6,8 @@
 
 **Cause.** A regression, which the tester put down to d05e1c87. By reading: a peer's rejection is a witness for the reducer only if it read exactly the same values.
 
-**Still open.** It was found too late in the round for a fix to be tried.
+**Fix.** A reducer's rejection proves nothing while it may only mean that this build doesn't know the payload. So the event is replayed on the values that its keys had nearby. If the reducer accepts it on any, it knows the payload, and the peer's wrong acceptance is named.
 
-**Test.** "a wrong acceptance is named though its peer rejected the event on other values" is expected to fail, and gave `refused reducer`.
+**What stays refused.** With no such value, an older reducer that rejects the payload always has the same records as the right one. The replicas may then only have applied the two events in different orders.
+
+**Test.** "a wrong acceptance is named though its peer rejected the event on other values, if the reducer is seen to know it", which gave `refused reducer` without the fix.

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -10,9 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/ruling"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // Gate doubts the splits that rest on a guess.
@@ -89,37 +86,6 @@ func (g *Gate) Doubt(found *finding.Finding) (*ruling.Doubt, error) {
 		}
 	}
 	return nil, nil
-}
-
-// reducerAccepts is the premise of a misapplied event that no record from the same inputs contradicts.
-// That rests on the reducer's outcome, and a rejection is none: the replica's build may have understood the payload.
-func (g *Gate) reducerAccepts(found *finding.Finding) (*ruling.Doubt, error) {
-	contradicted := found.HasSameInputs()
-	if found.Kind != judge.Misapplied || contradicted {
-		return nil, nil
-	}
-	e, err := g.Retained(found.Shown())
-	if e == nil || replay.IsLateRejection(e.Record) {
-		return nil, err
-	}
-	_, after, err := g.Replayer.Check(e)
-	if err != nil || len(after) == 0 || after[0].Status != replay.Rejected {
-		return nil, err
-	}
-	for _, s := range found.Sightings {
-		other, err := g.Retained(s.At[1-s.Side])
-		if err != nil {
-			return nil, err
-		} else if other == nil {
-			continue
-		}
-		if rejection, late := replay.AsLateRejection(other.Record); late && rejection.HadInputsOf(e.Record) {
-			return nil, nil
-		}
-	}
-	return &ruling.Doubt{Reason: source.Reducer, Detail: fmt.Sprintf(
-		"reducer %q rejects event %s, which replica %q applied with build %q: --build-cmd gives that build's reducer",
-		g.Reducer.Name(), found.ID, e.Log.Replica, e.Build())}, nil
 }
 
 // witnessIsPlaced is the premise of a repeat or a drift that the other side doesn't share it.
