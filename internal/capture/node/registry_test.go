@@ -259,6 +259,24 @@ func TestAServerThatNoNodeHasHeardIsKnownByItsRows(t *testing.T) {
 	})
 }
 
+func TestOpenBugANewServersRowCountsAtOnce(t *testing.T) {
+	OpenBug(t, "new-servers-row-is-read-too-late")
+	withProduct(t, func(p *product) {
+		home := p.host("home")
+		p.cut("away", "*")
+		away := p.host("away")
+		a, b := p.load(home, "a", firstStored), p.load(home, "b", firstStored)
+		a.apply(2, 0)
+		a.unload()
+		last := b.unload()
+		time.Sleep(15 * time.Second)
+		p.load(away, "b", last).apply(2, 50)
+		p.expectBare("during the cut", "refused")
+		p.bringBack(away)
+		p.expectBare("after it", "misapplied u:2 on b")
+	})
+}
+
 func TestAKillAfterARowCostsNothingOnceTheSpoolIsSent(t *testing.T) {
 	withProduct(t, func(p *product) {
 		options := recorder.Options{Name: "away", Registry: p.table, Spool: p.TempDir()}
