@@ -22,6 +22,7 @@
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
+- [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
 - [An event that its reducer rejected was recorded as applied](rejected-attempt-is-recorded-as-applied.md)
 - [A log that was opened often fell minutes behind](reopening-a-log-often-lags-for-minutes.md)
 - [A resync after a bad payload gets the room refused](resync-after-a-bad-payload-refuses-the-room.md)
@@ -668,7 +669,6 @@
 - [An idle first event refused a diff](idle-first-event-refuses-a-diff.md)
 - [After a drift of 11 keys, a true hash was called a wrong call](page-after-a-drift-of-11-keys-is-called-a-wrong-call.md)
 - [The true hash of a late log was called a wrong call](page-of-a-late-log-is-called-a-wrong-call.md)
-- [Rare wrong answers in small rooms](rare-wrong-answers-in-small-rooms.md)
 - [A hash that recurs moves a page to a later state](recurring-hash-moves-a-page-to-a-later-state.md)
 - [`show` hides the repeat of a duplicate](show-hides-the-repeat-of-a-duplicate.md)
 - [`show` said "not applied" of an event that it couldn't see](show-says-not-applied-of-an-event-that-it-cant-see.md)

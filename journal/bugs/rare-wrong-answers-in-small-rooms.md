@@ -1,6 +1,6 @@
 # Rare wrong answers in small rooms
 
-**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
+**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001, and 81,108 more from seeds 71000001 and 73000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
 
 ## Fixed
 
@@ -22,6 +22,14 @@
 | 65000239, 65000304, 65000691, 67100001, 68000047, 68000191, 68000235, 68100006, 69000185 | A guessed source or a backlog supported a name or a healing. | [Rules for each](../guesses-and-healing.md) |
 | 69000077 | Two late logs opened at the empty cut with copies of one unrecorded drift, and outvoted a sound replica. | Against own hashes that were never equal, logs that open with a snapshot of unknown source have one voice, at any cut. |
 | 68000232 | A page exited 2 where one hash was of a drifted state, and the other of its copy. | A drift that is no split where a record shows it leaves the verdict as it is if the other state goes on from that record. Otherwise the page is refused as `undecided` (`TestAPageBetweenTwoLikeDriftsIsRefused`). |
+| 71000149, 71000441, 73000459 | Logs that began late agreed over unequal own hashes. | The backstop reads such a log a second time, as having had the first events that it never applies. Unequal hashes in a late capture are refused as `earlier`. That refused about 1 in 100 late rooms with a fault that had agreed, and none of 3,000 healthy ones. Taking only the second reading lost 73000459. |
+| 71000076 | Own hashes had healed, since the replica that differed seemed to have moved to the other. | An heir's own hashes count against that link also past its restart. |
+| 71000457 | A skip had healed, since the last sound replica's state was loaded, though it checked that again afterwards. | Such a replica may stay, so the healing is unknown. |
+| 71000349 | A log that began late with a copy of a drifted state helped outvote a sound replica. | One that began with a state of unknown source has no vote on own hashes until it was seen equal. |
+| 71000332 | A drift lasted in the running hash of a log that had begun with a stored state. | An unequal start that is in doubt counts as a sign of that. |
+| 71000207 | The sweeper said that equal replicas differ, by checks whose difference had been overwritten. | Checks count no longer once the running hashes from them are equal. |
+| 73000108, 73000268 | A loader was named for a skip of its source, which had sent nothing yet or had begun late. | The premises about those two sources cover such a skip too. |
+| 73000147 | A page's second drift lasted, and was only the first one's trace in the running hash. | Its healing is unknown. |
 
 ## The judge's mistakes
 
@@ -44,3 +52,15 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 | 65000439, 68000026 | `behind` leaves out a replica with no captured record, or one that lacks an event which only such a replica still holds. |
 | 65000726 | The sweeper lists a drift on no replica, at a snapshot that really differs and whose source has sent nothing yet. The cause is that source's event, but a spoiled load leaves the same records. |
 | 67100016 | A real split is named before a flush, and is only a refusal's lead after it. |
+
+## Open
+
+`TestOpenSpecimens` has these.
+
+| Seed | How it shows |
+| --- | --- |
+| 73000490 | A log that began late never hears of an origin, so its cuts are nobody else's. The room agrees over a drift that only own hashes show. |
+| 71000111, 71000434, 71000056, 71000398 | In a late capture, `behind` leaves a replica out, or counts one event too few. |
+| 71000177 | Padding changes the healing of a drift in own hashes. |
+| 73000123 | Under `--until`, a drift lasts for the oracle, and its healing is unknown in an unswept query. |
+| 73000236 | The sweeper lists a drift on no replica, at a snapshot whose source has yet to send its repeat. This is 65000726 again. |

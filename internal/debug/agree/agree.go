@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/gate"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
@@ -172,9 +173,27 @@ func (a *Agreement) refuseInherited() error {
 }
 
 // RequireUncontradicted doubts an agreement that the logs' last records go against, as package backstop reads them by themselves.
-func RequireUncontradicted(ends backstop.Ends) error {
-	if what := cmp.Or(ends.Contradiction(), ends.Dispute(), ends.LoneRepeat()); what != "" {
+func (a *Agreement) RequireUncontradicted(ends backstop.Ends) error {
+	if err := a.requireLateHashesEqual(ends); err != nil {
+		return err
+	} else if what := cmp.Or(ends.Contradiction(), ends.Dispute(), ends.LoneRepeat()); what != "" {
 		return ruling.Undecided("%s, and no split accounts for that", what)
+	}
+	return nil
+}
+
+// requireLateHashesEqual is that for the hashes of a room whose capture began late, where the judge compares no own hash before a log's first cut.
+func (a *Agreement) requireLateHashesEqual(ends backstop.Ends) error {
+	if !a.CapturedLate() {
+		return nil
+	}
+	late, err := ends.WithLateStarts(func(replica string) bool {
+		return slices.ContainsFunc(a.Extent.Of(replica), func(life *lineage.Life) bool { return life.Attached })
+	})
+	if err != nil {
+		return err
+	} else if what := cmp.Or(ends.Contradiction(), late.Contradiction()); what != "" {
+		return ruling.Earlier("%s, and they may have differed before a log began: an opening restore settles it", what)
 	}
 	return nil
 }

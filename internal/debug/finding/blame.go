@@ -112,10 +112,17 @@ func mayBeginAsACopy(life *lineage.Life) bool {
 	return facts.StartsBlind(life) || life.Source == nil && life.Start == timeline.Restored
 }
 
-// mayHaveLoadedItsHash reports whether a party's own hashes have differed since a snapshot of unknown source, which may be another voter's.
+// mayHaveLoadedItsHash reports whether a party's own hashes have differed since it began with a state of unknown source, which may be another voter's.
 func (b *blame) mayHaveLoadedItsHash(p party) bool {
 	life := b.Extent.At(p.At[p.side])
-	return p.Kind == judge.OwnDrift && life != nil && life.Root().Restored() && p.Agreed[p.side] == life.Root().Begins
+	if p.Kind != judge.OwnDrift || life == nil || p.Agreed[p.side] != life.Root().Begins {
+		return false
+	}
+	root := life.Root()
+	findsAFirstValue := func(found *Finding) bool {
+		return found.Kind == judge.Drift && found.Left.Replica == "" && b.Unstarted(found.Shown()) == root
+	}
+	return root.Restored() || root.Attached || slices.ContainsFunc(b.All, findsAFirstValue)
 }
 
 // seconded reports whether a third replica may hold what one side of an unequal start does, though it began at another cut.

@@ -55,11 +55,11 @@ func (g *Gate) noLoadPartedOwnHashes(found *finding.Finding) (*ruling.Doubt, err
 	return nil, nil
 }
 
-// noLateLogGaveTheHole is the premise of a skip that only the cut of a restore with no `from` shows. A log
+// noLateLogGaveTheHole is the premise of a skip that a restore with no `from` may have brought: its cut shows it, or its source is unknown. A log
 // that began late can't be linked to that snapshot, so if it seems to skip the event too, the skip may be its alone.
 func (g *Gate) noLateLogGaveTheHole(found *finding.Finding) (*ruling.Doubt, error) {
 	life := g.Extent.At(found.Shown())
-	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() {
+	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() && life.Source != nil {
 		return nil, nil
 	}
 	if unnamed, err := life.SourceUnnamed(); !unnamed || err != nil {

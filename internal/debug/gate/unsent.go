@@ -8,11 +8,12 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// noSourceIsOnItsWay is the premise of two snapshots that start unequal: no open log has yet to reach their cut.
-// Its next records may lead to one of them, by way of the event by which they differ.
+// noSourceIsOnItsWay is the premise of two snapshots that start unequal, or of a skip that only a snapshot of unknown source shows:
+// no open log has yet to reach its cut. Its next records may lead there, by way of the fault.
 func (g *Gate) noSourceIsOnItsWay(found *finding.Finding) (*ruling.Doubt, error) {
 	life := g.Extent.At(found.Shown())
-	if found.Kind != judge.UnequalStart || life == nil || !life.Restored() {
+	skipAtARoot := found.Kind == judge.Skip && life != nil && life.Source == nil && life.Begins == found.Shown()
+	if found.Kind != judge.UnequalStart && !skipAtARoot || life == nil || !life.Restored() {
 		return nil, nil
 	}
 	behind, err := g.Extent.LogsBehind(life, func(l *timeline.Log) bool { return !l.Ended() })

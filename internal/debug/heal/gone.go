@@ -22,7 +22,7 @@ import (
 // MayLiveOn reports whether a split whose damage is no longer seen lacks the proof that it is gone.
 func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 	addsDoubt := func(effect *finding.Finding) bool { return !h.ShowsAgain(effect, found) && h.MayLiveOn(effect) }
-	if slices.ContainsFunc(found.Effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) {
+	if slices.ContainsFunc(found.Effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) || h.rightSideMayStay(found) {
 		return true
 	}
 	if h.causeMayLast(found) {
@@ -92,7 +92,7 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 					return false
 				}
 				// An heir whose own hashes differ from those of its supposed source may be another replica altogether.
-				showsOwnDrift := s.Kind == judge.OwnDrift && slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.Extent.At(at) == next })
+				showsOwnDrift := s.Kind == judge.OwnDrift && slices.ContainsFunc(s.At[:], func(at history.Place) bool { return h.Descends(at, next.Begins) })
 				return next.Guessed || next.Inferred && (showsOwnDrift || !h.Extent.Room.MayShareOwnHash(next.From, next.Begins))
 			}
 			return found.Load == nil && slices.ContainsFunc(e.Life.Copies, guessedMove) || h.badlyReplaced(e.Life, s.Incident)
@@ -126,6 +126,18 @@ func (h *Healer) sideMayStay(found *finding.Finding) bool {
 	unmended := func(s finding.Sighting) bool { return h.Damage.Unmended(found, s) }
 	return slices.ContainsFunc(found.Sightings, unmended) && slices.ContainsFunc(h.MayStay(), func(e *facts.End) bool {
 		return !slices.ContainsFunc(h.StatesInUse(), func(other *facts.End) bool { return h.standsFor(other) == e })
+	})
+}
+
+// rightSideMayStay reports whether a split seems healed since all have taken its wrong side, and a replica on the other may not have left.
+func (h *Healer) rightSideMayStay(found *finding.Finding) bool {
+	return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool {
+		if s.Faulty == judge.Neither || !h.Damage.Unmended(found, s) || !h.InSight(s.Incident, s.Faulty) {
+			return false
+		}
+		return slices.ContainsFunc(h.Extent.Ends, func(e *facts.End) bool {
+			return !e.InUse && h.Holds(e, s.Incident, 1-s.Faulty) && h.Extent.Roster.MayStayPastItsSnapshot(e.ForRoster())
+		})
 	})
 }
 
@@ -286,10 +298,12 @@ func (h *Healer) mayHaveBegunLate(s finding.Sighting) bool {
 	})
 }
 
-// mayHaveBegunWithAValue reports whether a log first finds a key written, and that isn't proved to be a drift.
+// mayHaveBegunWithAValue reports whether a log first finds a key written, or starts unlike another, and that isn't proved to be a drift.
 func (h *Healer) mayHaveBegunWithAValue(root *lineage.Life) bool {
 	isUnproved := func(drift *finding.Finding) bool {
-		if !showsAFirstValue(drift) || h.Extent.At(drift.Shown()) != root {
+		findsAValue := showsAFirstValue(drift) && h.Extent.At(drift.Shown()) == root
+		startsUnequal := drift.Kind == judge.UnequalStart && slices.Contains(drift.At[:], root.Begins)
+		if !findsAValue && !startsUnequal {
 			return false
 		}
 		doubt, err := h.gate.Doubt(drift)

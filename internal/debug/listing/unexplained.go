@@ -96,10 +96,17 @@ func (r *lister) hashMayHideAChange(since history.Place, e *facts.End) bool {
 // lastChecksDiffer reports whether two lineages' last checks are at the same events, and state unequal hashes that still count.
 func (r *lister) lastChecksDiffer(x, y *facts.End) bool {
 	equal, sameEvents := r.CompareLastChecks(x, y)
-	if !sameEvents || equal || r.healedSinceLastCheck(x, y) {
+	if !sameEvents || equal || r.healedSinceLastCheck(x, y) || r.runOnToOneHash(x, y) {
 		return false
 	}
 	return !r.mayHaveDriftedSinceLastCheck(x) && !r.mayHaveDriftedSinceLastCheck(y)
+}
+
+// runOnToOneHash reports whether the events since two lineages' last checks have brought them to the same hash.
+func (r *lister) runOnToOneHash(x, y *facts.End) bool {
+	ours, failed := x.Life.Log.ProgressAt(x.Pos)
+	theirs, err := y.Life.Log.ProgressAt(y.Pos)
+	return failed != nil || err != nil || ours.State == theirs.State
 }
 
 // mayHaveDriftedSinceLastCheck reports whether an event since a lineage's last check has found a value that its records didn't leave.

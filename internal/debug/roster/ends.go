@@ -83,3 +83,14 @@ func (r *Roster) isContinued(e End) bool {
 	w := r.x.Room.Window // an export names the heirs whose restores it leaves out
 	return w != nil && e.Pos == e.Life.Log.End && w.Continued[e.Replica()] != "" && r.x.Compares(w.Continued[e.Replica()])
 }
+
+// MayStayPastItsSnapshot reports whether a replica counts as gone only since a restore took its last state, though it checked
+// that again afterwards. One that closes does so, and so does one that stays and is idle.
+func (r *Roster) MayStayPastItsSnapshot(e End) bool {
+	takesLastRecord := func(next *lineage.Life) bool { return next.From == e.Place() }
+	if e.InUse || !e.Continued || !e.endsItsLog() || len(e.Life.Copies) == 0 || slices.ContainsFunc(e.Life.Copies, takesLastRecord) {
+		return false
+	}
+	all, err := r.lists()
+	return err != nil || all.of(e.Life.Log, r.x.Stop(e.Life.Log)) == unsaid // nothing unread shows that it has left
+}
