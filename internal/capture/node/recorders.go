@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/node/internal/holdings"
 	"example.com/splitpoint/internal/capture/node/internal/meta"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 	"example.com/splitpoint/internal/capture/node/liveness"
@@ -75,6 +77,11 @@ func (n *Node) readRegistry(ctx context.Context, from *wire.Session, query proto
 	return n.roll.ReadRegistry(ctx, n.cluster, query)
 }
 
+func (n *Node) hasRunOf(row protocol.Row) bool {
+	held, err := n.rooms.Holding(row.Log.Room, &row.Log.Replica)
+	return err == nil && slices.ContainsFunc(holdings.FindLog(held, row.Log.Replica).Runs, func(r protocol.Run) bool { return r.Claim.Tag == row.Tag })
+}
+
 // startLiveness loads the roll, and keeps it and the list of silent logs until ctx ends.
 func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.rollFile = n.roll.Load(liveness.FileOptions{FS: fs, Dir: dir, Disk: n.wear, Index: n.store, HeardAllPeers: n.standing.heardAllPeers, Logger: n.log})
@@ -88,7 +95,7 @@ func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.workers.Go(func() {
 		select {
 		case <-n.Ready():
-			n.workers.Go(func() { n.roll.WatchRows(ctx, n.cluster) })
+			n.workers.Go(func() { n.roll.WatchRows(ctx, n.cluster, n.hasRunOf) })
 			n.workers.Go(func() { n.silence.KeepSealing(ctx) })
 			n.silence.Watch(ctx)
 		case <-ctx.Done():

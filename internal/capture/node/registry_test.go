@@ -389,3 +389,26 @@ func TestAnUnnamedReplicasGapHidesNoEarlierBadLoad(t *testing.T) {
 		Equal(p.T, "after it", p.ask(p.reader, named), "drift <nil> on b")
 	})
 }
+
+// unkempt is one server's way to the table, on which no row is removed.
+type unkempt struct{ *table.Table }
+
+func (unkempt) Remove(context.Context, []recorder.Row) error { return nil }
+
+// In a busy fleet hundreds of rows a second outlast their openings by a moment.
+func TestARowThatOutlastsItsOpeningCostsNoPoll(t *testing.T) {
+	withProduct(t, func(p *product) {
+		home := p.hostWith(recorder.Options{Name: "home", Registry: unkempt{p.table}})
+		time.Sleep(15 * time.Second)
+		p.cut("home", "*") // so that it writes a row
+		a := p.load(home, "a", firstStored)
+		p.heal()
+		a.apply(2, 0)
+		Check(home.Flush(p.soon()))
+		time.Sleep(10 * time.Millisecond) // for the last call of the opening's own poll
+		heads := p.work(protocol.Head.Method).Calls
+		time.Sleep(15 * time.Second)
+		Equal(p.T, "rows", p.table.Len(), 1)
+		Equal(p.T, "calls for heads", int(p.work(protocol.Head.Method).Calls-heads), 0)
+	})
+}

@@ -85,7 +85,7 @@ func joinReplies(ctx context.Context, finishPack func(context.Context) ([]byte, 
 // runErrands answers no rider if it can't acknowledge their claims.
 func (n *Node) runErrands(ctx context.Context, riders []protocol.Rider) (reply protocol.RidersReply) {
 	replies := make([]protocol.RiderReply, len(riders))
-	var claims []protocol.LogClaim
+	claims := make([]protocol.LogClaim, 0, len(riders))
 	for i := range riders {
 		r := &riders[i]
 		if r.Errand == protocol.Tell || r.Errand == protocol.Enter && n.lacksRun(&r.LogClaim) {

@@ -40,9 +40,9 @@ func (r *Roll) ReadRegistry(ctx context.Context, nodes *client.Client, query pro
 	return found.Rows, err
 }
 
-// WatchRows stands in for the runs of recorders that aren't heard, until ctx ends.
-func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client) {
-	for w := (rowWatch{Roll: r, nodes: nodes}); wait.For(ctx, rowsInterval) == nil; {
+// WatchRows stands in for the runs of recorders that aren't heard, until ctx ends. HasRun asks this node alone.
+func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client, hasRun func(protocol.Row) bool) {
+	for w := (rowWatch{Roll: r, nodes: nodes, hasRun: hasRun}); wait.For(ctx, rowsInterval) == nil; {
 		w.settled, w.wasSettled = map[protocol.Row]bool{}, w.settled
 		for _, registry := range r.relay.offered() {
 			w.look(ctx, registry)
@@ -52,7 +52,8 @@ func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client) {
 
 type rowWatch struct {
 	*Roll
-	nodes *client.Client
+	nodes  *client.Client
+	hasRun func(protocol.Row) bool
 	// The rows that need nothing more, as of this look and the last.
 	settled, wasSettled map[protocol.Row]bool
 }
@@ -65,7 +66,7 @@ func (w *rowWatch) look(ctx context.Context, registry protocol.RegistryID) {
 	for _, row := range found.Rows {
 		if w.wasSettled[row] {
 			w.settled[row] = true
-		} else if w.ownerOf(row) == isUnheard {
+		} else if w.mayLackItsRun(row) {
 			w.settled[row] = w.standIn(ctx, w.nodes, registry, row) == nil
 			isWhole = isWhole && w.settled[row]
 		}
@@ -79,6 +80,12 @@ func (w *rowWatch) look(ctx context.Context, registry protocol.RegistryID) {
 			w.noteChange()
 		}
 	}
+}
+
+// mayLackItsRun passes over most rows that are only late, since they wait to be removed and their runs are here.
+func (w *rowWatch) mayLackItsRun(row protocol.Row) bool {
+	owner := w.ownerOf(row)
+	return owner == isUnheard || owner == isLate && !w.hasRun(row)
 }
 
 // unaccounted returns those of a registry's sessions that are written off, and may have rows that no node knows, with their turns.
@@ -100,6 +107,7 @@ type ownerState uint8
 const (
 	hasSavedAll ownerState = iota // so the row was only left behind
 	isHeard                       // so it will open the run itself
+	isLate                        // heard, but the row has stood for long, which shows a cut sooner than the vouches do
 	isUnheard
 )
 
@@ -107,12 +115,11 @@ func (r *Roll) ownerOf(row protocol.Row) ownerState {
 	r.lockForReader()
 	defer r.mu.Unlock()
 	now, state, isKnown := r.now(), hasSavedAll, false
-	isLate := r.lastWall.Sub(protocol.TimeOf(row.Epoch)) > echoWithin // which shows a cut sooner than the vouches do
 	for _, s := range r.sessions {
 		if !s.enrolled || s.seat.File != row.Spool {
 			continue
 		}
-		if isKnown = true; s.writtenOff() || s.awaited() && (isLate || r.overdue(s, cluster.PartitionOf(row.Log.Room), now)) {
+		if isKnown = true; s.writtenOff() || s.awaited() && r.overdue(s, cluster.PartitionOf(row.Log.Room), now) {
 			return isUnheard
 		} else if s.awaited() {
 			state = isHeard
@@ -120,6 +127,8 @@ func (r *Roll) ownerOf(row protocol.Row) ownerState {
 	}
 	if !isKnown {
 		return isUnheard
+	} else if state == isHeard && r.lastWall.Sub(protocol.TimeOf(row.Epoch)) > echoWithin {
+		return isLate
 	}
 	return state
 }
