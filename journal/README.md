@@ -146,6 +146,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Spelling short records out](spelling-short-records.md) | Who turns them back into records, and what do reads, expiry and the merge pay? |
 | [Merging at the peak](merging-at-the-peak.md) | What do blocks, merges and expiry cost a node at the peak, and when do records stay short? |
 | [Sending short records](sending-short-records.md) | Where are short records spelled out, what does a node do that lacks their values, and what does a recorder cost? |
+| [What a pack costs](a-packs-cost.md) | How near is a node to its floor for a pack, and what does the collector spend? |
 | [Data paths that lost](data-paths-that-lost.md) | What did cells, deltas and rough blocks cost, and why aren't they built? |
 | [Installing](installing.md) | What shapes the image and the chart, and how are they checked with no containers? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
