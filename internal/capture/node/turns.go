@@ -19,8 +19,7 @@ func (n *Node) load() (load schedule.Load) {
 	}
 	// The rooms of a fleet that starts are all new, and their first sweeps would take most of the node just then.
 	load.IsPressed = load.IsPressed || n.cluster.IsBacklogged()
-	// What has been shed must get the spare cores, and only a short queue tells that there are any.
-	load.IsPressed = load.IsPressed || n.shedder.IsOn()
+	load.IsShedding = n.shedder.IsOn()
 	return load
 }
 

@@ -18,6 +18,7 @@ type situation struct {
 	isDispensable bool // as in Standing
 	isAwaited     bool // by a node that has restarted, or by an operator
 	isOverdue     bool
+	isShedding    bool // as in schedule.Load
 }
 
 // comparing is bounded by the rooms that have changed. While a node catches up its peers
@@ -34,8 +35,9 @@ func (s situation) comparing() protocol.Haste {
 
 func (s situation) copying() protocol.Haste {
 	mayBeOnlyCopy := s.followsLoss && !s.isDispensable
-	// Where recorders keep sending two copies, the third must not fall ever further behind. What an outage has left is done at any pace.
-	fallsBehind := s.isOverdue && !s.followsOutage
+	// Where recorders keep sending two copies, the third must not fall ever further behind. But what an outage
+	// has left is done at any pace, and records that wait in a spool, with no copy at all, come before a third.
+	fallsBehind := s.isOverdue && !s.followsOutage && !s.isShedding
 	if mayBeOnlyCopy || fallsBehind {
 		return protocol.Needed
 	}
@@ -46,7 +48,7 @@ func (r *round) situation() situation {
 	return situation{
 		urgent: r.urgent, followsLoss: r.followsLoss, followsOutage: r.followsOutage,
 		isFilling: r.isFilling(), isDispensable: r.standing.IsDispensable(r.m),
-		isAwaited: r.isWantedSince(r.lastBegan), isOverdue: time.Since(r.began) > overdue,
+		isAwaited: r.isWantedSince(r.lastBegan), isOverdue: time.Since(r.began) > overdue, isShedding: r.schedule.Load().IsShedding,
 	}
 }
 

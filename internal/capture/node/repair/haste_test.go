@@ -21,6 +21,8 @@ func TestHowARoundRanks(t *testing.T) {
 		"a round that a restart awaits":   {situation{isAwaited: true}, soon, soon},
 		"one after a loss":                {situation{followsLoss: true}, soon, needed},
 		"once the lost node is back":      {situation{followsLoss: true, isDispensable: true}, soon, soon},
+		"third copies while rooms wait":   {situation{isOverdue: true, isDispensable: true, isShedding: true}, soon, soon},
+		"a loss while rooms wait":         {situation{followsLoss: true, isShedding: true}, soon, needed},
 		"third copies that fall far back": {situation{isOverdue: true, isDispensable: true}, soon, needed},
 	} {
 		Equal(t, name+": comparing", c.situation.comparing(), c.comparing)

@@ -45,8 +45,10 @@ type Load struct {
 	Queue time.Duration
 	// PackTime is how long they take in all, which shows a shortage of the disk's time too.
 	PackTime time.Duration
-	// IsPressed says that capture has other work that has fallen behind: making blocks, opening logs, or the rooms that are shed.
+	// IsPressed says that capture has other work that has fallen behind: making blocks, or opening logs.
 	IsPressed bool
+	// IsShedding says that some rooms wait in the spools. They must get the spare cores, and only a short queue tells that there are any.
+	IsShedding bool
 }
 
 type rule struct {
@@ -61,7 +63,8 @@ type rule struct {
 }
 
 func (r *rule) tolerates(l Load) bool {
-	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !l.IsPressed)
+	isBehind := l.IsPressed || l.IsShedding
+	return l.Queue <= r.queue && l.PackTime <= r.packTime && (r.isAwaited || !isBehind)
 }
 
 const (
