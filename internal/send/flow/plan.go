@@ -187,7 +187,8 @@ func (p *Plan) worthWaiting(awaited *outlook, standIn uint16, c choice) bool {
 	patience := 2 * p.outlooks[standIn].delay
 	switch c {
 	case lastHome: // the waits of nodes that work off a backlog swing by seconds
-		return !awaited.failing && !awaited.returning && awaited.late <= patience+minBehind
+		isLessSound := awaited.failing || awaited.returning && !p.outlooks[standIn].returning
+		return !isLessSound && awaited.late <= patience+minBehind
 	case spare:
 		// A node that is being emptied would never be, if it got each run whose homes are far away.
 		leaving := p.layout.Map.Nodes[standIn].State != cluster.Active

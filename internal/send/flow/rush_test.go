@@ -25,6 +25,7 @@ func TestARushLeavesOutTheLastHome(t *testing.T) {
 		{"a node that has just returned isn't counted on", all(returned, spell), "...", "abc"},
 		{"nor while it turns runs down", all(returned, pass(10*second), turnDown, spell), "...", "abc"},
 		{"and then it is", all(returned, turnDown, pass(10*second), spell), "...", "ab"},
+		{"after an outage of all, none is worse than another", all(fail("abc"), pass(second), reach("abc"), spell), "...", "ab"},
 		{"one that only missed an earlier rush is", all(turnDown, spell), "...", "ab"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
