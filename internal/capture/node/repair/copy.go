@@ -55,7 +55,7 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 			} else if slices.Equal(gone, before) {
 				return errGone(r.peer.Name(), gone)
 			}
-			if err := r.compareRooms(ctx, g, roomsOf(gone)); err != nil {
+			if err := r.compareRooms(ctx, roomsOf(gone)); err != nil {
 				return err
 			}
 			before = gone

@@ -15,6 +15,7 @@ type situation struct {
 	urgent, followsLoss, followsOutage bool // as in round
 
 	isFilling     bool
+	isReady       bool
 	isDispensable bool // as in Standing
 	isAwaited     bool // by a node that has restarted, or by an operator
 	isOverdue     bool
@@ -27,6 +28,8 @@ func (s situation) comparing() protocol.Haste {
 	switch {
 	case s.urgent && (s.isFilling || !s.isDispensable):
 		return protocol.Needed
+	case s.urgent && !s.isReady && !s.isOverdue: // the peers' rounds with each other will make it so, and come first
+		return protocol.Routine
 	case s.urgent, s.followsLoss, s.isAwaited, s.isOverdue:
 		return protocol.Soon
 	}
@@ -47,7 +50,7 @@ func (s situation) copying() protocol.Haste {
 func (r *round) situation() situation {
 	return situation{
 		urgent: r.urgent, followsLoss: r.followsLoss, followsOutage: r.followsOutage,
-		isFilling: r.isFilling(), isDispensable: r.standing.IsDispensable(r.m),
+		isFilling: r.isFilling(), isReady: r.standing.IsReady(), isDispensable: r.standing.IsDispensable(r.m),
 		isAwaited: r.isWantedSince(r.lastBegan), isOverdue: time.Since(r.began) > overdue, isShedding: r.schedule.Load().IsShedding,
 	}
 }

@@ -14,8 +14,9 @@ func TestHowARoundRanks(t *testing.T) {
 		comparing, copying protocol.Haste
 	}{
 		"a calm round":                    {situation{isDispensable: true}, routine, routine},
-		"a return to a sound cluster":     {situation{urgent: true, followsOutage: true, isDispensable: true}, soon, soon},
-		"which takes long":                {situation{urgent: true, followsOutage: true, isDispensable: true, isOverdue: true}, soon, soon},
+		"a return to a sound cluster":     {situation{urgent: true, followsOutage: true, isDispensable: true}, routine, routine},
+		"once it votes":                   {situation{urgent: true, isReady: true, followsOutage: true, isDispensable: true}, soon, soon},
+		"which takes long":                {situation{urgent: true, isReady: true, followsOutage: true, isDispensable: true, isOverdue: true}, soon, soon},
 		"a return while a peer is down":   {situation{urgent: true, followsOutage: true}, needed, needed},
 		"a refill":                        {situation{urgent: true, isFilling: true, isDispensable: true}, needed, needed},
 		"a round that a restart awaits":   {situation{isAwaited: true}, soon, soon},
