@@ -358,6 +358,9 @@ func TestSparesHearOfTheRunsThatRide(t *testing.T) {
 		next := r.recorder("next")
 		step(next, 11, 20, "y")
 		r.flush(next)
+		knowsBoth := func(spare string) bool { return len(r.claimsOn(spare, "r")) == 2 }
+		Equal(r.T, "too few spares to save a tail lack the new run", slices.ContainsFunc(spares, knowsBoth), true)
+		time.Sleep(10 * time.Millisecond) // the last one isn't waited for, but it is told long before repair would
 		for _, spare := range spares {
 			claims := r.claimsOn(spare, "r")
 			Equal(r.T, "the runs that a spare knows", len(claims), 2)
