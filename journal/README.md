@@ -177,3 +177,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [What a Node event costs](what-a-node-event-costs.md) | Why did an event cost five times as much at low rates, and what is left? |
 | [Reports that show the cause](reports-that-show-the-cause.md) | Where does a run keep its tags, what do they cost, and how are lists lined up? |
 | [The oldest program](oldest-program.md) | What happens to a program older than 98968dba, and what of levels 0 and 1 stays? |
+| [A node's return](a-nodes-return.md) | Why was the quarter in which a killed node returns the worst, and what does a restart cost by closed rooms? |
