@@ -744,6 +744,7 @@
 - [A crashing sweeper held up the healthy one's posts](crash-looping-sweeper-holds-up-the-healthy-ones-posts.md)
 - [A cut-off sweeper fired resolved alerts again](cut-off-sweeper-fires-resolved-alerts-again.md)
 - [One drift is posted again each time a healthy replica joins](drift-is-posted-again-as-replicas-join.md)
+- [An event in flight paged beside an expected split](event-in-flight-pages-beside-an-expected-split.md)
 - [An expected split hid a real fault that healed between two listings](expected-split-masks-a-fault-that-heals.md)
 - [A failing reducer freezes a listed split](failing-reducer-freezes-a-listed-split.md)
 - [A sweeper that can't reach two of five nodes keeps its rooms, and their splits are never listed or posted](half-cut-sweeper-keeps-rooms.md)

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -52,15 +53,15 @@ func (r *lister) listMasked() error {
 			if l.confined[seen] = sound[seen]; l.confined[seen] {
 				continue
 			}
-			last, err := r.lastMatchOn(key, incident, ends)
+			m := masking{r, key, r.Expected.Where(func(rule expected.Rule) bool {
+				return slices.ContainsFunc(r.Damagers(key), func(i *judge.Incident) bool { return expects(i)[rule.Build] })
+			})}
+			last, err := m.lastMatch(incident, ends)
 			if err != nil {
 				return err
 			} else if last[0] == nil || last[1] == nil {
 				continue
 			}
-			m := masking{r, key, r.Expected.Where(func(rule expected.Rule) bool {
-				return slices.ContainsFunc(r.Damagers(key), func(i *judge.Incident) bool { return expects(i)[rule.Build] })
-			})}
 			if l.confined[seen] = m.leaveAsExpected(last); !l.confined[seen] {
 				return m.suspect(last)
 			}
@@ -96,28 +97,48 @@ func (m masking) leaveAsExpected(records [2]*timeline.Entry) bool {
 	return wholly
 }
 
-// lastMatchOn returns two records that left a key after the same events: the lineages' last ones or,
+// lastMatch returns two records that left the key after the same events: the lineages' last ones or,
 // while an event on it is in flight, those of the incident's last match. One is nil if there are no such.
-func (r *lister) lastMatchOn(key string, incident *judge.Incident, ends [2]*facts.End) (last [2]*timeline.Entry, err error) {
+func (m masking) lastMatch(incident *judge.Incident, ends [2]*facts.End) (last [2]*timeline.Entry, err error) {
 	for side, e := range ends {
-		if _, err := r.CutOf(ends[1-side]); err != nil {
+		if _, err := m.CutOf(ends[1-side]); err != nil {
 			return last, err
 		}
-		_, last[side] = r.settledValue(key, e, ends[1-side])
+		_, last[side] = m.settledValue(m.key, e, ends[1-side])
 	}
-	if last[0] == nil || last[1] == nil {
-		for side, at := range incident.By {
-			if last[side], err = r.Retained(at); err != nil {
-				return last, err
-			}
+	inFlight := last[0] == nil || last[1] == nil
+	// The search for an earlier event is spared where the values are as expected even so.
+	mayDiffer := !inFlight && m.isListedBy(last[0]) && m.isListedBy(last[1]) && !m.leaveAsExpected(last)
+	for side := 0; side < 2 && mayDiffer && !inFlight; side++ {
+		if inFlight, err = m.restsOnALackedEvent(last[side], ends[1-side]); err != nil {
+			return last, err
+		}
+	}
+	for side := 0; side < 2 && inFlight; side++ {
+		if last[side], err = m.Retained(incident.By[side]); err != nil {
+			return last, err
 		}
 	}
 	for side, e := range last {
-		if e == nil || e.Whole() || e.Change(key) == nil {
+		if !m.isListedBy(e) {
 			last[side] = nil
 		}
 	}
 	return last, nil
+}
+
+func (m masking) isListedBy(e *timeline.Entry) bool {
+	return e != nil && !e.Whole() && e.Change(m.key) != nil
+}
+
+// restsOnALackedEvent reports whether another lineage lacks some event on the key, up to one record.
+func (m masking) restsOnALackedEvent(last *timeline.Entry, other *facts.End) (bool, error) {
+	for e, err := range m.recordsOn(m.key, last) {
+		if err != nil || !other.Cut.Has(e.Dot) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // suspect names an event from where a key came to differ so: one that the reducer doesn't give, even apart from what is expected, or else the first.
@@ -202,11 +223,14 @@ func (m masking) errsUnexpectedly(e *timeline.Entry) (bool, error) {
 }
 
 // recordsSinceApart returns both records of each event since a key last differed only as expected, the oldest first. With no such, it returns the last two.
-func (m masking) recordsSinceApart(last [2]*timeline.Entry) (pairs [][2]*timeline.Entry, err error) {
+func (m masking) recordsSinceApart(last [2]*timeline.Entry) (pairs [][2]*timeline.Entry, _ error) {
 	var records [2][]*timeline.Entry
-	for side, e := range last {
-		if records[side], err = m.recordsOn(m.key, e); err != nil {
-			return nil, err
+	for side, from := range last {
+		for e, err := range m.recordsOn(m.key, from) {
+			if err != nil {
+				return nil, err
+			}
+			records[side] = append(records[side], e)
 		}
 	}
 	mates := map[history.Dot]*timeline.Entry{}
@@ -226,17 +250,19 @@ func (m masking) recordsSinceApart(last [2]*timeline.Entry) (pairs [][2]*timelin
 	return pairs, nil
 }
 
-// recordsOn returns a lineage's events on a key, from one record backwards.
-func (r *lister) recordsOn(key string, from *timeline.Entry) (events []*timeline.Entry, _ error) {
+// recordsOn yields a lineage's events on a key, from one record backwards, up to maskedSearch of them.
+func (r *lister) recordsOn(key string, from *timeline.Entry) iter.Seq2[*timeline.Entry, error] {
 	sought := func() ([]string, history.Pos) { return []string{key}, 0 }
-	for life, through := r.Extent.At(placeOfEntry(from)), from.Pos; life != nil; life, through = life.Source, life.From.Pos {
-		for e, err := range life.Log.BackwardFor(life.Base+1, through, sought) {
-			if err != nil || len(events) == maskedSearch {
-				return events, err
-			} else if e.Kind == history.Event && e.Change(key) != nil {
-				events = append(events, e)
+	return func(yield func(*timeline.Entry, error) bool) {
+		left := maskedSearch
+		for life, through := r.Extent.At(placeOfEntry(from)), from.Pos; life != nil; life, through = life.Source, life.From.Pos {
+			for e, err := range life.Log.BackwardFor(life.Base+1, through, sought) {
+				if err == nil && (e.Kind != history.Event || e.Change(key) == nil) {
+					continue
+				} else if left--; !yield(e, err) || err != nil || left == 0 {
+					return
+				}
 			}
 		}
 	}
-	return events, nil
 }

@@ -310,3 +310,30 @@ func TestASplitOfOrderPagesBesideAnExpectedOne(t *testing.T) {
 		}
 	}
 }
+
+// Each replica's last event on the key is one that the other has too, but one before it is still in flight.
+func TestAnEventInFlightBeforeASharedOneIsNoMaskedFault(t *testing.T) {
+	for _, build := range []string{"v1", "v2", ""} {
+		t.Run("reducer "+build, func(t *testing.T) {
+			onSteppedClock(t, func(t *testing.T) {
+				r := newRollout(1, 2, 1)
+				w := newWatcher(r, build, marksCards)
+				r.deploy(0, false)
+				r.write(10, nil)
+				apply := func(on int, id string) {
+					r.apply(r.live[on], id, []string{"p:10", "q:10"}, cardEvent{"cards0", "c1"}, 1)
+				}
+				apply(0, "p:11")
+				apply(0, "q:11")
+				apply(1, "q:11")
+				w.sweep(t)
+				Equal(t, "pages in flight", w.paged(), "")
+				apply(1, "p:11")
+				r.cut["p"], r.cut["q"] = 11, 11
+				wrong := r.write(3, r.live[1])
+				w.sweep(t)
+				Equal(t, "pages after a fault", w.paged(), wrong)
+			})
+		})
+	}
+}
