@@ -3,7 +3,7 @@
 # Run it when a format gets a new version, and leave the older folders as they are.
 # It needs splitpoint, prometheus-alertmanager and curl on the PATH, and root to mount a tmpfs.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v10
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v11
 set -euo pipefail
 mkdir "$1"
 top=$(realpath "$1") parts=$(realpath "$(dirname "$0")/fixtures")
@@ -30,6 +30,6 @@ write() (
 )
 
 write rooms "$top"
-for part in spool lodged full kept feed merged; do
+for part in spool lodged full kept feed merged short; do
 	write "$part" "$top/$part"
 done

@@ -12,7 +12,7 @@ import (
 )
 
 func inEachSetOfLevelOne(t *testing.T, check func(t *testing.T, set string)) {
-	for _, name := range []string{"v8-early", "v8", "v9"} {
+	for _, name := range []string{"v8-early", "v8", "v9", "v10"} {
 		t.Run(name, func(t *testing.T) { check(t, "testdata/"+name) })
 	}
 }
@@ -20,6 +20,7 @@ func inEachSetOfLevelOne(t *testing.T, check func(t *testing.T, set string)) {
 func TestTheLodgedSectionsOfTheFirstVersion(t *testing.T) {
 	checkLodgedSections(t, "testdata/v8")
 	checkLodgedSections(t, "testdata/v9")
+	checkLodgedSections(t, "testdata/v10")
 }
 
 func checkLodgedSections(t *testing.T, set string) {
@@ -36,12 +37,13 @@ func checkLodgedSections(t *testing.T, set string) {
 func TestAMapWithTheSettingsOfEachLevel(t *testing.T) {
 	checkSettings(t, "testdata/v8", 1)
 	checkSettings(t, "testdata/v9", 2)
+	checkSettings(t, "testdata/v10", 3)
 }
 
 func checkSettings(t *testing.T, set string, level cluster.Level) {
 	m := Must(cluster.Load(set + "/lodged/reader.json")).Map
 	Equal(t, "level", m.Level, level)
-	Equal(t, "bundles", m.Bundles, true)
+	Equal(t, "bundles", m.Bundles, level < 3)
 	Equal(t, "seal, heal and keep", []time.Duration{m.SealAfter, m.HealAfter, m.KeepCases}, []time.Duration{15 * time.Minute, time.Hour, 30 * 24 * time.Hour})
 	alice := m.Credentials[slices.IndexFunc(m.Credentials, func(c cluster.Credential) bool { return c.Name == "alice" })]
 	Equal(t, "a credential's prefix", string(alice.Prefix), "acme/")

@@ -50,7 +50,7 @@ func countVerified(s *store.Store, room string) (records int) {
 }
 
 func TestEachReleasesFolderIsMergedWhereItLies(t *testing.T) {
-	for _, folder := range Must(filepath.Glob("testdata/v?/data")) {
+	for _, folder := range Must(filepath.Glob("testdata/v*/data")) {
 		t.Run(folder, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()

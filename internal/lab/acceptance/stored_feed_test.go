@@ -20,8 +20,11 @@ func checkFeedAndPlace(t *testing.T, set string) {
 	defer s.Close()
 	var kept []struct{ Place protocol.SweptPlace }
 	Check(protocol.Decode(Must(s.Meta("swept")), &kept))
-	place := kept[0].Place
-	Equal(t, "rooms owed", place.Owed.List(), []string{"split"})
-	changed, _, complete := s.Changed(store.Cursor{Life: place.Cursor.Life, Serial: place.Cursor.Serial})
-	Equal(t, "rooms changed since", []any{changed, complete}, []any{[]string{"unswept"}, true})
+	var owed []string
+	for _, one := range kept { // of each of two sweepers
+		owed = append(owed, one.Place.Owed.List()...)
+		changed, _, complete := s.Changed(store.Cursor{Life: one.Place.Cursor.Life, Serial: one.Place.Cursor.Serial})
+		Equal(t, "rooms changed since", []any{changed, complete}, []any{[]string{"unswept"}, true})
+	}
+	Equal(t, "rooms owed", owed, []string{"split"})
 }
