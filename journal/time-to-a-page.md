@@ -26,7 +26,7 @@ The "after" is from a later commit with other changes too, so only the roll's ro
 | --- | --- | --- | --- |
 | A muster of the whole fleet | The registry stood in for a muster only if every recorder had one. A new server names its registry only in its second echo, after 2 s, and in a deploy one is always that young. | Up to 32 with none are asked one by one. | 550 ms; under 100, beside a server that has just stopped (`TestAServerWithNoRegistryIsAskedByItself`). In the fleet such musters took 0.5 to 1 s. |
 | The same, for good | A server that died in those 2 s never named it. | The first echo waits up to 250 ms for the generation. | Refused; answered |
-| 25 ms, and 400 hurried recorders | The muster went first. | Past 32 recorders the registry does, and the muster follows after 150 ms or a failure. | Not measured alone. It costs the database a read for each such question, as it nearly did before. |
+| 25 ms, and 400 hurried recorders | The muster went first. | Past 32 recorders the registry does, and the muster follows after 150 ms or a failure. | Not measured alone. It costs the database a read for each such question, as [every roll call now does](bugs/new-servers-row-is-read-too-late.md). |
 | A refusal beside a dead server | The roll call gave every other that had just stopped its time too. | With one long gone and unregistered, it waits for none that is overdue. | 0.5 s, and up to 1.5; under 0.2 |
 | A hash that is nowhere | A fixed second for a replica that may be loading | Only if its replica isn't running, and only until its log opens | 1 s; none |
 | A reducer command | One copy started after the flush, and seven once it had answered. | All eight start with the question, and plain requests stay on the copy that last answered. Repeats go in batches. | With Python, 115 to 134 ms; 80 to 95 (three rounds of 20, in turn). Eight starts on four cores and the question make 70. |

@@ -18,7 +18,6 @@
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
-- [A new server's row is read too late (open)](new-servers-row-is-read-too-late.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
 - [Imports that overlap refuse a whole room](overlapping-imports-refuse-a-whole-room.md)
@@ -196,6 +195,7 @@
 - [A healthy replica that passed through a cut-off server was named for `skipped`](move-through-a-cut-off-server-is-called-skipped.md)
 - [A run that took itself for the first was refused once its restore expired](moved-run-refused-after-expiry.md)
 - [A recorder that started on the same machine took a paused one off the roll](neighbour-on-the-spool-folder-excuses-a-paused-recorder.md)
+- [A new server's row was read too late](new-servers-row-is-read-too-late.md)
 - [Newcomer on a cut off server gets agree](newcomer-on-a-cut-off-server-gets-agree.md)
 - [A node's outage filled its disk a retention later](node-outage-fills-its-disk-a-retention-later.md)
 - [A restart made the nodes forget a recorder that was cut off](node-restarts-forget-the-cut-off-recorder.md)

@@ -105,13 +105,16 @@ func TestARegistryThatCantBeReadProvesNothing(t *testing.T) {
 	}
 }
 
+// Until the nodes have found it dead, it may only be slow, and have the row of a server that they have never heard.
 func TestADeadRegistryCostsNothingWhileAllAreHeard(t *testing.T) {
 	withProduct(t, func(p *product) {
 		p.hideNothing(p.host("home"))
 		p.table.Set(time.Hour, false)
-		asked := time.Now()
-		p.expectBare("the answer", "agree")
-		Equal(p.T, "it is prompt", time.Since(asked) < 100*time.Millisecond, true)
+		p.takesUnder(2100*time.Millisecond, "the first answer", func() { p.expectBare("the first answer", "agree") })
+		for range 5 {
+			p.takesUnder(100*time.Millisecond, "a later one", func() { p.expectBare("a later answer", "agree") })
+			time.Sleep(3 * time.Second)
+		}
 	})
 }
 
@@ -259,22 +262,29 @@ func TestAServerThatNoNodeHasHeardIsKnownByItsRows(t *testing.T) {
 	})
 }
 
-func TestOpenBugANewServersRowCountsAtOnce(t *testing.T) {
-	OpenBug(t, "new-servers-row-is-read-too-late")
-	withProduct(t, func(p *product) {
-		home := p.host("home")
-		p.cut("away", "*")
-		away := p.host("away")
-		a, b := p.load(home, "a", firstStored), p.load(home, "b", firstStored)
-		a.apply(2, 0)
-		a.unload()
-		last := b.unload()
-		time.Sleep(15 * time.Second)
-		p.load(away, "b", last).apply(2, 50)
-		p.expectBare("during the cut", "refused")
-		p.bringBack(away)
-		p.expectBare("after it", "misapplied u:2 on b")
-	})
+func TestANewServersRowCountsAtOnce(t *testing.T) {
+	for _, isLarge := range []bool{false, true} {
+		for _, delay := range []time.Duration{0, 400 * time.Millisecond} { // which a muster overtakes
+			withProduct(t, func(p *product) {
+				if isLarge {
+					p.crowd()
+				}
+				home := p.host("home")
+				p.cut("away", "*")
+				away := p.host("away")
+				a, b := p.load(home, "a", firstStored), p.load(home, "b", firstStored)
+				a.apply(2, 0)
+				a.unload()
+				last := b.unload()
+				time.Sleep(15 * time.Second)
+				p.load(away, "b", last).apply(2, 50)
+				p.table.Set(delay, false)
+				p.expectBare("during the cut", "refused")
+				p.bringBack(away)
+				p.expectBare("after it", "misapplied u:2 on b")
+			})
+		}
+	}
 }
 
 func TestAKillAfterARowCostsNothingOnceTheSpoolIsSent(t *testing.T) {

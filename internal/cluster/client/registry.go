@@ -60,10 +60,14 @@ func (c *Client) holdersIn(ctx context.Context, room string, unheard []protocol.
 	for _, row := range rows {
 		isOfUnheard := slices.ContainsFunc(unheard, func(e protocol.Enrolled) bool { return e.About.File == row.Spool })
 		if !v.hasRun(row) && (isOfUnheard || !c.hasOutlivedRetention(row)) {
-			return nil, fmt.Errorf("%v has registered replica %q, and no node has those records", row.Recorder, row.Log.Replica)
+			return nil, lacksRun(row)
 		}
 	}
 	return v.holdersAmong(unheard)
+}
+
+func lacksRun(row protocol.Row) error {
+	return fmt.Errorf("%v has registered replica %q, and no node has those records", row.Recorder, row.Log.Replica)
 }
 
 func registriesOf(entries []protocol.Enrolled) (registries []protocol.RegistryID) {
@@ -146,7 +150,7 @@ func (c *Client) readRegistryUnlessDown(ctx context.Context, query protocol.Regi
 		return nil, errRegistryDown
 	}
 	rows, err := c.readRegistry(ctx, query)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !query.BrieflyIfDown { // a brief try mustn't cost the read that an answer needs
 		source.NoteInVain(ctx, query.Registry)
 		c.failedRegistries.Store(query.Registry, time.Now())
 	}

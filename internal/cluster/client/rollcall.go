@@ -106,7 +106,7 @@ func (c *Client) callRoll(ctx context.Context, room string) error {
 	case m.MaySave(unheard): // a recorder may be known to those alone
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
-	return ctx.Err()
+	return c.ruleOutStrangers(ctx, room)
 }
 
 // newsOf returns the entries of some nodes' rolls that call for more waiting than those known. A node that is slow to list them counts as down.

@@ -35,6 +35,8 @@ type Row struct {
 type RegistryQuery struct {
 	Registry RegistryID
 	Room     string
+	// BrieflyIfDown has a node whose last read of that registry failed give this one only a moment.
+	BrieflyIfDown bool
 }
 
 // RegistryQuestion is a query, as a node passes it on.

@@ -30,6 +30,7 @@ type relay struct {
 	offers  []*offer    // the oldest first
 	waiting []*question // for an offer; likewise
 	open    map[uint64]*question
+	down    sync.Map // as a set: the registries whose last read failed
 }
 
 // offer is a recorder's call that waits for one question. It makes the next once it has answered, so one that is stuck takes no second.
@@ -64,13 +65,18 @@ func (r *relay) read(ctx context.Context, query protocol.RegistryQuery) (none an
 	q := &question{query, rand.Uint64() | 1, make(chan answer, mostRelayed)}
 	defer r.withdraw(q)
 	failure := errNobodyReads
-	for try := range mostRelayed {
+	tries := mostRelayed
+	if _, isDown := r.down.Load(query.Registry); isDown && query.BrieflyIfDown {
+		tries = 1
+	}
+	for try := range tries {
 		if to := r.pose(q); to != nil && isUrgent(ctx) {
 			defer to.Prefer()()
 		}
 		select {
 		case told := <-q.answers:
 			if told.Failure == "" {
+				r.down.Delete(query.Registry)
 				return told, nil
 			}
 			failure = fmt.Errorf("a recorder says %.200q", told.Failure)
@@ -79,6 +85,7 @@ func (r *relay) read(ctx context.Context, query protocol.RegistryQuery) (none an
 			return none, ctx.Err()
 		}
 	}
+	r.down.Store(query.Registry, true)
 	return none, failure
 }
 
