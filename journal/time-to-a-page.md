@@ -75,6 +75,7 @@ At scale 1 a page's median was 113 ms when calm, 304 with a node down and 1,013 
 | A reader's vouch covered all of a recorder's logs, and looked at them after 20, 50, 95 ms and so on. | The summoned logs get up to three rounds out of turn, and the vouch goes when they are saved. | 25 ms to under 15 on a simulated clock, with the row above. On four cores an idle flush went from 13 to 30 ms to 2 to 10, with the next row. |
 | A node looks at its recorders' sockets every 10 ms: twice in a flush, and once for the registry. | The awaited socket is looked at each millisecond, for 50. | Up to 30 ms |
 | The search and the verdict each fetched the same blocks, and four or five checkpoints in turn. | A question keeps its first blocks, finds checkpoints in them, and reads the logs' ends during its flush. | Two hashes: 13 trips in a row; 7 |
+| Hashes that came with their positions were flushed for, though no later record can be meant. | They aren't, if both are found in what is saved. | The whole flush: up to 10 s beside a server that has just been cut off. No benchmark gives positions. |
 | A flush began with a head, just after another. | It goes by that one, if all its recorders are live. | One trip |
 | `agree` called the roll twice, after it had judged, and flushed the room's recorders again for each. | In a large fleet one read of the registry runs beside the judging, and serves both. | Up to 12 trips and two flushes; 3 trips |
 | A skip over 10 s old waited up to 10 s more, since its log's longest pause proves nothing. | A node keeps how far each run had come before its room's last four pauses of 2 s. | 10 s; none, after a pause of 11 s |

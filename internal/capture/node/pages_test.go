@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/ask"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -76,6 +77,26 @@ func TestAHashForAPageHasItsPosition(t *testing.T) {
 		Equal(p.T, "with no record", numbered.ForPage("5e1f"), "b=5e1f")
 		Check(numbered.AppendRecord(&history.Record{Pos: 7, Kind: history.Check, Extra: &history.Extra{}}))
 		Equal(p.T, "with its own positions", numbered.ForPage("5e1f"), "b:7=5e1f")
+	})
+}
+
+// The replicas' server has just been cut off, so a flush would wait in vain.
+func TestHashesWithSavedPositionsWaitForNoFlush(t *testing.T) {
+	withProduct(t, func(p *product) {
+		home := p.host("home")
+		a, b := p.load(home, "a", firstStored), p.load(home, "b", firstStored)
+		a.apply(2, 0)
+		b.apply(2, 50)
+		Check(home.Flush(p.soon()))
+		hashOf := func(s *tenure) string {
+			return s.ForPage(history.StateHash{}.After(&history.Record{Changes: []history.Change{{Key: "k", After: counterAt(0, s.count).Values["k"]}}}).String())
+		}
+		p.cut("home", "*")
+		p.takesUnder(100*time.Millisecond, "the page", func() {
+			asker := ask.Asker{Source: p.reader, OnCluster: true, Reducer: kv.Reducer{}}
+			v := Must(asker.Bisect(p.soon(), ask.Question{Room: "r", Hashes: []string{hashOf(a), hashOf(b)}}))
+			Equal(p.T, "its culprit", v.Culprit.Replica, "b")
+		})
 	})
 }
 
