@@ -73,3 +73,16 @@ These were drawn at random from the 274 that `verdict` or `truth` tests. I place
 
 ## Checked
 
+`sameanswers` compared about 7,300 answers at each step. The split changed none. `Decide`, the merges and the first three fixes changed those of two tests, both by a fix. One run showed a third, which another commit between the two had caused.
+
+| Seeds | Rooms | Wrong before the split | Now | Weaker than they might be, before | Now |
+| --- | --- | --- | --- | --- | --- |
+| Aftermaths from 71000001, before their own fixes | 40,548 | 28 | 27 | 263 | 262 |
+| Aftermaths from 74000001, which gave no rule | 32,373 | 16 | 8 | 226 | 207 |
+| `TestNewRooms` from 75000001 | 5,865 | Not run | 1 | Not run | 44 |
+
+No room in these fails that didn't before the split. For the last row, only the 45 that fail were asked again. The wrong ones count panics of the pass's audit of its landings, which only tests run: 7 in the first row, and 1 now in the second. [Twelve were mended](bugs/rare-wrong-answers-in-small-rooms.md) from the first row and from 40,560 rooms at 73000001.
+
+```sh
+go test ./internal/lab/truth -run 'TestRoomsWithHabits/./^after_' -v -rooms 400 -first 74000001
+```

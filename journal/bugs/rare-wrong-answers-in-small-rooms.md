@@ -1,6 +1,6 @@
 # Rare wrong answers in small rooms
 
-**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001, and 81,108 more from seeds 71000001 and 73000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
+**Found by** the campaign, on logs in memory: 22,782 rooms from seed 62000001, and 60,358 of only [the aftermaths](../rooms-with-habits.md) from seed 65000001, and about 124,000 more from seeds 71000001 to 75000001. Those are cheap, and failed more often. Each seed below has a specimen in `internal/lab/truth/testdata`, which failed before its fix. Those that now get a weaker answer than they might are in `missed`.
 
 ## Fixed
 
@@ -59,7 +59,9 @@ The judge rejects these, though none blames the innocent or falsely heals. `Test
 
 | Seed | How it shows |
 | --- | --- |
-| 73000490 | A log that began late never hears of an origin, so its cuts are nobody else's. The room agrees over a drift that only own hashes show. |
+| 73000490, 74000210 | A log that began late never hears of an origin, so its cuts are nobody else's. The room agrees over a drift that only own hashes show. |
+| 74000316 | A log that opens late with a restore is resynced from a drifted peer, just after a check that differs from that one's. The room agrees. |
+| 75000006 | Past expiry, a misapplied event that was overwritten is said to last, by a later one on its key. |
 | 71000111, 71000434, 71000056, 71000398 | In a late capture, `behind` leaves a replica out, or counts one event too few. |
 | 71000177 | Padding changes the healing of a drift in own hashes. |
 | 73000123 | Under `--until`, a drift lasts for the oracle, and its healing is unknown in an unswept query. |
