@@ -90,7 +90,7 @@ func (f function) Apply(event Event, keys []history.Change) error {
 	for _, key := range keys {
 		state.Set(key.Key, key.Before)
 	}
-	given := &bounded{Map: state, keys: keys}
+	given := &bounded{Map: state, keys: keys, others: event.Others}
 	err := f.apply(event, withoutNulls{given})
 	if event.Reached != nil {
 		*event.Reached = given.left
@@ -111,13 +111,17 @@ func (f function) Apply(event Event, keys []history.Change) error {
 // bounded notes whether an event asks for a key that wasn't given.
 type bounded struct {
 	Map
-	keys []history.Change
-	left bool
+	keys   []history.Change
+	left   bool
+	others *[]string // as in Event
 }
 
 func (b *bounded) note(key string) {
 	_, given := slices.BinarySearchFunc(b.keys, key, func(c history.Change, key string) int { return strings.Compare(c.Key, key) })
 	b.left = b.left || !given
+	if !given && b.others != nil {
+		*b.others = append(*b.others, key)
+	}
 }
 
 func (b *bounded) Get(key string) []byte {

@@ -109,7 +109,7 @@ func TestRebuildGivesAMendedReducerTheKeysThatItNeeds(t *testing.T) {
 	for room, want := range map[string]string{
 		from + event(2, "copy", `"to":null`, `"to":null`):    `"state":{"from":1,"to":1}`,
 		from + to + event(3, "copy", `"from":1`, `"from":1`): `"state":{"from":1,"to":1}`,
-		from + event(2, "copy", `"from":1`, `"from":1`):      "writes a new key",
+		from + event(2, "copy", `"from":1`, `"from":1`):      `"state":{"from":1,"to":1}`,
 		from + event(2, "reject", `"from":1`, `"from":2`):    "rejects it",
 	} {
 		if got := rebuilt(t, roomOf(room), "a", mended); !strings.Contains(got, want) {

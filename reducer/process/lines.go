@@ -47,11 +47,14 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered and Threw: what a caller asks about how far an answer holds.
-type reach struct{ beyond, reached, confined, unwatched, ordered, threw *bool }
+// reach is an event's Beyond, Reached, Confined, Unwatched, Ordered, Threw and Others: what a caller asks about how far an answer holds.
+type reach struct {
+	beyond, reached, confined, unwatched, ordered, threw *bool
+	others                                               *[]string
+}
 
 func reachOf(event reducer.Event) reach {
-	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw}
+	return reach{event.Beyond, event.Reached, event.Confined, event.Unwatched, event.Ordered, event.Threw, event.Others}
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON. It sets the flags that are asked for.
@@ -69,13 +72,16 @@ func (c *child) readAnswer(line []byte, keys []history.Change, asked reach) erro
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
-		named, written := readAfter(after, keys)
+		others, written := readAfter(after, keys)
 		if len(keys) > 0 && keys[0].Key == history.WholeKey {
 			keepOrder(line, &keys[0])
 		}
 		beyond := written || said.beyond
 		if asked.reached != nil {
-			*asked.reached = beyond || named || said.reached
+			*asked.reached = beyond || len(others) > 0 || said.reached
+		}
+		if asked.others != nil {
+			*asked.others = others
 		}
 		if asked.beyond != nil {
 			*asked.beyond = beyond
@@ -124,8 +130,8 @@ func readMembers(answer []byte) (m members) {
 	return m
 }
 
-// readAfter reports whether the answer names any other key, and whether it gives one a value.
-func readAfter(after []byte, keys []history.Change) (named, written bool) {
+// readAfter returns the other keys that the answer names, and reports whether it gives one a value.
+func readAfter(after []byte, keys []history.Change) (others []string, written bool) {
 	asked := make(map[string]*history.Change, len(keys))
 	for i := range keys {
 		asked[keys[i].Key] = &keys[i]
@@ -137,10 +143,10 @@ func readAfter(after []byte, keys []history.Change) (named, written bool) {
 		if key := asked[string(name)]; key != nil {
 			key.After = value
 		} else {
-			named, written = true, written || value != nil
+			others, written = append(others, string(name)), written || value != nil
 		}
 	}
-	return named, written
+	return others, written
 }
 
 // keepOrder leaves a whole state's fields as the answer has them, since its hash or a later event may go by their order.

@@ -117,11 +117,20 @@ func (s server) appendAfter(line, request []byte, asked reach) ([]byte, error) {
 		value, failed := readValue(text)
 		keys, err = append(keys, history.Change{Key: string(name), Before: value, After: value}), cmp.Or(err, failed)
 	}
+	var others []string
 	if err == nil {
-		event.Beyond, event.Reached, event.Confined = asked.beyond, asked.reached, asked.confined
+		event.Beyond, event.Reached, event.Confined, event.Others = asked.beyond, asked.reached, asked.confined, &others
 		err = s.reducer.Apply(event, keys)
 	}
-	for i, empty := 0, len(line); i < len(keys) && err == nil; i++ {
+	empty := len(line)
+	slices.Sort(others)
+	for _, key := range slices.Compact(others) {
+		if len(line) > empty {
+			line = append(line, ',')
+		}
+		line = append(canon.AppendText(line, key), ":null"...)
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
 		if bytes.Equal(keys[i].After, keys[i].Before) && keys[i].Key != history.WholeKey {
 			continue
 		} else if len(line) > empty {

@@ -12,7 +12,11 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
+
+// newKeyRounds bounds the replays of one event, each of which finds more keys that it creates.
+const newKeyRounds = 8
 
 // keyed is a state of which every key is known. An absent one has no entry.
 type keyed struct {
@@ -107,33 +111,40 @@ func (k *keyed) apply(e *timeline.Entry) (asRecorded bool, err error) {
 	if e.Whole() {
 		return false, fmt.Errorf("%w: the log goes from keys to a whole state", ErrUnknown)
 	}
-	foundAsRecorded := !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(k.values[c.Key], c.Before) })
-	after, isForeseen := k.foreseen[e]
-	if !isForeseen || !foundAsRecorded {
-		after, err = k.replay(e)
-	}
-	if err = cmp.Or(err, requireSure(after)); err != nil {
+	e, after, err := k.outcomeOf(e)
+	if err != nil {
 		return false, err
 	}
-	var said replay.Value // of how far the answer holds
-	if len(after) > 0 {
-		said = after[0]
-	}
-	asRecorded = !said.Partial && k.matches(e, after)
-	// A record lists all the keys that its own run of the event needed. Any other run may need more, unless the reducer says not.
-	keysSuffice := foundAsRecorded && asRecorded && !said.Reached && !said.Unwatched || said.Confined
-	if !keysSuffice {
-		if e, after, err = k.replayOnAllKeys(e, said); err != nil {
-			return false, err
-		}
-		asRecorded = k.matches(e, after)
-	}
+	asRecorded = k.matches(e, after)
 	for i, c := range e.Changes {
 		if !bytes.Equal(k.values[c.Key], after[i].Seen) {
 			k.set(c.Key, after[i].Seen)
 		}
 	}
 	return asRecorded, nil
+}
+
+// outcomeOf returns the record with the keys that its event needs in this state, and their values after it.
+func (k *keyed) outcomeOf(e *timeline.Entry) (_ *timeline.Entry, after []replay.Value, err error) {
+	foundAsRecorded := !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return !bytes.Equal(k.values[c.Key], c.Before) })
+	listsAll := e.Change(reducer.AllKeys) != nil
+	after, isForeseen := k.foreseen[e]
+	if isForeseen = isForeseen && foundAsRecorded; !isForeseen && listsAll {
+		return k.replayOnAllKeys(e, nil)
+	} else if !isForeseen {
+		after, err = k.replay(e)
+	}
+	if err = cmp.Or(err, requireSure(after)); err != nil {
+		return nil, nil, err
+	}
+	said := caveatsOf(after)
+	// A record lists all the keys that its own run of the event needed. Any other run may need more, unless the reducer says not.
+	isOwnRun := foundAsRecorded && !said.Partial && !said.Reached && !said.Unwatched && k.matches(e, after)
+	hadAllKeys := listsAll && !said.Partial && replay.Widen(e, k.values, true) == e
+	if isOwnRun || hadAllKeys || said.Confined {
+		return e, after, nil
+	}
+	return k.replayOnAllKeys(e, after)
 }
 
 // matches reports whether an outcome is the recorded one. A key that the record doesn't list must be as it was.
@@ -149,29 +160,80 @@ func (k *keyed) matches(e *timeline.Entry, after []replay.Value) bool {
 }
 
 func (k *keyed) replay(e *timeline.Entry) ([]replay.Value, error) {
+	return k.replayer.Apply(e, k.before(e))
+}
+
+func (k *keyed) before(e *timeline.Entry) []replay.Value {
 	before := make([]replay.Value, len(e.Changes))
 	for i, c := range e.Changes {
 		before[i].Seen = k.values[c.Key]
 	}
-	return k.replayer.Apply(e, before)
+	return before
 }
 
-// replayOnAllKeys returns the record with every key of the state, and its outcome. The event may change
+// replayOnAllKeys returns the record with every key of the state and those that the event creates, and its outcome. It is given
+// the outcome on the record's keys, or nil if those were all keys already. The event may change
 // another key than its own only if the reducer has said that it may reach for one, since some reducers write whatever they are given.
-func (k *keyed) replayOnAllKeys(e *timeline.Entry, said replay.Value) (*timeline.Entry, []replay.Value, error) {
+func (k *keyed) replayOnAllKeys(e *timeline.Entry, onFew []replay.Value) (*timeline.Entry, []replay.Value, error) {
+	said := replay.Value{Unwatched: true}
+	if onFew != nil {
+		said = caveatsOf(onFew)
+	}
 	wide, mayWriteOthers := replay.Widen(e, k.values, said.Unwatched), said.Partial || said.Reached || said.Unwatched
-	after, err := k.replay(wide)
-	if err = cmp.Or(err, requireSure(after)); err != nil {
+	if wide != e && onFew != nil && !said.Partial {
+		k.foretell(wide, e, onFew)
+	}
+	wide, after, err := k.replayWithNewKeys(wide)
+	if err != nil {
 		return nil, nil, err
 	}
 	for i, c := range wide.Changes {
-		if after[i].Partial {
-			return nil, nil, fmt.Errorf("%w: the reducer writes a new key, which the record doesn't name", ErrUnknown)
-		} else if !mayWriteOthers && e.Change(c.Key) == nil && !bytes.Equal(after[i].Seen, k.values[c.Key]) {
+		if !mayWriteOthers && e.Change(c.Key) == nil && !bytes.Equal(after[i].Seen, k.values[c.Key]) {
 			return nil, nil, fmt.Errorf(`%w: the reducer changes the key %q only if it is given that; have it answer "confined" where it needs no other keys`, ErrUnknown, c.Key)
 		}
 	}
 	return wide, after, nil
+}
+
+// foretell gives a widened record the outcome on its few keys, which has been tried in other orders of fields.
+// A replay that confirms it then isn't tried in those again, on the whole state.
+func (k *keyed) foretell(wide, e *timeline.Entry, onFew []replay.Value) {
+	for i, c := range e.Changes {
+		key := wide.Change(c.Key)
+		key.Before, key.After = k.values[c.Key], onFew[i].Seen
+	}
+}
+
+// replayWithNewKeys adds the keys that an event asks for to a record that has all the state's. So they are absent.
+func (k *keyed) replayWithNewKeys(wide *timeline.Entry) (*timeline.Entry, []replay.Value, error) {
+	for range newKeyRounds {
+		after, err := k.replay(wide)
+		if err = cmp.Or(err, requireSure(after)); err != nil {
+			return nil, nil, err
+		}
+		if said := caveatsOf(after); said.Unwatched && wide.Change(reducer.AllKeys) == nil { // as it may say only now, on a path that more keys have opened
+			wide = replay.Widen(wide, k.values, true)
+			continue
+		} else if !said.Partial {
+			return wide, after, nil
+		}
+		others, err := k.replayer.OtherKeys(wide, k.before(wide))
+		if err != nil {
+			return nil, nil, err
+		} else if len(others) == 0 {
+			break
+		}
+		wide = replay.Widen(wide, k.values, false, others...)
+	}
+	return nil, nil, fmt.Errorf("%w: the reducer needs a new key, which neither the record nor its answer names", ErrUnknown)
+}
+
+// caveatsOf returns a value that says how far a replay's answer holds, as all its values do alike.
+func caveatsOf(after []replay.Value) replay.Value {
+	if len(after) == 0 {
+		return replay.Value{}
+	}
+	return after[0]
 }
 
 func requireSure(after []replay.Value) error {

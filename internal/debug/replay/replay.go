@@ -254,9 +254,9 @@ func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
 }
 
 // Widen returns an event's record with all the other keys of a state, which it leaves as they are.
-// A reducer that has said Unwatched is told that those are all.
-func Widen(e *timeline.Entry, state map[string][]byte, unwatched bool) *timeline.Entry {
-	keys := slices.Collect(maps.Keys(state))
+// A reducer that has said Unwatched is told that those are all. It may be given some absent keys too.
+func Widen(e *timeline.Entry, state map[string][]byte, unwatched bool, absent ...string) *timeline.Entry {
+	keys := slices.AppendSeq(slices.Clone(absent), maps.Keys(state))
 	for _, c := range e.Changes {
 		keys = append(keys, c.Key)
 	}
@@ -272,11 +272,17 @@ func Widen(e *timeline.Entry, state map[string][]byte, unwatched bool) *timeline
 	return wide
 }
 
-func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
+// keysWith returns an event's keys for a reducer's call.
+func keysWith(e *timeline.Entry, before []Value) []history.Change {
 	keys := make([]history.Change, len(before))
 	for i, value := range before {
 		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
 	}
+	return keys
+}
+
+func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
+	keys := keysWith(e, before)
 	var reach reach
 	understood, err := r.call(e, keys, &reach)
 	rejectedAlike := err == nil && reach.threw && !changedFrom(e, before) // a replica may reject it too
@@ -359,7 +365,16 @@ func (r *Replayer) throwCounts(e *timeline.Entry, before, after []Value, guess b
 }
 
 // reach is what a reducer says of how far its answer holds.
-type reach struct{ beyond, reached, confined, unwatched, ordered, threw bool }
+type reach struct {
+	beyond, reached, confined, unwatched, ordered, threw bool
+	others                                               *[]string // nil unless they are wanted
+}
+
+// OtherKeys returns those that a keyed event asks for beside its own, as far as the reducer names them.
+func (r *Replayer) OtherKeys(e *timeline.Entry, before []Value) (others []string, _ error) {
+	_, err := r.call(e, keysWith(e, before), &reach{others: &others})
+	return others, err
+}
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
@@ -367,7 +382,7 @@ func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) 
 	event.Repeated = r.repeats
 	if reach != nil {
 		event.Beyond, event.Confined, event.Ordered, event.Threw = &reach.beyond, &reach.confined, &reach.ordered, &reach.threw
-		event.Reached, event.Unwatched = &reach.reached, &reach.unwatched
+		event.Reached, event.Unwatched, event.Others = &reach.reached, &reach.unwatched, reach.others
 	}
 	if r.await != nil {
 		return guard(e.ID, func() error { return r.applyInBatch(event, keys) })
