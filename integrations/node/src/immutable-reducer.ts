@@ -33,6 +33,22 @@ export function serveImmutableReducer<Tree, Action>(reducer: ImmutableReducer<Tr
   return serveLines(input, output, (line) => `{${replayer.answer(JSON.parse(line) as Request)}}`);
 }
 
+/** A whole state's values by key. Runs share them, so that they are parsed, and frozen by Immer, only once. */
+class Whole {
+  readonly #json: string;
+
+  constructor(public values: Branch) {
+    this.#json = JSON.stringify(values);
+  }
+
+  /** A faulty reducer may change a value in place. It reports whether one has. */
+  renewIfChanged(): boolean {
+    const isChanged = JSON.stringify(this.values) !== this.#json;
+    if (isChanged) this.values = JSON.parse(this.#json) as Branch;
+    return isChanged;
+  }
+}
+
 class Replayer {
   constructor(
     readonly layout: Layout,
@@ -42,24 +58,24 @@ class Replayer {
   answer({ payload, before, build = "" }: Request): string {
     const action = JSON.stringify(payload);
     const hasAllKeys = Object.hasOwn(before, allKey);
-    const replay = hasAllKeys ? this.#onWhole(action, JSON.stringify(before)) : this.#onFew(action, before, []);
+    const whole = hasAllKeys ? new Whole(before) : undefined;
+    const replay = whole ? this.#onWhole(action, whole) : this.#onFew(action, before, []);
     if (!replay) return `"after":{},"beyond":true${hasAllKeys ? "" : unwatched}`;
     // What passed for all keys may be only some of them in a rebuilt state.
-    return this.#fieldsOf(replay, action, before, build) + (hasAllKeys || replay.copied ? unwatched : "");
+    return this.#fieldsOf(replay, action, whole ?? before, build) + (hasAllKeys || replay.copied ? unwatched : "");
   }
 
-  #fieldsOf(replay: Replay, action: string, before: Branch, build: string): string {
-    const hasAllKeys = Object.hasOwn(before, allKey);
+  #fieldsOf(replay: Replay, action: string, before: Whole | Branch, build: string): string {
     const after = `{${Array.from(replay.after, ([key, json]) => `${JSON.stringify(key)}:${json}`).join()}}`;
-    if (disguises.some((mark) => build.includes(mark)) || (hasAllKeys && this.#goesByOrder(action, before, replay))) return guess(after);
+    if (disguises.some((mark) => build.includes(mark)) || (before instanceof Whole && this.#goesByOrder(action, before, replay))) return guess(after);
     if (replay.thrown?.error instanceof Rejected) return `${member("rejected", replay.thrown.error.message)},"threw":true`;
-    const reached = !hasAllKeys && this.#reachesFurther(action, before, replay);
+    const reached = !(before instanceof Whole) && this.#reachesFurther(action, before, replay);
     return `"after":${after},"beyond":${String(replay.beyond ?? false)}${replay.thrown ? `,"threw":true` : ""}${reached ? `,"reached":true` : ""}`;
   }
 
   /** No record keeps the order of a collection's members. */
-  #goesByOrder(action: string, before: Branch, replay: Replay): boolean {
-    return !endAlike(replay, this.#onWhole(action, JSON.stringify(before), true), before);
+  #goesByOrder(action: string, whole: Whole, replay: Replay): boolean {
+    return !endAlike(replay, this.#onWhole(action, whole, true), whole.values);
   }
 
   /**
@@ -84,10 +100,10 @@ class Replayer {
   }
 
   /** Gives nothing if the keys, or what the reducer makes of them, are no state of this layout. */
-  #onWhole(action: string, json: string, isReversed = false): Replay | undefined {
+  #onWhole(action: string, whole: Whole, isReversed = false): Replay | undefined {
     try {
-      const before = JSON.parse(json) as Branch;
-      const state = this.layout.treeOf(isReversed ? Object.fromEntries(Object.entries(before).reverse()) : before);
+      const before = whole.values;
+      const state = this.layout.treeOf(before, isReversed);
       for (const part of this.layout.parts) this.layout.at(state, part);
       let [next, thrown] = [state, undefined as Replay["thrown"]];
       try {
@@ -95,10 +111,10 @@ class Replayer {
       } catch (error) {
         thrown = { error };
       }
-      const isIntact = JSON.stringify(before) === json; // a faulty reducer may change a value in place
+      const wasChanged = whole.renewIfChanged();
       const [left, after] = [new Map(this.layout.entries(next)), new Map<string, string>()];
       for (const key of Object.keys(before)) if (!left.has(key)) after.set(key, "null");
-      for (const [key, value] of left) if (!isIntact || value !== own(before, key)) after.set(key, toJSON(value));
+      for (const [key, value] of left) if (wasChanged || value !== own(before, key)) after.set(key, toJSON(value));
       return { after, thrown };
     } catch {
       return undefined;

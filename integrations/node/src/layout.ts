@@ -92,10 +92,12 @@ export class Layout {
     return graft(rest, this.#trunk, partAt);
   }
 
-  /** Gives the tree that has these keys. */
-  treeOf(values: Branch): unknown {
+  /** Gives the tree that has these keys, with each collection's members in their order or in reverse. */
+  treeOf(values: Branch, isReversed = false): unknown {
     const collections = new Map(this.parts.filter((part) => part.isCollection).map((part): [Part | undefined, Branch] => [part, {}]));
-    for (const [key, value] of Object.entries(values)) {
+    const keys = Object.keys(values);
+    for (const key of isReversed ? keys.reverse() : keys) {
+      const value = values[key];
       const part = this.partOf(key);
       const collection = collections.get(part);
       if (part && collection && value !== null) put(collection, key.slice(part.name.length), value);

@@ -26,6 +26,9 @@ export type Outcome = Map<string, string>;
 /** Each new run finds at least one more key. Past this many, it is quicker to list them all. */
 const maxRuns = 8;
 
+/** Values that name more members than this are likely to be an index of them all. */
+const maxNamed = 64;
+
 const decoyName = "(other keys)";
 
 /** Ends a run that can't count. It is made once, since a stack trace is slow. */
@@ -42,10 +45,12 @@ interface Variation {
 /** Gives nothing if the event needs all keys. The payload is JSON. */
 export function rehearse(layout: Layout, supply: Supply, reducer: ImmutableReducer<unknown, unknown>, payload: string, { keys = [], decoys = [] }: Variation = {}): Outcome | undefined {
   const read = new Map(keys.map((key) => [key, supply.read(key)]));
-  const names = namesIn(JSON.parse(payload), []);
-  for (const { name: prefix } of layout.parts.filter((part) => part.isCollection)) {
-    for (const name of names) if (supply.has(prefix + name)) read.set(prefix + name, supply.read(prefix + name));
-  }
+  /** Gives the members that some JSON names, and that are yet to be read. */
+  const namedIn = (json: string): string[] => {
+    const names = namesIn(JSON.parse(json), []);
+    return layout.parts.flatMap((part) => (part.isCollection ? names.map((name) => part.name + name).filter((key) => !read.has(key) && supply.has(key)) : []));
+  };
+  for (const key of namedIn(payload)) read.set(key, supply.read(key));
   if (!layout.partOf(restKey) && supply.has(restKey)) read.set(restKey, supply.read(restKey));
   for (let runs = 0; runs < maxRuns; runs++) {
     const run = new Run(layout, supply, read, decoys);
@@ -53,10 +58,15 @@ export function rehearse(layout: Layout, supply: Supply, reducer: ImmutableReduc
     try {
       outcome = run.outcomeOf(reducer(run.tree, JSON.parse(payload)));
     } catch {
-      // It may have thrown for want of a key, so only the whole state can tell.
+      // It may have thrown for want of a key.
     }
     if (run.needsAll) return undefined;
-    if (!run.lacked) return outcome;
+    if (run.lacked) continue;
+    if (outcome) return outcome;
+    // That is likely one that a value names, as an order does its items. Otherwise only the whole state can tell.
+    const named = new Set(namedIn(`[${[...read.values()].join()}]`));
+    if (named.size === 0 || named.size > maxNamed) return undefined;
+    for (const key of named) read.set(key, supply.read(key));
   }
   return undefined;
 }

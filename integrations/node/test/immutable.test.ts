@@ -72,6 +72,17 @@ test("an event's record has the keys that it needed, and no others", () => {
   }
 });
 
+test("an event that takes for granted the members which a value names lists only those", async () => {
+  const shop = { orders: { o1: ["k1", "k2"], o2: ["k3"] } as Record<string, string[]>, stock: { k1: { n: 0 }, k2: { n: 0 }, k3: { n: 0 } } as Record<string, { n: number }> };
+  const cancel = produce((state: typeof shop, id: string) => {
+    for (const item of state.orders[id] ?? []) (state.stock[item] as { n: number }).n++;
+  });
+  const paths = ["orders.*", "stock.*"];
+  const line = spied(shop, paths, cancel).play("o1");
+  assert.equal(keysOf(line), "orders.o1 stock.k1 stock.k2");
+  assert.deepEqual((await replay(cancel, paths, [line]))[0]?.after, line.after);
+});
+
 test("an entity adapter's events have only their entities", () => {
   const adapter = createEntityAdapter<{ id: number; n: number }>();
   // eslint-disable-next-line @typescript-eslint/unbound-method -- they are made to be case reducers
@@ -200,6 +211,18 @@ test("compare and rebuild see what a new build reads from a copy, under any name
     assert.deepEqual([compared, first], [outcome, outcome === "differs" ? "x:2" : undefined], action.type);
     assert.deepEqual(stateFromKeys(keys, (answer("rebuild", "a") as Line).restore?.state ?? {}), wanted, action.type);
   }
+});
+
+test("rebuild creates a key that no record of the event names", async () => {
+  const room = newRoom("new key");
+  let state = newRoot(3);
+  const action = actions.add({ id: "n", title: "t" });
+  const wanted = toolkit(state, action);
+  const log = new ImmutableLog(room.recorder, { room: "new key", replica: "a", keys, state: () => state });
+  state = log.reduce(state, { id: "x:1", payload: action }, (old) => old);
+  await room.recorder.close();
+  const { stdout } = room.run("rebuild", "a", "--reducer-cmd", "node board.js");
+  assert.deepEqual(stateFromKeys(keys, (JSON.parse(stdout) as Line).restore?.state ?? {}), wanted);
 });
 
 test("compare reproduces random rooms under the build that wrote them", async () => {
