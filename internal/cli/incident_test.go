@@ -41,6 +41,11 @@ func TestARefusalSaysWhetherItsLeadIsTheIncident(t *testing.T) {
 	if code != 3 || !strings.Contains(out.String(), "dispute the outcome of event y:4") {
 		t.Errorf("with a wrong reducer: exit %d\n%s", code, &out)
 	}
+	out.Reset()
+	(&App{Stdout: &out, Stderr: &out, Reducer: idle}).Run(t.Context(), []string{"bisect", "r", "--incident", "y:5", "--local", newShell(t, newCounters(twoIncidents)).file})
+	if !strings.Contains(out.String(), "Or this dispute hides it") {
+		t.Errorf("behind a dispute:\n%s", &out)
+	}
 }
 
 func TestAnIncidentsCaseHoldsItAloneAndClaimsNoRank(t *testing.T) {

@@ -158,7 +158,7 @@ func (m masking) suspect(last [2]*timeline.Entry) error {
 			pair = pairs[i]
 		}
 	}
-	m.listed.Unexplained = fmt.Sprintf("replicas %q and %q differ by more than is expected, and the reducer gives neither: bisect may say why, given each build's with --build-cmd",
+	m.listed.Unexplained = fmt.Sprintf("replicas %q and %q differ by more than is expected: bisect may say why with --incident and the reducer of the build that you trust, and no --build-cmd",
 		shorten(last[0].Log.Replica), shorten(last[1].Log.Replica))
 	m.listed.Suspect, err = suspectIn(pair, wrong, []string{m.key})
 	return err

@@ -17,6 +17,7 @@ import (
 
 // A masked fault may heal before any listing sees the key's values. So each event's records are also compared once,
 // without the expected paths. Where they differ even so, and the reducer gives some of them but for those paths, the others are suspects.
+// So are those of two builds that found the same and left otherwise, whatever the reducer gives.
 
 const (
 	// heldEvents is how many events' records wait for those of other logs, which are read in order of time.
@@ -191,7 +192,9 @@ func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) err
 		return found.ID == pair[0].ID && c.ruleFor(found) == nil && len(c.listed.Splits) > 0
 	}
 	isSuspected := c.listed.Suspect != nil && c.listed.Suspect.Split.ID != nil && *c.listed.Suspect.Split.ID == pair[0].ID
-	if shows := wrong[0] != wrong[1] || wrong[0] && foundTheSame; !shows || isRepeat || isSuspected || slices.ContainsFunc(c.All, isKnown) {
+	_, leftAsExpected := c.rules.Explain(outcomesOf(pair[0].Record, pair[1].Record)...)
+	buildsDispute := pair[0].Build() != pair[1].Build() && !leftAsExpected // though each may give its own record
+	if shows := wrong[0] != wrong[1] || foundTheSame && (wrong[0] || buildsDispute); !shows || isRepeat || isSuspected || slices.ContainsFunc(c.All, isKnown) {
 		return nil
 	}
 	var keys []string

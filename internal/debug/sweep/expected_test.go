@@ -168,7 +168,11 @@ type watcher struct {
 var marksCards = expected.Rule{Build: "v2", Path: "*.*.edited", Until: time.Unix(2e9, 0)}
 
 func newWatcher(r *rollout, build string, rules ...expected.Rule) *watcher {
-	w := &watcher{Examiner: NewExaminer(r, r, map[string]reducer.Reducer{"": cardReducer{build}}, 0), rules: rules, pages: map[string]bool{}}
+	return newWatcherWith(r, cardReducer{build}, rules...)
+}
+
+func newWatcherWith(r *rollout, replays reducer.Reducer, rules ...expected.Rule) *watcher {
+	w := &watcher{Examiner: NewExaminer(r, r, map[string]reducer.Reducer{"": replays}, 0), rules: rules, pages: map[string]bool{}}
 	w.unaided.Expected = func(context.Context, string) (expected.Set, error) { return w.rules, nil }
 	w.sweepers[""].Expected = w.unaided.Expected
 	return w
@@ -233,6 +237,40 @@ func TestOnlyAFaultPagesInAnExpectedRollout(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// miscountingBuild is each event's own build, where v2 has a bug: it adds 100 to the card "gift".
+type miscountingBuild struct{ cardReducer }
+
+func (r miscountingBuild) Apply(e reducer.Event, keys []history.Change) error {
+	if e.Build != "v2" || !strings.Contains(string(e.Payload), "gift") {
+		return r.cardReducer.Apply(e, keys)
+	}
+	keys[0].After = changeCard(keys[0].Before, "gift", 100, true)
+	return nil
+}
+
+func TestABugOfTheNewBuildItselfPagesBehindAnExpectedSplit(t *testing.T) {
+	for _, heals := range []bool{true, false} {
+		onSteppedClock(t, func(t *testing.T) {
+			r := newRollout(1, 2, 1)
+			w := newWatcherWith(r, miscountingBuild{}, marksCards)
+			r.deploy(0, false)
+			r.write(10, nil)
+			w.sweep(t)
+			r.cut["p"]++
+			for i, by := range []int{100, 1} {
+				r.apply(r.live[i], "p:11", []string{"q:10"}, cardEvent{"cards0", "gift"}, by)
+			}
+			if heals {
+				r.empty()
+			}
+			time.Sleep(time.Minute) // the pass finds nothing new, so the room is listed when its listing is stale
+			w.sweep(t)
+			Equal(t, fmt.Sprint("pages, where it heals: ", heals), w.paged(), "p:11")
+			Equal(t, "the list says how to prove it", strings.Contains(w.last.Unexplained, "no --build-cmd"), !heals)
+		})
 	}
 }
 
