@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
 
 // This file points to a proved split's cause. It proves nothing, so what can't be read or replayed is only left out.
@@ -46,10 +47,10 @@ func (k *Checker) Contents(value Value, mayReplay bool) (key string, expected, a
 	return value.Key, value.Expected, value.Actual
 }
 
-// NoteInputs adds to some evidence, which has its Values, the keys that its event only read, or the event at which own hashes part.
+// NoteInputs adds to some evidence, which has its Values, the other keys that its event read, or the event at which own hashes part.
 func (k *Checker) NoteInputs(evidence *Evidence) {
 	if k.Kind != Drift {
-		evidence.Read = k.keysOnlyRead(evidence.Values)
+		evidence.Read = k.otherKeysRead(evidence.Values)
 	} else if e := k.at[1]; k.Own && e.Kind == history.Event {
 		evidence.Parting = &Parting{e.ID, raw(e.Payload)}
 	}
@@ -59,8 +60,9 @@ func (k *Checker) isWhole() bool {
 	return slices.ContainsFunc(k.at[:], func(e *timeline.Entry) bool { return e != nil && e.Whole() })
 }
 
-// keysOnlyRead returns the first few keys that each record of the event lists with one value, before and after.
-func (k *Checker) keysOnlyRead(differing []Value) (read map[string]json.RawMessage) {
+// otherKeysRead returns what the event found in a few keys that all its records have alike. Those that it changed go first,
+// since a record may list many that the event never looked at.
+func (k *Checker) otherKeysRead(differing []Value) (read map[string]json.RawMessage) {
 	records := slices.DeleteFunc(slices.Clone(k.at[:]), func(e *timeline.Entry) bool { return e == nil || e.ID != k.ID || e.Whole() })
 	if len(records) == 0 {
 		return nil
@@ -69,14 +71,21 @@ func (k *Checker) keysOnlyRead(differing []Value) (read map[string]json.RawMessa
 	for _, value := range differing {
 		differs[value.Key] = true
 	}
+	var changed, kept []history.Change
 	for _, c := range records[0].Changes {
 		hasAnother := func(e *timeline.Entry) bool {
 			other := e.Change(c.Key)
-			return other == nil || !bytes.Equal(other.Before, c.Before) || !bytes.Equal(other.After, c.Before)
+			return other == nil || !bytes.Equal(other.Before, c.Before) || !bytes.Equal(other.After, c.After)
 		}
-		if len(read) == mostReadKeys || differs[c.Key] || slices.ContainsFunc(records, hasAnother) {
-			continue
+		switch {
+		case c.Key == reducer.AllKeys || differs[c.Key] || slices.ContainsFunc(records, hasAnother):
+		case bytes.Equal(c.Before, c.After):
+			kept = append(kept, c)
+		case len(c.Before) > 0:
+			changed = append(changed, c)
 		}
+	}
+	for _, c := range slices.Concat(changed, kept)[:min(len(changed)+len(kept), mostReadKeys)] {
 		if read == nil {
 			read = map[string]json.RawMessage{}
 		}

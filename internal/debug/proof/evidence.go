@@ -29,7 +29,7 @@ type Evidence struct {
 	// Differences has the first few places inside Values, or inside the whole states that those are the hashes of.
 	Differences     []Difference `json:"differences,omitempty"`
 	MoreDifferences bool         `json:"more_differences,omitempty"`
-	// Read has the first few keys that the event only read, with their values.
+	// Read has a few keys that the event read and that the split is not in, with the values that it found.
 	Read map[string]json.RawMessage `json:"read,omitempty"`
 	// Parting goes with OwnHashes, unless a check or a restore showed those.
 	Parting *Parting `json:"parting,omitempty"`

@@ -45,10 +45,10 @@ func (s *split) differences(c *report.Culprit, width int) (facts []fact) {
 	return facts
 }
 
-// keysOnlyRead lists what an event went by, and left alone.
-func keysOnlyRead(c *report.Culprit, width int) (facts []fact) {
+// otherKeysRead lists what else an event went by.
+func otherKeysRead(c *report.Culprit, width int) (facts []fact) {
 	for _, key := range slices.Sorted(maps.Keys(c.Evidence.Read)) {
-		facts = append(facts, fact{Name: "only read", Text: Name(key) + " is " + Value(c.Evidence.Read[key], width/2)})
+		facts = append(facts, fact{Name: "also read", Text: Name(key) + " is " + Value(c.Evidence.Read[key], width/2)})
 	}
 	return facts
 }
