@@ -192,14 +192,15 @@ func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) err
 		return found.ID == pair[0].ID && c.ruleFor(found) == nil && len(c.listed.Splits) > 0
 	}
 	isSuspected := c.listed.Suspect != nil && c.listed.Suspect.Split.ID != nil && *c.listed.Suspect.Split.ID == pair[0].ID
-	_, leftAsExpected := c.rules.Explain(outcomesOf(pair[0].Record, pair[1].Record)...)
-	buildsDispute := pair[0].Build() != pair[1].Build() && !leftAsExpected // though each may give its own record
+	keys := c.keysLeftOtherwise(pair)
+	buildsDispute := pair[0].Build() != pair[1].Build() && len(keys) > 0 // though each may give its own record
 	if shows := wrong[0] != wrong[1] || foundTheSame && (wrong[0] || buildsDispute); !shows || isRepeat || isSuspected || slices.ContainsFunc(c.All, isKnown) {
 		return nil
 	}
-	var keys []string
-	for _, change := range pair[1].Changes {
-		keys = append(keys, change.Key)
+	if len(keys) == 0 { // one is wrong though it left what the other did, from other values
+		for _, change := range pair[1].Changes {
+			keys = append(keys, change.Key)
+		}
 	}
 	suspect, err := suspectIn(pair, wrong, keys)
 	if err != nil {
@@ -211,4 +212,15 @@ func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) err
 	}
 	c.listed.Masked, c.hasFound = &maskedFault{*suspect, time.Now().Add(maskedFor).Truncate(time.Second).UTC()}, true
 	return nil
+}
+
+// keysLeftOtherwise returns those in which two records' outcomes differ by more than is expected.
+func (c *recordComparison) keysLeftOtherwise(pair [2]*timeline.Entry) (keys []string) {
+	for _, outcomes := range outcomesOf(pair[0].Record, pair[1].Record) {
+		if _, wholly := c.rules.Explain(outcomes); !wholly {
+			keys = append(keys, outcomes.Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }
