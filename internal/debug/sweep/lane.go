@@ -24,6 +24,9 @@ const (
 	quietWorkers = 512
 	// overdueWorkers is how many of those go on while busy rooms wait or the cores are full, as when a new sweeper opens every room.
 	overdueWorkers = 32
+	// streamedWorkers is how many visits of that lane there may be beside a stream, slow ones included. Nodes that are short
+	// of time serve all visits in one line, and an alarmed room waits in it a score of times.
+	streamedWorkers = 48
 	// yieldingWorkers is how many of the quiet or the busy go on while alarmed rooms wait.
 	yieldingWorkers = 4
 	// backlogWorkers are few, since each of their visits uses every core.
@@ -31,7 +34,7 @@ const (
 	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
 	brokenWorkers = 4
 	// splitWorkers follow quiet rooms that are listed already, while there is a stream.
-	splitWorkers = 64
+	splitWorkers = 16
 	// upkeepWorkers store the marks of calm rooms. They are few, since a node serves all visits' reads in one line.
 	upkeepWorkers = 4
 	// With no time to spare one of the split lane's goes on, and calm rooms get a visit for their marks so often.
@@ -41,6 +44,7 @@ const (
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
 type lane struct {
 	workers, underWay int
+	unfinished        int // visits, with those that have given up their places, until they count as hung
 	oldestsTurn       bool
 	queue             []*room
 	ready             chan struct{}
@@ -92,7 +96,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		}
 		if r.inLane = s.owned[r.partition] && !s.passesToStream(r); r.inLane {
 			r.began, r.hasOnlyChanged = now, false
-			l.underWay, l.visits, l.taken = l.underWay+1, l.visits+1, now
+			l.underWay, l.unfinished, l.visits, l.taken = l.underWay+1, l.unfinished+1, l.visits+1, now
 			return r, r.unswept
 		}
 	}
@@ -116,11 +120,13 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 	case len(l.queue) == 0:
 		return false
 	case l == &s.split:
-		return l.underWay == 0 || s.hasTimeToSpare(now)
+		return l.unfinished == 0 || l.unfinished < l.workers && s.hasTimeToSpare(now)
 	case l == &s.upkeep:
 		return now.Sub(l.taken) > leastUpkeepEvery || s.hasTimeToSpare(now)
 	case l != &s.quiet && l != &s.busy:
 		return true
+	case s.streaming && l.unfinished >= streamedWorkers:
+		return false
 	}
 	givesWay := len(s.alarmed.queue) > 0 || l == &s.quiet && len(s.busy.queue) > 0
 	switch {

@@ -12,7 +12,7 @@ import (
 // Measure implements monitor.Subject.
 func (s *Sweeper) Measure(m monitor.Sample) {
 	s.mu.Lock()
-	s.takeStock() // or the gauges could lag behind what `splits` lists
+	s.takeStockIfDue() // or the gauges could lag behind what `splits` lists
 	streamed, referrals, watchBytes := s.streamed, maps.Clone(s.streamed.referrals), s.watchBytes
 	streamsLag := s.streamsLag(time.Now())
 	lanes := map[string]lane{}

@@ -352,3 +352,37 @@ func TestRoomsThatWakeTogetherAreLeftToTheStream(t *testing.T) {
 		Equal(t, "visits", w.visitsTo(rooms...), before)
 	})
 }
+
+func TestBesideAStreamFewRoomsInDoubtAreVisitedAtOnce(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		doubted := roomNames(500)[len(rooms):]
+		for _, room := range doubted {
+			w.record(room, 0)
+		}
+		w.mu.Lock()
+		for _, room := range doubted {
+			w.streams.sealed[room] = w.streams.counts[room] // so that it gets no block
+		}
+		w.mu.Unlock()
+		var underWay, most int
+		count := func(by int) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			underWay += by
+			most = max(most, underWay)
+		}
+		for _, room := range doubted {
+			w.change(room, func(r *counters) {
+				r.trouble = func() {
+					count(1)
+					time.Sleep(2 * slowAfter) // as when the nodes are short of time
+					count(-1)
+				}
+			})
+		}
+		w.count(rooms, 15*blockEvery)
+		count(0)
+		Equal(t, "the most at once", most, streamedWorkers)
+		Equal(t, "some room had no visit", slices.ContainsFunc(doubted, func(room string) bool { return w.visitsTo(room) == 0 }), false)
+	})
+}
