@@ -386,3 +386,19 @@ func TestBesideAStreamFewRoomsInDoubtAreVisitedAtOnce(t *testing.T) {
 		Equal(t, "some room had no visit", slices.ContainsFunc(doubted, func(room string) bool { return w.visitsTo(room) == 0 }), false)
 	})
 }
+
+func TestAnAlarmGetsASecondLookIfItsVisitFindsOnlyAReplicaBehind(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		w.record(rooms[0], 1)
+		w.change(rooms[0], func(r *counters) {
+			r.found.Lagging = []report.Behind{{Replica: "b", Events: 1, First: history.ID{Origin: "o", Seq: 1}}}
+		})
+		w.count(rooms[1:], blockEvery)
+		time.Sleep(2 * time.Second)
+		w.mu.Lock()
+		w.rooms[rooms[0]].splitsAt = []uint64{1} // with no word in any feed
+		w.mu.Unlock()
+		w.count(rooms[1:], blockEvery)
+		w.wantSplits(rooms[0])
+	})
+}

@@ -28,6 +28,8 @@ const (
 	watchIdle, watchStuck = 30 * time.Minute, 2 * time.Minute
 	// reseedAfter doubles with each alarm of a room, up to mostReseedDoublings times.
 	reseedAfter, mostReseedDoublings = 15 * time.Second, 7
+	// secondLookAfter an alarm, its room is visited once more if that has shown only a replica that is behind.
+	secondLookAfter = 10 * time.Second
 	// seedWait is how long a visit waits for a seed that has been asked for.
 	seedWait          = 3 * time.Second
 	defaultWatchBytes = 2 << 30
@@ -85,8 +87,8 @@ type watching struct {
 	unmarked, replays int // since its last visit
 	alarms            int
 	// isAlarmed says that no visit has yet listed what its last alarm was about, or found that there is nothing to list.
-	isAlarmed bool
-	nextSeed  time.Time
+	isAlarmed            bool
+	nextSeed, secondLook time.Time
 }
 
 // streamCounts are for metrics.
@@ -169,7 +171,7 @@ func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	}
 	isRecordsAlarm := !errors.Is(why, calm.ErrUnseeded) && !errors.Is(why, errNoSeed) && !errors.Is(why, errFull) && !errors.Is(why, errStuck)
 	if isRecordsAlarm {
-		l, r.isAlarmed = &s.alarmed, true
+		l, r.isAlarmed, r.secondLook = &s.alarmed, true, now.Add(secondLookAfter)
 	}
 	switch {
 	case wasWatched && errors.Is(why, calm.ErrUnseeded) && s.askForSeed(r, now):

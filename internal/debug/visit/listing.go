@@ -108,7 +108,7 @@ func (r *room) list(grew, followed, behind bool) (changed bool, err error) {
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case since < r.restAfterListing(grew, news || rulesAreNew):
+	case since < r.restAfterListing(grew, news || rulesAreNew || r.brief.InDoubt):
 		if since > relistAfter {
 			l.overdue = l.at.Add(relistAfter)
 		}
