@@ -36,6 +36,8 @@ It needs every key at its start. It reads those back as `state` does, or else ta
 
 An event that leaves its record's path is given all keys, unless the reducer says that it needs none. Taking that answer as it is would be wrong for a reducer that writes whatever it is given, as the one in the docs does. So it may change another key only if it was seen to reach for one, and is refused otherwise.
 
+**A trial with a shop under Redux Toolkit** had 30 rooms on four servers, a build with a new field and a bug, and a node and a server killed. `compare` found the eight damaged rooms, three of them wrong on all replicas alike. But `rebuild` [refused a new key](bugs/rebuild-refuses-a-new-key.md), and took about a minute for 2,000 events of a busy room: each went through the whole state up to eight times, for the orders of fields. Now a replay on all keys that confirms one on few isn't tried in other orders again, a record of all keys is widened before its first replay, and the Node command parses a state once. With those together, 3,387 events of a state that grows to 50 kB took 25 s. The runs were on busy cores and of different rooms, so the gain is rough, and wasn't measured for each change. In a second trial all eight rooms were rebuilt, 3,600 events in 15 s, and matched an independent model. **Both commands are still slow under Immer,** about 1,000 records a second for `compare`, since each event that copies a collection is sent the whole state. A command that kept the state, and was sent only changes, would end that.
+
 Three wrong guesses:
 
 - That a restore with no source is a sound start. One that follows a gap may carry the gap's damage. It is now refused if any log's unknown place could hold its cut.

@@ -34,6 +34,7 @@ That method flattered the last row, since the unrecorded run paid for some of th
 - **A mark on the build** said at first that a record had all keys. In 210 random rooms of two replicas with crossed events, four order splits were refused and one healed split was missed. The debugger tries one replica's event, with its build, on the keys that either listed, and the command didn't know that it then had them all. An always absent key, `(all keys)`, travels with the others. With it those rooms got the right verdicts, as did 70 more, and 70 under Immer 10.
 - **Counting a collection's listings** was to tell a count from a copy. But Immer copies on reading a second member and may then throw the copy away, so plain reads listed the whole state. It wasn't needed: where a hidden read matters on one replica, that one lists all keys, and the order is named. The test "no replica is blamed for an event whose reads were hidden" has five such cases.
 - **A record that replays is not enough for another build.** A mended reducer that newly read a card from Immer's copy came out as recorded on the few keys, and `rebuild` gave a wrong state. The reducer command now tries once more, with the decoy also under every name in the values that the event read, and answers `"reached":true` if that matters. `rebuild` then gives it all keys, and is right. That made `compare` refuse 31 of 70 random rooms under their own build, and [still missed a computed name or a count](bugs/replay-misses-a-read-from-a-copy.md). It now serves only `--check-fix`, which has no whole state.
+- **That actions name their members.** A cancellation names an order, and the order its items. Nine in ten listed the whole state, which also gave the replicas other inputs wherever any key differed: in a rollout, three of five rooms got only a suspect. A rehearsal that throws is now tried again with up to 64 members that its values name, and in a second trial all five were proved. One that doesn't throw, as with `?.`, still lists all keys: there a missing member would go unnoticed in a replay.
 
 ## Limits
 

@@ -8,6 +8,7 @@
 - [A room that has not been swept takes a full scan](an-unswept-room-takes-a-full-scan.md)
 - [Past its capacity, capture falls further and further behind](capture-falls-behind-past-its-capacity.md)
 - [A clock's step refuses a parent that follows a rollback](clock-step-refuses-a-parent-that-follows-a-rollback.md)
+- [A dispute behind a dispute is only suspected (open)](dispute-behind-a-dispute-is-only-suspected.md)
 - [A drained node that is off holds up a refill](drained-node-that-is-off-holds-up-a-refill.md)
 - [Expired rooms stay in the index (open)](expired-rooms-stay-in-the-index.md)
 - [A handover with no list of members is refused](handover-with-no-list-is-refused.md)
@@ -479,6 +480,7 @@
 - [`--quick` named a drift from before `--since`](quick-names-a-drift-that-an-event-before-since-found.md)
 - [`--quick --since` names a split from before the range](quick-names-a-split-from-before-since.md)
 - [`rebuild` claimed an event that its lineage had skipped](rebuild-claims-a-skipped-event.md)
+- [`rebuild` refused an event that creates a key](rebuild-refuses-a-new-key.md)
 - [`record` and `dump --run` printed controls as they were](record-and-dump-print-raw-controls.md)
 - [`record` died of SIGPIPE when its host went](record-dies-of-sigpipe-with-its-host.md)
 - [SIGQUIT killed `record`](record-dies-on-hocuspocus-sigquit.md)
@@ -762,6 +764,7 @@
 - [A new prefix pages again by the rule](new-prefix-pages-again-by-the-rule.md)
 - [No alert is repeated while its room is swept again](no-alert-is-repeated-while-its-room-is-swept-again.md)
 - [After one answer of 413, every later group is posted split by split](one-413-breaks-up-every-later-group.md)
+- [A new build's own bug paged nobody if it healed behind an expected split](own-bug-of-a-build-heals-unposted.md)
 - [After a sweeper's pause, `splits` goes on listing entries that are no longer true](paused-sweeper-leaves-stale-entries.md)
 - [A redelivery that mends one replica and splits another is never posted](redelivery-after-a-skip-splits-a-peer-unposted.md)
 - [A sweeper that stops drops the posts of splits that have left a full list](restart-drops-the-posts-that-left-a-full-list.md)

@@ -251,27 +251,38 @@ func (r miscountingBuild) Apply(e reducer.Event, keys []history.Change) error {
 	return nil
 }
 
+// watchMiscount sweeps a room in which that bug shows at p:11, in a key that differs as expected by then.
+func watchMiscount(t *testing.T, heals bool) *watcher {
+	r := newRollout(1, 2, 1)
+	w := newWatcherWith(r, miscountingBuild{}, marksCards)
+	r.deploy(0, false)
+	r.write(10, nil)
+	w.sweep(t)
+	r.cut["p"]++
+	for i, by := range []int{100, 1} {
+		r.apply(r.live[i], "p:11", []string{"q:10"}, cardEvent{"cards0", "gift"}, by)
+	}
+	if heals {
+		r.empty()
+	}
+	time.Sleep(time.Minute) // the pass finds nothing new, so the room is listed when its listing is stale
+	w.sweep(t)
+	return w
+}
+
 func TestABugOfTheNewBuildItselfPagesBehindAnExpectedSplit(t *testing.T) {
 	for _, heals := range []bool{true, false} {
 		onSteppedClock(t, func(t *testing.T) {
-			r := newRollout(1, 2, 1)
-			w := newWatcherWith(r, miscountingBuild{}, marksCards)
-			r.deploy(0, false)
-			r.write(10, nil)
-			w.sweep(t)
-			r.cut["p"]++
-			for i, by := range []int{100, 1} {
-				r.apply(r.live[i], "p:11", []string{"q:10"}, cardEvent{"cards0", "gift"}, by)
-			}
-			if heals {
-				r.empty()
-			}
-			time.Sleep(time.Minute) // the pass finds nothing new, so the room is listed when its listing is stale
-			w.sweep(t)
+			w := watchMiscount(t, heals)
 			Equal(t, fmt.Sprint("pages, where it heals: ", heals), w.paged(), "p:11")
 			Equal(t, "the list says how to prove it", strings.Contains(w.last.Unexplained, "no --build-cmd"), !heals)
 		})
 	}
+}
+
+func TestOpenBugADisputeBehindADisputeIsListed(t *testing.T) {
+	OpenBug(t, "dispute-behind-a-dispute-is-only-suspected")
+	onSteppedClock(t, func(t *testing.T) { Equal(t, "splits", len(watchMiscount(t, false).last.Splits), 1) })
 }
 
 func TestAnExpectationIsOfOneBuildPathAndTime(t *testing.T) {
