@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
@@ -125,7 +126,9 @@ func (s server) appendAfter(line, request []byte, asked reach) ([]byte, error) {
 	empty := len(line)
 	slices.Sort(others)
 	for _, key := range slices.Compact(others) {
-		if len(line) > empty {
+		if !utf8.ValidString(key) { // which no record or answer can hold
+			continue
+		} else if len(line) > empty {
 			line = append(line, ',')
 		}
 		line = append(canon.AppendText(line, key), ":null"...)

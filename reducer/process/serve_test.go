@@ -56,6 +56,19 @@ func TestServe(t *testing.T) {
 `)
 }
 
+func TestServeNamesTheOtherKeysThatAnEventAsksFor(t *testing.T) {
+	roaming := reducer.Func("roaming", func(_ reducer.Event, s reducer.State) error {
+		s.Set("k", []byte("3"))
+		s.Set("new", s.Get("k"))
+		s.Get("new")
+		s.Get("no text \xff")
+		return nil
+	})
+	var answers bytes.Buffer
+	expect.Check(Serve(roaming, strings.NewReader(`{"id":"a:1","payload":1,"before":{"k":2}}`+"\n"), &answers))
+	expect.Equal(t, "the answer", answers.String(), `{"after":{"new":null,"k":3},"beyond":true,"holds":false}`+"\n")
+}
+
 func FuzzServe(f *testing.F) {
 	f.Add(`{"id":"a:1","payload":1,"before":{"k":2}}` + "\n" + `{"handle":1,"load":7}` + "\n" + `{"handle":1,"events":[{"id":"a:5","payload":0}]}` + "\n")
 	f.Add("+\x1fa\x1f1\x1fv1\x1f1\x1fk\x1f2\n")
