@@ -63,9 +63,35 @@ What a period that stays short gives up:
 
 A log that has closed has no later checkpoint to be cut at, so its last records are read. That spelled out a whole merged block, encoded it and decoded it again: 586 ns for each record of the store, if rooms live eleven minutes as on the day. It now spells from the last checkpoint and encodes nothing, which takes 184 ns. That is 0.23 cores at the peak. A pass is held to a tenth of one until it is two periods behind, so expiry then runs up to that much late.
 
+## On the day
+
+One run at 3702b571 on 32 quiet cores: `bench day --seed 9107 --duration 128s --node-down=false`, with `history.Period` cut to a minute so that merges begin. Nothing expired. It lost no record, and had no wrong answer of 4,866.
+
+| Quarters of 32 s | First | Second | Third | Fourth |
+| --- | --- | --- | --- | --- |
+| Cores a node | 2.95 | 3.66 | 3.72 | 3.72 |
+| Blocks and merges, on all three | 2.28 | 3.21 | 3.20 | 2.77 |
+| The index | 0.25 | 0.27 | 0.48 | 0.55 |
+| The collector and the rest of Go's runtime | 0.71 | 1.47 | 1.57 | 1.52 |
+| Acknowledgements' p99, s | 0.76 | 0.77 | 1.3 | 2.0 |
+| The largest node, GB | 2.0 | 2.3 | 2.7 | 2.8 |
+
+**Merging didn't keep up.** The first period, with about 37 s of traffic, took some 100 s. The nodes were saturated, so it got 0.2 to 0.5 cores of each. Over half of that went into the index, which costs by the room. A real merge spreads that over eleven times the records.
+
+**Blocks missed their aim of one core, by far.** Without merges they took about 1.6, by one node's profile of the first quarter, where I had worked out 1.2 from the benchmark. Writes to the block file took 90 ns a record there, and 14 in the benchmark. The short period also has each log write a checkpoint every 30 s. The index met its 0.25 until the merge's edits came.
+
 ## Reads
 
 Over half of a read of short JSON blocks went into encoding them whole, since each small block states its keys' values anew. A reader now gets neighbours as one block, which is encoded beside the spelling of the next.
+
+These are milliseconds for an unswept verdict on [five quiet rooms](spelling-short-records.md#verdicts), on 32 quiet cores, with the two programs in turn:
+
+| | 98968dba | 31ad7c73 |
+| --- | --- | --- |
+| The first round | 147 | 176 |
+| Later rounds | 111, 107, 109 | 100, 103, 97 |
+
+**The first verdict on a room is still a fifth slower.** Its reader asks for 1,024 positions at a time, in three rounds, and each takes the node about 12 ms. Asking for them at once wasn't tried.
 
 ## Schedules that lack what records rest on
 
@@ -77,3 +103,5 @@ In `TestShortSchedules` repair filled most holes before an audit came. `TestRest
 | Only the first | 0 | 0 |
 
 So the recorder's rule hides the store's in these schedules, which only `TestAShortRunIsTakenOnlyOnWhatItRestsOn` holds by itself.
+
+Of 5,700 new ones, 5,699 passed: 700 and 1,000 on four cores, and 4,000 on 32 at 31ad7c73. In those 4,000, nodes refused 44,278 runs as unfounded, and 21,038 audits spelled the disks out. The one failure [has nothing to do with short records](bugs/named-pair-gets-a-later-culprit-beside-a-cut-off-server.md). Another 360 merging and meeting schedules passed with every merge left short.

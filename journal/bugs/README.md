@@ -1057,6 +1057,7 @@
 - [After two kills a log passed for up to date without the second recorder's run](heir-vouches-over-the-next-dead-recorders-run.md)
 - [A run that arrived during a query crashed it](late-run-during-a-query-crashes-bisect.md)
 - [A later split was named past a newcomer's wrong snapshot](later-split-is-named-past-a-newcomers-wrong-snapshot.md)
+- [A named pair gets a later culprit beside a cut-off server (open)](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [The cluster was called whole before records that could be read again were copied](whole-before-mended-records-are-copied.md)
 
