@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -313,5 +314,33 @@ func TestAHomeThatHasMissedRecordsMakesTheSecondCopy(t *testing.T) {
 		spans := Must(block.Decode(blocks[0].Data))
 		last := spans[len(spans)-1].Records
 		Equal(t, "the value before, from that home alone", string(last[len(last)-1].Changes[0].Before), "14")
+	})
+}
+
+// After a reconnection a sender's earlier pack may lie in the queue behind its later ones. Here the test holds it back.
+func TestPacksThatWaitForTheirSendersLastHoldUpNoOthers(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		connect := func() *wire.Peer {
+			return r.client(Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))).Wire().Peer("n0")
+		}
+		later := history.Pos(runtime.GOMAXPROCS(0) + 2) // more than the queue has workers
+		log, sender, peer := packtest.NewKeyedLog("r", "a", 1, int(later)+1), new(packtest.Sender), connect()
+		earliest := Must(r.hosts["n0"].node.Store().Begin(packtest.PackShort(sender.Shorten(log, 1, 1, 1))))
+		var calls sync.WaitGroup
+		for pos := range later {
+			packed := packtest.PackShort(sender.Shorten(log, 1, pos+2, pos+2))
+			calls.Go(func() {
+				var reply protocol.AppendReply
+				body, err := peer.Call(r.Context(), protocol.Append, packed)
+				if err = cmp.Or(err, protocol.Decode(body, &reply)); err != nil || len(reply.Unfounded)+len(reply.Refused) > 0 {
+					r.Errorf("the pack at %d: %+v, %v", pos+2, reply, err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err := connect().Call(r.soon(), protocol.Append, packtest.Pack(packtest.NewLog("other", "a", 1, 1).Run(1, 1, 1)))
+		Must(earliest.Finish())
+		calls.Wait()
+		Equal(r.T, "another sender's pack", err, nil)
 	})
 }

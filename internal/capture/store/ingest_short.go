@@ -133,6 +133,15 @@ func (s *senders) join(entry []byte) placeInLine {
 	return p
 }
 
+func (p placeInLine) isNext() bool {
+	select {
+	case <-p.after:
+		return true
+	default:
+		return p.after == nil
+	}
+}
+
 func (p placeInLine) wait() {
 	if p.after != nil {
 		<-p.after
