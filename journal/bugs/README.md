@@ -18,6 +18,7 @@
 - [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
+- [A named pair gets a later culprit beside a cut-off server (open)](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
@@ -225,6 +226,7 @@
 - [Openings that timed out together were made again together, for ever](openings-that-time-out-are-retried-unchanged.md)
 - [Own events are ignored while the old log is open](own-events-are-ignored-while-the-old-log-is-open.md)
 - [Own events in a pause are ignored](own-events-in-a-pause-are-ignored.md)
+- [A node's packs could deadlock after a reconnection](packs-deadlock-after-a-reconnection.md)
 - [A page passed over its snapshot's maker](page-passes-over-its-snapshots-maker.md)
 - [Passing read errors ended a log that was sent again](passing-read-errors-end-a-log-that-is-sent-again.md)
 - [A paused server's own check broke a healthy room's chain](paused-node-servers-own-check-breaks-the-chain.md)
@@ -1057,7 +1059,6 @@
 - [After two kills a log passed for up to date without the second recorder's run](heir-vouches-over-the-next-dead-recorders-run.md)
 - [A run that arrived during a query crashed it](late-run-during-a-query-crashes-bisect.md)
 - [A later split was named past a newcomer's wrong snapshot](later-split-is-named-past-a-newcomers-wrong-snapshot.md)
-- [A named pair gets a later culprit beside a cut-off server (open)](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A seal refuses a log that has come whole](seal-refuses-a-log-that-came-whole.md)
 - [The cluster was called whole before records that could be read again were copied](whole-before-mended-records-are-copied.md)
 
