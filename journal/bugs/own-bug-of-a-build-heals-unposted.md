@@ -6,6 +6,6 @@
 
 **Cause:** Two records that differed by more than was expected made a suspect only if the reducer didn't give one. The tests' faults were all outside the reducer. A real one is in it, so each build gave its own record.
 
-**Fix:** Two builds that found the same but for the expected paths, and left otherwise, make a suspect too.
+**Fix:** Two builds that found the same but for the expected paths, and left otherwise, make a suspect too. As first written that paged for an ignored repeat whose replay is unknown, so a record that changed nothing must also be reproduced.
 
-**Test:** `TestABugOfTheNewBuildItselfPagesBehindAnExpectedSplit` in `internal/debug/sweep`, which failed before the fix.
+**Test:** `TestABugOfTheNewBuildItselfPagesBehindAnExpectedSplit` in `internal/debug/sweep`, and `TestAnIgnoredRepeatIsNoDisputeOfBuilds`. Each failed before its fix.

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/timeline"
 )
@@ -181,10 +182,18 @@ func (c *recordComparison) hash(e *timeline.Entry) heldEvent {
 // judge is for two records of an event that differ by more than is expected.
 func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) error {
 	var wrong [2]bool
+	mayBeRepeat := false // one has changed nothing, and its build isn't known to do so
 	for side, e := range pair {
 		var err error
 		if wrong[side], err = c.errsUnexpectedly(e); err != nil {
 			return err
+		}
+		if !e.Changed() {
+			verdict, err := c.Replayer.Verify(e)
+			if err != nil {
+				return err
+			}
+			mayBeRepeat = mayBeRepeat || verdict != replay.Right
 		}
 	}
 	isRepeat := wrong[0] && !pair[0].Changed() || wrong[1] && !pair[1].Changed() // or else a fault that the values show
@@ -193,7 +202,7 @@ func (c *recordComparison) judge(pair [2]*timeline.Entry, foundTheSame bool) err
 	}
 	isSuspected := c.listed.Suspect != nil && c.listed.Suspect.Split.ID != nil && *c.listed.Suspect.Split.ID == pair[0].ID
 	keys := c.keysLeftOtherwise(pair)
-	buildsDispute := pair[0].Build() != pair[1].Build() && len(keys) > 0 // though each may give its own record
+	buildsDispute := pair[0].Build() != pair[1].Build() && len(keys) > 0 && !mayBeRepeat // though each may give its own record
 	if shows := wrong[0] != wrong[1] || foundTheSame && (wrong[0] || buildsDispute); !shows || isRepeat || isSuspected || slices.ContainsFunc(c.All, isKnown) {
 		return nil
 	}

@@ -280,6 +280,37 @@ func TestABugOfTheNewBuildItselfPagesBehindAnExpectedSplit(t *testing.T) {
 	}
 }
 
+// guessingBuild can only confirm a record, as with an event that has met a date.
+type guessingBuild struct{ cardReducer }
+
+func (r guessingBuild) Apply(e reducer.Event, keys []history.Change) error {
+	if e.Threw != nil {
+		*e.Threw, *e.Beyond = true, true
+	}
+	return r.cardReducer.Apply(e, keys)
+}
+
+func TestAnIgnoredRepeatIsNoDisputeOfBuilds(t *testing.T) {
+	onSteppedClock(t, func(t *testing.T) {
+		r := newRollout(1, 2, 1)
+		w, event := newWatcherWith(r, guessingBuild{}, marksCards), cardEvent{"cards0", "c"}
+		r.deploy(0, false)
+		r.write(10, nil)
+		r.empty()
+		r.cut["p"]++
+		for _, i := range []int{1, 0} {
+			r.now = r.now.Add(time.Second)
+			r.apply(r.live[i], "p:12", []string{"q:10"}, event, 1)
+		}
+		r.empty()
+		absent := map[string]any{"cards0": nil}
+		r.record(r.live[0], map[string]any{"id": "p:12", "parents": []string{"q:10"}, "payload": event, "before": absent, "after": absent})
+		w.sweep(t)
+		Equal(t, "pages", w.paged(), "")
+		Equal(t, "expected splits", len(w.last.Expected), 1)
+	})
+}
+
 func TestOpenBugADisputeBehindADisputeIsListed(t *testing.T) {
 	OpenBug(t, "dispute-behind-a-dispute-is-only-suspected")
 	onSteppedClock(t, func(t *testing.T) { Equal(t, "splits", len(watchMiscount(t, false).last.Splits), 1) })
