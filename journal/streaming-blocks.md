@@ -87,6 +87,8 @@ A brief, fewer listings of a split room and batches of a culprit's trial weren't
 
 ## What is left
 
+[A later entry](a-stream-that-keeps-up.md) has what became of these.
+
 - **Every record of a long-lived room is still passed over twice:** by the stream, and by the visit that stores its marks after 16,384 records. That visit takes about 1.2 µs a record in the sweeper, and a node must spell the records out for it. A day of 40 s shows only a part of that, since only its busiest rooms get so far.
 - **Calm ranges aren't stored.** The pass could land anywhere in one from checkpoints, as it does after collating. But the same visit winds the clocks and extends the indexes, which read every record, so those must come from the stream first. Until then an upgrade of the marks redoes every room, and a new sweeper goes through each room's records since its last marks.
 - A run that follows an unclosed one raises an alarm, and so does a load from a snapshot older than the last block. A killed server causes one or the other in each of its rooms, and those visits are the largest part of what the sweeper still does.
