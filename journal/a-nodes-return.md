@@ -38,7 +38,7 @@ Once saving is slow, recorders send two copies. Two thirds of all runs then went
 | --- | --- | --- | --- | --- | --- |
 | 9001; before | 0.5 | 0.41, 0.80, 1.01, 7.19 | 11.3 s | 1,013 ms | 25 s |
 | 9001; the first five changes | 7.5 | 0.69, 1.67, 7.7, 22 | 28 s | 2,015 ms | Over 22 s |
-| 9003; all | 0.3 | 0.87, 0.48, 1.63, 2.58 | 4.7 s | 439 ms | Over 22 s |
+| 9003; all, with a page in 64 shares | 0.3 | 0.87, 0.48, 1.63, 2.58 | 4.7 s | 439 ms | Over 22 s |
 
 **So the goal of 500 ms is still missed, in most quarters.** The nodes are 90% busy with one down, and what is left of the return's cost on a peer is 0.2 cores.
 
@@ -56,6 +56,10 @@ The whole is within the goal of twice the CPU. Its first part isn't. By the code
 ### An overload
 
 `bench day --overload --scale 0.26 --duration 90s`, which [overloaded nodes of one core](one-scheduler.md#on-32-cores), no longer does. They saved 610,000 to 656,000 of 650,000 records a second, 94% of them within 2 s, and shed for a moment only. Pages' medians were 0.6 to 0.9 s, and the slowest took 3 s. The senders' 21 cores were 94% busy, so they can't offer more.
+
+### Storms and memory caps
+
+One run each, on four shared cores. 200 questions at once to `serve`, with 512 MiB, were all answered, the slowest in 1.8 s. With 1,000 recorders and all nodes down for 80 s, 573 MB were saved within 15 s of their start. A node with 512 MiB took 426 MB at most in the samples, and was never killed.
 
 ## Not built
 
