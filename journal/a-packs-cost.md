@@ -43,6 +43,25 @@ Times are from `BenchmarkAStoreTakesTheDay` on four cores of a busy machine, sca
 
 Together a store takes a pack's record in about 500 ns, for 600.
 
+**On the day that gain doesn't show.** These are single runs on 32 cores, whose host was more or less busy, and other changes lie between them. The figures are for the calm quarter.
+
+| Cores of the three nodes | Packs | Go's runtime | A node allocates, MB a second |
+| --- | --- | --- | --- |
+| Before, two runs | 3.7, 4.1 | 1.1, 0.9 | 270 |
+| With about half of the table, and 1.3 cores taken by the host | 4.05 | 1.0 | 177 |
+| With all of it | 3.9 | 0.7 | Not taken |
+
+## Beside NATS JetStream
+
+One run of each on four shared cores, with a core for each node, and data in memory. So it is no match for [the full comparison](../docs/performance.md#against-nats-jetstream), which wasn't run again.
+
+```sh
+bench/compare.sh --node-cores 4/5/6 --load-cores 7 --rate 100000 --senders 32 --rooms 4800 --flush 250ms \
+  --payloads small-json --ahead 25s --warm-up 8s --duration 12s --runs 1 --sweepers 0 --dir /dev/shm
+```
+
+The nodes took 5.0 µs a record and NATS 2.5, where the aim is the same. Both had a p99 of 300 ms. A copy at rest took 19 bytes against 79.
+
 ## What lost, and wrong guesses
 
 - **Prefetches spread between the runs' work,** four runs ahead, were slower than the plain reads that they replaced. A prefetch that misses the TLB holds up what follows it, so only a tight loop overlaps them. In such a loop they gain little over reads. Their use is that they need no lock and no valid address.
