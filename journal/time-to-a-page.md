@@ -82,7 +82,24 @@ At scale 1 a page's median was 113 ms when calm, 304 with a node down and 1,013 
 
 The early roll call loosens nothing. It begins after the head that is judged, as the usual one does, and is dropped if the question takes another head or waits. A holder's second flush could only bring a new run, which the registry's row or the last head shows.
 
-**What went wrong.** The first version ran the node's whole loop each millisecond while any question waited, and took a round out of turn for as long as the summoned log wasn't saved. On the day some question always waits, so that shrank every batch just when the nodes were full. We saw that by reading, after a run that collapsed on a host that had stolen up to six cores, so its share of that collapse is unknown.
+`bench day --seed 9302 --duration 48s --patience 5s` at b14916e9, on 32 cores, once each. A quarter has about 25 answers, so its p99 is the slowest. Cells are the median and that, in ms. Nothing was lost, and no answer was wrong.
+
+| | Calm | Storm | Node down | Return |
+| --- | --- | --- | --- | --- |
+| A page, before this round (seed 9001, 80 s) | 113; 493 | 186; 338 | 304; 935 | 1,013; 9,801 |
+| A page | 113; 335 | 100; 141 | 116; 378 | 133; 254 |
+| ... the flush | 20; 134 | 10; 22 | 12; 198 | 12; 99 |
+| ... starting and ending the process | 46; 147 | 39; 62 | 21; 47 | 21; 48 |
+| ... heads | 5; 26 | 4; 16 | 23; 75 | 6; 95 |
+| ... connecting | 13; 33 | 13; 23 | 15; 38 | 10; 44 |
+| ... its own work | 13; 32 | 16; 40 | 9; 31 | 9; 54 |
+| A page, if nodes have two more threads than cores | 64; 226 | 47; 73 | 98; 230 | 74; 155 |
+
+**So the goal of 150 ms is still missed,** and `agree` had 709 ms where 500 is the goal (5.7 s before). The nodes got cheaper meanwhile too, and the return far shorter, so much of the last two columns is not this entry's.
+
+The last row isn't built. Go polls its sockets only every 10 ms while all its threads are busy, so the trial raised `GOMAXPROCS` by two, and left each pool of workers at the cores. `agree` had 195 ms, and the nodes took no more CPU. But its host was quieter too: the start of a process, which no node touches, took half as long in the first two quarters. It needs runs in turn, and one under a container's CPU quota.
+
+**What went wrong.** The figures on four cores had a first version of the third change, which ran the node's whole loop each millisecond while any question waited, and took a round out of turn for as long as the summoned log wasn't saved. On the day some question always waits, so that shrank every batch just when the nodes were full. We saw that by reading, after a run that collapsed on a host that had stolen up to six cores, so its share of that collapse is unknown.
 
 **`bench fleet` in 60,000 rooms,** with no registry (seed 9101, one run, 154 s on 32 cores), got 86 of 86 pages of the guide's rooms with two hashes and with `--live`, at a median of 50 ms. Its 93% had been the mean of three forms: the bare command got 76%, and 72% of healthy rooms agreed. Each of those was refused as `unflushed`, and the example that was read named a silent recorder, which only a registry can rule out.
 
@@ -107,7 +124,7 @@ Of 3,000 new ones of `TestARegisteredAnswerIsGivenAgainAfterTheCuts` (seeds 7000
 | 700700, 701017, 702751 | `--until a:3` agrees; it names a split | A replica that had passed that cut went back to an older snapshot on a silent server, and erred inside it. The report lists that place as missing outside its range. A rollback that has yet to happen does the same, so this is [a limit](../docs/limits.md#if-you-are-on-call). |
 | 700505 | A drift with no replica; the same drift on `a` | A log that wasn't compared might have been the snapshot's source, until it came. |
 
-Seeds 700700, 701017 and 702751 were traced again, and stay. In each the first answer says which positions it compared, and lists the silent run's place as missing outside them. Ending the change takes one of two things. Either every gap after a cut refuses `--until` at that cut, which is the step that refusals offer. Or a rollback's records lie outside the range, and then neither `--until` nor `--since` at that cut would name a split among them. Seed 700505 claims less and then more, of the same drift.
+Of 400 more in a large fleet, with the early roll call (810000 to 810399), 810223 changed in the same way, as it does without that. It and seeds 700700, 701017 and 702751 were traced again, and stay. In each the first answer says which positions it compared, and lists the silent run's place as missing outside them. Ending the change takes one of two things. Either every gap after a cut refuses `--until` at that cut, which is the step that refusals offer. Or a rollback's records lie outside the range, and then neither `--until` nor `--since` at that cut would name a split among them. Seed 700505 claims less and then more, of the same drift.
 
 ## Two checkers that were replaced
 
