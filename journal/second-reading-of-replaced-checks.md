@@ -110,3 +110,7 @@ Read by a model that had made none of these changes. Two checks were looser with
 | --- | --- |
 | The jump's audit | **It accepts more than it did:** the state of one long round or, failing that, of a round for each block. Both are states that the plain pass reaches, since where its rounds end is arbitrary, and equality is still byte for byte. Neither alone will do. The long round fails on a key that drifts alike on all lanes, and a round for each block fails in the campaign, on when a lane was last active. |
 | `checkEveryRoom` and `checkSeals` | They are the replacements that an earlier reader proposed, with all of its conditions. Each accepts one right refusal, and demands something new: a verdict up to the close, and no `agree` beside the expired seal. |
+| `checkSeals`, beside a young seal | Right: a sealed log's lost records may be as new as its seal. An `agree` there is now a breach. |
+| `TestADeadRegistryCostsNothingWhileAllAreHeard` | **Looser for its first answer,** 2.1 s for 100 ms. The old limit demanded [a false `agree`](bugs/new-servers-row-is-read-too-late.md), since a table that has just hung looks like a slow one. Five later answers keep the old limit. |
+| `TestRebuildGivesAMendedReducerTheKeysThatItNeeds` | It wants the right state where it wanted a refusal, which is stricter. |
+| `TestDocuments` | It leaves out one more note that only a slow start brings. Every other line is still compared. |
