@@ -179,3 +179,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Reports that show the cause](reports-that-show-the-cause.md) | Where does a run keep its tags, what do they cost, and how are lists lined up? |
 | [The oldest program](oldest-program.md) | What happens to a program older than 98968dba, and what of levels 0 and 1 stays? |
 | [A node's return](a-nodes-return.md) | Why was the quarter in which a killed node returns the worst, and what does a restart cost by closed rooms? |
+| [A tester of the stream](a-tester-of-the-stream.md) | Can a user hide a split from the stream, get a false `agree`, or lose a record? |
