@@ -6,4 +6,6 @@
 
 **Cause.** Not traced. Most likely a's snapshot is of c's state, and can be linked to it only once the run before it has come.
 
+**Tried.** [A rule](../../experiments/named-pair/doubt.patch) refuses a split of named replicas while a closed one may have loaded, on a silent server, the snapshot of one that is left out. The seed then passes. It covers no pause between two runs, and neither the whole simulation nor its share of refusals was run.
+
 **Test.** `TestANamedPairKeepsItsCulpritOnceAServerIsBack` in `internal/lab/faultsim`, expected to fail.
