@@ -51,7 +51,22 @@ The last row got worse. The nodes' other work changed too between those commits,
 
 With no sick server, a quarter before the storm took 2 µs in one run at this scale. A run with `--payloads json` at 0.04, with no sick server and no storm, took 6 against a goal of 4.
 
-At scale 1, a run from before the last four rows of the first table were done still had a p99 of 76 s, on 5.4 cores. Two others lost over six cores to their host, and capture itself fell behind.
+The whole day at scale 1, `bench day --seed 9001`, on 32 cores of an AMD EPYC of which the sweeper has six. These are single runs on two machines. The later one's host took up to 1.2 cores, and the nodes changed in between too.
+
+| | Before | 2c05ac58 | Goal |
+| --- | --- | --- | --- |
+| Splits listed | 1,394 of 1,411 | 1,505 of 1,505 | All |
+| A split is listed, p99, s | 62 | 23.6 | 30 |
+| ... posted in a sick server's rooms | 76 | 35 | |
+| The stream's longest lag, s | Not taken | 4 | |
+| The sweeper's longest lag, s | 129 | 87 | |
+| The sweeper, µs a record, at least | 2.95 | 3.95 | 0.7 |
+| Its memory, GB | 4.7 | 5.1 | |
+| The nodes' work for it, % | 8.5 | 12.2 | 5 |
+
+**The stream and the alarms keep up, and the rest doesn't.** By the end 4,813 rooms in doubt, 1,880 listed rooms and 492 that were owed marks waited for a visit. A split that only a doubt would show, or a second one in a listed room, waits as long. The costs rose because more of the work is done.
+
+Another run, from before the last four rows of the first table were done, still had a p99 of 76 s, on 5.4 cores. Two others lost over six cores to their host, and capture itself fell behind.
 
 ## Calm ranges, marks and exports
 
