@@ -32,15 +32,17 @@ Once saving is slow, recorders send two copies. Two thirds of all runs then went
 
 ## Where it stands
 
-`splitpoint bench day --seed N --patience 2s` on 32 cores of AMD EPYC, but for the first row, which had the usual patience. Single runs. Other work on packs and blocks landed between them, and has its share of the gain.
+`splitpoint bench day --seed N --patience 2s` on 32 cores of AMD EPYC for the second and third rows, and the day with its own options for the others. Single runs. Other work on packs and blocks landed between them, and has its share of the gain.
 
 | Seed; commit | Cores taken by the host | Acknowledgements' p99 by quarter, s | Longest in the return | Pages' median there | Ready after |
 | --- | --- | --- | --- | --- | --- |
 | 9001; before | 0.5 | 0.41, 0.80, 1.01, 7.19 | 11.3 s | 1,013 ms | 25 s |
 | 9001; the first five changes | 7.5 | 0.69, 1.67, 7.7, 22 | 28 s | 2,015 ms | Over 22 s |
 | 9003; all, with a page in 64 shares | 0.3 | 0.87, 0.48, 1.63, 2.58 | 4.7 s | 439 ms | Over 22 s |
+| 9302; b14916e9, a day of 48 s | 0.75 | 0.74, 0.40, 1.23, 0.53 | Not noted | 133 ms | 4.1 s |
+| 9001; 2c05ac58 | 1.2, and none after the kill | 1.19, 0.79, 0.46, 1.39 | Not noted | 163 ms | 3.1 s |
 
-**So the goal of 500 ms is still missed, in most quarters.** The nodes are 90% busy with one down, and what is left of the return's cost on a peer is 0.2 cores.
+**So the return is no longer far worse than the other quarters, and the goal of 500 ms is missed in most of them.** What is left of the return's cost on a peer is 0.2 cores.
 
 ### A restart, by closed rooms
 
