@@ -59,6 +59,8 @@ The whole is within the goal of twice the CPU. Its first part isn't. By the code
 
 `bench day --overload --scale 0.26 --duration 90s`, which [overloaded nodes of one core](one-scheduler.md#on-32-cores), no longer does. They saved 610,000 to 656,000 of 650,000 records a second, 94% of them within 2 s, and shed for a moment only. Pages' medians were 0.6 to 0.9 s, and the slowest took 3 s. The senders' 21 cores were 94% busy, so they can't offer more.
 
+So we put all three nodes on one core, at `--scale 0.13 --servers 800`. The host took 6 to 13 cores for most of that one run, and it missed every goal of an overload. In its one quiet quarter the nodes saved 108,000 of 330,000 records a second, and pages took 3 s at the median. Their capacity there wasn't measured. **The goal for twice the capacity is still unproved.**
+
 ### Storms and memory caps
 
 One run each, on four shared cores. 200 questions at once to `serve`, with 512 MiB, were all answered, the slowest in 1.8 s. With 1,000 recorders and all nodes down for 80 s, 573 MB were saved within 15 s of their start. A node with 512 MiB took 426 MB at most in the samples, and was never killed.
