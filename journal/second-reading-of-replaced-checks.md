@@ -114,3 +114,6 @@ Read by a model that had made none of these changes. Two checks were looser with
 | `TestADeadRegistryCostsNothingWhileAllAreHeard` | **Looser for its first answer,** 2.1 s for 100 ms. The old limit demanded [a false `agree`](bugs/new-servers-row-is-read-too-late.md), since a table that has just hung looks like a slow one. Five later answers keep the old limit. |
 | `TestRebuildGivesAMendedReducerTheKeysThatItNeeds` | It wants the right state where it wanted a refusal, which is stricter. |
 | `TestDocuments` | It leaves out one more note that only a slow start brings. Every other line is still compared. |
+| `TestAValueThatIsWrongOrLostRaisesAnAlarm` | **Weaker, as the stream is:** it checks no chain, so a wrong value shows at the next checkpoint, and not in its own record. The stream gives no answer and stores no mark, and each reader still checks chains. |
+| The judge, in `mayRestartWithItsLike` | It excuses one more shape of drift, whose twin room has the same records and no split. |
+| `TestSparesHearOfTheRunsThatRide` | It asks at once for the one spare that an opening waits for, and for both 10 ms later, which is long before repair. |
