@@ -86,3 +86,15 @@ No room in these fails that didn't before the split. For the last row, only the 
 ```sh
 go test ./internal/lab/truth -run 'TestRoomsWithHabits/./^after_' -v -rooms 400 -first 74000001
 ```
+
+## A reviewer's trial
+
+A reader who wrote none of it took five past bugs at random, and placed each from the architecture's page and the package comments alone. **The trial failed:** three guesses were right, and only two rules have one place.
+
+| Bug | Guess | Where the rule lives |
+| --- | --- | --- |
+| [A split from before `--since`](bugs/quick-names-a-split-from-before-since.md) | Right | `showsBeforeSince` in `verdict`, and by other rules in `finding/rank_since.go` |
+| [A recorder on one node's roll](bugs/recorder-on-one-nodes-roll-is-not-waited-for.md) | The wrong file | `rollcall.go` in `client` alone, which the page now names |
+| [A drift taken for a late start](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md) | Right | `followsCapture` in `analysis`, and `KeysChangedBy` in `lineage` |
+| [A pair that agrees over a lost source](bugs/named-pair-agrees-over-a-lost-source.md) | The wrong package | `traceMakers` in `silence`, and `noteHiders` in `facts` |
+| [The healing of like loads](bugs/healing-of-like-loads-hangs-on-where-cuts-meet.md) | Right | `onlyWitnessesAnEcho` in `heal` alone |
