@@ -164,6 +164,7 @@
 - [A node whose disk hung passed its health check](hung-disk-passes-the-health-check.md)
 - [Issuing a credential during a zone's outage stopped every room](issue-during-zone-outage-stops-every-room.md)
 - [A joiner refused a room that was born after a restore of all nodes](joiner-refuses-a-room-born-after-a-restore.md)
+- [A question's kept block stood in for a corrected checkpoint](kept-block-stands-in-for-a-corrected-floor.md)
 - [`bisect` agreed over a killed recorder's spool, though it had said that it was behind there](killed-recorder-that-was-behind-is-not-waited-for.md)
 - [Killed recorders unsent run gets agree](killed-recorders-unsent-run-gets-agree.md)
 - [A killed replica stayed in use, so its split never healed](killed-replica-stays-in-use.md)

@@ -70,6 +70,33 @@ func TestExpiryAfterALateTailChangesNothingThatRemains(t *testing.T) {
 	}
 }
 
+// A node corrects the checkpoint at which retention begins, and a block that goes on past it still has the old one.
+func TestAQuestionsBlocksDoNotStandInForTheCheckpointAtWhichRetentionBegins(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		old, next := r.recorder("old"), r.recorder("next")
+		step(old, 1, 10, "x")
+		r.flush(old)
+		r.cut("old", "*")
+		step(old, 11, 15, "x")
+		Check(Must(old.Log("r", "a")).Close())
+		time.Sleep(time.Second)
+		step(next, 16, 40, "y")
+		r.flush(next)
+		r.heal()
+		r.flush(old)
+		for n := 41; n < 71; n++ {
+			step(next, n, n, "y")
+			r.flush(next)
+			time.Sleep(retention / 20)
+			log, question := Must(r.reader.Head(r.soon(), "r")).Logs[0], source.ForQuestion(r.soon(), nil)
+			Must(r.reader.Read(question, "r", []source.Range{{Replica: "a", From: log.Expired + 1, To: log.End}}))
+			want := Must(r.reader.Checkpoint(r.soon(), "r", "a", log.Expired))
+			Equal(t, fmt.Sprint("the checkpoint at ", log.Expired), Must(r.reader.Checkpoint(question, "r", "a", log.Expired)), want)
+		}
+		Equal(t, "retention has passed the move", Must(r.reader.Head(r.soon(), "r")).Logs[0].Expired > 40, true)
+	})
+}
+
 // mostlyUsed is a disk of which a tenth is free.
 type mostlyUsed struct{ vfs.FS }
 
