@@ -84,10 +84,10 @@ func TestAQuestionsBlocksDoNotStandInForTheCheckpointAtWhichRetentionBegins(t *t
 		r.flush(next)
 		r.heal()
 		r.flush(old)
-		for n := 41; n < 71; n++ {
+		for n := 41; n < 140; n++ {
 			step(next, n, n, "y")
 			r.flush(next)
-			time.Sleep(retention / 20)
+			time.Sleep(retention / 40)
 			log, question := Must(r.reader.Head(r.soon(), "r")).Logs[0], source.ForQuestion(r.soon(), nil)
 			Must(r.reader.Read(question, "r", []source.Range{{Replica: "a", From: log.Expired + 1, To: log.End}}))
 			want := Must(r.reader.Checkpoint(r.soon(), "r", "a", log.Expired))
