@@ -36,6 +36,8 @@ For the last column, the sweeper was restarted with a reducer of another name an
 
 [The journal](big-room.md) has every run.
 
+On `bench --events 20000000` at da127b9c, in three runs each in turn, a split took 73 to 90 ms at the median and 2.1 to 2.9 s at the 99th percentile. Release cfadaba took 71 to 100 ms and 1.9 to 3.6 s, and swept that room for a third of the CPU. The first version's p99 was 0.14 s.
+
 ### Sizes and hard cases
 
 Closed rooms on a local cluster of three nodes with their data in memory, on one 32-core machine that other work kept fully busy. So times are high, by up to half. The columns are p50 / p99, of the queries that end in a split. No verdict was wrong.
