@@ -125,6 +125,64 @@ Its waits fall by quarter only because the run ends. Its packs were late and so 
 - **The sweeper doesn't keep up, and doesn't fill its six cores either.** Its lag is about the age of the cluster, so some room waited from the set-up on. A guess: busy nodes ration its calls. So its µs are a lower bound, and no gain over the 5.5 at scale 0.8.
 - The 68 splits that weren't listed, the healthy room that didn't get `agree` and the bare page's lead weren't traced.
 
+## The whole day, at 71399da9
+
+`splitpoint bench day --seed N`, three runs of each in turn, on 32 cores of AMD EPYC. Each commit ran its own benchmark, with a registry. These six are all the runs that were made, and each took 201 to 213 s. Four figures in a cell are the quarters, and an acknowledgement's is the worse of real and packed senders.
+
+| 71399da9 | Seed 9501 | 9502 | 9503 |
+| --- | --- | --- | --- |
+| Held | Yes | Yes | Yes |
+| Cores taken by the host | 0.06 at most | 0.01 at most | 0.06, 0.14, 0.07, 0.20 |
+| Logs lost; records read back, millions | 0; 113 | 0; 113 | 0; 113 |
+| Wrong | 0 of 4,520 | 0 of 4,515 | 0 of 4,536 |
+| Saved of offered, thousands a second; drained in, s | 1,252 of 1,256; 1 | 1,252 of 1,255; 3 | 1,250 of 1,256; 4 |
+| Acknowledgements' p99, s | 0.75, 0.90, 0.53, 0.89 | 0.51, 0.44, 0.45, 0.87 | 0.59, 1.45, 0.62, 2.03 |
+| ... the longest | 1.4, 1.8, 1.2, 2.2 | 1.6, 1.5, 1.6, 2.7 | 1.7, 2.4, 1.4, 4.4 |
+| Pages' median, ms | 49, 68, 90, 145 | 46, 64, 91, 128 | 42, 62, 88, 355 |
+| ... p99, which is the longest | 148, 158, 247, 476 | 120, 155, 326, 906 | 150, 788, 405, **6,257** |
+| ... less waits for a skip | The same | The same | 134 in the second |
+| Answers that waited for a skip; the longest; their first word's p99, s | 18; 9.9; 0.23 | 27; 9.9; 0.36 | 13; 9.8; 0.39 |
+| Answers that waited for a load; the longest, s | 4; 9.2 | 2; 8.3 | 1; 0.8 |
+| Right, in each of the three forms | 52 of 52 | 47 of 47 | 54 of 54 |
+| Healthy rooms that agree; p99, s | 61 of 61; 0.49 | 61 of 61; 0.41 | 61 of 61; 1.07 |
+| Splits listed; p99, s | 1,539 of 1,539; 25 | 1,498 of 1,498; 18 | 1,327 of 1,330; 36 |
+| The nodes: cores; µs a record | 8.23; 6.57 | 7.85; 6.27 | 8.19; 6.56 |
+| ... packs, blocks, Go's runtime | 3.44, 1.42, 0.88 | 3.21, 1.32, 0.84 | 3.49, 1.41, 0.87 |
+| ... the sweeper's calls, openings | 1.18, 0.35 | 1.22, 0.30 | 1.10, 0.35 |
+| ... the index, repair, vouches | 0.27, 0.32, 0.22 | 0.27, 0.33, 0.18 | 0.30, 0.26, 0.21 |
+| The busiest node's cores; largest, GB | 2.3, 2.9, 3.3, 3.7; 2.17 | 2.2, 2.8, 3.0, 3.7; 2.22 | 2.3, 3.0, 3.2, 3.7; 2.33 |
+| An opening and a close, ms | 0.35 | 0.34 | 0.35 |
+| Ready in, s; CPU-s | 5.7; 21 | 3.0; 11 | 3.5; 13 |
+| The sweeper: cores; µs a record; less its reducer | 4.85; 3.87; 2.79 | 5.01; 4.00; 2.92 | 5.29; 4.23; 3.01 |
+| ... lag, s; its stream's; GB; % of the nodes' work | 87; 14; 5.24; 14.3 | 70; 7; 5.16; 15.5 | 83; 4; 5.24; 13.4 |
+| Bytes in a pack; at rest; the index, % | 56.0; 24.7; 8.9 | 55.9; 24.9; 9.6 | 56.1; 25.6; 8.5 |
+| The senders' cores | 8.4 | 7.4 | 8.4, and 2% of the real records unmade |
+
+| d4135aae | Seed 9501 | 9502 | 9503 |
+| --- | --- | --- | --- |
+| Held | **No** | Yes | Yes |
+| Cores taken by the host | 0.56, 0.20, 0.01, 0.03 | 0.04 at most | 0.01 at most |
+| Logs lost; wrong | 0; 0 of 4,525 | 0; 0 of 4,529 | 0; 0 of 4,529 |
+| Saved of offered, thousands a second | 1,212 of 1,255 | 1,218 of 1,255 | 1,234 of 1,256 |
+| Acknowledgements' p99, s | 0.69, 1.85, 0.90, 7.65 | 0.43, 0.81, 0.78, 5.77 | 0.37, 1.43, 1.03, 3.88 |
+| ... the longest | 1.8, 3.2, 2.2, **11.6** | 1.1, 1.6, 1.7, 9.1 | 1.1, 2.7, 1.9, 8.6 |
+| Pages' median, ms | 225, 375, 332, 1,641 | 116, 143, 319, 762 | 110, 203, 321, 823 |
+| ... p99 | 473, 1,507, 1,186, 9,354 | 313, 461, 837, 9,547 | 198, 789, 587, 7,399 |
+| Right, in each of the three forms | 54 of 54 | 55 of 55 | 45 of 45 |
+| Healthy rooms that agree; p99, s | 59 of 59; 7.0 | 64 of 64; 6.2 | 56 of 56; 3.5 |
+| Splits listed; p99, s | 1,177 of 1,230; 94 | 1,268 of 1,296; 71 | 1,091 of 1,120; 86 |
+| The nodes: cores; µs a record | 9.85; 8.13 | 9.61; 7.89 | 9.45; 7.66 |
+| ... packs, blocks, Go's runtime, the sweeper's calls | 3.74, 2.14, 1.22, 0.65 | 3.69, 1.98, 1.19, 0.74 | 3.48, 1.90, 1.20, 0.82 |
+| Busiest node, %; largest, GB | 94.8; 2.39 | 95.0; 2.37 | 95.4; 2.45 |
+| An opening and a close, ms; ready in, s | 0.72; 24.4 | 0.62; 18.1 | 0.58; 8.2 |
+| The sweeper: µs a record; lag, s; GB | 2.70; 133; 4.72 | 2.86; 129; 4.66 | 3.72; 85; 4.95 |
+| Bytes in a pack; at rest | 57.9; 24.4 | 58.1; 24.1 | 58.1; 24.0 |
+
+- **The return still fills the nodes,** at 92 to 93%, where the calm quarter takes under 60%. Packs are two fifths of their work. With seed 9503 the slowest page took 6.3 s there. The host took most from that run, and the cause wasn't traced.
+- **Calm acknowledgements are no better,** and were slower in all three pairs.
+- **The sweeper costs more, since it leaves less undone.** Its stream keeps up, but its other visits fall 70 to 87 s behind, so its µs are still a lower bound.
+- With seed 9501 one post was vague, and one question after an incident was refused as `undecided`. Neither was traced, nor were the three splits that 9503 didn't list. With 9501, d4135aae refused three questions about a skip under 10 s old.
+
 ## Does the whole day fit the machine?
 
 At scale 1, set-up to read-back took 218 to 267 s, with a cluster that collapsed. The senders offered the whole rate from 8 to 11 of their cores, of which 2.5 went into joining late packs. With seed 22 they woke within 31 ms at the 99th percentile. On a noisy host they woke 144 ms late, and the summary said so.
