@@ -21,4 +21,4 @@ The two tests of a frozen adopter pass unchanged. `TestAdoptersAtTheSameMomentEa
 **What failed on the way.** The first test passed without the fix: a run that begins a log has its base at once, so the log
 needs an earlier record. Writing the base to the spool before it is declared was given up. The spool has a word for the
 position but none for the chain hash, so a recorder that died in between would leave a run with half a base.
-That leaves [a lead](../open-leads.md#a-base-that-is-declared-twice).
+That left [another bug](a-base-that-is-declared-twice-hides-a-record.md).
