@@ -6,12 +6,6 @@
 package splitpoint
 
 import (
-	"context"
-	"os"
-	"os/signal"
-	"path/filepath"
-	"syscall"
-
 	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/reducer"
 )
@@ -21,9 +15,4 @@ import (
 //
 // The first SIGINT or SIGTERM asks the command to stop cleanly. A second one
 // ends the process at once.
-func Main(r reducer.Reducer) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	app := &cli.App{Program: filepath.Base(os.Args[0]), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Reducer: r}
-	os.Exit(app.Run(ctx, os.Args[1:]))
-}
+func Main(r reducer.Reducer) { cli.Main(r, nil) }

@@ -4,6 +4,6 @@
 #   bench/compare.sh --rate 1250000 --ahead 1m --node-cores 0-3/4-7/8-11 --load-cores 12-31
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
-go build -C "$root" -o "$root/bin/" ./cmd/splitpoint
+go build -C "$root" -o "$root/bin/" ./cmd/splitpoint-lab
 go build -C "$root/bench/peer" -o "$root/bin/" .
-exec "$root/bin/peer" compare --program "$root/bin/splitpoint" "$@"
+exec "$root/bin/peer" compare --program "$root/bin/splitpoint-lab" "$@"

@@ -27,7 +27,7 @@ refuse() {
 }
 
 [[ ${roles[index]:-} == "$role" ]] || refuse "the plan gives machine $index the role \"${roles[index]:-}\", not \"$role\""
-splitpoint=$dir/splitpoint
+splitpoint=$dir/splitpoint-lab
 cluster=(--cluster "$dir/cluster/cluster.json")
 shard=$((index - first[$role]))
 mkdir -p "$work" "$results"

@@ -96,6 +96,6 @@ for ((i = 0; i < plan[nodes]; i++)); do members+=("node-$i=$(address $i)@zone-$(
 
 mkdir -p "$(dirname "$dir")"
 mkdir "$dir"
-go build -C "$root" -o "$(realpath "$dir")/" ./cmd/splitpoint ./bench/machines/summary
-"$dir/splitpoint" init --dir "$dir/cluster" "${members[@]}" >/dev/null
+go build -C "$root" -o "$(realpath "$dir")/" ./cmd/splitpoint-lab ./bench/machines/summary
+"$dir/splitpoint-lab" init --dir "$dir/cluster" "${members[@]}" >/dev/null
 declare -p plan roles first >"$dir/settings"

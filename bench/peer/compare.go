@@ -40,7 +40,7 @@ func newCompare() *cobra.Command {
 	flags := cmd.Flags()
 	flags.AddFlagSet(both)
 	flags.AddFlagSet(ours)
-	program := flags.String("program", "splitpoint", "the `PATH` of splitpoint")
+	program := flags.String("program", "splitpoint-lab", "the `PATH` of splitpoint-lab")
 	runs := flags.Int("runs", 3, "runs of each")
 	loadCores := flags.String("load-cores", "", "pin the load and the sweepers to `CORES` with taskset, as in 12-31")
 	only := flags.String("only", "", "run only splitpoint, or only peer")

@@ -1,4 +1,4 @@
-// Senders measures the sending side of `splitpoint bench load` alone: the
+// Senders measures the sending side of `splitpoint-lab bench load` alone: the
 // generator and real recorders, over TLS, against nodes that keep nothing. See
 // journal/recorder-cost.md.
 //

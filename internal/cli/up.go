@@ -14,7 +14,7 @@ import (
 
 func newUp(app *App) *cobra.Command {
 	var (
-		options   = launch.Options{Sweepers: 2, Outlive: true, Program: app.self} // two, so that one can fail
+		options   = launch.Options{Sweepers: 2, Outlive: true, Program: app.Self} // two, so that one can fail
 		noSweeper bool
 	)
 	cmd := &cobra.Command{

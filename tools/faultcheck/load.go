@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// loadSecond is what `splitpoint bench load` says of the records that came due in one second.
+// loadSecond is what `splitpoint-lab bench load` says of the records that came due in one second.
 type loadSecond struct {
 	start   time.Time
 	saved   int

@@ -62,7 +62,7 @@ func dispatch(ctx context.Context, args []string) error {
 	case "judge":
 		phases := flags.String("phases", "", "a `file` of lines 'UNIX-SECONDS NAME'; in a phase named 'outage...' more than one node is faulty")
 		var loads []string
-		flags.Func("load", "a `file` of what 'splitpoint bench load' printed meanwhile, with UNIX-SECONDS before each line; one for each shard", func(path string) error {
+		flags.Func("load", "a `file` of what 'splitpoint-lab bench load' printed meanwhile, with UNIX-SECONDS before each line; one for each shard", func(path string) error {
 			loads = append(loads, path)
 			return nil
 		})

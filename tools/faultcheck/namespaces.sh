@@ -2,10 +2,10 @@
 # Runs faultcheck and a load against nodes, each in a network namespace of
 # its own, while they fail. It needs root, iproute2 and nftables:
 #
-#   go build -o bin/ ./cmd/splitpoint ./tools/faultcheck
+#   go build -o bin/ ./cmd/splitpoint-lab ./tools/faultcheck
 #   tools/faultcheck/namespaces.sh RESULTS --rate 1000000
 #
-# RESULTS is a new folder, and the flags are those of `splitpoint bench load`.
+# RESULTS is a new folder, and the flags are those of `splitpoint-lab bench load`.
 # SCHEDULE names a file in schedules/.
 # With RETENTION=2h a period ends each minute, so the nodes merge amid the faults.
 # NODE_CORES gives them cores of their own, so that their recovery doesn't starve the load.
@@ -23,7 +23,7 @@ retention=${RETENTION:-7d} own_disks=false sweeper_flags=() probe_flags=() probe
 declare -a zones programs moved members
 
 bin=${BIN:-$(dirname "$0")/../../bin} out=${1:?usage: $0 RESULTS [flags of bench load]}
-splitpoint=$bin/splitpoint net=faultcheck$$
+splitpoint=$bin/splitpoint-lab net=faultcheck$$
 mkdir -m 700 "$out"
 dir=$(mktemp -d -t faultcheck-XXXXXX)
 spools=$(mktemp -d -p "$spools" faultcheck-XXXXXX)

@@ -1,4 +1,4 @@
-// Package aged is `splitpoint bench aged`. It writes a long past straight into the stores
+// Package aged is `splitpoint-lab bench aged`. It writes a long past straight into the stores
 // of stopped nodes, starts the real programs on it, and measures what the present costs.
 //
 // Each part has its own cluster, and grows the past in one way: depth.go has a whole

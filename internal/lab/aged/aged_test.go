@@ -7,8 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/splitpoint"
-	"example.com/splitpoint/reducer/kv"
+	"example.com/splitpoint/internal/cli/labcli"
 )
 
 // The benchmark starts nodes and debuggers from its own program, so the test binary stands in for it.
@@ -24,7 +23,7 @@ func TestMain(m *testing.M) {
 	case mode == agreeable && os.Args[1] == "bisect":
 		fmt.Printf(`{"room":%q,"outcome":"agree"}`, os.Args[2])
 	default:
-		splitpoint.Main(kv.Reducer{})
+		labcli.Main()
 	}
 }
 

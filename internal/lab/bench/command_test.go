@@ -8,10 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/splitpoint"
 	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cli/labcli"
 	"example.com/splitpoint/internal/lab/bench"
-	"example.com/splitpoint/reducer/kv"
 )
 
 // The benchmarks start nodes and debuggers from their own program, so the test binary stands in for it.
@@ -19,7 +18,7 @@ const asProgram = "SPLITPOINT_BENCH_TEST_PROGRAM"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
-		splitpoint.Main(kv.Reducer{})
+		labcli.Main()
 	}
 	expect.Check(os.Setenv(asProgram, "1")) // for its children
 	os.Exit(m.Run())

@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"example.com/splitpoint"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cli/labcli"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/format/source"
@@ -24,7 +24,6 @@ import (
 	"example.com/splitpoint/internal/lab/day"
 	"example.com/splitpoint/internal/lab/fleet"
 	"example.com/splitpoint/recorder"
-	"example.com/splitpoint/reducer/kv"
 )
 
 // The benchmark starts nodes and debuggers from its own program, so the test binary stands in for it.
@@ -44,7 +43,7 @@ func TestMain(m *testing.M) {
 		os.Args = slices.Delete(os.Args, 1, 2)
 		fallthrough
 	default:
-		splitpoint.Main(kv.Reducer{})
+		labcli.Main()
 	}
 }
 

@@ -10,10 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/splitpoint"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cli/labcli"
 	"example.com/splitpoint/internal/lab/fleet"
-	"example.com/splitpoint/reducer/kv"
 )
 
 // The benchmark starts nodes and debuggers from its own program, so the test binary stands in for it.
@@ -29,7 +28,7 @@ func TestMain(m *testing.M) {
 	case mode == agreeable && os.Args[1] == "bisect":
 		fmt.Printf(`{"room":%q,"outcome":"agree"}`, os.Args[2])
 	default:
-		splitpoint.Main(kv.Reducer{})
+		labcli.Main()
 	}
 }
 

@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/day"
@@ -17,14 +18,14 @@ import (
 
 // benchDayCall is one run of bench day.
 type benchDayCall struct {
-	app     *App
+	app     *cli.App
 	day     day.Options
 	setup   *benchSetup
 	program string
 	json    bool
 }
 
-func newBenchDay(app *App) *cobra.Command {
+func newBenchDay(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "day",
 		Short: "Carry a whole fleet's day at its peak, through a storm of splits and the loss of a node",
@@ -32,10 +33,10 @@ func newBenchDay(app *App) *cobra.Command {
 unload and move, while on-call is paged. That takes 32 cores and 64 GB, so give a
 --scale on less. Every answer is graded, and every record is read back. A wrong
 answer, a lost record or a crash fails the run. A cluster that falls behind doesn't.`,
-		Example: `  splitpoint bench day
-  splitpoint bench day --scale 0.03 --duration 40s --profiles ./profiles
-  splitpoint bench day --scale 0.1 --payloads json --program ./splitpoint-old --forms hashes,bare --json
-  splitpoint bench day --scale 0.1 --overload`,
+		Example: `  splitpoint-lab bench day
+  splitpoint-lab bench day --scale 0.03 --duration 40s --profiles ./profiles
+  splitpoint-lab bench day --scale 0.1 --payloads json --program ./splitpoint-old --forms hashes,bare --json
+  splitpoint-lab bench day --scale 0.1 --overload`,
 		Args: cobra.NoArgs,
 	}
 	b, flags := &benchDayCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
@@ -67,11 +68,11 @@ func (b *benchDayCall) run(ctx context.Context) error {
 		b.setup.create = initWithProgram
 	}
 	if b.setup.Nodes < 3 || b.setup.Sweepers < 1 || b.setup.Retention != 0 {
-		return usagef("a day needs three nodes or more, a sweeper, and the usual retention")
+		return cli.Usagef("a day needs three nodes or more, a sweeper, and the usual retention")
 	}
 	layout, err := b.day.Layout(b.setup.Nodes)
 	if err := cmp.Or(b.day.Validate(), err); err != nil {
-		return usageError{err}
+		return cli.UsageError(err)
 	}
 	for _, cores := range layout.Nodes {
 		b.setup.NodeCores = append(b.setup.NodeCores, cores.String())

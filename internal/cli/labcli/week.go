@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"errors"
@@ -7,19 +7,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/table"
 )
 
-func newBenchWeek(app *App) *cobra.Command {
+func newBenchWeek(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "week",
 		Short: "Live through a product's week on a temporary cluster, and answer each page with one bisect",
 		Long: `A kanban product deploys, moves and resyncs its boards, and loses a server each day.
 Each answer is judged by what the replicas really held. A wrong one fails the run,
 as do refusals of over 1% of the pages whose records were saved.`,
-		Example: `  splitpoint bench week
-  splitpoint bench week --names stable --seed 2 --export-missed .`,
+		Example: `  splitpoint-lab bench week
+  splitpoint-lab bench week --names stable --seed 2 --export-missed .`,
 		Args: cobra.NoArgs,
 	}
 	var week bench.Week
@@ -34,7 +35,7 @@ as do refusals of over 1% of the pages whose records were saved.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		stable := map[string][]bool{"pod": {false}, "stable": {true}, "both": {false, true}}[*names]
 		if stable == nil || week.Days < 1 || week.Boards < 1 {
-			return usagef("give --names as pod, stable or both, and at least one day and one board")
+			return cli.Usagef("give --names as pod, stable or both, and at least one day and one board")
 		}
 		self, err := os.Executable()
 		if err != nil {
@@ -47,7 +48,7 @@ as do refusals of over 1% of the pages whose records were saved.`,
 		setup.Program = week.Program
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) (err error) {
 			for _, week.StableNames = range stable {
-				err = errors.Join(err, week.Run(cmd.Context(), app.benchOutput(), cluster))
+				err = errors.Join(err, week.Run(cmd.Context(), outputOf(app), cluster))
 			}
 			return err
 		})

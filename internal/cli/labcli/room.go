@@ -1,21 +1,22 @@
-package cli
+package labcli
 
 import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/recorder"
 )
 
-func newBenchRoom(app *App) *cobra.Command {
+func newBenchRoom(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "room ROOM",
 		Short: "Record one big room with planted faults, and write down the truth",
-		Example: `  splitpoint bench room big --cluster cluster.json --events 400000000 --truth big.json
-  splitpoint bench room hot --cluster cluster.json --shape hot-key --live 10m --truth hot.json
-  splitpoint bench room big --out big.split --truth big.json`,
+		Example: `  splitpoint-lab bench room big --cluster cluster.json --events 400000000 --truth big.json
+  splitpoint-lab bench room hot --cluster cluster.json --shape hot-key --live 10m --truth hot.json
+  splitpoint-lab bench room big --out big.split --truth big.json`,
 		Args: cobra.ExactArgs(1),
 	}
 	var (
@@ -32,7 +33,7 @@ func newBenchRoom(app *App) *cobra.Command {
 	flags.DurationVar(&room.Live, "live", 0, "go on in real time for so long afterwards")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if room.Name = args[0]; (*file == "") == (*export == "") || *path == "" {
-			return usagef("give --truth, and either --cluster or --out")
+			return cli.Usagef("give --truth, and either --cluster or --out")
 		}
 		// The file is made first, so that a bad path doesn't waste a long run.
 		draft, err := disk.NewDraft(*path)
@@ -47,14 +48,14 @@ func newBenchRoom(app *App) *cobra.Command {
 			return draft.Publish()
 		}
 		if *export != "" {
-			facts, err := bench.ExportRoom(cmd.Context(), app.benchOutput(), room, *export)
+			facts, err := bench.ExportRoom(cmd.Context(), outputOf(app), room, *export)
 			if err != nil {
 				return err
 			}
 			return publish(facts)
 		}
 		return withBenchCluster(cmd.Context(), *file, recorders, func(cluster *bench.Cluster) error {
-			return bench.RecordRoom(cmd.Context(), app.benchOutput(), room, cluster, publish)
+			return bench.RecordRoom(cmd.Context(), outputOf(app), room, cluster, publish)
 		})
 	}
 	return cmd

@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"os"
@@ -7,10 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/lab/bench"
 )
 
-func newBenchLimits(app *App) *cobra.Command {
+func newBenchLimits(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "limits [ROOM...]",
 		Short: "Time record, cat and an unswept bisect on rooms that are large in one dimension",
@@ -18,8 +19,8 @@ func newBenchLimits(app *App) *cobra.Command {
 fails the run, as does a command that passes a cap.
 
 The rooms: ` + strings.Join(bench.HardRooms(), ", "),
-		Example: `  splitpoint bench limits
-  splitpoint bench limits moves resyncs --scale 2 --keep ./rooms`,
+		Example: `  splitpoint-lab bench limits
+  splitpoint-lab bench limits moves resyncs --scale 2 --keep ./rooms`,
 	}
 	var limits bench.Limits
 	flags := cmd.Flags()
@@ -29,7 +30,7 @@ The rooms: ` + strings.Join(bench.HardRooms(), ", "),
 	megabytes := flags.Uint32("max-mb", 1000, "the cap on each command's resident memory")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if limits.Rooms, limits.Memory = args, int64(*megabytes)*1e6; !(limits.Scale > 0 && limits.Scale <= 1000) {
-			return usagef("give a --scale above 0, and at most 1000")
+			return cli.Usagef("give a --scale above 0, and at most 1000")
 		}
 		if limits.Program, err = os.Executable(); err != nil {
 			return err
@@ -40,7 +41,7 @@ The rooms: ` + strings.Join(bench.HardRooms(), ", "),
 			}
 			defer os.RemoveAll(limits.Dir)
 		}
-		return limits.Run(cmd.Context(), app.benchOutput())
+		return limits.Run(cmd.Context(), outputOf(app))
 	}
 	return cmd
 }

@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"cmp"
@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/lab/bench"
 )
 
-func newBenchVerdicts(app *App) *cobra.Command {
+func newBenchVerdicts(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verdicts --truth FILE [-- BISECT-FLAG...]",
 		Short: "Time every kind of question about a big room, and check each answer against the truth",
@@ -25,13 +25,13 @@ needless refusal or one past --max-time fails the run. Another --seed gives othe
 questions.
 
 The kinds: ` + strings.Join(bench.Kinds(), ", "),
-		Example: `  splitpoint bench verdicts --truth big.json --cluster cluster.json
-  splitpoint bench verdicts --truth big.json --kinds 'hash-*,diff-quick' --reducers go --each 100
-  splitpoint bench verdicts --truth big.json --local big.export --kinds whole --each 1 --max-time 0 -- --exhaustive`,
+		Example: `  splitpoint-lab bench verdicts --truth big.json --cluster cluster.json
+  splitpoint-lab bench verdicts --truth big.json --kinds 'hash-*,diff-quick' --reducers go --each 100
+  splitpoint-lab bench verdicts --truth big.json --local big.export --kinds whole --each 1 --max-time 0 -- --exhaustive`,
 	}
 	var (
 		survey  bench.Survey
-		from    = addSourceFlags(cmd)
+		from    = cli.AddSourceFlags(cmd)
 		flags   = cmd.Flags()
 		path    = flags.String("truth", "", "the `FILE` that 'bench room' wrote")
 		program = flags.String("program", "", "ask the splitpoint at `PATH`, not this one")
@@ -45,10 +45,10 @@ The kinds: ` + strings.Join(bench.Kinds(), ", "),
 	flags.Uint64Var(&survey.Seed, "seed", 1, "the seed of the questions")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *path == "" {
-			return usagef("give --truth")
+			return cli.Usagef("give --truth")
 		}
 		if err := survey.Validate(); err != nil {
-			return usageError{err}
+			return cli.UsageError(err)
 		}
 		facts, err := readBenchFacts(*path)
 		if err != nil {
@@ -58,15 +58,15 @@ The kinds: ` + strings.Join(bench.Kinds(), ", "),
 		if err != nil {
 			return err
 		}
-		survey.Command = cmp.Or(survey.Command, reducerCommandOf(self))
-		debugger := bench.Debugger{Program: self, Source: from.args(), BisectFlags: args, Limit: *limit}
+		survey.Command = cmp.Or(survey.Command, cli.ReducerCommand(self))
+		debugger := bench.Debugger{Program: self, Source: from(), BisectFlags: args, Limit: *limit}
 		if *program != "" {
 			if facts.Reducer != "" && slices.Contains(survey.Reducers, bench.ThroughGo) {
-				return usagef("another program lacks this room's reducer: give --reducers %s", bench.ThroughCommand)
+				return cli.Usagef("another program lacks this room's reducer: give --reducers %s", bench.ThroughCommand)
 			}
 			debugger.Program = []string{*program}
 		}
-		return survey.Run(cmd.Context(), app.benchOutput(), debugger, facts)
+		return survey.Run(cmd.Context(), outputOf(app), debugger, facts)
 	}
 	return cmd
 }
@@ -81,9 +81,4 @@ func readBenchFacts(path string) (*bench.Facts, error) {
 		return nil, errors.Join(fmt.Errorf("%s is not the truth about a room", path), err)
 	}
 	return facts, nil
-}
-
-// reducerCommandOf returns the shell command that serves the reducer which a program was built with.
-func reducerCommandOf(program []string) string {
-	return fmt.Sprintf("exec %s %s %d>&1", render.Command(program...), serveReducer, answersFD)
 }

@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
@@ -17,16 +19,16 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-func newBench(app *App) *cobra.Command {
+func newBench(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure capture and verdicts on a temporary cluster",
 		Long: `Starts a cluster, records a big room with planted faults, times cold verdicts
 on it, and then loads the cluster with many small rooms. Every verdict is checked
 against what was planted and every record is read back: a miss fails the run.`,
-		Example: `  splitpoint bench
-  splitpoint bench --events 1000000 --rooms 6000 --senders 40 --duration 5s
-  splitpoint bench --busy 1250000`,
+		Example: `  splitpoint-lab bench
+  splitpoint-lab bench --events 1000000 --rooms 6000 --senders 40 --duration 5s
+  splitpoint-lab bench --busy 1250000`,
 		Args: cobra.NoArgs,
 	}
 	suite := bench.Suite{Room: bench.BigRoom{Name: "big"}}
@@ -45,7 +47,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 		setup.Program = program
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
 			debugger := bench.Debugger{Program: program, Source: []string{"--cluster", cluster.Recorders.Cluster}}
-			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
+			return suite.Run(cmd.Context(), outputOf(app), cluster, debugger)
 		})
 	}
 	cmd.AddCommand(newBenchDay(app), newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
@@ -55,7 +57,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 }
 
 // newBenchProgram is the whole program with a benchmark's reducer, under that reducer's name.
-func newBenchProgram(app *App, r reducer.Reducer, benchmark string) *cobra.Command {
+func newBenchProgram(app *cli.App, r reducer.Reducer, benchmark string) *cobra.Command {
 	return &cobra.Command{
 		Use:                r.Name() + " COMMAND...",
 		Short:              "Run any command as a program built with the " + benchmark + "'s reducer",
@@ -66,13 +68,13 @@ func newBenchProgram(app *App, r reducer.Reducer, benchmark string) *cobra.Comma
 				return err
 			}
 			built := *app
-			built.Reducer, built.self = r, self
-			return exitStatus(built.Run(cmd.Context(), args))
+			built.Reducer, built.Self = r, self
+			return cli.Exit(built.Run(cmd.Context(), args))
 		},
 	}
 }
 
-func (app *App) benchOutput() bench.Output {
+func outputOf(app *cli.App) bench.Output {
 	return bench.Output{Figures: app.Stdout, Narration: app.Stderr}
 }
 
@@ -141,7 +143,7 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 }
 
 func withBenchCluster(ctx context.Context, file string, options recorder.Options, run func(*bench.Cluster) error) error {
-	src, err := openSource(ctx, &sourceFlags{cluster: file})
+	src, err := client.Load(file)
 	if err != nil {
 		return err
 	}
@@ -158,19 +160,18 @@ func withBenchCluster(ctx context.Context, file string, options recorder.Options
 	return run(cluster)
 }
 
-func newBenchLoad(app *App) *cobra.Command {
+func newBenchLoad(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load",
 		Short: "Offer many rooms' traffic through real recorders, and read it back",
-		Example: `  splitpoint bench load --rate 1250000 --duration 10m
-  splitpoint bench load --rate 1250000 --scale 0.1 --payloads json --ahead 40s --fault kill
-  splitpoint bench load --cluster cluster.json --rate 1250000 --shards 4 --shard 0`,
+		Example: `  splitpoint-lab bench load --rate 1250000 --duration 10m
+  splitpoint-lab bench load --rate 1250000 --scale 0.1 --payloads json --ahead 40s --fault kill
+  splitpoint-lab bench load --cluster cluster.json --rate 1250000 --shards 4 --shard 0`,
 		Args: cobra.NoArgs,
 	}
 	var trial bench.Trial
 	trial.AddFlags(cmd.Flags())
 	setup := addBenchSetupFlags(cmd)
-	addBundlesFlag(cmd, "bundles are gone, so it has no effect")
 	// The environment's cluster is likely a real one, so it is no default here.
 	file := cmd.Flags().String("cluster", "", "load the running cluster that `FILE` describes, not a temporary one")
 	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention", "node-cores", "fault"} {
@@ -180,7 +181,7 @@ func newBenchLoad(app *App) *cobra.Command {
 		var err error
 		setup.NodeCores, err = trial.Prepare(setup.Nodes)
 		if err != nil {
-			return usageError{err}
+			return cli.UsageError(err)
 		}
 		setup.Program, err = programWith(trial.Reducer())
 		if err != nil {
@@ -188,7 +189,7 @@ func newBenchLoad(app *App) *cobra.Command {
 		}
 		run := func(cluster *bench.Cluster) error {
 			cluster.AsProduct = trial.Reducer() != ""
-			return trial.Run(cmd.Context(), app.benchOutput(), cluster, cluster.Meter(), cluster.Nodes)
+			return trial.Run(cmd.Context(), outputOf(app), cluster, cluster.Meter(), cluster.Nodes)
 		}
 		if *file != "" {
 			return withBenchCluster(cmd.Context(), *file, setup.recorders, run)
@@ -198,12 +199,12 @@ func newBenchLoad(app *App) *cobra.Command {
 	return cmd
 }
 
-func newBenchFailures(app *App) *cobra.Command {
+func newBenchFailures(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "failures",
 		Short:   "Time acknowledgements and repair as a node is killed, paused and emptied",
 		Long:    "Runs on a temporary cluster. Each stage lasts --duration.",
-		Example: "  splitpoint bench failures --rate 1250000 --duration 5s",
+		Example: "  splitpoint-lab bench failures --rate 1250000 --duration 5s",
 		Args:    cobra.NoArgs,
 	}
 	var traffic bench.Traffic
@@ -211,21 +212,21 @@ func newBenchFailures(app *App) *cobra.Command {
 	setup := addBenchSetupFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if traffic.Rate == 0 || setup.Nodes < 3 {
-			return usagef("give a --rate, and at least three nodes")
+			return cli.Usagef("give a --rate, and at least three nodes")
 		}
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
-			return bench.Failures(cmd.Context(), app.benchOutput(), traffic, cluster)
+			return bench.Failures(cmd.Context(), outputOf(app), traffic, cluster)
 		})
 	}
 	return cmd
 }
 
-func newBenchWatch(app *App) *cobra.Command {
+func newBenchWatch(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "watch DIR",
 		Short:   "Print the CPU, memory and disk that the nodes in a folder use",
 		Long:    "For machines that run nodes while others offer the load. DIR holds node-I folders.",
-		Example: "  splitpoint bench watch ./cluster --duration 1m",
+		Example: "  splitpoint-lab bench watch ./cluster --duration 1m",
 		Args:    cobra.ExactArgs(1),
 	}
 	duration := cmd.Flags().Duration("duration", 20*time.Second, "how long to watch")
@@ -238,7 +239,7 @@ func newBenchWatch(app *App) *cobra.Command {
 		if *asJSON {
 			return render.JSON(app.Stdout, watched)
 		}
-		watched.Print(app.benchOutput())
+		watched.Print(outputOf(app))
 		return nil
 	}
 	return cmd

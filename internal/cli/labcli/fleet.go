@@ -1,4 +1,4 @@
-package cli
+package labcli
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
@@ -19,23 +20,23 @@ import (
 
 // benchFleetCall is one run of bench fleet.
 type benchFleetCall struct {
-	app                      *App
+	app                      *cli.App
 	day                      fleet.Options
 	setup                    *benchSetup
 	cluster, program, listen string
 	json                     bool
 }
 
-func newBenchFleet(app *App) *cobra.Command {
+func newBenchFleet(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fleet",
 		Short: "Live through a fleet's day of deploys and sick servers, and answer each page at once",
 		Long: `Rooms are loaded and unloaded on servers that are deployed, paused, cut off and
 killed, while faults of every kind are planted. Each answer, lead and post is held
 to what the replicas really did. A wrong one, or an error, fails the run.`,
-		Example: `  splitpoint bench fleet
-  splitpoint bench fleet --seed 2 --pages 2000 --healthy 2000 --duration 10m --export-missed ./missed
-  splitpoint bench fleet --program ./splitpoint-old --forms hashes,bare --json`,
+		Example: `  splitpoint-lab bench fleet
+  splitpoint-lab bench fleet --seed 2 --pages 2000 --healthy 2000 --duration 10m --export-missed ./missed
+  splitpoint-lab bench fleet --program ./splitpoint-old --forms hashes,bare --json`,
 		Args: cobra.NoArgs,
 	}
 	b, flags := &benchFleetCall{app: app, setup: addBenchSetupFlags(cmd)}, cmd.Flags()
@@ -58,12 +59,12 @@ func (b *benchFleetCall) run(ctx context.Context) (err error) {
 	case b.cluster != "":
 		b.day.NodeDown = 0
 	case b.day.NodeDown > 0 && b.setup.Nodes < 3:
-		return usagef("with under three nodes none can be down: give --node-down 0")
+		return cli.Usagef("with under three nodes none can be down: give --node-down 0")
 	default:
 		b.listen = cmp.Or(b.listen, "127.0.0.1:0")
 	}
 	if err := b.day.Validate(); err != nil {
-		return usageError{err}
+		return cli.UsageError(err)
 	}
 	if err := b.chooseProgram(); err != nil {
 		return err
@@ -101,7 +102,7 @@ func (b *benchFleetCall) chooseProgram() error {
 	}
 	b.day.Program, b.day.BisectFlags = []string{self, "bench", objects.Reducer.Name()}, []string{"--timing"}
 	if b.program != "" {
-		reducerFlags := []string{"--reducer-cmd", reducerCommandOf(b.day.Program)}
+		reducerFlags := []string{"--reducer-cmd", cli.ReducerCommand(b.day.Program)}
 		b.day.Program, b.day.BisectFlags = []string{b.program}, reducerFlags
 		b.setup.create, b.setup.SweeperArgs = initWithProgram, reducerFlags
 	}
