@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/objects"
+	"example.com/splitpoint/internal/lab/sampler"
 	"example.com/splitpoint/internal/lab/typing"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer"
@@ -223,15 +224,30 @@ func newBenchFailures(app *cli.App) *cobra.Command {
 
 func newBenchWatch(app *cli.App) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "watch DIR",
-		Short:   "Print the CPU, memory and disk that the nodes in a folder use",
-		Long:    "For machines that run nodes while others offer the load. DIR holds node-I folders.",
-		Example: "  splitpoint-lab bench watch ./cluster --duration 1m",
-		Args:    cobra.ExactArgs(1),
+		Use:   "watch DIR",
+		Short: "Print the CPU, memory and disk that the nodes in a folder use",
+		Long: `For machines that run nodes while others offer the load. DIR holds node-I folders.
+
+With --timeline it runs until it is stopped, on any machine. Each second it adds a
+line on the machine's CPU, network and disks. Every five it adds one on each node
+and sweeper, with its metrics and, for a node, its CPU by kind of work.`,
+		Example: `  splitpoint-lab bench watch ./cluster --duration 1m
+  splitpoint-lab bench watch ./cluster --timeline timeline.jsonl`,
+		Args: cobra.ExactArgs(1),
 	}
 	duration := cmd.Flags().Duration("duration", 20*time.Second, "how long to watch")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	timeline := cmd.Flags().String("timeline", "", "add samples to `FILE`, as lines of JSON, until stopped")
+	cmd.MarkFlagsMutuallyExclusive("timeline", "duration")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *timeline != "" {
+			file, err := os.OpenFile(*timeline, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			return sampler.Sampler{Dir: args[0], Every: time.Second, Window: 5 * time.Second}.Run(cmd.Context(), file)
+		}
 		watched, err := bench.Watch(cmd.Context(), bench.Meter{Dir: args[0]}, *duration)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/internal/lab/sampler"
 )
 
 // Figures are a day's results.
@@ -166,7 +167,7 @@ func (f *Figures) longestAck() float64 {
 func (p *Phase) kinds() map[string]float64 {
 	cores := map[string]float64{}
 	for label, some := range p.Work {
-		cores[kindOf(label)] += some
+		cores[sampler.KindOf(label)] += some
 	}
 	return cores
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/internal/lab/sampler"
 )
 
 // Print writes the figures as text: the answers, the phases, and last a summary that fits one screen.
@@ -114,7 +115,7 @@ func (f *Figures) printWork(w io.Writer) {
 	for _, kind := range largestFirst(f.Work) {
 		f.printRow(w, "  "+render.Line(kind), func(p *Phase) string { return fmt.Sprintf("%.2f", p.kinds()[kind]) })
 		for _, label := range largestFirst(labels) {
-			if kindOf(label) == kind && label != kind && labels[label] >= f.nodeCores()/100 {
+			if sampler.KindOf(label) == kind && label != kind && labels[label] >= f.nodeCores()/100 {
 				f.printRow(w, "      "+render.Line(label), func(p *Phase) string { return fmt.Sprintf("%.2f", p.Work[label]) })
 			}
 		}

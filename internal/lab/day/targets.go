@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/internal/lab/sampler"
 )
 
 func (f *Figures) atMost(name string, value, goal float64, unit string) {
@@ -115,8 +116,8 @@ func (f *Figures) addCostTargets() {
 	f.atMost("largest node", f.worst(func(p *Phase) float64 { return float64(p.NodeMemory) })/1e9, 2, "GB")
 	first := f.Phases[0]
 	work, all := first.kinds(), sum(first.Nodes)
-	if work[openingWork] > 0 {
-		cores := (work[openingWork] + work[framesWork]) * all / (all - work[runtimeWork])
+	if work[sampler.OpeningWork] > 0 {
+		cores := (work[sampler.OpeningWork] + work[sampler.FramesWork]) * all / (all - work[sampler.RuntimeWork])
 		f.measured("an opening and a close", 1e3*ratio(cores*first.Seconds, float64(first.Fleet.Openings)), 0.4, "ms")
 	}
 	goal := map[string]float64{smallPayloads: 0.7, jsonPayloads: 4}[f.Options.Payloads]
@@ -126,7 +127,7 @@ func (f *Figures) addCostTargets() {
 	}
 	f.measured(sweeper, f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper })), goal, "µs")
 	f.measured("  less its reducer", f.perRecord(f.mean(func(p *Phase) float64 { return p.Sweeper - p.Reducer })), goal, "µs")
-	f.measured("nodes' work for it", 100*ratio(f.Work[sweeperWork], f.nodeCores()), 5, "%")
+	f.measured("nodes' work for it", 100*ratio(f.Work[sampler.SweeperWork], f.nodeCores()), 5, "%")
 	f.measured("a record in a pack", f.Bytes.InPacks, 80, "B")
 	f.measured("index, of the blocks", 100*f.Bytes.IndexShare, 10, "%")
 }
