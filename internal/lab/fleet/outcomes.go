@@ -7,6 +7,7 @@ import (
 
 // Outcome is one graded question or finding, for a caller that has figures of its own.
 type Outcome struct {
+	Room  string
 	Form  string // of a page; otherwise empty
 	Young bool   // the page is about a skip whose parent may yet come, so its answer has to wait
 	// AwaitedParent is for a skip of any age whose answer did wait. Its records may not prove that it is 10 s old.
@@ -22,6 +23,7 @@ type Outcome struct {
 	Took        time.Duration
 	ToFirstWord time.Duration            // until a split was printed, though the question went on
 	Spent       map[string]time.Duration // Took, by what --timing says that it went on
+	Timing      []string                 // all that it says
 }
 
 // Listing is how long a fault took to show in `splits`, or had not shown when the sweepers were judged.
@@ -40,6 +42,7 @@ func (f *Fleet) Results() (*Figures, []Outcome) {
 	var outcomes []Outcome
 	for _, a := range d.onCall.answers {
 		o := Outcome{
+			Room: a.Room, Timing: a.Timing,
 			Healthy: a.Topic == healthyLive || a.Topic == healthyClosed, Live: a.Topic == healthyLive, Touched: a.Rooms == touchedRooms,
 			Grade: a.Grade, HasLead: a.hasLead, Asked: a.From, Took: a.took(), ToFirstWord: a.toFirstWord(), Spent: a.spent(),
 			AwaitedParent: a.AwaitedParent, AwaitedLoad: a.waitedFor("a replica that may be loading"),
