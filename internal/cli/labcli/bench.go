@@ -51,7 +51,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 			return suite.Run(cmd.Context(), outputOf(app), cluster, debugger)
 		})
 	}
-	cmd.AddCommand(newBenchDay(app), newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
+	cmd.AddCommand(newBenchDay(app), newBenchShard(app), newBenchFleet(app), newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app),
 		newBenchAged(app), newBenchFailures(app), newBenchWatch(app), newBenchProgram(app, objects.Reducer, "fleet"), newBenchProgram(app, bench.Kanban, "week"),
 		newBenchProgram(app, bench.Documents, "big room"), newBenchProgram(app, typing.Reducer, "typed load"))
 	return cmd

@@ -51,10 +51,28 @@ type Options struct {
 
 // AddFlags sets the defaults, which are the whole day, and lets flags change them.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	o.addTrafficFlags(flags)
+	flags.Float64Var(&o.Packed, "packed", 0.9, "the share of the records that is packed beforehand; 0 sends all through real recorders")
+	fleet.AddRegistryFlag(flags, &o.Registry, true) // as docs/registry.md advises for a fleet of this size
+	flags.BoolVar(&o.NodeDown, "node-down", true, "kill a node half way, and start it again after a quarter of the day")
+	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")
+	flags.IntVar(&o.NodeCores, "node-cores", -1, "pin each node to so many cores; 0 pins nothing, and -1 takes an eighth of the cores, up to 4")
+	flags.StringVar(&o.ProfilesTo, "profiles", "", "keep each quarter's CPU profiles of the nodes, the sweeper and the senders in `DIR`")
+}
+
+// AddShardFlags is AddFlags for a shard.
+func (o *ShardOptions) AddShardFlags(flags *pflag.FlagSet) {
+	o.addTrafficFlags(flags)
+	o.Surge = 1
+	flags.IntVar(&o.Shard, "shard", 0, "which share of the day this process runs, from 0")
+	flags.IntVar(&o.Shards, "shards", 1, "how many processes share the day")
+	flags.DurationVar(&o.KeptFor, "kept-for", 0, "with a short retention, want back only the records of so long before the day's end")
+}
+
+func (o *Options) addTrafficFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of all that is generated")
 	flags.Float64Var(&o.Scale, "scale", 1, "multiply --rate, --loads, --checks, --rooms, --servers and --storm by this")
 	flags.StringVar(&o.Payloads, "payloads", smallPayloads, "what rooms hold: small (32 values of 70 bytes) or json (12 of 0.2 to 5 KB)")
-	flags.Float64Var(&o.Packed, "packed", 0.9, "the share of the records that is packed beforehand; 0 sends all through real recorders")
 	flags.Float64Var(&o.Rate, "rate", 1_250_000, "records a second")
 	flags.Float64Var(&o.Loads, "loads", 100, "rooms that load each second, while as many unload")
 	flags.Float64Var(&o.Checks, "checks", 1000, "checks and snapshots a second, besides those of closes")
@@ -64,15 +82,10 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Sick, "sick", 0.01, "the share of the servers that is sick; unless it is 0, one always is")
 	flags.Float64Var(&o.Pages, "pages", 1, "pages a second, and as many questions about healthy rooms")
 	fleet.AddFormsFlag(flags, &o.Forms)
-	fleet.AddRegistryFlag(flags, &o.Registry, true) // as docs/registry.md advises for a fleet of this size
 	flags.DurationVar(&o.Deploy, "deploy", 10*time.Minute, "how long it takes to deploy all servers; 0 for never")
-	flags.BoolVar(&o.NodeDown, "node-down", true, "kill a node half way, and start it again after a quarter of the day")
-	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")
 	flags.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "how long the rooms run before the day begins")
 	flags.DurationVar(&o.Duration, "duration", 80*time.Second, "how long the day lasts")
 	flags.DurationVar(&o.Patience, "patience", 30*time.Second, "how long a question may take, and each wait after the day; reading back gets four times that")
-	flags.IntVar(&o.NodeCores, "node-cores", -1, "pin each node to so many cores; 0 pins nothing, and -1 takes an eighth of the cores, up to 4")
-	flags.StringVar(&o.ProfilesTo, "profiles", "", "keep each quarter's CPU profiles of the nodes, the sweeper and the senders in `DIR`")
 	flags.StringVar(&o.ExportMissedTo, "export-missed", "", "keep the question, answer, truth and export of every miss in `DIR`")
 }
 

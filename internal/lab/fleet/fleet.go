@@ -140,7 +140,7 @@ func (f *Fleet) Start(at time.Time) *bench.Acks {
 		d.trouble(allowed, troubled)
 	})
 	f.running.Go(func() {
-		for wait.For(listing, listEvery) == nil {
+		for d.Shard == 0 && wait.For(listing, listEvery) == nil { // the listings of dozens of shards would be a load of their own
 			_, _ = d.list() // a failure shows in how late the splits are listed
 		}
 	})
@@ -241,7 +241,12 @@ func (f *Fleet) Stop(ctx context.Context) error {
 }
 
 // ReadBack holds every log to what it was given. Stop must have succeeded.
-func (f *Fleet) ReadBack(ctx context.Context) bench.ReadBack { return f.day.readBack(ctx) }
+func (f *Fleet) ReadBack(ctx context.Context) bench.ReadBack { return f.day.readBack(ctx, time.Time{}) }
+
+// ReadBackFrom lets the records be gone that were given before some time, as expiry has it.
+func (f *Fleet) ReadBackFrom(ctx context.Context, from time.Time) bench.ReadBack {
+	return f.day.readBack(ctx, from)
+}
 
 // Close ends the questions and the recorders at once, and leaves their logs open.
 func (f *Fleet) Close() {

@@ -28,6 +28,7 @@ type Outcome struct {
 
 // Listing is how long a fault took to show in `splits`, or had not shown when the sweepers were judged.
 type Listing struct {
+	Planted time.Time
 	Took    time.Duration
 	Absent  bool
 	InStorm bool
@@ -64,7 +65,7 @@ func (f *Fleet) Listings() (all []Listing) {
 			meanwhile.To = first.(time.Time)
 		}
 		if !t.touched(meanwhile) && !t.Fault.wasOnlyLate(meanwhile.To) {
-			all = append(all, Listing{Took: meanwhile.To.Sub(meanwhile.From), Absent: !found, InStorm: t.Fault.InStorm})
+			all = append(all, Listing{Planted: meanwhile.From, Took: meanwhile.To.Sub(meanwhile.From), Absent: !found, InStorm: t.Fault.InStorm})
 		}
 	})
 	return all

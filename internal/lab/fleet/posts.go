@@ -108,7 +108,7 @@ func (l *listing) whyAbsent(t *truth) error {
 
 // list runs `splits`, and notes the rooms that it has for the first time.
 func (d *day) list() (*listing, error) {
-	stdout, _, failure := d.onCall.run("splits", "--json") // it exits with 3 if no sweeper is at work
+	stdout, _, failure := d.onCall.run("splits", "--json", "--prefix", d.prefix) // it exits with 3 if no sweeper is at work
 	l, now := new(listing), time.Now()
 	if err := json.Unmarshal(stdout, l); err != nil {
 		return nil, errors.Join(failure, err)
@@ -166,8 +166,12 @@ func (d *day) allTold(l *listing, posts *Posts) bool {
 	for _, split := range l.Splits {
 		listed[roomOf(split)] = true
 	}
-	for _, p := range posts.all() {
-		posted[roomOf(p.body)] = true
+	if posts == nil { // they go to another process
+		posted = listed
+	} else {
+		for _, p := range posts.all() {
+			posted[roomOf(p.body)] = true
+		}
 	}
 	all := true
 	d.eachFault(func(t *truth) { all = all && listed[t.Room] && posted[t.Room] })

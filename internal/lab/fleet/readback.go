@@ -14,8 +14,8 @@ import (
 )
 
 // readBack reads all the rooms, which checks their hash chains, and holds each log's records
-// to what it was given. No room may take a step, and the servers must have saved all.
-func (d *day) readBack(ctx context.Context) bench.ReadBack {
+// to what it was given from some time on. No room may take a step, and the servers must have saved all.
+func (d *day) readBack(ctx context.Context, from time.Time) bench.ReadBack {
 	var truths []*truth
 	for _, known := range d.truths.Range {
 		truths = append(truths, known.(sharedTruth).truth)
@@ -26,8 +26,35 @@ func (d *day) readBack(ctx context.Context) bench.ReadBack {
 		if err != nil {
 			return bench.ReadBack{}, fmt.Errorf("room %s: %w", t.Room, err)
 		}
-		return t.compare(logs), nil
+		return t.compare(logs, from), nil
 	})
+}
+
+// age says that a run had been given so many records before some time.
+type age struct {
+	at      time.Time
+	records uint64
+}
+
+// noteAge comes before each record.
+func (r *run) noteAge(now time.Time) {
+	const every = 10 * time.Second
+	if len(r.ages) == 0 || now.Sub(r.ages[len(r.ages)-1].at) >= every {
+		r.ages = append(r.ages, age{now, r.records})
+	}
+}
+
+// mayBeGone counts the first records, of which none is known to be younger than some time.
+func (r *run) mayBeGone(from time.Time) uint64 {
+	if from.IsZero() {
+		return 0
+	}
+	for _, a := range r.ages {
+		if !a.at.Before(from) {
+			return a.records
+		}
+	}
+	return r.records
 }
 
 // digest stands for a record. It is short, since one is kept of each.
@@ -54,7 +81,7 @@ func recordDigest(r *history.Record) digest {
 	return stateDigest(r.Kind, r.Extra.State)
 }
 
-// readRoom reads each of a room's logs but for its gaps, one of which follows each run whose spool was lost.
+// readRoom reads each of a room's logs but for what has expired, and for its gaps, one of which follows each run whose spool was lost.
 func readRoom(ctx context.Context, src source.Source, room string) (map[string][]digest, error) {
 	head, err := src.Head(ctx, room)
 	if errors.Is(err, source.ErrNoRoom) {
@@ -64,7 +91,7 @@ func readRoom(ctx context.Context, src source.Source, room string) (map[string][
 	}
 	unread, digests := map[string]history.Positions{}, map[string][]digest{}
 	for _, log := range head.Logs {
-		held := history.Between(1, log.End)
+		held := history.Between(log.Expired+1, log.End)
 		for _, m := range log.Missing {
 			if m.Reason == source.Gap {
 				held = held.Without(history.Between(m.From, m.To))
@@ -108,7 +135,7 @@ func readAll(ctx context.Context, src source.Source, room string, unread map[str
 
 // compare holds each log to the very records that its runs were given. A server
 // whose spool is lost may have taken along those that weren't acknowledged.
-func (t *truth) compare(logs map[string][]digest) (result bench.ReadBack) {
+func (t *truth) compare(logs map[string][]digest, from time.Time) (result bench.ReadBack) {
 	now := time.Now()
 	given, owed := map[string][]digest{}, map[string][]digest{}
 	for _, r := range t.Runs {
@@ -116,6 +143,7 @@ func (t *truth) compare(logs map[string][]digest) (result bench.ReadBack) {
 		if r.records > 0 && r.held(period{now, now}) {
 			saved = saved[:min(r.saved(), r.records)]
 		}
+		saved = saved[min(r.mayBeGone(from), uint64(len(saved))):]
 		given[r.Replica], owed[r.Replica] = append(given[r.Replica], r.digests...), append(owed[r.Replica], saved...)
 	}
 	for replica := range given {

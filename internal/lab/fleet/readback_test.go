@@ -30,12 +30,12 @@ func TestALogMayLackOnlyWhatALostSpoolHadNotSaved(t *testing.T) {
 		"a short log has a strange one":      {[]digest{1, 2, 3, 4, 9, 5, 7}, false},
 		"one came twice":                     {[]digest{1, 2, 3, 4, 4, 5, 7}, false},
 	} {
-		figures := Figures{ReadBack: room.compare(map[string][]digest{"a": c.log})}
+		figures := Figures{ReadBack: room.compare(map[string][]digest{"a": c.log}, time.Time{})}
 		if err := figures.Err(); (err == nil) != c.sound {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	Equal(t, "faults with no log", room.compare(nil).Faults, 1)
+	Equal(t, "faults with no log", room.compare(nil, time.Time{}).Faults, 1)
 }
 
 func TestALogOfTheRightLengthMustHaveTheRightContents(t *testing.T) {
@@ -44,11 +44,25 @@ func TestALogOfTheRightLengthMustHaveTheRightContents(t *testing.T) {
 	faults := func(change func(*history.Record)) int {
 		read := history.Record{Kind: history.Event, ID: id, Payload: []byte("{}"), Changes: []history.Change{a, b}}
 		change(&read)
-		return room.compare(map[string][]digest{"x": {recordDigest(&read)}}).Faults
+		return room.compare(map[string][]digest{"x": {recordDigest(&read)}}, time.Time{}).Faults
 	}
 	Equal(t, "faults as given", faults(func(*history.Record) {}), 0)
 	Equal(t, "with another event", faults(func(r *history.Record) { r.ID.Seq++ }), 1)
 	Equal(t, "with another payload", faults(func(r *history.Record) { r.Payload = []byte("[]") }), 1)
 	Equal(t, "with another value before", faults(func(r *history.Record) { r.Changes[1].Before = nil }), 1)
 	Equal(t, "with another value after", faults(func(r *history.Record) { r.Changes[0].After = []byte("3") }), 1)
+}
+
+func TestOnlyRecordsFromBeforeTheRetentionMayBeGone(t *testing.T) {
+	start, r := time.Now().Add(-time.Hour), &run{Replica: "a", Chart: new(chart)}
+	for minute := range 4 {
+		r.noteAge(start.Add(time.Duration(minute) * time.Minute))
+		r.records, r.digests = r.records+1, append(r.digests, digest(minute))
+	}
+	faults := func(log ...digest) int {
+		return (&truth{Runs: []*run{r}}).compare(map[string][]digest{"a": log}, start.Add(90*time.Second)).Faults
+	}
+	Equal(t, "faults with all", faults(0, 1, 2, 3), 0)
+	Equal(t, "without the old ones", faults(2, 3), 0)
+	Equal(t, "without a young one", faults(3), 1)
 }

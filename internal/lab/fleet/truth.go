@@ -42,6 +42,7 @@ type run struct {
 
 	records uint64        // that its log was given
 	digests []digest      // theirs, in order
+	ages    []age         // a few seconds apart
 	saved   func() uint64 // counts those that are acknowledged, once it has a log
 }
 
