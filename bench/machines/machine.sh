@@ -106,7 +106,7 @@ fill() {
 	echo "swept after $SECONDS s"
 }
 
-# ask_big_room UNTIL leaves a miss in the exit code, but asks on.
+# ask_big_room leaves a miss in the exit code, but asks on.
 ask_big_room() {
 	local quarter code=0
 	for quarter in 0 1 2 3; do
@@ -119,12 +119,20 @@ ask_big_room() {
 	return $code
 }
 
+# time_idle_questions asks about a room that isn't there, for the least that a question can take.
+time_idle_questions() {
+	for _ in {1..20}; do
+		"$splitpoint" bisect no-such-room --timing --cluster "$dir/cluster/reader.json" || true
+	done &>"$results/idle.txt"
+}
+
 # A miss fails the run, but only after the room has been read back.
 offer_desk() {
 	local end=$((day + plan[duration])) failure=
 	note calm "$day"
 	note storm $((day + plan[duration] / 4))
 	note end "$end"
+	time_idle_questions
 	((plan[events] == 0)) || ask_big_room || failure+="Questions were missed. "
 	sleep_until "$end"
 	# Nothing may expire while it is read back.
@@ -186,6 +194,7 @@ await() {
 case $step/$role in
 start/*)
 	echo "{\"Index\": $index, \"Role\": \"$role\", \"Of\": ${#roles[@]}}" >"$results/machine.json"
+	lscpu | grep -E 'Model name|MHz|^CPU.s' >"$results/cpu.txt"
 	[[ $role == sender ]] || background "$role" "run_$role"
 	background sampler "$splitpoint" bench watch "$work" --timeline "$results/timeline.jsonl"
 	;;

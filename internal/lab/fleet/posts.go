@@ -108,7 +108,11 @@ func (l *listing) whyAbsent(t *truth) error {
 
 // list runs `splits`, and notes the rooms that it has for the first time.
 func (d *day) list() (*listing, error) {
-	stdout, _, failure := d.onCall.run("splits", "--json", "--prefix", d.prefix) // it exits with 3 if no sweeper is at work
+	args := []string{"splits", "--json"}
+	if d.Shards > 1 {
+		args = append(args, "--prefix", d.prefix)
+	}
+	stdout, _, failure := d.onCall.run(args...) // it exits with 3 if no sweeper is at work
 	l, now := new(listing), time.Now()
 	if err := json.Unmarshal(stdout, l); err != nil {
 		return nil, errors.Join(failure, err)
