@@ -1,82 +1,141 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
-	"example.com/splitpoint/internal/lab/bench"
-	"example.com/splitpoint/internal/lab/fleet"
+	"example.com/splitpoint/internal/lab/day"
+	"example.com/splitpoint/internal/lab/sampler"
 )
 
 // results are the files of all machines.
 type results struct {
-	machines []*machine
-	loads    []*bench.Result
-	fleets   []*fleet.Figures
-	halves   [2][]*bench.Watched
-	listings []*listing
-	bigRoom  string // what its questions and its read-back printed
+	machines []*machine // by index
+	shards   day.Shards
+	events   []day.Span // each begins a phase, and has no end
+	notes    string     // what other commands printed, such as those about the big room
 	failures []error
 }
 
 type machine struct {
 	Index, Of int
 	Role      string
+
+	shard    *day.Shard // of a sender
+	timeline []sampler.Sample
 }
 
-// listing is what `splits --json` prints.
-type listing struct{ Splits []struct{ Room string } }
+func (m *machine) String() string { return fmt.Sprint(m.Role, " ", m.Index) }
 
 func gather(folder fs.FS) (*results, error) {
 	r := new(results)
-	return r, fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err == nil && path.Base(name) == "machine.json" {
+			err = r.take(folder, path.Dir(name))
+		}
+		return err
+	})
+	slices.SortFunc(r.machines, func(a, b *machine) int { return cmp.Compare(a.Index, b.Index) })
+	return r, err
+}
+
+// take adds the results of one machine.
+func (r *results) take(folder fs.FS, dir string) error {
+	m := new(machine)
+	var failed error
+	with := func(name string, parse func(text []byte) error) {
+		text, err := readFile(folder, path.Join(dir, name))
+		if err == nil && len(text) > 0 { // a command that has failed or still runs leaves none
+			err = parse(text)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failed = errors.Join(failed, fmt.Errorf("%s: %w", path.Join(dir, name), err))
+		}
+	}
+	with("machine.json", func(text []byte) error { return json.Unmarshal(text, m) })
+	with("shard.json", func(text []byte) error { return json.Unmarshal(text, &m.shard) })
+	with("timeline.jsonl", func(text []byte) (err error) {
+		m.timeline, err = sampler.Read(bytes.NewReader(text))
+		return err
+	})
+	with("events.txt", r.addEvents)
+	for _, name := range []string{"whole.txt", "verdicts.txt", "verify.txt"} {
+		with(name, func(text []byte) error { r.notes += string(text); return nil })
+	}
+	r.machines, r.failures = append(r.machines, m), append(r.failures, failureIn(folder, dir))
+	if m.shard != nil {
+		r.shards, r.failures = append(r.shards, m.shard), append(r.failures, m.shard.Err())
+	}
+	return failed
+}
+
+// readFile takes NAME.gz if there is no NAME.
+func readFile(folder fs.FS, name string) ([]byte, error) {
+	text, err := fs.ReadFile(folder, name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return text, err
+	}
+	if text, err = fs.ReadFile(folder, name+".gz"); err != nil {
+		return nil, err
+	}
+	plain, err := gzip.NewReader(bytes.NewReader(text))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(plain)
+}
+
+// addEvents reads lines such as "1799557200.25 node down": the Unix time at which a phase begins, and its name.
+func (r *results) addEvents(text []byte) error {
+	for line := range strings.Lines(string(text)) {
+		at, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		seconds, err := strconv.ParseFloat(at, 64)
 		if err != nil {
 			return err
 		}
-		return r.take(folder, name)
-	})
-}
-
-func (r *results) take(folder fs.FS, name string) error {
-	switch path.Base(name) {
-	case "machine.json":
-		r.failures = append(r.failures, failureIn(folder, path.Dir(name)))
-		return appendFile(&r.machines, folder, name)
-	case "load.json":
-		return appendFile(&r.loads, folder, name)
-	case "fleet.json":
-		return appendFile(&r.fleets, folder, name)
-	case "first-half.json":
-		return appendFile(&r.halves[0], folder, name)
-	case "second-half.json":
-		return appendFile(&r.halves[1], folder, name)
-	case "splits.json":
-		return appendFile(&r.listings, folder, name)
-	case "verdicts.txt", "verify.txt":
-		text, err := fs.ReadFile(folder, name)
-		r.bigRoom += string(text)
-		return err
-	default:
-		return nil
+		r.events = append(r.events, day.Span{Name: name, From: time.UnixMilli(int64(seconds * 1e3))})
 	}
-}
-
-// appendFile passes over an empty file, which a command leaves that has failed or still runs.
-func appendFile[T any](list *[]*T, folder fs.FS, name string) error {
-	text, err := fs.ReadFile(folder, name)
-	if err != nil || len(text) == 0 {
-		return err
-	}
-	value := new(T)
-	if err := json.Unmarshal(text, value); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	*list = append(*list, value)
 	return nil
+}
+
+// traffic is the day proper, after its warm-up.
+func (r *results) traffic() day.Span {
+	o := r.shards[0].Options
+	return day.Span{Name: "the day", From: o.Begin.Add(o.WarmUp), To: o.Begin.Add(o.WarmUp + o.Duration)}
+}
+
+// phases cuts the day at the storm and at each event. An event from before the day names its first phase.
+func (r *results) phases() (spans []day.Span) {
+	all := r.traffic()
+	storm := all.From.Add(all.To.Sub(all.From) / 4)
+	events := slices.SortedStableFunc(slices.Values(r.events), func(a, b day.Span) int { return a.From.Compare(b.From) })
+	if !slices.ContainsFunc(events, func(e day.Span) bool { return all.Has(e.From) && (e.Name == "storm" || e.From.Before(storm)) }) {
+		at, _ := slices.BinarySearchFunc(events, storm, func(e day.Span, t time.Time) int { return e.From.Compare(t) })
+		events = slices.Insert(events, at, day.Span{Name: "storm", From: storm})
+	}
+	spans = []day.Span{{Name: "calm", From: all.From, To: all.To}}
+	for _, e := range events {
+		switch last := &spans[len(spans)-1]; {
+		case e.Name == last.Name || !e.From.Before(all.To):
+		case e.From.Sub(last.From) < time.Second:
+			last.Name = e.Name
+		default:
+			last.To = e.From
+			spans = append(spans, day.Span{Name: e.Name, From: e.From, To: all.To})
+		}
+	}
+	return spans
 }
 
 // failureIn returns nil only if a machine has come to the end of its part.
@@ -93,32 +152,16 @@ func failureIn(folder fs.FS, dir string) error {
 	return errors.Join(fmt.Errorf("%s: %.300s", dir, lines[len(lines)-1]), err)
 }
 
-// lateLoad fails if a machine was measured before all the traffic flowed, which would understate a record's cost.
-func (r *results) lateLoad() error {
-	for _, load := range r.loads {
-		for _, watched := range r.halves[0] {
-			if late := load.Began.Sub(watched.Began); late > 0 {
-				return fmt.Errorf("a shard's traffic began %.0f s after the measuring: give a longer warm_up", late.Seconds())
-			}
-		}
-	}
-	return nil
-}
-
 func (r *results) err() error {
-	if len(r.machines) == 0 {
-		return errors.New("no machine's results are there")
+	failed := errors.Join(r.failures...)
+	if len(r.shards) == 0 {
+		return errors.Join(failed, errors.New("no sender's results are there"))
 	}
-	failed := errors.Join(errors.Join(r.failures...), r.lateLoad())
 	if planned := r.machines[0].Of; len(r.machines) != planned {
 		failed = errors.Join(failed, fmt.Errorf("these are the results of %d machines, and the plan has %d", len(r.machines), planned))
 	}
-	for _, l := range r.listings {
-		for _, split := range l.Splits {
-			if !strings.HasPrefix(split.Room, fleet.RoomPrefix) {
-				return errors.Join(failed, fmt.Errorf("the sweepers list a split in the healthy room %q", split.Room))
-			}
-		}
+	if planned := r.shards[0].Options.Shards; len(r.shards) != planned {
+		failed = errors.Join(failed, fmt.Errorf("these are the results of %d shards, and the day has %d", len(r.shards), planned))
 	}
 	return failed
 }

@@ -130,11 +130,11 @@ func (r *run) addWaits(p *Phase) {
 		packed := r.packedAcks.Between(p.from, p.to)
 		p.PackedAcks, p.Saved = timesOf(packed.Waits), p.Saved+float64(packed.Saved)/p.Seconds
 	}
-	asked := r.figures.outcomes.where(func(o fleet.Outcome) bool {
-		at := o.Asked.Sub(r.began)
-		return at >= p.from && at < p.to
-	})
-	prompt := asked.pages().where(func(o fleet.Outcome) bool { return !o.AwaitedParent })
+	p.addTimes(r.figures.outcomes.during(Span{From: r.began.Add(p.from), To: r.began.Add(p.to)}))
+}
+
+func (p *Phase) addTimes(asked outcomes) {
+	prompt := asked.promptPages()
 	p.Pages, p.PromptPages, p.PageSteps = asked.pages().times(), prompt.times(), prompt.steps()
 	p.AgreeSteps = asked.where(func(o fleet.Outcome) bool { return o.Live && !o.Touched }).steps()
 }

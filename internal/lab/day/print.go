@@ -157,13 +157,7 @@ func (f *Figures) printSummary(w io.Writer) {
 		verdict = "held"
 	}
 	fmt.Fprintf(w, "\nThe day at scale %g, %s payloads, seed %d: %s\n", o.Scale, o.Payloads, o.Seed, verdict)
-	for _, t := range f.Targets {
-		missed := ""
-		if !t.Met {
-			missed = ", MISSED"
-		}
-		fmt.Fprintf(w, " %s\t%s\tgoal %g%s\n", t.Name, strings.TrimSpace(number(t.Value)+" "+t.Unit), t.Goal, missed)
-	}
+	f.printTargets(w)
 	f.printCapture(w)
 	f.printCosts(w)
 	listed, absent := f.listed()
@@ -173,6 +167,16 @@ func (f *Figures) printSummary(w io.Writer) {
 		listed.Count-absent, listed.Count, f.worst(func(p *Phase) float64 { return p.SweeperLag }), young.Count, young.Max/1e3, loads.Count, loads.Max/1e3)
 	if len(f.Limits) > 0 {
 		fmt.Fprintf(w, "NOT ONLY THE CLUSTER WAS THE LIMIT: %s\n", strings.Join(f.Limits, "; "))
+	}
+}
+
+func (f *Figures) printTargets(w io.Writer) {
+	for _, t := range f.Targets {
+		missed := ""
+		if !t.Met {
+			missed = ", MISSED"
+		}
+		fmt.Fprintf(w, " %s\t%s\tgoal %g%s\n", t.Name, strings.TrimSpace(number(t.Value)+" "+t.Unit), t.Goal, missed)
 	}
 }
 

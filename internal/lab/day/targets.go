@@ -82,7 +82,7 @@ func (f *Figures) addAnswerTargets() {
 	}
 	waited := all.where(func(o fleet.Outcome) bool { return o.AwaitedParent && !o.Touched })
 	f.measured("a skip's first word, p99", waited.timesBy(func(o fleet.Outcome) time.Duration { return o.ToFirstWord }).P99, 500, "ms")
-	healthy := all.where(func(o fleet.Outcome) bool { return o.Healthy && !o.Touched })
+	healthy := all.healthy()
 	f.share("healthy: agree", healthy.graded(fleet.Right), healthy, 99)
 	f.measured("agree p99", healthy.graded(fleet.Right).times().P99, 500, "ms")
 	listed, _ := f.listed()
