@@ -73,7 +73,9 @@ func (r *results) take(folder fs.FS, dir string) error {
 	for _, name := range []string{"whole.txt", "verdicts.txt", "verify.txt"} {
 		with(name, func(text []byte) error { r.notes += string(text); return nil })
 	}
-	r.machines, r.failures = append(r.machines, m), append(r.failures, failureIn(folder, dir))
+	if r.machines = append(r.machines, m); m.Role == "sender" || m.Role == "desk" { // the others have no part that ends
+		r.failures = append(r.failures, failureIn(folder, dir))
+	}
 	if m.shard != nil {
 		r.shards, r.failures = append(r.shards, m.shard), append(r.failures, m.shard.Err())
 	}
