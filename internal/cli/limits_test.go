@@ -30,6 +30,8 @@ func roomOf(text string) *memory.Source {
 	return room
 }
 
+// Limit: An answer doesn't cover lines that their writer hasn't flushed. `agree` then says "no split in the records read", and
+// lists that replica as behind. It is `unflushed` if its writer has never flushed. What to do: flush after each line.
 func TestAnAgreementEndsWhereAWritersBufferBegins(t *testing.T) {
 	var twins []string
 	for _, buffered := range []string{"", strings.Replace(asB.Replace(likes(5, 5)), `"count":5`, `"count":99`, 1)} {
@@ -58,6 +60,8 @@ func TestAnAgreementEndsWhereAWritersBufferBegins(t *testing.T) {
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
 
+// Limit: A line too broken to name its room makes `record` exit 2. A closed log that no later line names stays closed. What to do:
+// watch `record`'s errors.
 func TestABrokenLineThatNamesNoLogFailsRecordAndLeavesClosedLogsAsTheyEnded(t *testing.T) {
 	var twins []string
 	for _, room := range []string{`"r"`, `"other"`} {
@@ -75,6 +79,12 @@ func TestABrokenLineThatNamesNoLogFailsRecordAndLeavesClosedLogsAsTheyEnded(t *t
 }
 
 // Either b holds a's number, or another decimal that a printer gives for the same double. Only the product's own hash can tell.
+//
+// Limit: Decimals that printers give for one double, such as `0.1` and `0.10000000000000001`, are one number. So are all of up to
+// 17 digits that round to one double, if either was recorded by v0.5 or earlier. A room that holds such a number, and runs of both
+// kinds, is compared as if that release had recorded it all. It is refused as `earlier` where that takes a state's `hash`, or a
+// replay alone, and sweepers name no split in it. A replay that misses only the last digits of a long decimal convicts no replica
+// by itself. What to do: use strings, or `own_hash`.
 func TestDecimalsThatArePrintedForOneDoubleAreOneNumber(t *testing.T) {
 	const total, other = "0.1", "0.10000000000000001"
 	own := func(total string) string { return fmt.Sprintf(`,"own_hash":%q`, total) }
@@ -89,6 +99,8 @@ func TestDecimalsThatArePrintedForOneDoubleAreOneNumber(t *testing.T) {
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
 
+// Limit: A double whose last digit is printed wrongly, as by RapidJSON 1.1.0, is taken for an exact decimal. It differs from
+// another printer's form of that double. What to do: use one printer on all replicas and in the reducer, or print with `%.17g`.
 func TestADecimalThatNoPrinterGivesStaysExact(t *testing.T) {
 	set := func(replica, total string) string {
 		return fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"id":"u:1","payload":{"op":"set","key":"k","ts":1,"value":12345678901234.567},`+

@@ -12,7 +12,23 @@ package cluster
 //   - Nobody talks to a node that doesn't know the cluster's level.
 //   - Clients may know only a lower level. A node serves them from [OldestLevel] on, at any level of the map.
 //
-// docs/formats.md says what each level has.
+// Level 0 is that of release v0.3, and each later release has added one:
+//
+//   - Level 1. Every writer is held to two zones. Nodes merge cold history, keep incidents and their feeds, take bundles and bulk
+//     reads, and tell a room's size. A credential may have a prefix or an expiry. Recorders give their names. Readers and votes
+//     count zones. The map may have `seal_after_ns`, `keep_cases_ns`, `heal_after_ns`, `bundles`, `unspread`, `lost_zone`,
+//     `lost_elsewhere` and an `absent` node. `node.json` and `vote.json` may have a `permit`, and a request for copies a greatest
+//     age.
+//   - Level 2. A vote says whether its node has caught up. A vote may have a `fallback`. Zones count with two copies too, and a
+//     `leaving` node only breaks ties. The map may have `mended`, and an absent node may be `leaving`. A seal has its time.
+//   - Level 3. A run's claim may say where it has forked the log, and a reader may ask a node to save that. It may also say where
+//     and when its run's lists of members dropped each name, and hold its tags. A recorder may ask a node which partitions readers
+//     wait for. It may name its registry, which the roll keeps, and nodes may have it read that. A pack may bring riders, which
+//     open and close runs. Nodes note a run's first restore as it expires, and recorders don't declare it by itself. A coordinator
+//     may ask for only a log's last runs, and repair for short blocks. A node stores which rooms have open runs, damage or another
+//     home. A sweeper may read a node's new blocks as a stream. A pack may hold short records, and a reply list those as unfounded.
+//     A node may store blocks of them, also in merged files, and a floor may keep values for them. Nodes keep expectations, in
+//     their index.
 type Level uint8
 
 // TopLevel is the highest level that this program knows. A new cluster starts at it.

@@ -24,6 +24,14 @@
 //
 // The text of an error is safe to log. What the command wrote, which may quote
 // a payload, is only in the error that errors.Unwrap gives.
+//
+// docs/integration.md has an answer's other fields. A whole number is sent in full, also one that was recorded as 1e21, unless it
+// ends in over 40 more zeros than it has other digits. Start-up may take as long as the timeout. A command that answers only when
+// its input ends works too, at the cost of a process for each event.
+//
+// Records sort an object's fields. A replay that differs from its record is tried with them in other orders, and counts as unknown
+// if its outcome changes. A culprit is tried in all the orders of up to six fields. Larger objects and whole states get only a
+// sample, and so does a split that the records show too, in the sweeper or if its record is over 4 KiB.
 package process
 
 import (

@@ -12,6 +12,14 @@
 //
 // A node counts as faulty until it prints ready. Judge with --load FILE, once for each shard of bench load,
 // also holds the load's acknowledgements to the 10 seconds, and demands that it has read its records back.
+//
+// Run it beside a load, such as `splitpoint-lab bench load --small`, and note each fault before you make it:
+//
+//	echo "$(date +%s.%N) node b paused" >> phases.txt
+//
+// The cluster needs a sweeper, and can take each `--seed` once. Begin a phase's name with `outage` if more than one node is faulty
+// in it, which allows refusals and late acknowledgements. Run it with `--cut-off 0` too, since a recorder that is cut off excuses
+// some refusals.
 package main
 
 import (

@@ -178,6 +178,10 @@ func (c unseenClose) Close() error {
 }
 
 // Each pair of pasts leaves the nodes the same, so whatever they answer is wrong or needless in one of them.
+//
+// Limit: A recorder that is paused, cut off or killed keeps closed rooms, and those with no `members` list, from `agree`, and
+// refuses some others. `status` lists it. What to do: set `--seal-after`, or run `seal --silent-for`. Answers then say where its
+// runs may be lost.
 func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 	for name, past := range map[string]func(r *rig, ends bool){
 		"a kill, or a proxy that closes every connection": func(r *rig, ends bool) {

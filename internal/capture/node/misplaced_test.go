@@ -45,6 +45,8 @@ func TestARunThatARestoreOfAllNodesHasLostBlamesNobody(t *testing.T) {
 	}
 }
 
+// Limit: A restore of all nodes loses the runs of recorders that have ended since the backup. Every answer that one could change is
+// refused as `gap`, though there may have been none. What to do: restore only the nodes that are lost.
 func TestNoNodeCanTellARunThatARestoreOfAllHasLostFromNone(t *testing.T) {
 	var known [2]string
 	for i := range known {

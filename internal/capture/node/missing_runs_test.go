@@ -55,6 +55,8 @@ func TestAReplicasLaterEventsShowThatItsLogIsIncomplete(t *testing.T) {
 	}
 }
 
+// Limit: A running replica that still lists one which has left has the records of one whose peer went on unheard. Its room is
+// refused as `unflushed`. What to do: list the members anew when one leaves.
 func TestNoSplitIsTheEarliestWhileAListedMemberLacksItsAncestors(t *testing.T) {
 	known := map[bool]string{}
 	for _, goesOn := range []bool{false, true} {
@@ -130,6 +132,8 @@ func TestASweptSplitIsRefusedWhileALogThatLacksItsAncestorsIsCutOff(t *testing.T
 	})
 }
 
+// Limit: A replica that closes before an edit's echo leaves the records of one that went on unheard. Its room is refused as
+// `unflushed`, with both readings. What to do: wait for the echo before you close.
 func TestNoNodeCanTellALastEchoFromAnUnheardRun(t *testing.T) {
 	b1, b2 := history.ID{Origin: "b", Seq: 1}, history.ID{Origin: "b", Seq: 2}
 	var known [2]string
@@ -448,6 +452,8 @@ func TestALoadOfANewRoomsEmptySnapshotIsNoJoin(t *testing.T) {
 	})
 }
 
+// Limit: If a replica moves on with no close and lacks no event, `agree` may end with its old run while the new server is cut off.
+// The report's first lines say that a recorder is silent, and it has `silence`. What to do: close each log.
 func TestNoNodeCanTellAMoveWithNoCloseFromAnIdleReplica(t *testing.T) {
 	known := map[bool]string{}
 	for moves, want := range map[bool]string{true: "drift on b", false: "agree "} {

@@ -129,6 +129,10 @@ func TestARefusalThatIsSureWaitsForNoOtherServer(t *testing.T) {
 }
 
 // No record that is missing is needed for it, so one that is can't refuse the first answer.
+//
+// Limit: `--until REPLICA:POS` stands for a cut. A replica that later goes back to an older snapshot, and errs inside that cut,
+// changes the answer. Records that are missing after it had passed the cut may hold such a rollback, and refuse nothing. What to
+// do: read what the report lists as missing outside its range.
 func TestALaterRollbackReopensARangeThatEndsAtAPosition(t *testing.T) {
 	withProduct(t, func(p *product) {
 		home, early := p.host("home"), verdict.Query{Until: verdict.Bound{Replica: "a", Pos: 2}}

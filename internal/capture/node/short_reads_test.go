@@ -91,6 +91,8 @@ func TestAVerdictOnShortRecordsReadsNoMoreThanOnWholeOnes(t *testing.T) {
 	}
 }
 
+// Limit: If every copy of a record is damaged before a merge has spelled it out, up to 1,023 after it are refused as `chain` too,
+// since they rest on it. What to do: keep three copies, and run `verify`.
 func TestWhatRestsOnRecordsThatNoNodeHasIsMissingAsChain(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(24 * time.Hour)

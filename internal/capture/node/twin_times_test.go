@@ -52,6 +52,9 @@ func (r *rig) farRecorder(name string, clockError time.Duration) *recorder.Recor
 
 // The second writer goes 20 ms before the first's last records, or 20 ms after them by a clock that is 40 ms slow.
 // Its calls take longer than that, so no node's answer shows the error.
+//
+// Limit: Two writers with automatic positions that overlap by under 0.1 s may read as one after the other. No replica is blamed for
+// that. What to do: close a log before its replica moves.
 func TestNoNodeCanTellAShortOverlapFromASlowClock(t *testing.T) {
 	const ms = time.Millisecond
 	var known [2]string
@@ -81,6 +84,9 @@ func TestNoNodeCanTellAShortOverlapFromASlowClock(t *testing.T) {
 
 // A server dies unheard, a second before the next one's run by a clock that is 2 s fast, or a second after it.
 // Its machine reboots, as a copy of its spool stands for.
+//
+// Limit: A run that reached no node before its machine rebooted with another clock may read in the wrong order. Reports note that,
+// and `healed` is `null` unless the records bear the order out. What to do: keep clocks set, or give positions by number.
 func TestNoSpoolTellsAFastClockFromALaterRunAfterAReboot(t *testing.T) {
 	var known [2]string
 	for i, fast := range []time.Duration{2 * time.Second, 0} {

@@ -39,6 +39,8 @@ func (r *rig) remains(names ...string) map[string]string {
 	return files
 }
 
+// Limit: After its machine's restart a node needs all its peers, unless one of them heard it stop. What to do: start the node that
+// is down, or remove it as lost.
 func TestARollbackWithNoWitnessUpAndItsTwinALostNodeAreBothRefused(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("s", 1, 10, "x")
@@ -91,6 +93,9 @@ func TestARollbackWithNoWitnessUpAndItsTwinALostNodeAreBothRefused(t *testing.T)
 	})
 }
 
+// Limit: Within a day of `init`, a cluster's first nodes that come back from their first folders, on restarted machines, serve a
+// client whose file is as old from their empty disks until a later node reaches them. What to do: hand out the refreshed cluster
+// files.
 func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
 	withCluster(t, 1, func(r *rig) {
 		config := r.hosts["n0"].config

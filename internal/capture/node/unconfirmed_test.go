@@ -37,6 +37,11 @@ func (r *rig) firstLines(src source.Source) string {
 }
 
 // The nodes that answer hold the same bytes after an ordinary restart and after these rollbacks.
+//
+// Limit: A rollback of a node's volume goes unseen if no peer that is up heard what was undone, and the witnesses are misled: the
+// undone lives ran elsewhere or on an older release, or the machine has restarted and a peer saw an earlier stop, or a connection
+// end at the moment of the copy. Queries can then miss a record until its other holder returns. A report says so whenever a node
+// has restarted while another is down. What to do: delete `data.wear` after restoring a volume.
 func TestAnAnswerSaysThatItTakesARestartOnTrust(t *testing.T) {
 	misledWitnesses := map[string]func(r *rig, lifeIsUndone bool){
 		"the machine's memory": func(r *rig, lifeIsUndone bool) {

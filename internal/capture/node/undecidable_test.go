@@ -12,6 +12,9 @@ import (
 )
 
 // A reader hears n0, on which a fork has expired, and n2, which keeps it. It could repeat its last answer only by knowing what n1 had.
+//
+// Limit: Where retention begins may depend on which nodes answer. Each answer is true of its range. What to do: bring all nodes
+// back.
 func TestNoReaderCanTellWhatASilentNodeHasExpired(t *testing.T) {
 	var before, heard [2]string
 	for i, secondKeeps := range []bool{false, true} {

@@ -11,6 +11,10 @@ import (
 )
 
 // Each scene is played twice. In one past, the server that is cut off holds an earlier split.
+//
+// Limit: A silent server may hold an earlier split than the one named: on an unlisted replica that has left no trace, or in the
+// room's whole first session. The report's first lines say so, and it has `silence`. What to do: list `members`, and load rooms
+// with their provenance.
 func TestASplitSaysThatASilentServerMayHoldAnEarlierOne(t *testing.T) {
 	const proviso = " This covers only what has reached the nodes. A recorder is silent, and an earlier split there would not show."
 	for name, scene := range map[string]struct {

@@ -43,6 +43,8 @@ func (r *rig) says(report *report.Report, phrases ...string) {
 	}
 }
 
+// Limit: While `record` waits for the rest of a line, it counts as silent, since the line may load any room. What to do: write
+// whole lines.
 func TestNoNodeCanTellWhichRoomHalfALineIsOf(t *testing.T) {
 	var known []string
 	for room, afterwards := range map[string]string{"other": "agree ", "r": "misapplied on a"} {

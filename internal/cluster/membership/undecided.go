@@ -13,6 +13,14 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
+// A change that was interrupted is completed by the next one. But one that deletes, or gives up a node as lost or replaced, is
+// completed only by its own command: any other drops it, and needs every node for that. One that moves rooms is dropped too, unless
+// several zones have a node down: then it is completed, or the command is refused if that would leave no quorum. Before a takeover
+// the nodes decide it themselves, in the same way.
+//
+// While a node is down, one that has yet to catch up counts only for a `replace` or `remove --lost` of all that are down. While a
+// zone is down, a change waits if it adds a node in another zone, takes a zone's last node, or leaves two copies.
+
 // ErrUndecided reports an interrupted change that deletes, and that can't be dropped for now.
 var ErrUndecided = errors.New("an interrupted change that deletes is undecided")
 

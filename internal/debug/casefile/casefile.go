@@ -8,6 +8,25 @@
 //	report    the original one, without large values, or those of its outcomes, which the records give again
 //	expected  for a misapplied event, the hash of its keys as they should have been
 //	lasting   the same, for the lasting split
+//
+// # Checking a fix
+//
+// A reducer that mends a misapplied event by rejecting it must apply one of the last 16 before it that had an effect, and reject
+// none. A case with no such event can't tell.
+//
+// To show a `misapplied` or a `duplicate`, --broken-cmd must give what the faulty replica recorded. For an `order` or a `content` it
+// must give two different results. For a `disputed` it must give two outcomes or, unless the split is `nondeterministic`, one
+// side's record, which the fix must then not give. If a case has a lasting split too, the command must show both: `--incident`
+// writes a case of one.
+//
+// `--check-fix` exits 0 or 1 only from replays whose outcomes are known. Otherwise it exits 2: the reducer uses a key that the
+// records don't list, goes by the order of an object's fields, or needs a state that the case doesn't hold. So it does in place of
+// 0 for a misapplied event that v0.5's Node package marked `(rejected earlier)`. Record the same events with that reducer, and
+// bisect those.
+//
+// A reducer that doesn't vouch for its keys is asked again beside all the keys in the case's records, and must answer the same. One
+// that writes whatever key it is given, even an absent one, is held only to the event's own keys. A command's read of a key that is
+// in none of those can't be seen, unless it answers `"reached":true`.
 package casefile
 
 import (

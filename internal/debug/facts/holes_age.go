@@ -12,6 +12,10 @@ import (
 
 // This file says whether a hole has outlasted its grace. A log's clock may step, so there are two measures:
 // to name a skip takes a proved age, and to doubt that a parent only came late takes no more than the log's own times.
+//
+// The longest pause between a log's records doesn't count towards a proved age, since a clock may have stepped there. Nor does
+// another for over 2.5 s, unless the nodes' clocks bear the writer's out. A live room's last four pauses of 2 s or more count in
+// full, since the nodes time them.
 
 // Youth returns how much of HoleGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
 func (f *Facts) Youth(l Lack) (time.Duration, error) {

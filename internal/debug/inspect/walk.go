@@ -2,6 +2,20 @@
 // what replaying it gives, what a state was, what became of an event, and where
 // two reported hashes lie. Its memory grows with a room's state, never with
 // its history.
+//
+// # What the readers refuse
+//
+//   - `state` and `diff` read back to the oldest write that is still visible, so `--key` is much quicker. If that write is missing,
+//     has expired, or precedes a seal or a run that may be unheard, with no check since, they print the keys that are known and
+//     exit 3. So does `state` if a later record finds a key with which a stored room may have begun. A whole state has no keys, so
+//     `--key` doesn't narrow it.
+//   - `diff` gives a missing parent up to 10 seconds to come, and exits 3 if its log falls silent first. So it does where a stored
+//     state or a late start may explain a difference. `show` says `unknown` of an event that a replica may have applied before its
+//     log began, in records that are lost, or by a snapshot with no `from`. It exits 3 for one that it finds nowhere, once any
+//     record has expired.
+//   - `cat`, `replay` and `history` exit 3 if every record has expired, or if `--since` lies past what is saved of a silent log.
+//   - A hash that isn't found exits 3, and not 2, if its log may have begun late, or if the room has over ten drifts, since not
+//     every set of those is tried.
 package inspect
 
 import (

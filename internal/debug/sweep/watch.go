@@ -17,6 +17,18 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// With a stream, a room is visited:
+//
+//   - At once, and at each change until it is calm again, if its records differ in a way that the comparison can't account for. So
+//     it is for a gap, a run that follows an unclosed one, a late parent, a whole state, a resync, a snapshot from before the last
+//     block, or over 1,024 logs.
+//   - At each change while an event has waited 14 seconds for some replica, or 74 if that one is only behind.
+//   - Once if the nodes have records that no block has brought within 14 seconds, or twice that after a pause.
+//   - Once for its marks and indexes, after 16,384 records, 2,048 replays or about an hour of changes. These visits come last, and
+//     don't count as lag.
+//   - At each change, two seconds apart at least, if it has a listed split. A further split there may take 10 seconds more.
+//   - A few times if the sweeper didn't see it begin, or it has been idle for half an hour.
+
 const (
 	// A calm room is visited for its marks and indexes once a query would have so much to do.
 	unmarkedRecords, unmarkedReplays = 1 << 14, 1 << 11

@@ -139,6 +139,8 @@ func TestASourceIsNotSaidToSkipWhatOnlyItsJoinerLacks(t *testing.T) {
 	}
 }
 
+// Limit: A drift at a snapshot names no replica if its source logged no check there, or no `from` orders two copies. What to do:
+// use `Log.Snapshot`.
 func TestADriftBeforeAnUncheckedSnapshotHasTheRecordsOfOneWithIt(t *testing.T) {
 	t.Parallel()
 	for _, form := range []string{"state", "hash"} {

@@ -105,6 +105,9 @@ func TestALoaderThatHadDriftedBeforeItsCheckIsARivalToo(t *testing.T) {
 }
 
 // In one past 1 is right, and z alone goes wrong. In the other 2 is right, and all but z go wrong alike.
+//
+// Limit: A replica that all the others agree against may be the only sound one. The report names it for a `drift`, and says both.
+// What to do: look at the two values.
 func TestAnOutvotedReplicaHasTheRecordsOfTheOnlySoundOne(t *testing.T) {
 	for name, vote := range map[string]struct {
 		enact func(p *play, change func(*actor))

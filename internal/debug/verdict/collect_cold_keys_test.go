@@ -185,6 +185,8 @@ func newColdRoom(r *rand.Rand) (p *play, drifter *actor) {
 	return p, drifter
 }
 
+// Limit: A drift of a key whose last write has expired is refused as `expired`, unless checks show that the replicas had one state
+// before it. What to do: log a `check` on each replica.
 func TestAColdDriftThatNoHashPrecedesHasTheRecordsOfAnExpiredOne(t *testing.T) {
 	var twins []string
 	for _, eventsBefore := range []int{1, 39} {

@@ -39,6 +39,8 @@ func sweepList(event reducer.Event, state reducer.State) error {
 	return nil
 }
 
+// Limit: A cascade may have stopped short, or a drift may have diverted it. The report names the event, and says both. What to do:
+// log a `check` that lists the state.
 func TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed(t *testing.T) {
 	var twins []string
 	for _, drifts := range []bool{false, true} {
@@ -66,6 +68,9 @@ func TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed(t *testing.T) {
 }
 
 // Either c has the bug and so has the reducer, or a and b have it. The reducer and the records are the same.
+//
+// Limit: If the reducer sides with a minority, the event is right and either side may be at fault. The report says both. What to
+// do: ask with the build that you trust.
 func TestAMinorityThatTheReducerSidesWithIsInTheReport(t *testing.T) {
 	var twins []string
 	for _, right := range []string{"k+-7", "k+0"} {
@@ -103,6 +108,9 @@ func TestAReportSaysThatItRestsOnAnotherReducersMarks(t *testing.T) {
 
 // Either the replicas run the sweeper's reducer and nothing went wrong, or they run the query's and b got an event wrong.
 // The records, the marks and both reducers are the same, so the marks are right in one past and --exhaustive in the other.
+//
+// Limit: Records that an earlier sweeper's reducer reproduced, and that ended equal, aren't replayed under yours. A note says so,
+// under `--verbose`. What to do: add `--exhaustive`.
 func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 	overwrites := func(event reducer.Event, state reducer.State) error {
 		if words(event)[0] == "k<1" {

@@ -23,6 +23,9 @@ func clashing(with string) func(reducer.Event, reducer.State) error {
 
 // One replica applies x before y and z, and the other after both. Only the order y, x tells with which it clashes.
 // No replica took that, and the reducer fails on it, as Yjs may where two writers share a client id.
+//
+// Limit: If two Yjs writers share a client id and Yjs throws on an order that no replica took, the room is refused as `undecided`.
+// What to do: give each writer its own id.
 func TestAnOrderThatTheReducerFailsOnHidesWhichEventsClash(t *testing.T) {
 	event := func(origin string) deed { return deed{id: history.ID{Origin: origin, Seq: 1}, payload: origin + "=1"} }
 	var twins []*play

@@ -251,6 +251,9 @@ func TestASkipIsNamedThoughOneOfItsKeysIsUnknown(t *testing.T) {
 
 // In one room b gets k wrong, and a later write heals that. The other is sound: an event raises k only while that is 1, and a had
 // the later write first. Once b's record of that event has expired, the two leave the same records.
+//
+// Limit: After expiry, a difference that heals before each side has all that the other has lost lies before the range. What to do:
+// export rooms that you will need.
 func TestTwinsOfADifferenceThatHealsAtTheEdgeOfRetention(t *testing.T) {
 	var kept [2]string
 	for i, sound := range []bool{false, true} {

@@ -34,6 +34,10 @@ func openEmpty(actors ...*actor) {
 }
 
 // In each, b is either at fault, or healthy with one event before its log, of which no record hints but for unequal first hashes.
+//
+// Limit: A log that begins in a running room with `"pos":1` and no restore can be named for a skip or a drift, if no record hints
+// at its start. The report's first lines say that it takes the writer's word, and the culprit has `assumes_start`. What to do: open
+// each log with a `restore`.
 func TestNoEventPrecedesAFirstPositionThatIsGivenByNumber(t *testing.T) {
 	unmentioned := func(b *actor, late bool) {
 		if !late {
@@ -238,6 +242,9 @@ func TestNoStepOfAClockDecidesWhetherASkipIsNamed(t *testing.T) {
 }
 
 // A file with no times is stamped as it is read, as a busy room's records are.
+//
+// Limit: In a file with no times, positions or opening restore, a skip that no value shows is only a suspect. What to do: open each
+// log with a `restore`.
 func TestASkipInALogWithNoTimesHasTheRecordsOfALateStart(t *testing.T) {
 	var records [2]string
 	for past, skips := range []bool{true, false} {

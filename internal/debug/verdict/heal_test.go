@@ -93,6 +93,9 @@ func TestAnExpiredDifferenceIsListedOnceAKeyShowsIt(t *testing.T) {
 }
 
 // An event copies a list's name to a card, and lists only the card. In the sound past b gets the rename after it. In the other b had that, and misapplies the copy.
+//
+// Limit: A healthy room is refused as `expired` while an event that reads a key which it doesn't list lies at the edge of
+// retention. What to do: list every key that is read, or ask later.
 func TestAPassingDifferenceAtTheEdgeOfRetentionHasATwinWithAFault(t *testing.T) {
 	var kept [2]string
 	for i, sound := range []bool{true, false} {

@@ -210,6 +210,7 @@ func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	Equal(t, "those that last", got, want)
 }
 
+// Limit: A room lists and posts 64 incidents at a time, with a count of the rest. What to do: ask `bisect`, which knows them all.
 func TestABurstsIncidentsAreListedOrCounted(t *testing.T) {
 	p, a, b := newPlay()
 	for range 2 * verdict.ListedSplits {

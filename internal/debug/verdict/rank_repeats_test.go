@@ -79,6 +79,8 @@ func TestARepeatThatAllApplyIsNoSplitAfterAResync(t *testing.T) {
 	p.want(t, "agree")
 }
 
+// Limit: A duplicate on several replicas agrees if the only one without it has left, and no list shows that it was a member at the
+// repeat. That takes level 3, and under 128 names dropped since. What to do: list `members`, and again when one leaves.
 func TestAResyncUnderANewNameHidesNoDuplicate(t *testing.T) {
 	p, a, b := newPlay()
 	c := p.cast("c")

@@ -32,6 +32,8 @@ func retainedIn(t *testing.T, src source.Source) string {
 	return all.String()
 }
 
+// Limit: A key that drifts shows only once a record or a check gives it. Until then the room agrees, and `last_checks` says how far
+// that is proved. What to do: log checks. `bisect` asks `Log.Watch` and the Node package for one.
 func TestADriftThatNoRecordGivesHasTheRecordsOfASoundRoom(t *testing.T) {
 	var twins []string
 	for drifts, afterChecks := range map[bool]report.Outcome{false: report.Agree, true: report.Split} {
@@ -56,6 +58,9 @@ func TestADriftThatNoRecordGivesHasTheRecordsOfASoundRoom(t *testing.T) {
 
 // A running hash adds up what events changed. In one past a's key drifts from 1 to 7, and is set to 2 on both.
 // In the other it drifts from 2 to 7, and a then sets it to 1 by mistake. The sums are the same.
+//
+// Limit: Once a healed drift has expired, only the sweeper's marks know of it. Without them the room is refused as `expired`. A
+// joiner or a returning replica can cost a quiet room its marks. What to do: log a `check` on each replica, at the same events.
 func TestAnExpiredDriftThatHealedHasTheRecordsOfASplitThatLasts(t *testing.T) {
 	for name, loseMarks := range map[string]func(p *play, a, b *actor, step func(func())){
 		"it was never swept": nil,

@@ -45,6 +45,9 @@ func TestAnErrorThatCancelsAnUncapturedOneLeavesTheRecordsOfARedelivery(t *testi
 
 // In one past the room is healthy. In the other no move ever lists a card in col0, and a's snapshot has it there all the same.
 // No record names that key, so a reducer that answers only with the keys that it is given answers alike in both.
+//
+// Limit: A healthy room is refused as `earlier` while a late log is behind, if the reducer hides writes to keys that it wasn't
+// given. What to do: ask once it has caught up.
 func TestAHiddenWriteLeavesTheRecordsOfASpoiledSnapshot(t *testing.T) {
 	healthy := moves([]int{2, 3, 0, 4}, "hash", [2][]int{{1, 2, 0}, {0, 3, 1, 2}}, [2]int{2, 0})
 	spoiled, a, b := newPlay()

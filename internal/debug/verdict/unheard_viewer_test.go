@@ -35,6 +35,9 @@ func TestAViewerOfAPeersSnapshotHidesNoMissingRun(t *testing.T) {
 }
 
 // In one past a goes on as b, from an older snapshot, and keeps its origin. In the other b is a viewer, and a run of a is missing.
+//
+// Limit: A replica that takes a new name from an older snapshot, and keeps its old name's origin, has a viewer's records. Its room
+// is refused as `unflushed`. What to do: give it a new origin, or load its last state.
 func TestAMoveFromAnOlderSnapshotHasTheRecordsOfAViewer(t *testing.T) {
 	for _, named := range []bool{false, true} {
 		past := func(moves bool) *play {

@@ -21,11 +21,12 @@ var fence = regexp.MustCompile("(?ms)^```(\\w*)(?: file=(\\S+))?\n(.*?)^```$")
 func TestDocuments(t *testing.T) {
 	t.Parallel()
 	for name, needs := range map[string][]string{
-		"runbook.md":     {"bash", "python3"},
-		"../README.md":   {"bash"},
-		"commands.md":    {"bash"},
-		"mending.md":     {"bash", "python3"},
-		"recipes.md":     {"bash", "python3"},
+		"runbook.md":   {"bash", "python3"},
+		"../README.md": {"bash"},
+		"commands.md":  {"bash"},
+		"mending.md":   {"bash", "python3"},
+		"recipes.md":   {"bash", "python3"},
+		"../internal/lab/acceptance/recipes_test.md": {"bash", "python3"},
 		"integration.md": {"bash", "python3", "go"},
 	} {
 		t.Run(filepath.Base(name), func(t *testing.T) {

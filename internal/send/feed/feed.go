@@ -1,5 +1,5 @@
 // Package feed is the protocol of `splitpoint record`: it gives a writer's history lines to a recorder, and
-// writes back acknowledgements and questions. docs/recording.md has the lines of both directions.
+// writes back acknowledgements and questions. docs/recording.md has the usual lines of both directions.
 //
 // # Unusual input
 //
@@ -18,6 +18,32 @@
 // A complete input that fails without adding to a log leaves it as it was. A gap that an earlier input began with, by
 // jumping, is filled by an input whose first new position is the gap's first. So is one that a damaged spool has
 // left. What it gives beyond the gap is compared with what is saved.
+//
+// A live line that names its room but no replica may be of any. Unless one of the input's logs shows the loss, the room gets an
+// open log called `(unnamed)`. A room that is erased, or outside the credential's prefix, costs no other room anything.
+//
+// A writer is known to flush once it has written under 4,096 bytes that end a line, at least 0.1 s after any larger write.
+//
+// # A host that answers
+//
+// A writer that queues lines, as the Node package does, sets `SPLITPOINT_HOST_CLOCK` to its steady clock's microseconds as it
+// starts `record`. It gives that clock as `"host_clock"` on each line, by which runs are then ordered. If that clock is
+// `CLOCK_MONOTONIC`, it also sets `SPLITPOINT_HOST_CLOCK_KIND=monotonic`, as the Node package does on Linux. Otherwise it gives the
+// Unix milliseconds as `SPLITPOINT_HOST_TIME`, to date the lines that wait for `record` to start. `record` vouches only on its
+// word, and also prints:
+//
+//   - {"question":N}: the host writes {"answer":N}, behind all the lines that it holds.
+//   - {"room":R,"replica":A,"check":true}: it writes a check of that log, or a gap, before its next answer.
+//   - {"room":R,"replica":A,"lost":WHY}: that log has a gap or an error.
+//   - {"taken":N}: it may forget the logs that it ended by line N. If `record` dies sooner, it gives the next one a gap and an end
+//     for each.
+//
+// The host's last line is an empty one. If the input ends otherwise, the host may have died with more, and the recorder counts as
+// silent. It leaves an empty `.partial` file in the spool's folder, so that no later one answers for it. To be spared that, the
+// host makes a file of 32 zeros in `/dev/shm`, or off Linux in `$TMPDIR`, and gives its path as `SPLITPOINT_HOST_TALLY`. Before
+// each log's first line it writes that line's number over the first 16 digits. The recorder is then silent only if that line was
+// never read, also if `record` dies too. `record` appends a name to that file. To restart it, the host appends that name to the new
+// file, which begins with the number of lines that wait.
 package feed
 
 import (
