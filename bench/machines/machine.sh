@@ -132,7 +132,6 @@ offer_desk() {
 	note calm "$day"
 	note storm $((day + plan[duration] / 4))
 	note end "$end"
-	time_idle_questions
 	((plan[events] == 0)) || ask_big_room || failure+="Questions were missed. "
 	sleep_until "$end"
 	# Nothing may expire while it is read back.
@@ -196,9 +195,10 @@ start/*)
 	echo "{\"Index\": $index, \"Role\": \"$role\", \"Of\": ${#roles[@]}}" >"$results/machine.json"
 	lscpu | grep -E 'Model name|MHz|^CPU.s' >"$results/cpu.txt"
 	[[ $role == sender ]] || background "$role" "run_$role"
-	background sampler "$splitpoint" bench watch "$work" --timeline "$results/timeline.jsonl"
+	background sampler "$splitpoint" bench watch "$work" --timeline "$results/timeline.jsonl" --profiles "$results"
 	;;
 fill/desk)
+	time_idle_questions
 	((plan[events] > 0)) || exit 0
 	background big "$splitpoint" bench room big "${cluster[@]}" --events "${plan[events]}" --seed "${plan[seed]}" \
 		--live 3h --truth "$work/big.json" --spools "${plan[spools]}"

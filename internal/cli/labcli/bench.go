@@ -238,6 +238,7 @@ and sweeper, with its metrics and, for a node, its CPU by kind of work.`,
 	duration := cmd.Flags().Duration("duration", 20*time.Second, "how long to watch")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	timeline := cmd.Flags().String("timeline", "", "add samples to `FILE`, as lines of JSON, until stopped")
+	profiles := cmd.Flags().String("profiles", "", "with --timeline, keep two of each node's CPU profiles a minute in `DIR`")
 	cmd.MarkFlagsMutuallyExclusive("timeline", "duration")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *timeline != "" {
@@ -246,7 +247,7 @@ and sweeper, with its metrics and, for a node, its CPU by kind of work.`,
 				return err
 			}
 			defer file.Close()
-			return sampler.Sampler{Dir: args[0], Every: time.Second, Window: 5 * time.Second}.Run(cmd.Context(), file)
+			return sampler.Sampler{Dir: args[0], Every: time.Second, Window: 5 * time.Second, ProfilesTo: *profiles}.Run(cmd.Context(), file)
 		}
 		watched, err := bench.Watch(cmd.Context(), bench.Meter{Dir: args[0]}, *duration)
 		if err != nil {

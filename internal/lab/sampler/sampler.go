@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -43,6 +44,8 @@ type Sampler struct {
 	Every time.Duration // for the machine
 	// Window is for a node or a sweeper, in whole seconds. One that is killed loses the last.
 	Window time.Duration
+	// ProfilesTo, if set, is a folder that gets each node's last CPU profile of every half minute.
+	ProfilesTo string
 }
 
 // Run writes a line of JSON for each sample until the context ends. It needs Linux's /proc.
@@ -111,6 +114,10 @@ func (s Sampler) await(ctx context.Context, folder string) (map[string]float64, 
 		return nil, wait.For(ctx, s.Window)
 	}
 	encoded, err := bench.AskMonitor(ctx, folder, fmt.Sprintf("/debug/pprof/profile?seconds=%d", s.Window/time.Second))
+	if err == nil && s.ProfilesTo != "" {
+		name := fmt.Sprintf("%s-%s.pprof", filepath.Base(folder), time.Now().Truncate(30*time.Second).Format("150405"))
+		err = os.WriteFile(filepath.Join(s.ProfilesTo, name), encoded, 0o600)
+	}
 	return SharesOf(encoded), err
 }
 
