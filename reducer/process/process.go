@@ -22,6 +22,9 @@
 //	→ {"handle":7,"save":true}                             ← {"after":{"*":"AgLV"}}
 //	→ {"handle":7,"drop":true}                             ← {"after":{}}
 //
+// A handle's requests all go to one copy of the command. The answer to events has the hash after each, or is a
+// rejection, which may have "threw":true.
+//
 // The text of an error is safe to log. What the command wrote, which may quote
 // a payload, is only in the error that errors.Unwrap gives.
 //
