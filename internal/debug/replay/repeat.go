@@ -15,6 +15,7 @@ import (
 // A reducer may give two outcomes from one input, as when it goes by a map's order. One replay then proves nothing.
 const (
 	// Repeats is how often an event is replayed to find that out. It misses an outcome with odds of one in eight twice in 10,000 times.
+	// A process may keep to one order, so a command's repeats go to eight copies of it. Those miss one of two equally likely orders once in 128 times.
 	Repeats = 64
 	// RepeatFor is how long the repeats of one culprit may take. Each event gets two all the same.
 	RepeatFor = 2 * time.Second

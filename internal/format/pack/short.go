@@ -12,7 +12,8 @@ import (
 )
 
 // Version 3 holds short records (package short). A receiver builds none of their values, and so can't compute
-// their chains. The pack states them instead, and a sum stands in for the seal.
+// their chains. The pack states them instead, and a sum stands in for the seal. If a recorder's memory fails between
+// hashing a record and shortening it, only the first read finds that, and those positions are refused as `chain`.
 //
 //	version   1 byte
 //	sum       8 bytes: the XOR of the runs' sums, each made as its records were shortened
