@@ -77,9 +77,12 @@ func (n *Node) readRegistry(ctx context.Context, from *wire.Session, query proto
 	return n.roll.ReadRegistry(ctx, n.cluster, query)
 }
 
-func (n *Node) hasRunOf(row protocol.Row) bool {
+func (n *Node) missesRunOf(row protocol.Row) bool {
+	if len(cluster.Among(protocol.Candidates(n.view.Map(), cluster.PartitionOf(row.Log.Room)), n.name)) == 0 {
+		return false
+	}
 	held, err := n.rooms.Holding(row.Log.Room, &row.Log.Replica)
-	return err == nil && slices.ContainsFunc(holdings.FindLog(held, row.Log.Replica).Runs, func(r protocol.Run) bool { return r.Claim.Tag == row.Tag })
+	return err != nil || !slices.ContainsFunc(holdings.FindLog(held, row.Log.Replica).Runs, func(r protocol.Run) bool { return r.Claim.Tag == row.Tag })
 }
 
 // startLiveness loads the roll, and keeps it and the list of silent logs until ctx ends.
@@ -95,7 +98,7 @@ func (n *Node) startLiveness(ctx context.Context, fs disk.FS, dir string) {
 	n.workers.Go(func() {
 		select {
 		case <-n.Ready():
-			n.workers.Go(func() { n.roll.WatchRows(ctx, n.cluster, n.hasRunOf) })
+			n.workers.Go(func() { n.roll.WatchRows(ctx, n.cluster, n.missesRunOf) })
 			n.workers.Go(func() { n.silence.KeepSealing(ctx) })
 			n.silence.Watch(ctx)
 		case <-ctx.Done():

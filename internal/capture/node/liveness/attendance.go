@@ -64,13 +64,20 @@ func (s *session) killed(now moment) bool { return s.hungUp && now-max(s.last, s
 // gone reports whether a session has dropped its connection, or makes no calls on it.
 func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > protocol.MaxLag }
 
-// advance enrols a session, and raises its turn. Like the next three, it needs r.mu.
+// advance enrols a session, and raises its turn. Like the next four, it needs r.mu.
 func (r *Roll) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
 		s.enrolled, s.turn, s.turned, s.learnt = true, turn, at, time.Now()
 		s.lapse, s.accounted = protocol.Lapse{}, false
+		r.awaited.update(s)
 		r.noteChange()
 	}
+}
+
+func (r *Roll) strikeOff(s *session) {
+	s.attendance = attendance{}
+	r.awaited.update(s)
+	r.noteChange()
 }
 
 func (r *Roll) setHungUp(s *session, hungUp bool) {
@@ -190,8 +197,7 @@ func (r *Roll) prune(inTouch, away, retention time.Duration) (absent, mayReturn 
 	slices.SortFunc(excused, func(a, b *session) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(b.turned, a.turned)) })
 	for i, s := range excused {
 		if i >= mostExcused || min(now-max(s.turned, s.listed), inTouch) > excusedFor {
-			s.attendance = attendance{}
-			r.noteChange()
+			r.strikeOff(s)
 		}
 	}
 	return absent, mayReturn

@@ -69,6 +69,7 @@ func TestHeardThroughIsTheOldestVouchForAPartition(t *testing.T) {
 			}
 		}
 		s.echoed(roll.last, roll.last, behind)
+		roll.awaited.update(s)
 
 		asked := cluster.Partition(random.IntN(partitions))
 		running, all := roll.HeardThrough(asked)

@@ -63,8 +63,7 @@ func (r *Roll) dropHearsay() {
 	defer r.mu.Unlock()
 	for _, s := range r.sessions {
 		if s.hearsay {
-			s.attendance = attendance{}
-			r.noteChange()
+			r.strikeOff(s)
 		}
 	}
 }

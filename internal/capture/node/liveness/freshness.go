@@ -17,11 +17,7 @@ func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
 	defer r.mu.Unlock()
 	now := r.now()
 	oldestRunning, oldest := now, now
-	for _, s := range r.sessions {
-		// In an overload each is behind in hundreds of partitions, so only those are searched that could lower a time.
-		if !s.awaited() || s.oldest >= oldestRunning {
-			continue
-		}
+	for s := range r.awaited.before(&oldestRunning) {
 		vouched := s.proofFor(&partition).vouched
 		oldest = min(oldest, vouched)
 		if waitsForInput := s.waits && !s.gone(now); !s.hungUp && !waitsForInput {

@@ -32,17 +32,17 @@ func (r *Roll) ReadRegistry(ctx context.Context, nodes *client.Client, query pro
 		return nil, protocol.ErrMalformed
 	}
 	found, err := r.relay.read(ctx, query)
-	for _, row := range found.Rows {
-		if r.ownerOf(row) != hasSavedAll {
-			_ = r.standIn(ctx, nodes, query.Registry, row) // or else the reader finds the row without its run
+	for i, owner := range r.ownersOf(found.Rows) {
+		if owner != hasSavedAll {
+			_ = r.standIn(ctx, nodes, query.Registry, found.Rows[i]) // or else the reader finds the row without its run
 		}
 	}
 	return found.Rows, err
 }
 
-// WatchRows stands in for the runs of recorders that aren't heard, until ctx ends. HasRun asks this node alone.
-func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client, hasRun func(protocol.Row) bool) {
-	for w := (rowWatch{Roll: r, nodes: nodes, hasRun: hasRun}); wait.For(ctx, rowsInterval) == nil; {
+// WatchRows stands in for the runs of recorders that aren't heard, until ctx ends. MissesRun says whether this node should have a run, and hasn't.
+func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client, missesRun func(protocol.Row) bool) {
+	for w := (rowWatch{Roll: r, nodes: nodes, missesRun: missesRun}); wait.For(ctx, rowsInterval) == nil; {
 		w.settled, w.wasSettled = map[protocol.Row]bool{}, w.settled
 		for _, registry := range r.relay.offered() {
 			w.look(ctx, registry)
@@ -52,8 +52,8 @@ func (r *Roll) WatchRows(ctx context.Context, nodes *client.Client, hasRun func(
 
 type rowWatch struct {
 	*Roll
-	nodes  *client.Client
-	hasRun func(protocol.Row) bool
+	nodes     *client.Client
+	missesRun func(protocol.Row) bool
 	// The rows that need nothing more, as of this look and the last.
 	settled, wasSettled map[protocol.Row]bool
 }
@@ -63,10 +63,10 @@ func (w *rowWatch) look(ctx context.Context, registry protocol.RegistryID) {
 	writtenOff := w.unaccounted(registry) // first, so that the rows are from after that
 	found, err := w.relay.read(ctx, protocol.RegistryQuery{Registry: registry})
 	isWhole := err == nil
-	for _, row := range found.Rows {
-		if w.wasSettled[row] {
+	for i, owner := range w.ownersOf(found.Rows) {
+		if row := found.Rows[i]; w.wasSettled[row] {
 			w.settled[row] = true
-		} else if w.mayLackItsRun(row) {
+		} else if w.mayLackItsRun(row, owner) {
 			w.settled[row] = w.standIn(ctx, w.nodes, registry, row) == nil
 			isWhole = isWhole && w.settled[row]
 		}
@@ -82,10 +82,9 @@ func (w *rowWatch) look(ctx context.Context, registry protocol.RegistryID) {
 	}
 }
 
-// mayLackItsRun passes over most rows that are only late, since they wait to be removed and their runs are here.
-func (w *rowWatch) mayLackItsRun(row protocol.Row) bool {
-	owner := w.ownerOf(row)
-	return owner == isUnheard || owner == isLate && !w.hasRun(row)
+// mayLackItsRun passes over most rows that are only late, since they wait to be removed and their runs are here, or belong elsewhere.
+func (w *rowWatch) mayLackItsRun(row protocol.Row, owner ownerState) bool {
+	return owner == isUnheard || owner == isLate && w.missesRun(row)
 }
 
 // unaccounted returns those of a registry's sessions that are written off, and may have rows that no node knows, with their turns.
@@ -111,21 +110,40 @@ const (
 	isUnheard
 )
 
-func (r *Roll) ownerOf(row protocol.Row) ownerState {
+// ownersOf goes over the roll once for all rows, since both grow with the fleet.
+func (r *Roll) ownersOf(rows []protocol.Row) []ownerState {
+	if len(rows) == 0 {
+		return nil
+	}
+	bySpool, owners := make(map[uint64][]*session, len(rows)), make([]ownerState, len(rows))
+	for _, row := range rows {
+		bySpool[row.Spool] = nil
+	}
 	r.lockForReader()
 	defer r.mu.Unlock()
-	now, state, isKnown := r.now(), hasSavedAll, false
 	for _, s := range r.sessions {
-		if !s.enrolled || s.seat.File != row.Spool {
-			continue
+		if others, hasRows := bySpool[s.seat.File]; hasRows && s.enrolled {
+			bySpool[s.seat.File] = append(others, s)
 		}
-		if isKnown = true; s.writtenOff() || s.awaited() && r.overdue(s, cluster.PartitionOf(row.Log.Room), now) {
+	}
+	now := r.now()
+	for i, row := range rows {
+		owners[i] = r.ownerOf(row, bySpool[row.Spool], now)
+	}
+	return owners
+}
+
+// ownerOf takes the enrolled sessions of a row's spool. It needs r.mu.
+func (r *Roll) ownerOf(row protocol.Row, sessions []*session, now moment) ownerState {
+	state := hasSavedAll
+	for _, s := range sessions {
+		if s.writtenOff() || s.awaited() && r.overdue(s, cluster.PartitionOf(row.Log.Room), now) {
 			return isUnheard
 		} else if s.awaited() {
 			state = isHeard
 		}
 	}
-	if !isKnown {
+	if len(sessions) == 0 {
 		return isUnheard
 	} else if state == isHeard && r.lastWall.Sub(protocol.TimeOf(row.Epoch)) > echoWithin {
 		return isLate

@@ -37,6 +37,9 @@ type straggler struct {
 }
 
 type session struct {
+	id   protocol.Session
+	slot int // 1 plus its place in Roll.awaited, or 0
+
 	proof                  // for every partition but those apart
 	apart      []straggler // that a recent vouch has left out, in order
 	spare      []straggler // memory for the next apart
@@ -153,6 +156,7 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 	}
 	if echoes {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
+		r.awaited.update(s)
 		s.heard = time.Now().Add(s.vouched - s.touched)
 		due := func() moment {
 			if s.hurried > issued {

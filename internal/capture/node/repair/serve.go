@@ -52,8 +52,9 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	} else if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
 		return reply, err
 	}
+	rooms = slices.DeleteFunc(rooms, func(name string) bool { return !isCandidate(m, name, from.Name) })
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
-	rooms = slices.DeleteFunc(slices.Compact(rooms), func(name string) bool { return !isCandidate(m, name, from.Name) })
+	rooms = slices.Compact(rooms)
 	namesRest := request.TakesRest && len(request.Named) == 0 && reply.Next.From == "" && len(rooms) <= mostNamed
 	page := rooms
 	if namesRest && len(rooms) > roomsPerPage {
