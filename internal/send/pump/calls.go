@@ -52,9 +52,12 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 					p.refused(w, err)
 				case take(w, &requests[i], &answers[i].Answer):
 					again = append(again, w)
+				default:
+					w.isPressed = true
 				}
 			}
-			p.calls, p.hurry = p.calls-1, true
+			p.calls--
+			p.wantRound(0)
 			p.sizeCalls(len(writers), len(again), took)
 			p.resumeLater(again)
 		})

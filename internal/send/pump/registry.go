@@ -31,6 +31,8 @@ func (l *Log) AwaitRegistered() error {
 		return nil
 	}
 	r := l.recorder
+	defer r.pump.wake()
+	defer r.rowWaits.Store(true)
 	return l.ticket.Await(r.options.RegistryTimeout, func() { r.loadWaits.Store(true); r.pump.wake() })
 }
 

@@ -1,8 +1,6 @@
 package pump
 
 import (
-	"time"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
@@ -10,16 +8,9 @@ import (
 
 // A run with automatic positions opens and closes by riders in the rounds' packs (protocol.Rider). A coordinator
 // gets whatever they leave undone, and a crowd of logs, for which its calls are as cheap and take turns.
-const (
-	// maxRiders is how many may be under way before no more runs begin to ride.
-	maxRiders = protocol.MaxRiders / 4
-	// riderInterval is the longest that a run waits for a round between two of its errands. An early round cuts
-	// all other logs' records short, so only intervals that a host has chosen or a huge fleet has stretched are longer.
-	riderInterval = 250 * time.Millisecond
-	// Where rounds are far apart, an errand that follows from a round's answers leaves between two, with no records.
-	// It waits errandDelay for others, and stays for the round if that is due within nearRound.
-	errandDelay, nearRound = 20 * time.Millisecond, 100 * time.Millisecond
-)
+
+// maxRiders is how many may be under way before no more runs begin to ride.
+const maxRiders = protocol.MaxRiders / 4
 
 // riding is a run's part in that.
 type riding struct {
@@ -75,24 +66,9 @@ func (r *round) mayRide(w *writer, n *news, c *protocol.LogClaim) bool {
 
 // strand has a coordinator take a run's next step, at once.
 func (p *pump) strand(w *writer) {
-	w.stranded, p.hurry = true, true
+	w.stranded = true
+	p.wantRound(0)
 	p.resume(w)
-}
-
-// goOn has a run's next step taken in the next round, and brings that forward if it is far off.
-func (p *pump) goOn(w *writer) {
-	if p.ridersDue.IsZero() {
-		p.ridersDue = time.Now().Add(riderInterval)
-	}
-	p.resume(w)
-}
-
-// goOnSooner is goOn for a run whose next step is an errand that records wait for: its own, or its successor's.
-func (p *pump) goOnSooner(w *writer) {
-	if p.errandsDue.IsZero() && p.rest() > nearRound {
-		p.errandsDue = time.Now().Add(errandDelay)
-	}
-	p.goOn(w)
 }
 
 // rideToOpen takes a run's next step toward its place, and reports false if that takes a coordinator.

@@ -15,29 +15,23 @@ type round struct {
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[declaration]
 	passengers   passengers
-	holdsRecords bool
+	isAside      bool // see aside.go
 }
 
 // round starts the next step of each ready log. Those that are shed, or for which there is no room, stay first in line.
-func (p *pump) round() {
-	p.ridersDue = time.Time{}
-	p.takeSteps(false)
-}
-
-// runErrands is a round that leaves all records for the next.
-func (p *pump) runErrands() { p.takeSteps(true) }
-
-func (p *pump) takeSteps(holdsRecords bool) {
-	r, ready := round{pump: p, now: time.Now(), reader: newReader(), holdsRecords: holdsRecords}, p.ready
-	p.ready, p.errandsDue, r.shed = p.spare, time.Time{}, p.beginShedRound(holdsRecords, r.now)
+func (p *pump) round(isAside bool) {
+	p.gather()
+	r, ready := round{pump: p, now: time.Now(), reader: newReader(), isAside: isAside}, p.ready
+	p.ready, p.asideDue, r.shed = p.spare, time.Time{}, p.beginShedRound(isAside, r.now)
 	for _, w := range ready {
 		w.listed = false
 		if r.isShed(w) || !r.step(w) {
 			p.list(w)
 		}
+		w.isPressed = false
 	}
 	p.spare = emptied(ready)
-	r.sender.ship(r.startRide())
+	r.sender.ship(r.startRide(), isAside)
 	r.sendOpenings(0)
 	r.sendOpenings(1)
 	r.sendDeclarations()
@@ -56,7 +50,7 @@ func (r *round) act(w *writer, n *news) bool {
 	case doOpen:
 		return r.open(w, n)
 	case doSend:
-		return !r.holdsRecords && r.write(w, n.end-max(w.unread, n.start))
+		return !r.holdsRecords(w) && r.write(w, n.end-max(w.unread, n.start))
 	case doTell:
 		return r.declare(w, n, protocol.Claim{})
 	case doEnd:

@@ -110,13 +110,13 @@ func (s *sender) offer(o outbox, bytes uint64, r *reader, now time.Time) uptake 
 	c.waiting = backlog.After(c.unread-from, now)
 	s.flow.Batched(s.batch.bytes - had)
 	if s.flow.EndsBatch(s.batch.bytes) {
-		s.ship(nil)
+		s.ship(nil, false)
 	}
 	return taken
 }
 
-// ship sends the batch that is being filled, and a ride unless that is nil.
-func (s *sender) ship(ride *uplink.Ride) {
+// ship sends the batch that is being filled, and a ride unless that is nil. One aside isn't among the flow's rounds.
+func (s *sender) ship(ride *uplink.Ride, isAside bool) {
 	b, waited := s.batch, s.waited
 	s.batch, s.waited = nil, 0
 	if b == nil || len(b.runs) == 0 {
@@ -124,15 +124,18 @@ func (s *sender) ship(ride *uplink.Ride) {
 		return
 	}
 	leftAt := time.Now()
-	s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
+	if !isAside {
+		s.flow.BatchLeft(len(b.contents), waited/time.Duration(len(b.runs)), leftAt)
+	}
 	s.running.Go(func() {
 		err := s.link.Prepare(b.runs, b.chain(s.link)).Carry(ride).Save(s.ctx, func(outcomes []uplink.Outcome) {
 			s.post(func() { s.land(b, outcomes) })
 		})
 		if err == nil {
 			s.post(func() {
-				b.release()
-				s.flow.BatchSaved(leftAt)
+				if b.release(); !isAside {
+					s.flow.BatchSaved(leftAt)
+				}
 			})
 		}
 	})

@@ -13,12 +13,12 @@ type shedRound struct {
 	isEarly bool // it is only for promoted logs
 }
 
-func (p *pump) beginShedRound(holdsRecords bool, now time.Time) shedRound {
+func (p *pump) beginShedRound(isAside bool, now time.Time) shedRound {
 	s := shedRound{Shedding: p.shedding(now)}
 	switch {
 	case s.IsZero():
 		p.fullRoundDue = time.Time{}
-	case holdsRecords: // errands are few, and a run needs several before its first records
+	case isAside: // errands are few, and a run needs several before its first records
 	case now.Before(p.fullRoundDue):
 		s.isEarly = true
 	default:

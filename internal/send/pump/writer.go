@@ -36,6 +36,7 @@ type turn struct {
 	admitted  bool    // it is the first in line for its log, or has a place in line
 	busy      bool    // it waits for a call, or for its turn
 	listed    bool    // it is on the pump's list for the next round
+	isPressed bool    // its records may go in a round aside
 	recovered bool    // its recorder is dead
 	lane      lane
 	cover     *registrar.Ticket // whose row stands for the run until the nodes have it, or nil
