@@ -20,7 +20,7 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key, AtLeast: atLeast, ForQuestion: source.IsForQuestion(ctx)})
 	}
 	if atLeast > 0 { // any copy that is new enough will do, so as a rule only one is sent
-		if mark, err := askAny(ctx, c, c.pace.quickFirst(cluster.Names(unheard)), ask); err == nil && mark.Version >= atLeast && len(mark.Value) > 0 {
+		if mark, err := askAny(ctx, c, c.quickest(room, cluster.Names(unheard)), ask); err == nil && mark.Version >= atLeast && len(mark.Value) > 0 {
 			return mark, nil
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -33,13 +32,14 @@ var (
 
 // holdersAmong returns those of some unheard recorders that have a run of a room open on the nodes. The rest had saved
 // all that they had for it at the call. If that can't be proved, it fails.
-func (c *Client) holdersAmong(ctx context.Context, room string, unheard []protocol.Enrolled) ([]protocol.Session, error) {
-	return c.holdersIn(ctx, room, unheard, func() (*view, error) { return c.lookForRuns(ctx, room) })
+func (c *Client) holdersAmong(ctx context.Context, room string, found owing) ([]protocol.Session, error) {
+	return c.holdersIn(ctx, room, found, func() (*view, error) { return c.lookForRuns(ctx, room) })
 }
 
 // holdersIn is holdersAmong, given a way to take a view with all that is saved.
-func (c *Client) holdersIn(ctx context.Context, room string, unheard []protocol.Enrolled, look func() (*view, error)) ([]protocol.Session, error) {
-	registries := registriesOf(unheard)
+func (c *Client) holdersIn(ctx context.Context, room string, found owing, look func() (*view, error)) ([]protocol.Session, error) {
+	unheard := found.registered
+	registries := slices.Compact(slices.Sorted(slices.Values(append(registriesOf(unheard), found.forLastNodes...))))
 	if slices.Contains(registries, 0) {
 		return nil, errUnregistered
 	}
@@ -97,7 +97,7 @@ func (v *view) holdersAmong(unheard []protocol.Enrolled) (holders []protocol.Ses
 
 // passOver returns the outcome of a roll call that some recorders haven't answered: nil if none of them holds a run of the room.
 func (c *Client) passOver(ctx context.Context, room string, unheard []protocol.Enrolled, silent error) error {
-	switch holders, err := c.holdersAmong(ctx, room, unheard); {
+	switch holders, err := c.holdersAmong(ctx, room, owing{registered: unheard}); {
 	case err == nil && len(holders) == 0:
 		return nil
 	case err == nil, ctx.Err() != nil, errors.Is(err, errUnregistered), errors.Is(err, errMayHoldARun):
@@ -164,7 +164,7 @@ func (c *Client) readRegistry(ctx context.Context, query protocol.RegistryQuery)
 	ask := func(ctx context.Context, node *wire.Peer) ([]protocol.Row, error) {
 		return protocol.ReadRegistry.Call(ctx, node, query)
 	}
-	unasked := c.pace.quickFirst(cluster.Names(protocol.Candidates(c.Map(), cluster.PartitionOf(query.Room))))
+	unasked := c.quickest(query.Room, c.candidates(query.Room))
 	results := make(chan result[[]protocol.Row], len(unasked))
 	var failure error
 	for left := len(unasked); left > 0; {

@@ -18,7 +18,7 @@ func (c *Client) ruleOutStrangers(ctx context.Context, room string) error {
 	}
 	request := c.musterRequest(room, source.Now) // which nobody has vouched since, so that it lists them all
 	request.AtOnce = true
-	everyone, _ := askAny(ctx, c, c.pace.quickFirst(c.candidates(room)), musterCall(request)) // a failure leaves none to read
+	everyone, _ := askAny(ctx, c, c.quickest(room, c.candidates(room)), musterCall(request)) // a failure leaves none to read
 	var rows []protocol.Row
 	for _, registry := range registriesOf(everyone.Registered) {
 		more, _ := c.readRegistryUnlessDown(ctx, protocol.RegistryQuery{Registry: registry, Room: room, BrieflyIfDown: true})

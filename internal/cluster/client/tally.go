@@ -143,8 +143,10 @@ func (t *tally) mayKeepMore(m *cluster.Map) bool {
 	})
 }
 
-func (t *tally) lacksAHome(m *cluster.Map) bool {
-	return slices.ContainsFunc(m.Order(t.partition)[:m.HomeCount()], func(home cluster.Node) bool { return !t.hasAnswerOf(home) })
+func (t *tally) lacksAHome(m *cluster.Map) bool { return len(t.lackingHomes(m)) > 0 }
+
+func (t *tally) lackingHomes(m *cluster.Map) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(m.Order(t.partition)[:m.HomeCount()]), t.hasAnswerOf)
 }
 
 // mayImprove reports whether a node is catching up, or the room is moving. A map names a new node before that can start.

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,22 @@ func (r *Roll) noteRegistry(s *session, registry protocol.RegistryID) {
 		s.seat.Registry = registry
 		r.noteChange()
 	}
+}
+
+// fleetsRegistries is protocol.MusterReply.Registries. It needs r.mu.
+func (r *Roll) fleetsRegistries(now moment) (registries []protocol.RegistryID) {
+	const toNameOne = 5 * time.Second // which a recorder does once it has reached it, and has sent the spools that it found
+	for _, s := range r.sessions {
+		hasJustStarted := s.first > toNameOne && now-s.first < toNameOne // to a node that has too, all seem so
+		switch {
+		case !s.awaited() || slices.Contains(registries, s.seat.Registry):
+		case s.seat.Registry != 0:
+			registries = append(registries, s.seat.Registry)
+		case !hasJustStarted:
+			return nil
+		}
+	}
+	return registries
 }
 
 // ReadRegistry answers protocol.ReadRegistry. It first stands in for the rows' runs, so that the reader's next head has them.
