@@ -46,7 +46,8 @@ func (r *rig) slowToReach(node string) {
 	r.reader = slow
 }
 
-func TestARecorderThatOnlyASlowNodeKnowsStillRefuses(t *testing.T) {
+// That node is still waiting for it, since it has only just fallen behind.
+func TestANewRecorderThatOneNodeKnowsRefusesAtOnce(t *testing.T) {
 	for name, c := range map[string]struct {
 		fleet            []bool // whether each has the registry
 		stranger, isDown bool
@@ -56,28 +57,32 @@ func TestARecorderThatOnlyASlowNodeKnowsStillRefuses(t *testing.T) {
 		"in a fleet with no registry":     {fleet: []bool{false}},
 		"in a fleet that is adopting one": {fleet: []bool{true, false}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			withProduct(t, func(p *product) {
-				host := func(name string, hasRegistry bool) *recorder.Recorder {
-					options := recorder.Options{Name: name, OnWarning: func(error) {}}
-					if hasRegistry {
-						options.Registry = p.table
+		for _, isSlow := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", slow: ", isSlow), func(t *testing.T) {
+				withProduct(t, func(p *product) {
+					host := func(name string, hasRegistry bool) *recorder.Recorder {
+						options := recorder.Options{Name: name, OnWarning: func(error) {}}
+						if hasRegistry {
+							options.Registry = p.table
+						}
+						return p.hostWith(options)
 					}
-					return p.hostWith(options)
-				}
-				var home *recorder.Recorder
-				for i, hasRegistry := range c.fleet {
-					home = host(fmt.Sprint("home ", i), hasRegistry)
-				}
-				p.hideNothing(home)
-				p.cut("n0", "n1", "n2")
-				p.cut("stranger", "n1", "n2")
-				p.load(host("stranger", c.stranger), "b", firstStored).apply(2, 50)
-				p.table.Set(0, c.isDown)
-				p.slowToReach("n0")
-				p.expectBare("the answer", "refused")
+					var home *recorder.Recorder
+					for i, hasRegistry := range c.fleet {
+						home = host(fmt.Sprint("home ", i), hasRegistry)
+					}
+					p.hideNothing(home)
+					p.cut("n0", "n1", "n2")
+					p.cut("stranger", "n1", "n2")
+					p.load(host("stranger", c.stranger), "b", firstStored).apply(2, 50)
+					p.table.Set(0, c.isDown)
+					if isSlow {
+						p.slowToReach("n0")
+					}
+					p.expectBare("the answer", "refused")
+				})
 			})
-		})
+		}
 	}
 }
 
