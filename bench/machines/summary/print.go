@@ -218,6 +218,11 @@ func (r *results) printNodes(w io.Writer, phases []day.Span) {
 	t.max("largest, GB", "%.2f", func(u usage) float64 { return u.levels["process_resident_memory_bytes"] / 1e9 })
 	t.max("most stored, GB", "%.2f", func(u usage) float64 { return u.levels["stored_bytes"] / 1e9 })
 
+	t = newTable(w, "Readers' calls in the nodes, at a time", r.machines, "node", phases)
+	for _, place := range t.largest(sampler.Where, 0.03) {
+		t.sum(place, "%.2f", rate(sampler.Where+place))
+	}
+
 	t = newTable(w, "The nodes' cores, by kind of work", r.machines, "node", phases)
 	labels := t.largest(sampler.Work, 0)
 	var kinds []string

@@ -91,14 +91,17 @@ func (s Sampler) watch(ctx context.Context, folder string, write func(Sample)) {
 		before, err := scrape(ctx, folder)
 		for err == nil {
 			var after reading
-			var shares map[string]float64
-			if shares, err = s.await(ctx, folder); err == nil {
+			var shares, places map[string]float64
+			if shares, places, err = s.await(ctx, folder); err == nil {
 				after, err = scrape(ctx, folder)
 			}
 			if err == nil {
 				sample := after.since(before, filepath.Base(folder))
 				for label, share := range shares {
 					set(sample.Rates, Work+label, share*sample.Rates[ProcessCPU])
+				}
+				for place, calls := range places {
+					set(sample.Rates, Where+place, calls)
 				}
 				write(sample)
 				before = after
@@ -108,17 +111,21 @@ func (s Sampler) watch(ctx context.Context, folder string, write func(Sample)) {
 	}
 }
 
-// await lets a window pass, and returns the shares of a node's profile over it.
-func (s Sampler) await(ctx context.Context, folder string) (map[string]float64, error) {
+// await lets a window pass, and returns the shares of a node's profile over it, and where its readers' calls were.
+func (s Sampler) await(ctx context.Context, folder string) (shares, places map[string]float64, _ error) {
 	if !strings.HasPrefix(filepath.Base(folder), "node") {
-		return nil, wait.For(ctx, s.Window)
+		return nil, nil, wait.For(ctx, s.Window)
 	}
+	looking, stop := context.WithCancel(ctx)
+	looked := make(chan map[string]float64)
+	go func() { looked <- lookAtCalls(looking, folder) }()
 	encoded, err := bench.AskMonitor(ctx, folder, fmt.Sprintf("/debug/pprof/profile?seconds=%d", s.Window/time.Second))
 	if err == nil && s.ProfilesTo != "" {
 		name := fmt.Sprintf("%s-%s.pprof", filepath.Base(folder), time.Now().Truncate(30*time.Second).Format("150405"))
 		err = os.WriteFile(filepath.Join(s.ProfilesTo, name), encoded, 0o600)
 	}
-	return SharesOf(encoded), err
+	stop()
+	return SharesOf(encoded), <-looked, err
 }
 
 // ProcessCPU is the rate of a node or a sweeper that is its cores, without its children's.
