@@ -99,9 +99,33 @@ The early roll call loosens nothing. It begins after the head that is judged, as
 
 The last row isn't built. Go polls its sockets only every 10 ms while all its threads are busy, so the trial raised `GOMAXPROCS` by two, and left each pool of workers at the cores. `agree` had 195 ms, and the nodes took no more CPU. But its host was quieter too: the start of a process, which no node touches, took half as long in the first two quarters. It needs runs in turn, and one under a container's CPU quota.
 
+**Those runs showed no clear gain,** and the patch wasn't kept. They were three days of 48 s in turn with a26a5d86, seeds 9601 to 9603, on 32 quiet cores. The nodes took the same CPU. All six printed NOT HELD with nothing lost or wrong, likely because of `--patience 5s`, which wasn't confirmed.
+
+| p99, ms | a26a5d86 | Two spare threads |
+| --- | --- | --- |
+| A page, with a node down | 267 to 445 | 222 to 270 |
+| ... in its return | 155 to 375 | 456 to 667 |
+| `agree` | 204 to 540 | 306 to 1,173 |
+
 **What went wrong.** The figures on four cores had a first version of the third change, which ran the node's whole loop each millisecond while any question waited, and took a round out of turn for as long as the summoned log wasn't saved. On the day some question always waits, so that shrank every batch just when the nodes were full. We saw that by reading, after a run that collapsed on a host that had stolen up to six cores, so its share of that collapse is unknown.
 
 **`bench fleet` in 60,000 rooms,** with no registry (seed 9101, one run, 154 s on 32 cores), got 86 of 86 pages of the guide's rooms with two hashes and with `--live`, at a median of 50 ms. Its 93% had been the mean of three forms: the bare command got 76%, and 72% of healthy rooms agreed. Each of those was refused as `unflushed`, and the example that was read named a silent recorder, which only a registry can rule out.
+
+## A node that has gone silent
+
+`bench day` kills its node, and the machine then refuses each connection at once. A lost machine refuses nothing. So we paused a node for most of a light day (6,000 records a second on 48 servers, seed 11, four cores), and every bare page and every `agree` took half a second more. Each question is a new process, and finds out anew.
+
+| Wait | Why it was there | Change | On a simulated clock |
+| --- | --- | --- | --- |
+| A muster gave the last node 500 ms. | It may be alone in knowing a recorder. | Where every recorder on the others' rolls has a registry, it gets a call's usual time, and the registry must then be read. Its rows tell of that recorder. | 525 ms; under 100 |
+| A head gave it 500 ms if any record had expired, so in every room that is older than the retention. No benchmark had shown that. | It may keep what the others have expired by wrong clocks. | It gets a call's usual time if the nodes that answer all miss it. | 500 ms; 10 |
+| The registry's read went to the room's first node, and to the next after 100 ms. | | It goes to the node that answered the last head first. | Not measured alone |
+
+On that day a page's p99 while the node was paused went from 664 to 709 ms to 137 to 336, and `agree`'s from 759 to 273 (once each; the second run had half a core stolen in its last quarter).
+
+**What it gives up.** A server with no registry, in a fleet where all others have one, that only one node has heard, is missed if that node is slower than a call's usual time. It was missed if the node was slower than half a second. The peers' word can't decide this: a node that they miss is just the one that may know such a server. So a fleet with no registry, or with only some on it, still waits.
+
+The test of that found [a false `agree`](bugs/muster-passes-over-a-node-that-still-waits.md) in the old code.
 
 ## What is left
 
@@ -109,7 +133,7 @@ The last row isn't built. Go polls its sockets only every 10 ms while all its th
 - **A member that is loading** holds up a bare question and `agree` until its log opens, as the room's own list points to it. That is 1 to 4 s for a tenth of the fleet's loads, and about one question in a hundred, so it sets the p99 of `agree`. Two hashes and `--live` don't wait.
 - **A skip that is over 10 s old** can still wait about 2 s, and longer if its room has had more than four pauses, has many runs, or was just loaded by the nodes. The benchmarks count these waits in a page's p99, and give it without them too.
 - **The week with pods' names** counts all its brief skips now, and so misses its 99%: seed 8101 got 728 of the 738 pages whose records were saved, and 739 of 739 with stable names. Nine of the ten were skips whose replica closed within a second or so, on a board that a killed pod held.
-- A node that is paused, and not dead, costs each muster half a second (read, not measured).
+- A silent node costs each muster half a second, unless the whole fleet has a registry.
 
 ## Sealing by default
 
