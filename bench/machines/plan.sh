@@ -27,7 +27,7 @@ setting nodes 3 # machines, as are sweepers and senders
 setting sweepers 2
 setting senders 8
 setting scale 1    # of the day's records, rooms, servers, loads, checks and storm
-setting pages 2    # a second, and as many questions about healthy rooms
+setting pages 1    # a second, and as many questions about healthy rooms
 setting day ""     # further flags of `bench shard`
 setting events 0   # of the big room, if there is to be one
 setting queries 40 # about it, in each quarter of the day
