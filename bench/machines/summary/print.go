@@ -212,7 +212,7 @@ func (r *results) printNodes(w io.Writer, phases []day.Span) {
 	per("  ms for one", "%.2f", 1e3, "wal_sync_seconds_total", "wal_syncs_total")
 	t.max("a pack's longest time in a node, ms", "%.0f", func(u usage) float64 { return 1e3 * u.levels["pack_seconds"] })
 	t.max("most steps that waited for a turn", "%.0f", level("waiting_steps"))
-	t.max("  of pages", "%.0f", level("waiting_steps{page}"))
+	t.max("  of questions", "%.0f", func(u usage) float64 { return u.levels["waiting_steps{glance}"] + u.levels["waiting_steps{page}"] })
 	t.max("most rooms shed, %", "%.0f", func(u usage) float64 { return 100 * u.levels["shed_ratio"] })
 	t.max("most connections", "%.0f", level("connections"))
 	t.max("largest, GB", "%.2f", func(u usage) float64 { return u.levels["process_resident_memory_bytes"] / 1e9 })

@@ -28,6 +28,9 @@ func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.He
 	case schedule.Sweep:
 		gate = n.schedule.Reading(schedule.Poll)
 	default:
+		if len(request.Rooms) == 1 {
+			gate = n.schedule.Reading(schedule.Glance)
+		}
 	}
 	err = gate.Do(ctx, func() (err error) {
 		reply, err = n.findHead(ctx, request)

@@ -17,7 +17,7 @@ var errUnsearched = errors.New("the node lacks records that it was to search")
 
 // seek answers that no earlier record is so late, which it can say only of those that it held throughout.
 func (n *Node) seek(ctx context.Context, from *wire.Session, request protocol.SeekRequest) (history.Pos, error) {
-	return search(ctx, n, from, func() (history.Pos, error) { return n.findTime(request) })
+	return search(ctx, n, from, classOf(from), func() (history.Pos, error) { return n.findTime(request) })
 }
 
 func (n *Node) findTime(request protocol.SeekRequest) (found history.Pos, err error) {

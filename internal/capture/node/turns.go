@@ -56,13 +56,21 @@ func classOf(from *wire.Session) schedule.Class {
 	return schedule.Page
 }
 
+// glanceOf is classOf for a call that takes a millisecond or so.
+func glanceOf(from *wire.Session) schedule.Class {
+	if class := classOf(from); class != schedule.Page {
+		return class
+	}
+	return schedule.Glance
+}
+
 // handler answers a call.
 type handler[Request, Reply any] = func(context.Context, *wire.Session, Request) (Reply, error)
 
 // inTurn has a small call wait for its caller's class.
 func inTurn[Request, Reply any](n *Node, handle handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, from *wire.Session, request Request) (reply Reply, err error) {
-		err = n.schedule.Reading(classOf(from)).Do(ctx, func() (err error) {
+		err = n.schedule.Reading(glanceOf(from)).Do(ctx, func() (err error) {
 			reply, err = handle(ctx, from, request)
 			return err
 		})

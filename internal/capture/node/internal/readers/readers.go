@@ -88,7 +88,7 @@ func (a *Admission) Search(ctx, connection context.Context, class schedule.Class
 
 // turnOf returns how a connection's next step gets its turn, which charges the time that it takes.
 func (a *Admission) turnOf(from *account, class schedule.Class) func(context.Context, func() error) error {
-	if class == schedule.Page && from.allowance.Tokens() <= 0 {
+	if isQuestion := class == schedule.Glance || class == schedule.Page; isQuestion && from.allowance.Tokens() <= 0 {
 		class = schedule.Bulk
 	}
 	return func(ctx context.Context, step func() error) error {

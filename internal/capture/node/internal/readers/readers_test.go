@@ -10,6 +10,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node/internal/calls"
 	"example.com/splitpoint/internal/capture/node/internal/schedule"
 )
@@ -47,6 +48,28 @@ func TestQuestionsPassBulkReadsUntilTheyScan(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		Equal(t, "its next question", answeredAtOnce(a, debugger, schedule.Page, 1), true)
 	})
+}
+
+func TestAShortQuestionPassesLongOnes(t *testing.T) {
+	for name, load := range map[string]schedule.Load{"with cores to spare": {}, "on the floors": {Queue: time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			a := New(schedule.New(func() schedule.Load { return load }))
+			for range 3 { // each reads far ahead in a busy room
+				long := connect(t)
+				for range 16 * runtime.GOMAXPROCS(0) {
+					go func() {
+						_ = a.Admit(long, long, schedule.Page, func(int) (int, error) { return 1, wait.For(long, 100*time.Millisecond) })
+					}()
+				}
+			}
+			time.Sleep(time.Second / 2)
+			short, asked := connect(t), time.Now()
+			for range 8 {
+				Check(a.Admit(short, short, schedule.Glance, func(int) (int, error) { return 10_000, nil }))
+			}
+			Equal(t, name, time.Since(asked), time.Duration(0))
+		})
+	}
 }
 
 func TestRepliesThatDoNotLeaveHoldUpOnlyTheirOwnConnections(t *testing.T) {
@@ -92,7 +115,7 @@ func TestSmallRepliesThatTakeLongGiveWayToPacks(t *testing.T) {
 				return a.Admit(from, from, class, func(int) (int, error) { return 1, work() })
 			},
 		} {
-			for class, rests := range map[schedule.Class]bool{schedule.Page: true, schedule.Sweep: true, schedule.Bulk: true, schedule.Opening: false} {
+			for class, rests := range map[schedule.Class]bool{schedule.Glance: true, schedule.Page: true, schedule.Sweep: true, schedule.Bulk: true, schedule.Opening: false} {
 				began, from := time.Now(), connect(t)
 				for range 300 {
 					Check(call(from, class))

@@ -13,7 +13,8 @@ type Class uint8
 // The classes. Packs, riders, vouches and the making of blocks have none, since they never wait for a turn.
 const (
 	Opening Class = iota // what a coordinator needs to open or close logs
-	Page                 // someone's question
+	Glance               // the heads and short reads of someone's question, which are all that most need. In Page's line they would wait for a busy room's
+	Page                 // the rest of it
 	Stream               // new blocks for a sweeper. Behind its visits' reads they would be late, and each late one causes a visit
 	CatchUp              // repair that is protocol.Needed
 	Mend                 // repair that is wanted protocol.Soon, such as that of a node which has returned to a sound cluster
@@ -75,7 +76,8 @@ const (
 // The floors below Page leave capture over half of the node, even if all are taken. See journal/one-scheduler.md.
 var rules = [classes]rule{
 	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
-	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.25, isAwaited: true},
+	Glance:  {name: "glance", queue: 500 * ms, packTime: never, floor: 0.15, isAwaited: true},
+	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.15, isAwaited: true},
 	Stream:  {name: "stream", queue: 200 * ms, packTime: 2000 * ms, floor: 0.10},
 	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.18},
 	Mend:    {name: "mend", queue: 80 * ms, packTime: 500 * ms, floor: 0.04},
