@@ -61,8 +61,8 @@ func (s *stopwatch) describe(waits []source.Wait) string {
 
 func inMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1e3 }
 
-// shareOut gives each moment of a question to one thing: the oldest wait that was under way, or
-// else the oldest call that was answered, or else the program's own work. Both lists have the oldest first.
+// shareOut gives each moment of a question to one thing: the oldest wait that was under way, or else the
+// oldest call that was answered, or else any other call, or else the program's own work. Both lists have the oldest first.
 func shareOut(asked time.Time, took time.Duration, waits []source.Wait, trips []wire.Trip) map[string]time.Duration {
 	type stretch struct {
 		from, to time.Duration
@@ -89,6 +89,9 @@ func shareOut(asked time.Time, took time.Duration, waits []source.Wait, trips []
 		if !t.Failed {
 			claim("calls: "+t.Name, t.Began, t.Ended.Sub(t.Began))
 		}
+	}
+	for _, t := range trips {
+		claim("calls that were given up", t.Began, t.Ended.Sub(t.Began))
 	}
 	claim("its own work", asked, took)
 	return spent

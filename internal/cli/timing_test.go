@@ -19,7 +19,7 @@ func TestEachMomentOfAQuestionIsCountedOnce(t *testing.T) {
 		{Name: "mark", Began: at(5), Ended: at(15)},
 		{Name: "read", Began: at(20), Ended: at(80)},
 	}
-	want := map[string]time.Duration{"waiting for a skip": 40, "calls: head": 10, "calls: mark": 5, "calls: read": 20, "its own work": 25}
+	want := map[string]time.Duration{"waiting for a skip": 40, "calls: head": 10, "calls: mark": 5, "calls: read": 20, "calls that were given up": 15, "its own work": 10}
 	if got := shareOut(asked, 100, waits, trips); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
