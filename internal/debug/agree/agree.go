@@ -12,7 +12,6 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/gate"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/proof"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/ruling"
@@ -183,17 +182,17 @@ func (a *Agreement) RequireUncontradicted(ends backstop.Ends) error {
 }
 
 // requireLateHashesEqual is that for the hashes of a room whose capture began late, where the judge compares no own hash before a log's first cut.
+// They are compared at the events that the agreement takes each log to have had.
 func (a *Agreement) requireLateHashesEqual(ends backstop.Ends) error {
-	if !a.CapturedLate() {
-		return nil
+	beganWith, err := a.SupposedStarts()
+	if err != nil || len(beganWith) == 0 && !a.CapturedLate() {
+		return err
 	}
-	late, err := ends.WithLateStarts(func(replica string) bool {
-		return slices.ContainsFunc(a.Extent.Of(replica), func(life *lineage.Life) bool { return life.Attached })
-	})
+	late, err := ends.WithLateStarts(beganWith)
 	if err != nil {
 		return err
 	} else if what := cmp.Or(ends.Contradiction(), late.Contradiction()); what != "" {
-		return ruling.Earlier("%s, and they may have differed before a log began: an opening restore settles it", what)
+		return a.BlameRetention(ruling.Earlier("%s, and they may have differed before a log began: an opening restore settles it", what))
 	}
 	return nil
 }

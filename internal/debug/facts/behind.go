@@ -28,17 +28,11 @@ func (f *Facts) behindBy() ([]report.Behind, []*history.Cut, error) {
 	if err := wait.Each(placed, func(e *End) error { _, err := e.Life.First(); return err }); err != nil {
 		return nil, nil, err
 	}
-	all := history.NewCut(f.Origins)
-	for _, e := range placed {
-		brought, err := f.brought(e)
-		if err != nil {
-			return nil, nil, err
-		}
-		all = all.Union(e.Cut).Union(brought)
+	held, err := f.heldBy(placed)
+	if err != nil {
+		return nil, nil, err
 	}
-	if f.Extent.Until != nil {
-		all = all.Intersect(f.Extent.Until)
-	}
+	all := held.any
 	var found []report.Behind
 	var lacks []*history.Cut
 	alike := map[string][]int{} // of found, by what they lack
@@ -55,7 +49,11 @@ func (f *Facts) behindBy() ([]report.Behind, []*history.Cut, error) {
 			}
 			heard = heard.Without(late).Without(arrived.Without(e.Cut))
 		}
-		if lacking := all.Without(heard); lacking.Size() > 0 && !f.Extent.Roster.MovedUnlinked(e.ForRoster()) {
+		lacking := all.Without(heard)
+		if e.Life.Root().Start == timeline.Born && held.unrecorded.Size() > 0 { // it may have begun with those
+			lacking = lacking.Without(held.unrecorded)
+		}
+		if lacking.Size() > 0 && !f.Extent.Roster.MovedUnlinked(e.ForRoster()) {
 			key := string(lacking.Bytes())
 			alike[key] = append(alike[key], len(found))
 			if len(alike[key]) == 1 {
@@ -137,21 +135,58 @@ func (f *Facts) firstLacked(lacking *history.Cut, donors, others []*End) (id his
 	return id, since, nil
 }
 
-// brought returns the events that a restore with no `from` claims, and that its supposed source had skipped but another lineage has.
-func (f *Facts) brought(e *End) (*history.Cut, error) {
-	brought := history.NewCut(f.Origins)
-	first, err := e.Life.First()
-	if err != nil || e.Life.Sure || e.Cut.Contains(first.Cut) {
-		return brought, err
-	}
-	for _, other := range f.Extent.Ends {
-		cut, err := f.CutOf(other)
+// holdings are the events of the range that some lineages hold.
+type holdings struct {
+	any        *history.Cut
+	unrecorded *history.Cut // those of any that no lineage has applied, and only a restore says that it has
+}
+
+// heldBy goes by the lineages' own word too. The pass has as holes the events from before a late log, and those of a restore
+// that its source seems to lack. One that no lineage has applied counts only past a blind start: otherwise all have skipped it.
+func (f *Facts) heldBy(ends []*End) (held holdings, _ error) {
+	none := history.NewCut(f.Origins)
+	applied, claimed, blindly := none, none, none
+	for _, e := range ends {
+		first, err := e.Life.First()
 		if err != nil {
-			return nil, err
+			return held, err
 		}
-		brought = brought.Union(cut.Intersect(first.Cut))
+		applied = applied.Union(e.Cut)
+		if e.Life.Root().Attached {
+			claimed = claimed.Union(e.Cut.Filled())
+		}
+		if e.Cut.Contains(first.Cut) {
+			continue
+		}
+		if claimed = claimed.Union(first.Cut); e.Life.Root().Blind() {
+			blindly = blindly.Union(first.Cut)
+		}
 	}
-	return brought, nil
+	held = holdings{any: applied, unrecorded: none}
+	if !applied.Contains(claimed) {
+		ever, err := f.appliedByAny()
+		if err != nil {
+			return held, err
+		}
+		held.unrecorded = blindly.Without(ever)
+		held.any = applied.Union(claimed.Intersect(ever)).Union(held.unrecorded)
+	}
+	if f.Extent.Until != nil {
+		held.any = held.any.Intersect(f.Extent.Until)
+	}
+	return held, nil
+}
+
+// appliedByAny returns the events that some compared lineage has applied.
+func (f *Facts) appliedByAny() (*history.Cut, error) {
+	if err := f.LearnCuts(f.Extent.Ends); err != nil {
+		return nil, err
+	}
+	applied := history.NewCut(f.Origins)
+	for _, e := range f.Extent.Ends {
+		applied = applied.Union(e.Cut)
+	}
+	return applied, nil
 }
 
 // Lagging is Behind, without the replicas that have left the room. It also returns Listing.Lacked.

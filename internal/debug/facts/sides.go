@@ -83,18 +83,20 @@ func (f *Facts) Between(i *judge.Incident, x, y *End) bool {
 
 // HolderInUse returns the first lineage in use on one side of an incident, or nil.
 // A page's state may descend from the other, and so pass through both sides. One that is on this side alone comes first.
+// So does one whose range goes as far, before one whose lane was read on only for a copy.
 func (f *Facts) HolderInUse(incident *judge.Incident, side int) *End {
-	var onBoth *End
+	var other *End
 	for _, e := range f.InUse {
+		endsSooner := e.Pos < e.Stop() && !e.Life.Through(e.Pos, incident.Sides[side])
 		switch {
 		case !f.Holds(e, incident, side):
-		case !f.Holds(e, incident, 1-side):
+		case !f.Holds(e, incident, 1-side) && !endsSooner:
 			return e
-		case onBoth == nil:
-			onBoth = e
+		case other == nil:
+			other = e
 		}
 	}
-	return onBoth
+	return other
 }
 
 // InSight reports whether one side of an incident is a lineage in use, or may be for all that is known.

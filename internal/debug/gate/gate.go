@@ -59,6 +59,7 @@ var premises = []premise{
 	(*Gate).sourceHashWasSound,
 	(*Gate).rolledBackToItsStart,
 	(*Gate).noLateLogGaveTheHole,
+	(*Gate).noTwinGaveTheHole,
 	(*Gate).noLateLogCopiedIt,
 	(*Gate).snapshotsHadTheirCuts,
 	(*Gate).noClaimedEventCameIdly,

@@ -55,15 +55,20 @@ func (g *Gate) noLoadPartedOwnHashes(found *finding.Finding) (*ruling.Doubt, err
 	return nil, nil
 }
 
-// noLateLogGaveTheHole is the premise of a skip that a restore with no `from` may have brought: its cut shows it, or its source is unknown. A log
-// that began late can't be linked to that snapshot, so if it seems to skip the event too, the skip may be its alone.
+// noLateLogGaveTheHole is the premise of a skip that a restore may have brought: its cut shows it, or its source is unknown. A log that
+// began late can't be linked to that snapshot, even by a `from`. So if it seems to skip the event too, the skip may be its alone.
 func (g *Gate) noLateLogGaveTheHole(found *finding.Finding) (*ruling.Doubt, error) {
 	life := g.Extent.At(found.Shown())
 	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() && life.Source != nil {
 		return nil, nil
 	}
-	if unnamed, err := life.SourceUnnamed(); !unnamed || err != nil {
+	unnamed, err := life.SourceUnnamed()
+	if unlinked := life.Inferred && life.Restored() && !life.Restarts(); err != nil || !unnamed && !unlinked {
 		return nil, err
+	}
+	remedy := "an opening restore settles it"
+	if unnamed {
+		remedy = "`from` on that restore settles it"
 	}
 	for _, late := range g.Extent.Lives {
 		if !late.Attached || late.Log == life.Log {
@@ -72,8 +77,24 @@ func (g *Gate) noLateLogGaveTheHole(found *finding.Finding) (*ruling.Doubt, erro
 		if lacks, err := g.seemsToSkip(late, found.ID); err != nil {
 			return nil, err
 		} else if lacks {
-			return ruling.Earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: `from` on that restore settles it",
-				life.Base, life.Begins.Replica, late.Begins.Replica, found.ID), nil
+			return ruling.Earlier("the snapshot at position %d of replica %q may be that of %q, whose log began in a running room and lacks event %s too: %s",
+				life.Base, life.Begins.Replica, late.Begins.Replica, found.ID, remedy), nil
+		}
+	}
+	return nil, nil
+}
+
+// noTwinGaveTheHole is the premise of a skip that a snapshot of unknown source shows: no other log opens with that very snapshot.
+// Only the order of their names would say which of the two had it from the other.
+func (g *Gate) noTwinGaveTheHole(found *finding.Finding) (*ruling.Doubt, error) {
+	life := g.Extent.At(found.Shown())
+	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() || life.Source != nil {
+		return nil, nil
+	}
+	for _, twin := range life.Copies {
+		if twin.Base == 1 && twin.TwinsItsSource() {
+			return ruling.Earlier("replicas %q and %q both load a snapshot that lacks event %s, and either may have skipped it before capture began: `from` on those restores settles it",
+				life.Begins.Replica, twin.Begins.Replica, found.ID), nil
 		}
 	}
 	return nil, nil

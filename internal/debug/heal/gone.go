@@ -53,15 +53,27 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 // hasItsLike reports whether a lineage ends damaged by the same fault as a split's, made elsewhere.
 // A state that equals it may have that damage from either.
 func (h *Healer) hasItsLike(e *facts.End, found *finding.Finding) bool {
-	return slices.ContainsFunc(h.All, func(other *finding.Finding) bool {
-		return h.lastsAlike(other, found) && slices.ContainsFunc(other.Sightings, func(s finding.Sighting) bool { return h.endsDamaged(e, other, s) })
+	return slices.ContainsFunc(h.lastingLikes(found), func(other *finding.Finding) bool {
+		return slices.ContainsFunc(other.Sightings, func(s finding.Sighting) bool { return h.endsDamaged(e, other, s) })
 	})
 }
 
-// lastsAlike reports whether another split is the same fault at the same event, and is still seen.
-func (h *Healer) lastsAlike(other, found *finding.Finding) bool {
-	sameFault := other != found && other.Kind == found.Kind && other.ID == found.ID && found.ID.Seq != 0
-	return sameFault && !h.Damage.SeemsHealed(other)
+// lastingLikes returns the other splits that are the same fault at the same event, and are still seen.
+func (h *Healer) lastingLikes(found *finding.Finding) (likes []*finding.Finding) {
+	if h.byEvent == nil {
+		h.byEvent = map[history.ID][]*finding.Finding{}
+		for _, other := range h.All {
+			if other.ID.Seq != 0 {
+				h.byEvent[other.ID] = append(h.byEvent[other.ID], other)
+			}
+		}
+	}
+	for _, other := range h.byEvent[found.ID] {
+		if other != found && other.Kind == found.Kind && !h.Damage.SeemsHealed(other) {
+			likes = append(likes, other)
+		}
+	}
+	return likes
 }
 
 // causeMayLast reports whether EarliestSure has parted own hashes from their likely cause, and that isn't proved to have healed.
@@ -84,7 +96,7 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 			if hasLeft && h.Extent.Roster.HasUnrecorded() && !h.onlyWitnessesAnEcho(e, found) {
 				return true
 			}
-			if hasLeft && h.mayLiveOnInItsLike(e, found) {
+			if h.mayLiveOnInItsLike(e, found, s) || h.Extent.Roster.MayStayBesideItsTwin(e.ForRoster()) {
 				return true
 			}
 			guessedMove := func(next *lineage.Life) bool {
@@ -100,13 +112,14 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 	})
 }
 
-// mayLiveOnInItsLike reports whether a snapshot with no `from` fits a lineage that has left, while the same fault lasts on another.
-func (h *Healer) mayLiveOnInItsLike(e *facts.End, found *finding.Finding) bool {
-	if !slices.ContainsFunc(h.All, func(other *finding.Finding) bool { return h.lastsAlike(other, found) }) {
-		return false
-	}
-	heirs, err := e.Life.MayHaveLoaded()
-	return err != nil || len(heirs) > 0 // nothing unread heals
+// mayLiveOnInItsLike reports whether the same fault lasts on another lineage, and one in use has a snapshot with no `from` that fits this one too.
+func (h *Healer) mayLiveOnInItsLike(e *facts.End, found *finding.Finding, s finding.Sighting) bool {
+	return len(h.lastingLikes(found)) > 0 && slices.ContainsFunc(s.At[:], func(at history.Place) bool {
+		return e.Life.Through(e.Pos, at) && slices.ContainsFunc(h.InUse, func(heir *facts.End) bool {
+			fits, err := heir.Life.MayDescendFrom(at)
+			return fits || err != nil // nothing unread heals
+		})
+	})
 }
 
 // onlyWitnessesAnEcho reports whether own hashes echo a bad load, and a lineage is on the side that doesn't descend from it.

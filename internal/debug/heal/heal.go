@@ -57,6 +57,7 @@ type Healer struct {
 	stoodFor  map[*facts.End]*facts.End              // and of standsFor
 
 	drifts    map[history.Place][]*finding.Finding // by the record that they blame
+	byEvent   map[history.ID][]*finding.Finding    // of lastingLikes
 	keyDrifts map[string][]history.Place           // by key, the drifts that are no split against a lineage which has them too
 	failures  map[attempt]*failures                // see failuresOf
 	stuck     map[attempt]bool                     // of isStuck

@@ -54,6 +54,8 @@ func (h *Healer) masked(found *finding.Finding, s finding.Sighting) bool {
 		return true
 	case finding.Kinds[s.Kind] != report.Drift || !onlyHashesShow(s.Incident):
 		return false
+	case s.Kind == judge.OwnDrift && h.statesDifferedToo(s):
+		return true
 	case s.Kind != judge.OwnDrift && h.mayHaveBegunLate(s): // its running hash lacks its start
 		return true
 	case s.Kind == judge.UnequalStart && !h.hashesEndApart(s.Incident):
@@ -64,6 +66,20 @@ func (h *Healer) masked(found *finding.Finding, s finding.Sighting) bool {
 	return slices.ContainsFunc(h.All, func(other *finding.Finding) bool {
 		return other != found && other.Cause != found && h.movesHashes(other, s)
 	})
+}
+
+// statesDifferedToo reports whether own hashes were last compared at records that state unequal hashes of the recorded state.
+// That may be all that they show, and may have been overwritten since.
+func (h *Healer) statesDifferedToo(s finding.Sighting) bool {
+	var stated [2]*timeline.Entry
+	for side, at := range s.At {
+		e, err := h.Retained(cmp.Or(s.Incident.By[side], at))
+		if e == nil || e.Kind == history.Event || e.Whole() {
+			return err != nil // nothing unread is a witness
+		}
+		stated[side] = e
+	}
+	return stated[0].Rounding == stated[1].Rounding && stated[0].Extra.State != stated[1].Extra.State
 }
 
 // lastsOnlyByALink reports whether a split was seen to heal, and seems to last in a copy with no `from` whose keys another fault has spoiled.

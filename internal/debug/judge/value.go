@@ -391,6 +391,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			case !was.Known || was.assumed:
 				if step.Kind == Seen && step.Dot.Seq == 0 && counts { // what it drifted from has expired since
 					drifts = append(drifts, drift{k, step, real.Hash + 1, real.Hash})
+					c.unsure = c.unsure || s.last // the running hash misses that drift, so equal ones can't clear it
 				}
 				k.start[side] = real
 				set(k, real, real)

@@ -94,3 +94,14 @@ func (r *Roster) MayStayPastItsSnapshot(e End) bool {
 	all, err := r.lists()
 	return err != nil || all.of(e.Life.Log, r.x.Stop(e.Life.Log)) == unsaid // nothing unread shows that it has left
 }
+
+// MayStayBesideItsTwin reports whether a replica counts as gone only since another log has restored the very snapshot that its own ends with,
+// and neither names a source. Both may have had that state before capture began.
+func (r *Roster) MayStayBesideItsTwin(e End) bool {
+	isAMove := func(next *lineage.Life) bool { return next.TakesOver() && !next.TwinsItsSource() }
+	if e.InUse || !e.Continued || !e.endsItsLog() || e.Life.Base != 1 || len(e.Life.Copies) == 0 || slices.ContainsFunc(e.Life.Copies, isAMove) {
+		return false
+	}
+	all, err := r.lists()
+	return err != nil || all.of(e.Life.Log, r.x.Stop(e.Life.Log)) == unsaid // nothing unread shows that it has left
+}

@@ -20,11 +20,8 @@ func (r *Roster) Heirs(life *lineage.Life) (heirs Heirs, _ error) {
 		}
 	}
 	guessed, err := life.MayHaveLoaded()
-	// Of two restores of one state with no `from`, nothing says which is the copy.
-	from := life.Source
-	bothUnnamed := from != nil && life.Inferred && from.Inferred && from.Restored()
-	if bothUnnamed && life.From.Pos == from.Base && life.Reach == life.Size {
-		guessed = append(guessed, from)
+	if life.TwinsItsSource() && life.Reach == life.Size {
+		guessed = append(guessed, life.Source)
 	}
 	for _, next := range guessed {
 		if !next.Compared {
