@@ -16,7 +16,8 @@ import (
 
 func (n *Node) head(ctx context.Context, from *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
 	if len(request.Rooms) == 1 { // every question begins so
-		_, leave := n.promote(ctx, from, cluster.PartitionOf(request.Rooms[0]))
+		var leave func()
+		ctx, leave = n.promote(ctx, from, cluster.PartitionOf(request.Rooms[0]))
 		defer leave()
 	}
 	gate := n.schedule.Reading(classOf(from))
@@ -45,8 +46,8 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 	}
 	isOfOneRoom := len(request.Rooms) == 1 && len(request.Replicas) == 0
 	if isOfOneRoom { // first, so that the holding has all that those vouches cover
-		reply.Heard, reply.HeardAll = n.roll.HeardThrough(cluster.PartitionOf(request.Rooms[0]))
-		reply.WriteOffs, reply.Arrivals = n.writeOffs(), n.arrivals(request.Rooms[0])
+		reply.Heard, reply.HeardAll = n.roll.HeardThrough(ctx, cluster.PartitionOf(request.Rooms[0]))
+		reply.WriteOffs, reply.Arrivals = n.writeOffs(ctx), n.arrivals(request.Rooms[0])
 		reply.Unmet, reply.Silent = n.standing.unheard(n.view.Map())
 	}
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
@@ -81,8 +82,7 @@ func (n *Node) findHead(ctx context.Context, request protocol.HeadRequest) (repl
 		budget -= holdings.SizeOf(reply.Rooms[i])
 	}
 	if len(request.Rooms) == 1 {
-		reply.Live = n.roll.Live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
-		reply.Buffered, reply.Calling = n.roll.Buffered(reply.Rooms[0].Logs), n.roll.Calling(reply.Rooms[0].Logs)
+		reply.Live, reply.Buffered, reply.Calling = n.roll.Writers(ctx, cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
 	}
 	return reply, nil
 }
@@ -95,8 +95,8 @@ func (n *Node) listRooms(_ context.Context, _ *wire.Session, request protocol.Ro
 }
 
 // writeOffs adds to the roll's the time that a restore of all nodes may have lost.
-func (n *Node) writeOffs() []protocol.WriteOff {
-	all := n.roll.WriteOffs()
+func (n *Node) writeOffs(ctx context.Context) []protocol.WriteOff {
+	all := n.roll.WriteOffs(ctx)
 	for _, lapse := range n.wear.Restore().Standing() {
 		if n.wear.MapInDoubt() || liveness.MayBearOnRecords(lapse, n.now(), n.view.Map().Retention) {
 			all = append(slices.Clip(all), protocol.WriteOff{Lapse: lapse, Restored: true})

@@ -38,8 +38,8 @@ func BenchmarkARollOfThousands(b *testing.B) {
 		name string
 		do   func(*Roll)
 	}{
-		{"a head", func(r *Roll) { r.HeardThrough(0) }},
-		{"a thousand rows", func(r *Roll) { r.ownersOf(rows) }},
+		{"a head", func(r *Roll) { r.HeardThrough(b.Context(), 0) }},
+		{"a thousand rows", func(r *Roll) { r.ownersOf(b.Context(), rows) }},
 		{"a sweeper's muster", func(r *Roll) {
 			Must(r.Muster(b.Context(), nil, protocol.MusterRequest{Ago: time.Minute, AtOnce: true}))
 		}},

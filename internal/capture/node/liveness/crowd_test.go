@@ -16,8 +16,8 @@ import (
 func TestAnOpeningPassesACrowdOfReaders(t *testing.T) {
 	const crowd = 200
 	for name, read := range map[string]func(*Roll){
-		"HeardThrough": func(r *Roll) { r.HeardThrough(0) },
-		"Live":         func(r *Roll) { r.Live(0, nil) },
+		"HeardThrough": func(r *Roll) { r.HeardThrough(t.Context(), 0) },
+		"Writers":      func(r *Roll) { r.Writers(t.Context(), 0, nil) },
 		"Muster":       func(r *Roll) { Must(r.Muster(t.Context(), nil, protocol.MusterRequest{})) },
 		"Call":         func(r *Roll) { Must(r.Call(t.Context(), 0, false)) },
 	} {
@@ -55,6 +55,17 @@ func TestAnOpeningPassesACrowdOfReaders(t *testing.T) {
 	}
 }
 
+func TestAPersonsCallPassesTheLineOfReaders(t *testing.T) {
+	roll, urgent := NewRoll(time.Now), Urgent(t.Context())
+	roll.readers.Lock() // so a call that joins that line never returns
+	roll.Writers(urgent, 0, nil)
+	roll.WriteOffs(urgent)
+	Must(roll.Muster(urgent, nil, protocol.MusterRequest{}))
+	if _, all := roll.HeardThrough(urgent, 0); all == 0 {
+		t.Error("an empty roll has vouched for nothing")
+	}
+}
+
 func TestHeardThroughIsTheOldestVouchForAPartition(t *testing.T) {
 	const partitions = 8
 	random, roll := rand.New(rand.NewPCG(1, 0)), NewRoll(time.Now)
@@ -72,7 +83,7 @@ func TestHeardThroughIsTheOldestVouchForAPartition(t *testing.T) {
 		roll.awaited.update(s)
 
 		asked := cluster.Partition(random.IntN(partitions))
-		running, all := roll.HeardThrough(asked)
+		running, all := roll.HeardThrough(t.Context(), asked)
 		wantRunning, wantAll := roll.last, roll.last
 		for _, s := range roll.sessions {
 			vouched := s.proofFor(&asked).vouched

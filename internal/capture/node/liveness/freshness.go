@@ -12,8 +12,8 @@ import (
 
 // HeardThrough returns the times, in Unix microseconds, through which the roll's recorders have vouched for a partition, or
 // zero if one never has. The first leaves out the recorders that were killed, and those that only wait for their input.
-func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
-	r.lockForReader()
+func (r *Roll) HeardThrough(ctx context.Context, partition cluster.Partition) (running, all int64) {
+	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	now := r.now()
 	oldestRunning, oldest := now, now
@@ -27,22 +27,31 @@ func (r *Roll) HeardThrough(partition cluster.Partition) (running, all int64) {
 	return r.unixMicro(oldestRunning), r.unixMicro(oldest)
 }
 
-// Live lists the live sessions among those that hold the logs open.
-func (r *Roll) Live(partition cluster.Partition, logs []protocol.Log) (live []protocol.Live) {
-	r.lockForReader()
+// Writers returns what protocol.HeadReply says of the sessions that hold some logs open. One that
+// is buffered needn't be live here: a reader may have another node's vouch.
+func (r *Roll) Writers(ctx context.Context, partition cluster.Partition, logs []protocol.Log) (live []protocol.Live, buffered, calling []protocol.Session) {
+	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	now := r.now()
 	for _, log := range logs {
 		for i := range log.Runs {
 			claim := &log.Runs[i].Claim
-			if s := r.sessions[claim.Session]; s != nil && !claim.Closed {
-				if p := s.proofFor(&partition); p.liveAt(now) {
-					live = append(live, protocol.Live{Session: claim.Session, Age: now - p.vouched, Steady: now - p.steadySince})
-				}
+			s := r.sessions[claim.Session]
+			if s == nil || claim.Closed {
+				continue
+			}
+			if p := s.proofFor(&partition); p.liveAt(now) {
+				live = append(live, protocol.Live{Session: claim.Session, Age: now - p.vouched, Steady: now - p.steadySince})
+			}
+			if s.buffered {
+				buffered = append(buffered, claim.Session)
+			}
+			if isLast := i == len(log.Runs)-1; !isLast && s.connected() && s.liveAt(now) {
+				calling = append(calling, claim.Session)
 			}
 		}
 	}
-	return live
+	return live, buffered, calling
 }
 
 // ages is protocol.Heard.
@@ -72,20 +81,4 @@ func (r *Roll) hear(id protocol.Session, at time.Time) time.Time {
 
 func (r *Roll) heard(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]time.Duration, error) {
 	return r.ages(sessions), calls.CheckBatch(len(sessions), protocol.MaxBatch)
-}
-
-// Calling returns protocol.HeadReply.Calling.
-func (r *Roll) Calling(logs []protocol.Log) (calling []protocol.Session) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := r.now()
-	for _, log := range logs {
-		for i := range len(log.Runs) - 1 {
-			claim := &log.Runs[i].Claim
-			if s := r.sessions[claim.Session]; s != nil && !claim.Closed && s.connected() && s.liveAt(now) {
-				calling = append(calling, claim.Session)
-			}
-		}
-	}
-	return calling
 }

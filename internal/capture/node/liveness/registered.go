@@ -49,7 +49,7 @@ func (r *Roll) ReadRegistry(ctx context.Context, nodes *client.Client, query pro
 		return nil, protocol.ErrMalformed
 	}
 	found, err := r.relay.read(ctx, query)
-	for i, owner := range r.ownersOf(found.Rows) {
+	for i, owner := range r.ownersOf(ctx, found.Rows) {
 		if owner != hasSavedAll {
 			_ = r.standIn(ctx, nodes, query.Registry, found.Rows[i]) // or else the reader finds the row without its run
 		}
@@ -80,7 +80,7 @@ func (w *rowWatch) look(ctx context.Context, registry protocol.RegistryID) {
 	writtenOff := w.unaccounted(registry) // first, so that the rows are from after that
 	found, err := w.relay.read(ctx, protocol.RegistryQuery{Registry: registry})
 	isWhole := err == nil
-	for i, owner := range w.ownersOf(found.Rows) {
+	for i, owner := range w.ownersOf(ctx, found.Rows) {
 		if row := found.Rows[i]; w.wasSettled[row] {
 			w.settled[row] = true
 		} else if w.mayLackItsRun(row, owner) {
@@ -128,7 +128,7 @@ const (
 )
 
 // ownersOf goes over the roll once for all rows, since both grow with the fleet.
-func (r *Roll) ownersOf(rows []protocol.Row) []ownerState {
+func (r *Roll) ownersOf(ctx context.Context, rows []protocol.Row) []ownerState {
 	if len(rows) == 0 {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (r *Roll) ownersOf(rows []protocol.Row) []ownerState {
 	for _, row := range rows {
 		bySpool[row.Spool] = nil
 	}
-	r.lockForReader()
+	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	for _, s := range r.sessions {
 		if others, hasRows := bySpool[s.seat.File]; hasRows && s.enrolled {

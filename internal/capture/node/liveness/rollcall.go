@@ -56,7 +56,7 @@ func (s *session) isLongGone(now moment) bool {
 
 // Call answers protocol.Roll. A saturated node gives the recorders longer.
 func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated bool) (reply protocol.RollReply, err error) {
-	r.lockForReader()
+	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	r.excuseSucceeded(r.heirs()...)
 	call, roll := r.newRollCall(partition, saturated), map[protocol.Session]*session{}

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -47,8 +48,8 @@ func MayBearOnRecords(lapse protocol.Lapse, now time.Time, retention time.Durati
 }
 
 // WriteOffs returns lapses that cover those of all the recorders that are written off. The caller must not change them.
-func (r *Roll) WriteOffs() []protocol.WriteOff {
-	r.lockForReader()
+func (r *Roll) WriteOffs(ctx context.Context) []protocol.WriteOff {
+	r.lockForReader(ctx)
 	defer r.mu.Unlock()
 	if r.writeOffsAt == r.changes {
 		return r.writeOffs
