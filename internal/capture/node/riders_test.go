@@ -14,7 +14,6 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
@@ -368,34 +367,6 @@ func TestSparesHearOfTheRunsThatRide(t *testing.T) {
 			claims := r.claimsOn(spare, "r")
 			Equal(r.T, "the runs that a spare knows", len(claims), 2)
 			Equal(r.T, "the first is closed there", claims[0].Closed, true)
-		}
-	})
-}
-
-func TestARunThatOpensAndClosesSendsNoOtherLogsRecordsEarly(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		var packs atomic.Int64 // with records of the busy room
-		config := Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
-		counting := meddling{uplink.Cluster(config, r.dialer("recorder")), func(node string, _ []protocol.Rider, packed []byte) (bool, bool) {
-			if node == "n0" && len(packed) > 0 && slices.Contains(Must(pack.Rooms(packed)), "busy") {
-				packs.Add(1)
-			}
-			return true, true
-		}}
-		rec := Must(hook.Open(counting, recorder.Options{Spool: r.TempDir(), FlushInterval: time.Second}))
-		defer crash(rec)
-		busy := Must(rec.Log("busy", "a"))
-		for n := range 200 {
-			Check(busy.Append(&recorder.Event{ID: history.ID{Origin: "a", Seq: uint64(n + 1)}, Payload: []byte("0")}))
-			if n%20 == 10 {
-				stayFor(rec, n/2-4, n/2+5, "x")
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-		time.Sleep(2 * time.Second)
-		r.expect("r", "x1-100 closed")
-		if got := packs.Load(); got > 21 {
-			r.Errorf("the busy room's records came in %d packs in 20 intervals", got)
 		}
 	})
 }

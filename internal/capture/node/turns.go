@@ -29,7 +29,9 @@ func (n *Node) shedding() protocol.Shedding {
 	if n.roll.MostYield() { // or the few that do would lose nearly all their share to the rest
 		queue = n.load().Queue
 	}
-	return n.shedder.Word(queue, time.Now())
+	word := n.shedder.Word(queue, time.Now())
+	n.roll.NoteShedding(!word.IsZero())
+	return word
 }
 
 // promote has a partition saved first during someone's call about it. A sweeper's would promote them all.

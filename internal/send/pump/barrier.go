@@ -14,13 +14,15 @@ import (
 // barrier waits for everything that was accepted before it was raised.
 type barrier struct {
 	ctx    context.Context
-	before func()    // unless nil, the pump calls it just before it raises the barrier
-	flush  bool      // the host waits, so rounds don't, and recovered logs count in full
-	waits  []awaited // nil until it is raised
+	before func(*barrier) // the pump calls it just before it raises the barrier
+	flush  bool           // the host waits, so rounds don't, and recovered logs count in full
+	waits  []awaited      // nil until it is raised
 	passed chan struct{}
 
 	// A vouch that a reader waits for comes as soon as that one's logs are saved: see summons.go.
 	isAwaited   bool
+	wanted      []cluster.Partition // or none, if the node hasn't said
+	isEchoed    bool                // in part
 	urged       []awaited
 	urgedRounds int
 	relieved    chan struct{}
@@ -34,7 +36,7 @@ type awaited struct {
 
 // newBarrier marks all that was accepted before the call. Its cost grows with
 // the logs that have work left, not with idle ones.
-func (p *pump) newBarrier(ctx context.Context, flush bool, before func(), checks ...protocol.RoomDigest) *barrier {
+func (p *pump) newBarrier(ctx context.Context, flush bool, before func(*barrier), checks ...protocol.RoomDigest) *barrier {
 	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{}), relieved: make(chan struct{}, 1)}
 	raise := func() {
 		if flush || !p.recorder.missed.Load() {
@@ -58,12 +60,12 @@ func (p *pump) newBarrier(ctx context.Context, flush bool, before func(), checks
 }
 
 // vouchBarrier is an uplink.Barrier. The context must end when the pump's does.
-func (p *pump) vouchBarrier(ctx context.Context, awaited bool, checks []protocol.RoomDigest) uplink.Wait {
-	b := p.newBarrier(ctx, false, func() {
-		if awaited {
+func (p *pump) vouchBarrier(ctx context.Context, token *protocol.VouchReply) uplink.Wait {
+	b := p.newBarrier(ctx, false, func(b *barrier) {
+		if b.wanted = token.Wanted; token.Awaited && len(b.wanted) == 0 {
 			p.awaitedUntil = time.Now().Add(awaitedFor)
 		}
-	}, checks...)
+	}, token.Checks...)
 	return func(patience time.Duration) ([]cluster.Partition, error) {
 		answer, relieved := make(chan []cluster.Partition, 2), b.relieved
 		for impatient := time.After(patience); ; {
@@ -74,6 +76,7 @@ func (p *pump) vouchBarrier(ctx context.Context, awaited bool, checks []protocol
 				relieved = nil
 				p.post(func() { answer <- b.behind(p) })
 			case <-impatient:
+				relieved = nil // which is kept for the next wait
 				p.post(func() { answer <- b.behind(p) })
 			case behind := <-answer:
 				return behind, nil
@@ -100,6 +103,7 @@ func (b *barrier) behind(p *pump) (partitions []cluster.Partition) {
 		}
 		return partitions
 	}
+	b.isEchoed = true
 	var listed [cluster.Partitions]bool
 	for _, partition := range p.past.untold {
 		listed[partition], partitions = true, append(partitions, partition)
@@ -122,7 +126,11 @@ func (p *pump) settle(ctx context.Context, before func()) error {
 	for adopted, passed := p.adopted, chan struct{}(nil); ctx.Err() == nil && p.ctx.Err() == nil; {
 		select {
 		case <-adopted:
-			adopted, passed = nil, p.newBarrier(ctx, true, before).passed
+			adopted, passed = nil, p.newBarrier(ctx, true, func(*barrier) {
+				if before != nil {
+					before()
+				}
+			}).passed
 		case <-passed:
 			return nil
 		case <-ctx.Done():
@@ -139,9 +147,7 @@ func (p *pump) settle(ctx context.Context, before func()) error {
 }
 
 func (p *pump) raise(b *barrier) {
-	if b.before != nil {
-		b.before()
-	}
+	b.before(b)
 	p.gather()
 	b.waits = make([]awaited, 0, len(p.unsettled))
 	for _, w := range p.unsettled {
@@ -151,7 +157,7 @@ func (p *pump) raise(b *barrier) {
 	}
 	p.barriers = append(p.barriers, b)
 	now := time.Now()
-	b.isAwaited = now.Before(p.awaitedUntil)
+	b.isAwaited = len(b.wanted) > 0 || now.Before(p.awaitedUntil)
 	p.urge(b, now)
 }
 

@@ -40,37 +40,38 @@ func (p *pump) isAnySummoned(now time.Time) bool {
 	return false
 }
 
-// urge has the logs saved at once for which a barrier's reader waits: those that are summoned or, while the nodes shed, promoted.
+// urge has the logs saved at once for which a barrier's reader waits: those that are wanted, or else those that are summoned or promoted.
 func (p *pump) urge(b *barrier, now time.Time) {
-	anySummoned := p.isAnySummoned(now)
+	isInTheWay := !b.isEchoed && p.isAnySummoned(now) // the node can issue the reader's token only once this one is echoed
 	if !b.isAwaited {
-		if anySummoned { // the node can issue the reader's token only once this one is echoed
+		if isInTheWay {
 			b.tellRelief()
 		}
 		return
 	}
 	s := p.shedding(now)
 	for _, w := range b.waits {
-		isUrgent := s.Promotes(w.partition) || p.isSummoned(w.partition, now)
+		isUrgent := slices.Contains(b.wanted, w.partition)
+		if len(b.wanted) == 0 {
+			isUrgent = s.Promotes(w.partition) || p.isSummoned(w.partition, now)
+		}
 		if isUrgent && !b.isPast(&w) && !slices.ContainsFunc(b.urged, func(u awaited) bool { return u.writer == w.writer }) {
 			b.urged = append(b.urged, w)
 		}
 	}
-	p.hurry = p.hurry || p.takesARound(b)
-	if anySummoned && len(b.urged) == 0 {
+	p.press(b)
+	if (isInTheWay || len(b.wanted) > 0 && !b.isEchoed) && len(b.urged) == 0 {
 		b.tellRelief()
 	}
 }
 
-// relieve takes each of their further steps at once too, and tells the barrier's vouch when they are done.
+// relieve takes each of their further steps at once too, and tells the barrier's vouch when one is done.
 func (p *pump) relieve(b *barrier) {
-	if len(b.urged) == 0 {
-		return
-	}
-	if b.urged = slices.DeleteFunc(b.urged, func(w awaited) bool { return b.isPast(&w) }); len(b.urged) == 0 {
+	before := len(b.urged)
+	if b.urged = slices.DeleteFunc(b.urged, func(w awaited) bool { return b.isPast(&w) }); len(b.urged) < before {
 		b.tellRelief()
 	}
-	p.urgedDue = p.urgedDue || p.takesARound(b)
+	p.press(b)
 }
 
 // tellRelief has the barrier's vouch go now, with the partitions that are still behind.
@@ -81,17 +82,27 @@ func (b *barrier) tellRelief() {
 	}
 }
 
-// mostUrgedRounds is enough to open a run, and to save it. More would undo the flow's hold on busy nodes, since each takes all logs along.
-const mostUrgedRounds = 3
+// mostUrgedRounds is enough to close a run, to open the next, and to save that. More would undo the flow's hold on busy nodes.
+const mostUrgedRounds = 6
 
-// takesARound reports whether a barrier's urged logs are to have a round out of turn, and counts that.
-func (p *pump) takesARound(b *barrier) bool {
-	switch {
-	case !slices.ContainsFunc(b.urged, func(w awaited) bool { return w.writer.listed }):
-		return false
-	case !p.shedding(time.Now()).IsZero(): // it is only for the promoted
-		return true
+// press gives a barrier's urged logs a round aside, if some are ready for a step.
+func (p *pump) press(b *barrier) {
+	if len(b.urged) == 0 {
+		return
 	}
-	b.urgedRounds++
-	return b.urgedRounds <= mostUrgedRounds && p.recorder.options.FlushInterval == 0 // the host's choice stands
+	shed, isReady := p.shedding(time.Now()), false
+	mayGo := b.urgedRounds < mostUrgedRounds && p.recorder.options.FlushInterval == 0 // the host's choice stands
+	for _, w := range b.urged {
+		if w.writer.listed && (shed.IsZero() && mayGo || shed.Promotes(w.partition)) {
+			w.writer.isPressed, isReady = true, true
+		}
+	}
+	if !isReady {
+		return
+	}
+	if b.urgedRounds++; b.urgedRounds <= mostUrgedRounds {
+		p.wantRound(0)
+	} else { // a promoted log has a backlog, and may be waiting for room
+		p.wantRound(awaitedInterval)
+	}
 }

@@ -96,3 +96,27 @@ func TestHeardThroughIsTheOldestVouchForAPartition(t *testing.T) {
 		Equal(t, "of all", all, roll.unixMicro(wantAll))
 	}
 }
+
+func TestALargeFleetIsHurriedOnlyWhileAPersonWaitsAndNothingIsShed(t *testing.T) {
+	for name, c := range map[string]struct {
+		recorders                       int
+		isUrgent, isShedding, isHurried bool
+	}{
+		"a page":                     {400, true, false, true},
+		"a page in an overload":      {400, true, true, false},
+		"a sweeper":                  {400, false, false, false},
+		"a sweeper of a small fleet": {40, false, true, true},
+	} {
+		roll, ctx := NewRoll(time.Now), t.Context()
+		if c.isUrgent {
+			ctx = Urgent(ctx)
+		}
+		roll.connected = c.recorders
+		roll.NoteShedding(c.isShedding)
+		s := roll.session(protocol.Session{1})
+		end := roll.hurry(ctx, []*session{s}, 7)
+		Equal(t, name, s.isHurriedSince(0), c.isHurried)
+		end()
+		Equal(t, name+", once it has ended", s.isHurriedSince(0), false)
+	}
+}

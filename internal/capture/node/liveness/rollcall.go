@@ -2,6 +2,8 @@ package liveness
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -64,9 +66,9 @@ func (r *Roll) Call(ctx context.Context, partition cluster.Partition, saturated 
 	for id, s := range r.sessions {
 		if s.enrolled {
 			roll[id], isLost = s, isLost || s.isLongGone(call.began)
-			r.hurry(s, call.began)
 		}
 	}
+	defer r.hurry(ctx, slices.Collect(maps.Values(roll)), partition)()
 	for id, s := range roll {
 		for s.awaited() && !call.answeredBy(s) && !call.givesUpOn(s, r.now()) && ctx.Err() == nil {
 			if isLost && r.overdue(s, partition, r.now()) {

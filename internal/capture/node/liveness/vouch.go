@@ -46,13 +46,15 @@ type session struct {
 	oldest     moment      // up to which every partition is vouched for
 	heard      time.Time   // its last vouch to this node or, by their word, to others
 	poked      moment
-	hurried    moment // by a roll call
-	issued     moment // its last token
+	hurried    moment        // by a roll call
+	pace       time.Duration // of that call
+	issued     moment        // its last token
 	touched    moment
 	backlog    time.Duration
 	buffered   bool
 	yields     bool
 	checks     []protocol.RoomDigest // the room of each poke that waits for checks
+	wanted     []cluster.Partition   // that of each poke or roll call that has hurried it, and waits
 	prefix     *cluster.Prefix       // of its first call, or nil
 	connection context.Context       // nil if it has never called
 	caller     *wire.Session         // likewise
@@ -64,6 +66,8 @@ func (s *session) announce() {
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
+
+func (s *session) isHurriedSince(issued moment) bool { return s.hurried > issued && len(s.wanted) > 0 }
 
 func (s *session) connected() bool { return s.connection != nil && s.connection.Err() == nil }
 
@@ -159,8 +163,8 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 		r.awaited.update(s)
 		s.heard = time.Now().Add(s.vouched - s.touched)
 		due := func() moment {
-			if s.hurried > issued {
-				return issued + min(r.pace(), r.interval())
+			if s.isHurriedSince(issued) {
+				return issued + s.pace
 			}
 			return issued + r.interval()
 		}
@@ -168,11 +172,14 @@ func (r *Roll) Vouch(ctx context.Context, from *wire.Session, request protocol.V
 			r.await(ctx, s, due()-now)
 		}
 	}
-	awaited := echoes && max(s.poked, s.hurried) > issued
+	awaited := echoes && (s.poked > issued || s.isHurriedSince(issued))
 	s.issued = r.now()
 	token := protocol.Token{Life: r.life, Serial: uint64(s.issued)}
 	reply := protocol.VouchReply{Received: received, Answered: r.wall().UnixNano(), Token: token, Recorders: r.connected, Backlog: r.backlog, Awaited: awaited}
 	reply.Checks = slices.Compact(slices.Sorted(slices.Values(s.checks)))
+	if awaited {
+		reply.Wanted = slices.Compact(slices.Sorted(slices.Values(s.wanted)))
+	}
 	return reply, ctx.Err()
 }
 
@@ -185,10 +192,11 @@ func (r *Roll) Poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 	s.poked = poked
 	if request.Check != 0 {
 		s.checks = append(s.checks, request.Check)
-		defer func() {
-			i := slices.Index(s.checks, request.Check)
-			s.checks = slices.Delete(s.checks, i, i+1)
-		}()
+		defer func() { s.checks = withoutOne(s.checks, request.Check) }()
+	}
+	if request.Partition != nil {
+		s.wanted = append(s.wanted, *request.Partition)
+		defer func() { s.wanted = withoutOne(s.wanted, *request.Partition) }()
 	}
 	s.announce()
 	if request.Partition != nil && isUrgent(ctx) {
