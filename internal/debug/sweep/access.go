@@ -7,8 +7,8 @@ import (
 
 // These keep the Board's calls to a credential's prefix: see protocol.Guard.
 
-func guardChanges(from *wire.Session, since protocol.Cursor, answer func(protocol.Cursor) (changes, error)) (changes, error) {
-	c, err := answer(since)
+func guardChanges(from *wire.Session, request changesRequest, answer func(changesRequest) (changes, error)) (changes, error) {
+	c, err := answer(request)
 	return changes{
 		Rooms: protocol.NamesWithin(from.Prefix, c.Rooms),
 		Busy:  protocol.NamesWithin(from.Prefix, c.Busy),

@@ -58,9 +58,11 @@ type Feed interface {
 
 // Register has server answer sweepers and surveys.
 func (b *Board) Register(server *wire.Server, feed Feed) {
-	changesMethod.Handle(server, func(_ context.Context, _ *wire.Session, since protocol.Cursor) (c changes, err error) {
+	changesMethod.Handle(server, func(_ context.Context, _ *wire.Session, request changesRequest) (c changes, err error) {
 		c.Busy, c.Asked = feed.Busy(), feed.Asked()
-		c.Rooms, c.Next, err = feed.Changed(since)
+		if c.Rooms, c.Next, err = feed.Changed(request.Cursor); request.Only != nil {
+			c.Rooms = slices.DeleteFunc(c.Rooms, func(room string) bool { return !request.Only.Has(cluster.PartitionOf(room)) })
+		}
 		return c, err
 	})
 	checkInMethod.Handle(server, b.checkIn)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -77,7 +78,7 @@ func (r *feedReader) read(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	reply, err := call(ctx, r.peer, changesMethod, from.Cursor)
+	reply, err := r.changesSince(ctx, from.Cursor)
 	if err != nil {
 		return err
 	}
@@ -97,6 +98,18 @@ func (r *feedReader) read(ctx context.Context) (err error) {
 	defer r.mu.Unlock()
 	r.node.fed = time.Now()
 	return nil
+}
+
+// changesSince asks only about the sweeper's share once rooms are many, or each sweeper would pay for all of them.
+// A takeover misses nothing by that, since it begins a new reader at the last owner's place. With no share it stands by for any.
+func (r *feedReader) changesSince(ctx context.Context, cursor protocol.Cursor) (changes, error) {
+	request := changesRequest{Cursor: cursor}
+	r.mu.Lock()
+	if ours, count := r.owned.packed(); r.streaming && count > 0 && count < cluster.Partitions {
+		request.Only = &ours
+	}
+	r.mu.Unlock()
+	return call(ctx, r.peer, changesMethod, request)
 }
 
 // addArrears takes in a break of the feed. Each saved record is on another node too, so if no other feed has had one, the rooms are no news.
@@ -129,7 +142,7 @@ func (r *feedReader) workOffArrears(ctx context.Context, deadline time.Time) {
 				return
 			}
 		case a.rest.From != "":
-			page, err := call(ctx, r.peer, changesMethod, a.rest)
+			page, err := r.changesSince(ctx, a.rest)
 			if err != nil {
 				return // it is asked for again after the next reading
 			}

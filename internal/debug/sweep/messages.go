@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	changesMethod = protocol.Method[protocol.Cursor, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}.Guarded(guardChanges)
+	changesMethod = protocol.Method[changesRequest, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}.Guarded(guardChanges)
 	checkInMethod = protocol.Method[checkIn, roster]{Method: wire.Method{ID: 204, Name: "check in", Roles: cluster.RoleSweeper, MaxRequest: wire.MaxMessage}}.About(protocol.Unlogged, checkIn.rooms)
 	surveyMethod  = protocol.Method[surveyRequest, page]{Method: wire.Method{ID: 205, Name: "splits", Roles: cluster.RoleReader | cluster.RoleSweeper}}.Guarded(guardSurvey)
 )
@@ -112,6 +112,22 @@ type narrowSweeper struct {
 
 // share is a set of partitions.
 type share [cluster.Partitions]bool
+
+// packed returns it as it travels, and the number of its partitions.
+func (s *share) packed() (packed protocol.Share, count int) {
+	for p, has := range s {
+		if has {
+			packed.Add(cluster.Partition(p))
+			count++
+		}
+	}
+	return packed, count
+}
+
+type changesRequest struct {
+	protocol.Cursor
+	Only *protocol.Share `cbor:",omitempty"` // if set, the node may leave out the rooms of other partitions
+}
 
 type changes struct {
 	Rooms []string

@@ -42,13 +42,8 @@ func (r *feedReader) notePlaceIfDue(ctx context.Context) {
 
 // blankPlace needs s.mu.
 func (s *Sweeper) blankPlace() protocol.SweptPlace {
-	place := protocol.SweptPlace{Rules: xxh3.HashStringSeed(s.options.Reducer, marks.Version)}
-	for p, owned := range &s.owned {
-		if owned {
-			place.Share.Add(cluster.Partition(p))
-		}
-	}
-	return place
+	ours, _ := s.owned.packed()
+	return protocol.SweptPlace{Rules: xxh3.HashStringSeed(s.options.Reducer, marks.Version), Share: ours}
 }
 
 // owedRooms lists those of a home's rooms that have a report or await a visit, or whose marks may not be durable yet. It needs s.mu.

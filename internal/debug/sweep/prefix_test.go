@@ -48,7 +48,7 @@ func TestAFeedNamesNoRoomOutsideThePrefix(t *testing.T) {
 	from, rooms := new(wire.Session), []string{"a/1", "b/1", "c/1"}
 	from.Prefix = "b/"
 	for next, want := range map[string]string{"": "", "a/2": "b/", "b/2": "b/2", "c/2": ""} {
-		got := Must(guardChanges(from, protocol.Cursor{}, func(protocol.Cursor) (changes, error) {
+		got := Must(guardChanges(from, changesRequest{}, func(changesRequest) (changes, error) {
 			return changes{rooms, rooms, rooms, protocol.Cursor{Serial: 7, From: next}}, nil
 		}))
 		Equal(t, "a page that goes on at "+next, got, changes{rooms[1:2], rooms[1:2], rooms[1:2], protocol.Cursor{Serial: 7, From: want}})

@@ -402,3 +402,31 @@ func TestAnAlarmGetsASecondLookIfItsVisitFindsOnlyAReplicaBehind(t *testing.T) {
 		w.wantSplits(rooms[0])
 	})
 }
+
+func TestSweepersBesideAStreamHearOnlyOfTheirOwnRoomsAndStillTakeOver(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, crash func()) {
+		rooms = roomNames(200)
+		second, _ := w.startSweeper()
+		w.count(rooms, forgetAfter+6*blockEvery)
+		var others []string
+		second.mu.Lock()
+		for _, room := range rooms {
+			isItsOwn := second.owned[cluster.PartitionOf(room)]
+			if Equal(t, "whether it knows "+room, second.rooms[room] != nil, isItsOwn); !isItsOwn {
+				others = append(others, room)
+			}
+		}
+		second.mu.Unlock()
+		w.wantNoVisits(rooms, 2*blockEvery)
+
+		w.mu.Lock()
+		w.streams.withheld = others[0] // so that only a feed tells of it
+		w.mu.Unlock()
+		w.misapply(others[0])
+		w.misapply(others[1])
+		time.Sleep(2 * time.Second)
+		crash()
+		w.count(others[2:], 2*blockEvery)
+		w.wantSplits(others[:2]...)
+	})
+}
