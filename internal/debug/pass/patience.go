@@ -18,7 +18,14 @@ func (p *Pass) patienceAtGap() uint64 { return max(p.opt.Patience/gapHaste, 1) }
 // endsAtGap reports whether a missing range follows the lane's life.
 func (l *lane) endsAtGap() bool { return !l.life.Replaced && l.life.End < l.life.Log.End }
 
-// hasEnded reports whether the lane's life is over, or its log has no writer.
+// Steps also wait for a log that nobody writes, in case it goes on or is loaded. Each listing judges them for every pair
+// of lanes, which soon costs more than a wrong guess would. So such a lane is ended once the others have leftBehind more events.
+const leftBehind = 16
+
+// hasNoWriter reports whether the lane has ended, or its recorder is silent.
+func (l *lane) hasNoWriter() bool { return l.hasEnded() || l.life.Log.Tail == source.Silent }
+
+// hasEnded reports whether the lane's life is over, or its log is closed or sealed.
 func (l *lane) hasEnded() bool {
 	return l.life.Replaced || l.life.Log.Tail == source.Closed || l.life.Log.Tail == source.Sealed
 }
@@ -33,15 +40,15 @@ func (p *Pass) overdue(l *lane, reach uint64, allIdle bool) bool {
 	switch {
 	case p.opt.Growing && l.endsAtGap():
 		return reach >= stopped+p.patienceAtGap()
-	case p.opt.Growing && l.hasEnded() && p.Pending() > keptWhileGrowing: // each listing judges all that waits
-		return reach >= max(stopped, l.Cut.Filled().Size())+p.patienceAtGap()
+	case p.opt.Growing && l.hasNoWriter():
+		return reach >= max(stopped, l.Cut.Filled().Size())+leftBehind
 	case !allIdle:
 		return reach >= stopped+p.opt.Patience
 	case !p.opt.Growing:
 		return false // the pass is about to end them all
 	case p.Pending() <= keptWhileGrowing:
 		return false // so few steps aren't worth a guess
-	case !l.life.Replaced && l.life.Log.Tail == source.Live:
+	case l.life.Log.Tail == source.Live:
 		return false // its replica runs, and so will most likely catch up
 	}
 	return reach >= max(stopped, l.Cut.Filled().Size())+p.opt.Patience // one that has only skipped events isn't behind

@@ -67,3 +67,26 @@ func TestShortVisitsLetGoOfAReplicaThatStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietRoomSoonWaitsNoMoreForAReplicaThatStoppedAndStillJudgesItsReturn(t *testing.T) {
+	for _, tail := range []source.Tail{source.Closed, source.Silent} {
+		w := newWorld("a: p:1 l+1\nb: p:1 l+1\nc: p:1 l+1")
+		w.SetTail(room, "c", tail)
+		s := visit.NewSweeper(w, w, calculator) // at the usual pace
+		s.MemoryBytes = 256 << 10               // which fails a room once 256 of its records wait
+		for n := 2; n < 400; n++ {
+			w.play("a", fmt.Sprintf("p:%d l+1", n))
+			w.play("b", fmt.Sprintf("p:%d l+1", n))
+			w.SetTail(room, "a", source.Live)
+			w.SetTail(room, "b", source.Live)
+			if n%20 == 0 {
+				Equal(t, "splits", len(Must(s.Sweep(t.Context(), room)).Splits), 0)
+			}
+		}
+		w.play("c", "p:2 l+1 as l+2")
+		s.MemoryBytes = 0 // since all its later events wait again
+		splits := Must(s.Sweep(t.Context(), room)).Splits
+		Equal(t, "splits", len(splits), 1)
+		Equal(t, "the split", splits[0].ID.String()+" on "+splits[0].Replica, "p:2 on c")
+	}
+}
