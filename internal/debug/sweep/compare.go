@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/calm"
+	"example.com/splitpoint/internal/format/block"
 )
 
 const (
@@ -84,11 +85,26 @@ func (c *comparer) compare(ctx context.Context, b protocol.StreamBlock, filed ti
 	r, w := c.watchOf(b.Room)
 	c.mu.Unlock()
 	if w == nil {
+		c.countUncompared(r, b.Data)
 		return
 	}
 	c.use(ctx, r, w, filed, func(replays *calm.Replays) (calm.Outcome, error) {
 		return w.room.Take(calm.Arrival{Block: b.Data, At: filed, Logs: b.Logs, Others: b.Others, Closed: b.Closed}, replays)
 	})
+}
+
+// countUncompared takes a block of a room that has no watch, or is nil. Its records have no marks either.
+func (c *comparer) countUncompared(r *room, encoded []byte) {
+	opened, err := block.Open(encoded)
+	if r == nil || err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range opened.Extents {
+		r.unmarked += opened.Extents[i].Len()
+	}
+	c.pressIfDue(r)
 }
 
 // use has a room's watch compare what a node had filed by some time, and acts on the outcome.

@@ -37,6 +37,8 @@ const (
 	splitWorkers = 16
 	// upkeepWorkers store the marks of calm rooms. They are few, since a node serves all visits' reads in one line.
 	upkeepWorkers = 4
+	// pressingWorkers take half of the time at most while other rooms wait, since their reads are the longest in that line.
+	pressingWorkers = 1
 	// With no time to spare one of the split lane's goes on, and calm rooms get a visit for their marks so often.
 	leastUpkeepEvery = 10 * time.Second
 )
@@ -49,6 +51,7 @@ type lane struct {
 	queue             []*room
 	ready             chan struct{}
 	taken             time.Time     // its last room
+	rested            time.Time     // when it will have been idle for as long as its last visit took
 	visits            uint64        // so far
 	took              time.Duration // by those that have ended
 }
@@ -58,9 +61,13 @@ func newLane(workers int) lane { return lane{workers: workers, ready: make(chan 
 // lanes returns them by name.
 func (s *Sweeper) lanes() map[string]*lane {
 	return map[string]*lane{
-		"alarmed": &s.alarmed, "busy": &s.busy, "quiet": &s.quiet, "split": &s.split, "backlog": &s.backlog, "broken": &s.broken, "upkeep": &s.upkeep,
+		"alarmed": &s.alarmed, "busy": &s.busy, "quiet": &s.quiet, "split": &s.split, "backlog": &s.backlog, "broken": &s.broken,
+		"upkeep": &s.upkeep, "pressing": &s.pressing,
 	}
 }
+
+// storesMarks reports whether a lane is one of upkeep.go's.
+func (s *Sweeper) storesMarks(l *lane) bool { return l == &s.upkeep || l == &s.pressing }
 
 // isBehind reports whether more rooms wait than its workers can take at once, and not only since the last beat.
 func (l *lane) isBehind(now time.Time) bool {
@@ -79,7 +86,9 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		case &s.backlog:
 			r = l.takeAskedFirst()
 		case &s.upkeep:
-			r = l.takeMostUnmarked()
+			r = l.takeForUpkeep()
+		case &s.pressing:
+			r = l.takeMostUnmarked(len(l.queue))
 		default:
 			l.queue = l.queue[1:]
 		}
@@ -88,14 +97,11 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 				signal(waiting.ready)
 			}
 		}
-		if l == &s.upkeep {
-			if r.awaitsUpkeep = false; r.inLane || !r.unswept.IsZero() || r.unmarked == 0 { // another visit does for it
-				continue
-			}
-			r.unschedule()
+		if s.storesMarks(l) && !s.claimForMarks(l, r) {
+			continue
 		}
 		if r.inLane = s.owned[r.partition] && !s.passesToStream(r); r.inLane {
-			r.began, r.hasOnlyChanged = now, false
+			r.began, r.hasOnlyChanged, r.marking = now, false, r.unmarked
 			l.underWay, l.unfinished, l.visits, l.taken = l.underWay+1, l.unfinished+1, l.visits+1, now
 			return r, r.unswept
 		}
@@ -123,6 +129,8 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 		return l.unfinished == 0 || l.unfinished < l.workers && s.hasTimeToSpare(now)
 	case l == &s.upkeep:
 		return now.Sub(l.taken) > leastUpkeepEvery || s.hasTimeToSpare(now)
+	case l == &s.pressing:
+		return now.After(l.rested) || s.hasTimeToSpare(now)
 	case l != &s.quiet && l != &s.busy:
 		return true
 	case s.streaming && l.unfinished >= streamedWorkers:
@@ -160,21 +168,6 @@ func crowded() bool {
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable)
 	return runnable[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
-}
-
-// takeMostUnmarked takes the room that a query would have the most to do in, but every other turn goes to the oldest.
-func (l *lane) takeMostUnmarked() *room {
-	const mostCompared = 1024 // the newest, among which a busy room soon is
-	best := 0
-	l.oldestsTurn = !l.oldestsTurn
-	for i := max(len(l.queue)-mostCompared, 0); i < len(l.queue) && !l.oldestsTurn; i++ {
-		if l.queue[i].unmarked > l.queue[best].unmarked {
-			best = i
-		}
-	}
-	r := l.queue[best]
-	l.queue = slices.Delete(l.queue, best, best+1)
-	return r
 }
 
 // takeMostBehind takes the room with the most unswept events, which is what a

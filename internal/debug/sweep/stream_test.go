@@ -404,8 +404,8 @@ func TestAnAlarmGetsASecondLookIfItsVisitFindsOnlyAReplicaBehind(t *testing.T) {
 }
 
 func TestSweepersBesideAStreamHearOnlyOfTheirOwnRoomsAndStillTakeOver(t *testing.T) {
-	withStreams(t, func(w *world, rooms []string, crash func()) {
-		rooms = roomNames(200)
+	withStreams(t, func(w *world, _ []string, crash func()) {
+		rooms := roomNames(200)
 		second, _ := w.startSweeper()
 		w.count(rooms, forgetAfter+6*blockEvery)
 		var others []string
@@ -428,5 +428,33 @@ func TestSweepersBesideAStreamHearOnlyOfTheirOwnRoomsAndStillTakeOver(t *testing
 		crash()
 		w.count(others[2:], 2*blockEvery)
 		w.wantSplits(others[:2]...)
+	})
+}
+
+func TestARoomWithManyUnmarkedRecordsIsVisitedThoughThereIsNoTimeToSpare(t *testing.T) {
+	withStreams(t, func(w *world, rooms []string, _ func()) {
+		busy, listed := rooms[:4], rooms[3:] // one is both
+		for _, room := range listed {
+			w.misapply(room)
+		}
+		w.count(rooms, blockEvery)
+		time.Sleep(2 * time.Second)
+		for _, room := range roomNames(2000)[len(busy):] { // they fill the lanes of listed rooms and of those in doubt, for minutes
+			w.change(room, func(r *counters) { r.trouble = func() { time.Sleep(2 * slowAfter) } })
+		}
+		w.count(rooms, 3*blockEvery)
+		for event := range pressingRecords / 2 {
+			for _, room := range busy {
+				w.record(room, 0)
+			}
+			if event%4096 == 0 {
+				w.makeBlocks()
+			}
+		}
+		w.makeBlocks()
+		time.Sleep(5 * time.Second)
+		for _, room := range busy {
+			Equal(t, "whether most of "+room+" is swept", w.room(room).swept > w.room(room).events/2, true)
+		}
 	})
 }

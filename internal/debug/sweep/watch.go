@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/splitpoint/internal/debug/calm"
 	"example.com/splitpoint/internal/debug/expected"
 	"example.com/splitpoint/internal/debug/visit"
@@ -30,10 +28,6 @@ import (
 //   - A few times if the sweeper didn't see it begin, or it has been idle for half an hour.
 
 const (
-	// A calm room is visited for its marks and indexes once a query would have so much to do.
-	unmarkedRecords, unmarkedReplays = 1 << 14, 1 << 11
-	// It is also visited about this often while it changes, for the sake of retention.
-	calmVisitEvery = time.Hour
 	// feedDelay is how long after a block was filed a feed may still tell of its records.
 	feedDelay = 2 * time.Second
 	// A watch ends once its room has been idle for watchIdle, or something has waited in it for watchStuck.
@@ -97,6 +91,7 @@ type watching struct {
 	sounded      time.Time // when it last asked whether the logs in lacks are still
 
 	unmarked, replays int // since its last visit
+	marking           int // of unmarked, those that had come when the visit under way began
 	alarms            int
 	// isAlarmed says that no visit has yet listed what its last alarm was about, or found that there is nothing to list.
 	isAlarmed            bool
@@ -265,7 +260,7 @@ func (r *room) noteVisit(began time.Time, swept *visit.Swept) {
 	case findsSomething:
 		r.doubted = later(r.doubted, began)
 	}
-	r.visited, r.failures, r.unmarked, r.replays = began, 0, 0, 0
+	r.visited, r.failures, r.unmarked, r.replays = began, 0, max(r.unmarked-r.marking, 0), 0
 }
 
 // handBack tells a room's watch of a visit that has found the room clear. It reports false if visits must go on to follow a replica that lags.
@@ -360,26 +355,4 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 		r.debts++
 	}
 	s.markIfDue(r, now)
-}
-
-// markIfDue waits for a room's replays, which spare the visit its own. It needs s.mu.
-func (s *Sweeper) markIfDue(r *room, now time.Time) {
-	if r.debts == 0 && s.leavesToStream(r) && r.unswept.IsZero() && !r.awaitsUpkeep && s.owesMarks(r, now) {
-		s.streamed.referrals[marksDue]++
-		s.queueUpkeep(r)
-	}
-}
-
-// queueUpkeep needs s.mu.
-func (s *Sweeper) queueUpkeep(r *room) {
-	if !r.awaitsUpkeep {
-		r.awaitsUpkeep, s.upkeep.queue = true, append(s.upkeep.queue, r)
-		signal(s.upkeep.ready)
-	}
-}
-
-func (s *Sweeper) owesMarks(r *room, now time.Time) bool {
-	every := min(calmVisitEvery, s.shareOfRetention())
-	every -= time.Duration(xxh3.HashString(r.name) % uint64(every/2)) // so that rooms which began together aren't due together
-	return r.unmarked >= unmarkedRecords || r.replays >= unmarkedReplays || now.Sub(later(r.visited, r.watch.began)) > every
 }
