@@ -34,8 +34,8 @@ import (
 //   - Records that are decoded to continue, compare or expire logs: 32 MB and a block for each of nine logs
 //     at once.
 //
-// Go's collector holds a node's heap under 1,500 MiB, or a quarter above what is in use if that is more,
-// unless `GOGC` is set.
+// Go's collector lets a node's heap double up to 1,500 MiB, or up to three eighths of its memory and 4 GiB at most.
+// Past that the heap may grow by a quarter, unless `GOGC` is set.
 
 // ingest is the way of a pack into the store, in three steps: log it, check it, and draft its runs (ingest_draft.go).
 //

@@ -20,11 +20,13 @@ const (
 	leastForHugePages = 1536 * mib
 )
 
-// nodeSizes stays under 2 GB however much there is, since the rest serves better as the kernel's cache of blocks.
+// nodeSizes holds a gigabyte of state however much there is, since the rest serves better as the kernel's cache of blocks.
+// But at the peak a heap of 1,500 MiB has the collector take a fifth of the node's CPU, so a larger machine lets it double.
 func nodeSizes(allowed int64) sizes {
+	tight, roomy := min(allowed*3/4-fixedBytes/8, 1500*mib), min(allowed*3/8, 4096*mib)
 	return sizes{
 		state:     min(max((allowed-fixedBytes)*5/9, leastState), 1024*mib),
-		usualHeap: min(allowed*3/4-fixedBytes/8, 1500*mib), mostHeap: allowed * 7 / 8, hugePages: hugePagesOf(allowed),
+		usualHeap: max(tight, roomy), mostHeap: allowed * 7 / 8, hugePages: hugePagesOf(allowed, max(roomy, 2048*mib)),
 	}
 }
 
@@ -34,13 +36,13 @@ func sweeperSizes(allowed int64) sizes {
 	floor := min(allowed/8, 512*mib)
 	return sizes{
 		state:     max(allowed/2-fixedBytes, leastState),
-		usualHeap: floor + min(allowed/2, 4096*mib), mostHeap: floor + allowed*3/4, hugePages: hugePagesOf(allowed), floor: floor,
+		usualHeap: floor + min(allowed/2, 4096*mib), mostHeap: floor + allowed*3/4, hugePages: hugePagesOf(allowed, 2048*mib), floor: floor,
 	}
 }
 
-func hugePagesOf(allowed int64) int64 {
+func hugePagesOf(allowed, heap int64) int64 {
 	if allowed < leastForHugePages {
 		return 0
 	}
-	return min(allowed*3/4, 2048*mib)
+	return min(allowed*3/4, heap)
 }
