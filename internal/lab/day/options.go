@@ -55,7 +55,6 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Packed, "packed", 0.9, "the share of the records that is packed beforehand; 0 sends all through real recorders")
 	fleet.AddRegistryFlag(flags, &o.Registry, true) // as docs/registry.md advises for a fleet of this size
 	flags.BoolVar(&o.NodeDown, "node-down", true, "kill a node half way, and start it again after a quarter of the day")
-	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")
 	flags.IntVar(&o.NodeCores, "node-cores", -1, "pin each node to so many cores; 0 pins nothing, and -1 takes an eighth of the cores, up to 4")
 	flags.StringVar(&o.ProfilesTo, "profiles", "", "keep each quarter's CPU profiles of the nodes, the sweeper and the senders in `DIR`")
 }
@@ -63,7 +62,6 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 // AddShardFlags is AddFlags for a shard.
 func (o *ShardOptions) AddShardFlags(flags *pflag.FlagSet) {
 	o.addTrafficFlags(flags)
-	o.Surge = 1
 	flags.IntVar(&o.Shard, "shard", 0, "which share of the day this process runs, from 0")
 	flags.IntVar(&o.Shards, "shards", 1, "how many processes share the day")
 	flags.DurationVar(&o.KeptFor, "kept-for", 0, "with a short retention, want back only the records of so long before the day's end")
@@ -83,6 +81,7 @@ func (o *Options) addTrafficFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Pages, "pages", 1, "pages a second, and as many questions about healthy rooms")
 	fleet.AddFormsFlag(flags, &o.Forms)
 	flags.DurationVar(&o.Deploy, "deploy", 10*time.Minute, "how long it takes to deploy all servers; 0 for never")
+	flags.Float64Var(&o.Surge, "surge", 1, "offer so many times the records, loads, checks and deploys during the day, and then watch the recovery")
 	flags.DurationVar(&o.WarmUp, "warm-up", 10*time.Second, "how long the rooms run before the day begins")
 	flags.DurationVar(&o.Duration, "duration", 80*time.Second, "how long the day lasts")
 	flags.DurationVar(&o.Patience, "patience", 30*time.Second, "how long a question may take, and each wait after the day; reading back gets four times that")

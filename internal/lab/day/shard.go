@@ -124,10 +124,10 @@ func RunShard(ctx context.Context, options ShardOptions, cluster *bench.Cluster,
 	return s, ctx.Err()
 }
 
-// live runs the warm-up and the day, with the storm in its second quarter. It stops early if the fleet fails.
+// live runs the warm-up, the day with its storm, and any recovery. It stops early if the fleet fails.
 func (s *Shard) live(ctx context.Context, f *fleet.Fleet, end func(stage string), narrate func(context.Context)) {
 	o := &s.Options
-	ctx, stop := context.WithDeadline(ctx, o.Begin.Add(o.WarmUp+o.Duration))
+	ctx, stop := context.WithDeadline(ctx, o.Begin.Add(o.WarmUp+o.Duration+o.recovery()))
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer stop()
