@@ -18,7 +18,6 @@
 - [A lost zone can't be replaced after a power cut](lost-zone-cannot-be-replaced-after-a-power-cut.md)
 - [A room with hundreds of changed loads takes minutes](many-changed-loads-take-minutes.md)
 - [Marks outlive their records (open)](marks-outlive-their-records.md)
-- [A named pair gets a later culprit beside a cut-off server (open)](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A neighbouring pod took a killed server's file without its memory](neighbour-pod-takes-the-spool-without-its-memory.md)
 - [An opening copies a whole unclosed run while a home is down](opening-copies-an-unclosed-run-while-a-home-is-down.md)
 - [Opening a fleet's logs at once lags by more than 10 s](opening-many-logs-at-once-lags.md)
@@ -197,6 +196,8 @@
 - [A room agreed over a member's missing run once its peers closed](members-trace-ends-when-the-peers-close.md)
 - [A healthy replica that passed through a cut-off server was named for `skipped`](move-through-a-cut-off-server-is-called-skipped.md)
 - [A run that took itself for the first was refused once its restore expired](moved-run-refused-after-expiry.md)
+- [A muster passes over the one node that still waits](muster-passes-over-a-node-that-still-waits.md)
+- [A named pair got a later culprit beside a cut-off server](named-pair-gets-a-later-culprit-beside-a-cut-off-server.md)
 - [A recorder that started on the same machine took a paused one off the roll](neighbour-on-the-spool-folder-excuses-a-paused-recorder.md)
 - [A new server's row was read too late](new-servers-row-is-read-too-late.md)
 - [Newcomer on a cut off server gets agree](newcomer-on-a-cut-off-server-gets-agree.md)
@@ -877,6 +878,7 @@
 - [A rightly ignored repeat in a late log is called `misapplied`](ignored-repeat-in-late-log-is-called-misapplied.md)
 - [An innocent event is named `content` for an `order` split](innocent-event-named-content-for-an-order-split.md)
 - [A joiner whose restore is saved before its source's check costs the sweeper its marks](joiner-saved-before-its-source-costs-the-marks.md)
+- [A jump took a late event for a repeat](jump-takes-a-late-event-for-a-repeat.md)
 - [A key named `*` is taken for a whole state](key-named-star-hides-an-order-split.md)
 - [The last check fails a room whose split has healed](last-check-fails-a-healed-split.md)
 - [Healed splits push a lasting one out of `splits`, and cancel its post](lasting-split-among-many-healed-is-never-listed.md)

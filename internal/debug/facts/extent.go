@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/silence"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -62,9 +63,9 @@ type Extent struct {
 
 	Missing []source.Missing
 	Edges   []source.Missing // as in scope.Part
-	Hiders  []*timeline.Log  // see noteHiders
-	Live    []string         // logs whose recorders may hold more of the range
-	Awaited bool             // all that is missing may come with their next flush
+	Orphans silence.Orphans
+	Live    []string // logs whose recorders may hold more of the range
+	Awaited bool     // all that is missing may come with their next flush
 }
 
 // ComparedLog is one compared replica.
@@ -146,10 +147,12 @@ func (x *Extent) measureWithinBounds(q Question) (err error) {
 	}
 	for _, life := range x.Lives {
 		if life.Needed && life.Source == nil && err == nil {
-			if err = x.noteMissingUnder(life); err == nil && len(q.States) == 0 {
-				err = x.noteHiders(life)
-			}
+			err = x.noteMissingUnder(life)
 		}
+	}
+	if err == nil {
+		x.Orphans, err = silence.FindOrphans(x.Scope)
+		x.Live = append(x.Live, x.Orphans.Live(x.Scope)...)
 	}
 	x.Missing = scope.Sort(x.Missing)
 	return err

@@ -5,6 +5,7 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/ruling"
+	"example.com/splitpoint/internal/debug/silence"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -16,7 +17,7 @@ func (g *Gate) noSourceIsOnItsWay(found *finding.Finding) (*ruling.Doubt, error)
 	if found.Kind != judge.UnequalStart && !skipAtARoot || life == nil || !life.Restored() {
 		return nil, nil
 	}
-	behind, err := g.Extent.LogsBehind(life, func(l *timeline.Log) bool { return !l.Ended() })
+	behind, err := silence.LogsBehind(g.Extent.Forest, life, func(l *timeline.Log) bool { return !l.Ended() })
 	if len(behind) == 0 {
 		return nil, err
 	}

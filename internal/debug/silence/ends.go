@@ -57,7 +57,7 @@ func (r *Review) afterEnds(hinted Suspicions) (all Suspicions) {
 		case !mayGoOn(r.x, l) || isHinted[l.Replica]:
 		case !e.InUse:
 			all = append(all, r.afterLeaving(l))
-		case r.agrees() || r.mayPrecedeCulprit(e):
+		case r.agrees() || r.mayPrecedeCulprit(e) || r.mayLoadOneLeftOut():
 			all = append(all, after(l, source.SomeSilent))
 		default: // it may only have healed there
 			all = append(all, after(l, OnlyListed))
@@ -107,7 +107,7 @@ func (r *Review) expiredAfterClosing() []*timeline.Log {
 // afterTheStill lists the ends of the logs that stand still. Such a replica may have gone on elsewhere, while its old recorder vouches for the log.
 func (r *Review) afterTheStill() (all Suspicions) {
 	for _, l := range r.x.Logs {
-		if r.standsStill(l) && r.mayChangeAfter(l, l.End) {
+		if r.standsStill(l) && (r.mayChangeAfter(l, l.End) || r.mayLoadOneLeftOut()) {
 			all = append(all, after(l, source.SomeSilent))
 		}
 	}

@@ -22,10 +22,10 @@ func (r *Review) inPauses() (all Suspicions, _ error) {
 			} else if !inside {
 				continue
 			}
-			refusing := OnlyListed
+			refusing, bears := OnlyListed, r.mayChangeInPause(l, pos)
 			switch lost := l.WriteOffAt(pos); {
-			case !r.mayChangeInPause(l, pos):
-			case lost != nil && lost.Restored && !r.opensEmpty(l, pos) && !r.joinsNewRoom(l, pos):
+			case !bears && !r.mayLoadOneLeftOut():
+			case bears && lost != nil && lost.Restored && !r.opensEmpty(l, pos) && !r.joinsNewRoom(l, pos):
 				refusing = source.SomeSilent
 			case slices.Contains(l.Unproved, pos) || slices.Contains(l.Unvouched, pos):
 				refusing, err = r.refusingPause(l, pos)

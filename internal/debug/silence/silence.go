@@ -33,7 +33,6 @@ import (
 	"example.com/splitpoint/internal/debug/roster"
 	"example.com/splitpoint/internal/debug/ruling"
 	"example.com/splitpoint/internal/debug/scope"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -51,9 +50,8 @@ type Compared struct {
 	Roster *roster.Roster
 	Ends   []roster.End
 	// Cuts has the events of each of those that is behind, and maybe of others.
-	Cuts map[history.Place]*history.Cut
-	// Sources are the logs that aren't compared, and may have made a compared snapshot after their last records.
-	Sources []*timeline.Log
+	Cuts    map[history.Place]*history.Cut
+	Orphans Orphans
 }
 
 // Review holds one answer against the runs that may be missing.
@@ -64,13 +62,13 @@ type Review struct {
 	origins *roster.Origins
 	ends    []roster.End
 	cuts    map[history.Place]*history.Cut
-	sources []*timeline.Log
+	orphans Orphans
 	claim   ruling.Claim
 }
 
 // NewReview reads nothing yet. The claim is an agreement or a split.
 func NewReview(q Question, c Compared, claim ruling.Claim) *Review {
-	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Sources, claim}
+	return &Review{q, c.Extent, c.Roster, c.Roster.Origins(c.Ends), c.Ends, c.Cuts, c.Orphans, claim}
 }
 
 func (r *Review) agrees() bool { return r.claim.Agrees }

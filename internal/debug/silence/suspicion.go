@@ -73,7 +73,7 @@ func (r *Review) Suspicions() (Suspicions, error) {
 	hinted := slices.Concat(r.afterTheLeftBehind(), r.beforeBadLoad(culprit), r.beforeBadLoad(lasting))
 	return slices.Concat(
 		hinted, r.afterEnds(hinted), r.afterTheStill(), r.ofStrangers(), // ends.go
-		r.afterSources(), r.beforeOrphans(), // snapshots.go
+		r.beforeOrphans(),        // orphans.go
 		pauses, r.beforeFirsts(), // pauses.go
 		r.behindSkip(culprit), r.behindSkip(lasting), // skips.go
 	), err
@@ -94,6 +94,9 @@ func (r *Review) Weigh(all Suspicions, roll Roll) error {
 	detail := fmt.Sprintf("nothing says who the room's replicas are, so another may have joined: %v. Naming the replicas asks about those alone, and a `members` list avoids this", roll.Silent)
 	if len(places) > 0 {
 		detail = fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", places[0].Replica, roll.Silent)
+	}
+	if !r.agrees() && r.mayLoadOneLeftOut() {
+		detail += ". It may have loaded the state of a replica that isn't named, which a question about the whole room covers"
 	}
 	doubt := *r.doubtOver(places, source.Unflushed, detail)
 	doubt.Silent = source.RecordersOf(roll.Silent)

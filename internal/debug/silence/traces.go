@@ -14,12 +14,12 @@ import (
 
 // Traced returns a Doubt if the room's own records point to a run that could change the answer. That takes no roll call.
 func (r *Review) Traced() error {
-	return cmp.Or(r.Sealed(), r.traceMembers(), r.traceOwnEvents(), r.traceLoads(), r.traceSources(), r.traceMakers())
+	return cmp.Or(r.Sealed(), r.traceMembers(), r.traceOwnEvents(), r.traceLoads(), r.traceMakers())
 }
 
 // TracedInFiles is Traced for a source that has no recorders, where a list or a pause is no sign of a run.
 func (r *Review) TracedInFiles() error {
-	return cmp.Or(r.Sealed(), r.traceOwnEvents(), r.traceSources(), r.traceMakers())
+	return cmp.Or(r.Sealed(), r.traceOwnEvents(), r.traceMakers())
 }
 
 // Sealed is the part of Traced that no roll call can end: the seals in the range, each of which ended a run at an unknown place.

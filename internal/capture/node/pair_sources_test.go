@@ -1,0 +1,67 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/recorder"
+)
+
+// c misapplies u:2, and b u:3. Then a comes by c's state, in a way that a cut-off server hides.
+func TestANamedPairIsRefusedWhileItMayGoBackToAReplicaThatIsLeftOut(t *testing.T) {
+	const (
+		afterItsEnd = "after its log's end"
+		inAPause    = "in a pause"
+		byANewcomer = "by way of a newcomer"
+		byTheUnsent = "from what c has yet to send"
+	)
+	for _, way := range []string{afterItsEnd, inAPause, byANewcomer, byTheUnsent} {
+		t.Run(way, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				home, away := r.server("home", r.TempDir()), r.server("away", r.TempDir())
+				load := func(server *recorder.Recorder, replica string, events, count int) *recorder.Log {
+					time.Sleep(2 * time.Second)
+					log := Must(server.Log("r", replica))
+					Check(log.Restore(counterAt(events, count)))
+					return log
+				}
+				serverOfC := home
+				if way == byTheUnsent {
+					serverOfC = away
+				}
+				a, b, c := load(home, "a", 1, 1), load(home, "b", 1, 1), load(serverOfC, "c", 1, 1)
+				addOne(a, 2, 2)
+				addOne(b, 2, 2)
+				addOne(c, 2, 50)
+				addOne(a, 3, 3)
+				addOne(b, 3, 900)
+				applyFound(c, 3, 50)
+				time.Sleep(15 * time.Second)
+				r.cut("away", "*")
+				switch way {
+				case afterItsEnd, inAPause:
+					Check(a.Close())
+					a = load(away, "a", 3, 51)
+					applyFound(a, 4, 51)
+					if Check(a.Close()); way == inAPause {
+						load(home, "a", 3, 3)
+					}
+				case byANewcomer:
+					applyFound(load(away, "new", 3, 51), 4, 51)
+					Check(a.Restore(counterAt(4, 52)))
+				case byTheUnsent:
+					applyFound(c, 4, 51)
+					Check(a.Restore(counterAt(4, 52)))
+				}
+				time.Sleep(15 * time.Second)
+				pair := verdict.Query{Replicas: []string{"a", "b"}}
+				Equal(r.T, "during the cut", r.outcomeOf(pair), "refused")
+				r.bringBack(away)
+				Equal(r.T, "after it", r.outcomeOf(pair), "misapplied u:2 on c")
+			})
+		})
+	}
+}
