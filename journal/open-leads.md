@@ -6,7 +6,6 @@ Seen once, or found by reading, and not yet shown or traced. What has been shown
 
 The results on generated rooms are in [the wider campaign](wider-campaign.md#results).
 
-- The jump's audit fails in `TestRoomsWithHabits/whole/after_a_skip_and_then_such_a_change`, seed 71000002. The collator makes one comparison of own hashes that the pass holds to be not yet due, beside a lane with a skip. So a landing leaves an incident's `Seen` at an earlier comparison than a round does. By reading, the next settling makes that comparison, which is like the last, and no answer changes. My guess is that a check has filled the skip's hole in the log's cut, and not in the lane's. Seed 74000139 fails the audit too, and wasn't read.
 - `TestCampaign/each_migrates_in_its_own_time_one_of_them_wrongly`, seed 7700103, is refused needlessly.
 - With automatic positions, a move through a spoilt snapshot with no `from` is refused as `earlier`, though the leaver logged a check at that cut. If the key is then overwritten it is never listed. 98968dba does the same. With `pos` it is a drift.
 - A cold key's drift that first shows after its records have expired is never listed, as on 98968dba.

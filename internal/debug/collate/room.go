@@ -58,8 +58,8 @@ func RoomAt(origins *history.Origins, replicas []string, stands []Standing) *Roo
 			l.tops[top.Origin] = top.Seq
 			l.size, l.digest = l.size+top.Seq, l.digest+through(top)
 		}
-		if stand.Cut.HasHoles() {
-			l.holed, l.holes = stand.Cut, l.size-stand.Cut.Size()
+		if stand.Had.HasHoles() {
+			l.holed, l.holes = stand.Had, l.size-stand.Had.Size()
 		}
 		for _, e := range stand.Waiting {
 			r.waiting = append(r.waiting, waitingRecord{i, e.Record})

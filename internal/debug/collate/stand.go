@@ -12,11 +12,14 @@ import (
 type Track struct {
 	Log        *timeline.Log
 	Base, Stop history.Pos
+	// Holes are the events that the lane's lineage has gone on without. Its log's cut has those that a restore has claimed since.
+	Holes *history.Cut
 }
 
 // Standing is where a log stands at some position, beside others.
 type Standing struct {
 	*history.Progress
+	Had     *history.Cut           // the log's cut, without the track's Holes
 	Applied []*timeline.Entry      // the run-up's new events
 	Others  []*timeline.Entry      // its repeats and checks
 	Waiting []*timeline.Entry      // those of Applied that are in no match of all the logs
@@ -84,7 +87,7 @@ func (t *Track) runUp(pos, length history.Pos) Standing {
 			others = append(others, e)
 		}
 	}
-	return Standing{Progress: progress, Applied: applied, Others: others}
+	return Standing{Progress: progress, Had: progress.Cut.Without(t.Holes), Applied: applied, Others: others}
 }
 
 // standings is Stand at work.

@@ -119,7 +119,7 @@ func (p *Pass) plot() *course {
 	c := &course{reach: p.Reach()}
 	plan := collate.Plan{Blocks: blocks, Workers: p.opt.Collators, RunUp: history.Pos(p.runUp()), Unit: history.Pos(p.unit()), KeepsTimes: p.opt.Jumped != nil}
 	for i, l := range p.lanes {
-		track := collate.Track{Log: l.life.Log, Base: l.life.Base, Stop: p.lastPlain(l)}
+		track := collate.Track{Log: l.life.Log, Base: l.life.Base, Stop: p.lastPlain(l), Holes: l.Cut.Filled().Without(l.Cut)}
 		sharesALog := slices.ContainsFunc(plan.Tracks, func(t collate.Track) bool { return t.Log == track.Log })
 		if sharesALog || track.Stop < l.At.Pos+history.Pos(least) {
 			return nil

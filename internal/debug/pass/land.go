@@ -89,7 +89,7 @@ func (f *flight) ownsToKeep(lane int, stands []collate.Standing, compared map[[2
 	}
 	least := ^uint64(0)
 	for _, stand := range stands {
-		least = min(least, stand.Cut.Size())
+		least = min(least, stand.Had.Size())
 	}
 	applied, ahead := stands[lane].Applied, int(stands[lane].Cut.Filled().Size()-least)
 	unpassed := applied[max(len(applied)-1-ahead, 0):]

@@ -141,6 +141,12 @@ func TestALandingKeepsAnOwnHashThatIsGivenAgain(t *testing.T) {
 	examinePinned(t, pinnedRoom{"whole", scenario, 71000232}, pinnedRoom{"whole", scenario, 71000326})
 }
 
+// The audit fails here unless the collator knows of a skip that a later restore's cut has claimed.
+func TestALandingKeepsTheOwnHashesThatASkipMakesWait(t *testing.T) {
+	const scenario = "after_a_skip_and_then_such_a_change"
+	examinePinned(t, pinnedRoom{"whole", scenario, 71000002}, pinnedRoom{"whole", scenario, 74000139})
+}
+
 func TestOpenBugAClocksStepRefusesNoLateParent(t *testing.T) {
 	expect.OpenBug(t, "clock-step-refuses-a-parent-that-follows-a-rollback")
 	examinePinned(t, pinnedRoom{"skewed", "a_fault_among_lives_in_a_small_room", 45000014})
