@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/facts"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -37,7 +38,6 @@ func (r *ranking) precedes(found *Finding) (bool, error) {
 // shownBefore reports whether two lineages had shown a split before --since.
 func (r *ranking) shownBefore(s Sighting) (bool, error) {
 	x := r.Extent
-	ofEvent := s.ID.Seq != 0 && s.Kind != judge.Duplicate && !s.Again
 	pastTheCut := func(id history.ID) bool { return x.Since != nil && id.Seq != 0 && !x.Since.Has(r.Origins.Dot(id)) }
 	if pastTheCut(s.ID) || pastTheCut(s.With) {
 		return false, nil
@@ -47,15 +47,8 @@ func (r *ranking) shownBefore(s Sighting) (bool, error) {
 			return false, err
 		}
 	}
-	for _, at := range slices.Concat(s.At[:], s.WithAt[:]) {
-		// By position an event's place on another log doesn't matter. On the bound's own it may come again, after a rollback.
-		onAnotherLog := x.Since != nil && at.Replica != r.Since.Replica
-		isTheWitness := s.ID.Seq != 0 && at != s.Shown()
-		byEvent := onAnotherLog && (ofEvent || isTheWitness)
-		if at.Replica == "" || byEvent {
-			continue
-		}
-		if before, err := x.Bounds.Precedes(at); !before || err != nil {
+	for _, at := range s.records() {
+		if before, err := s.recordPrecedes(x, at); !before || err != nil {
 			return false, err
 		}
 	}
@@ -63,6 +56,38 @@ func (r *ranking) shownBefore(s Sighting) (bool, error) {
 		return true, nil
 	}
 	return r.hadBefore(s.Incident.Sides[1-s.Side], s.ID)
+}
+
+// MayPrecede is for a split that only two of the compared lineages were asked about, as by bisection.
+// If any of its records lies before --since, another two may show all of it there.
+func MayPrecede(x *facts.Extent, found *Finding) (bool, error) {
+	if x.Bounds.Since.IsZero() {
+		return false, nil
+	}
+	for _, s := range found.Sightings {
+		for _, at := range s.records() {
+			if before, err := s.recordPrecedes(x, at); before || err != nil {
+				return before, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// records returns the places that show a split.
+func (s Sighting) records() []history.Place {
+	return slices.DeleteFunc(slices.Concat(s.At[:], s.WithAt[:]), func(at history.Place) bool { return at.Replica == "" })
+}
+
+// recordPrecedes reports whether one of those lies before --since. By position, an event's place on
+// another log doesn't matter. On the bound's own it may come again, after a rollback.
+func (s Sighting) recordPrecedes(x *facts.Extent, at history.Place) (bool, error) {
+	onAnotherLog := x.Since != nil && at.Replica != x.Bounds.Since.Replica
+	firstApplies := s.Kind != judge.Duplicate && !s.Again || at != s.Shown()
+	if onAnotherLog && s.ID.Seq != 0 && firstApplies {
+		return x.Since.Has(x.Room.Origins.Dot(s.ID)), nil
+	}
+	return x.Bounds.Precedes(at)
 }
 
 // hadBefore reports whether the lineage of a place had heard of an event before --since.

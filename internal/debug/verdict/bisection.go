@@ -117,46 +117,12 @@ func (in *inquiry) nameBetween(equal, unequal facts.Probe) (*report.Culprit, err
 		return nil, err
 	}
 	// Whether one that lies across --since is in the range depends on all the replicas.
-	if before, err := in.showsBeforeSince(c); before || err != nil {
+	if before, err := finding.MayPrecede(in.extent, window.reported); before || err != nil {
 		return nil, err
 	}
 	// It may heal past its window, while another split keeps the hashes apart.
 	c.Healed, c.Unfollowed = report.HealingUnknown, true
 	return c, nil
-}
-
-// showsBeforeSince reports whether any of a culprit's records precedes --since. A skip's include its first descendant.
-func (in *inquiry) showsBeforeSince(c *report.Culprit) (bool, error) {
-	if in.Since.IsZero() {
-		return false, nil
-	}
-	var places []history.Place
-	for replica, pos := range c.Positions {
-		places = append(places, history.Place{Replica: replica, Pos: pos})
-	}
-	for i, lives := 0, in.extent.Of(c.Replica); i < len(lives) && c.Kind == report.Skipped; i++ {
-		if pos, heard, err := lives[i].Locate(*c.ID, c.Positions[c.Evidence.Pair[0]], true); err != nil {
-			return false, err
-		} else if heard {
-			places = append(places, lives[i].Place(pos))
-			break
-		}
-	}
-	for _, at := range places {
-		if before, err := in.extent.Bounds.Precedes(at); before || err != nil {
-			return before, err
-		}
-		// An event lies before a position even on a replica that came to it late.
-		e, err := in.extent.Entry(at)
-		if err != nil {
-			return false, err
-		}
-		eventPrecedes := in.extent.Since != nil && e.Kind == history.Event && in.extent.Since.Has(e.Dot)
-		if c.Kind == report.Drift && eventPrecedes {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // scout bisects beside a long pass, for someone who is waiting. The function that it returns waits for it, or abandons it.
