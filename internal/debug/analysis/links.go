@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/internal/debug/finding"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // DoubtLinks reports whether the drifts that were found have changed any lineage.
@@ -48,7 +47,11 @@ func (a *Analysis) doubtStarts() (changed bool, _ error) {
 			continue
 		}
 		asked[root] = true
-		occupied, err := a.occupied(root, unseen)
+		signs, err := a.signsOn(root, unseen)
+		if err != nil {
+			return false, err
+		}
+		occupied, err := a.Extent.WasOccupied(root, signs)
 		if err != nil {
 			return false, err
 		}
@@ -74,62 +77,35 @@ func (a *Analysis) lackedPastTheRange(e *facts.End) (*history.Cut, error) {
 	return lacked.Without(e.Cut.Filled()), nil
 }
 
-// occupied reports whether a root seems to have skipped an event, and yet finds a value at its first use of that key, in the range or past it.
-// The pass hasn't seen it skip the unseen events.
-func (a *Analysis) occupied(root *lineage.Life, unseen *history.Cut) (bool, error) {
+// signsOn gathers what the splits say of a root's start. The pass hasn't seen it skip the unseen events.
+func (a *Analysis) signsOn(root *lineage.Life, unseen *history.Cut) (lineage.Signs, error) {
 	a.foreseeSkips()
-	skipped, err := a.Extent.KeysChangedBy(unseen, root)
-	if err != nil {
-		return false, err
-	}
-	found, differs := map[string]bool{}, map[string]bool{}
-	note := func(into map[string]bool, at history.Place, keys []string) {
-		if life := a.Extent.At(at); life != nil && life.Root() == root {
-			for _, key := range keys {
-				into[key] = true
-			}
-		}
+	signs := lineage.Signs{Unseen: unseen, Found: map[string]bool{}}
+	isOnRoot := func(at history.Place) bool {
+		life := a.Extent.At(at)
+		return life != nil && life.Root() == root
 	}
 	for _, split := range a.All {
 		for _, s := range split.Sightings {
 			switch {
-			case s.Kind == judge.Skip:
-				if later, err := a.followsCapture(s.Split, root); err != nil {
-					return false, err
-				} else if !later {
-					note(skipped, s.Shown(), s.Keys)
+			case s.Kind == judge.Skip && isOnRoot(s.Shown()):
+				event, err := a.Retained(s.At[1-s.Side])
+				if err != nil {
+					return signs, err
+				} else if event != nil && event.Dot != a.Origins.Dot(s.ID) {
+					event = nil
 				}
-			case s.Kind == judge.Drift && s.Left.Replica == "":
-				note(found, s.Shown(), s.Keys)
+				signs.Skips = append(signs.Skips, lineage.Skip{Event: event, Keys: s.Keys})
+			case s.Kind == judge.Drift && s.Left.Replica == "" && isOnRoot(s.Shown()):
+				for _, key := range s.Keys {
+					signs.Found[key] = true
+				}
 			case s.Kind == judge.UnequalStart || s.Kind == judge.Earlier:
-				note(differs, s.At[0], s.Keys)
-				note(differs, s.At[1], s.Keys)
+				signs.Differs = signs.Differs || len(s.Keys) > 0 && slices.ContainsFunc(s.At[:], isOnRoot)
 			}
 		}
 	}
-	if whole, err := root.Whole(); whole || err != nil { // then any event that it lacks has the key
-		return len(found)+len(differs) > 0, err
-	}
-	for key := range found {
-		if skipped[key] {
-			return true, nil
-		}
-	}
-	written, err := root.ValuesFound(skipped, 0)
-	return len(written) > 0, err
-}
-
-// followsCapture reports whether a skipped event is a child of one of a root's records, so that it can't precede its capture.
-func (a *Analysis) followsCapture(skip *judge.Split, root *lineage.Life) (bool, error) {
-	if life := a.Extent.At(skip.Shown()); life == nil || life.Root() != root || root.Start != timeline.Born {
-		return false, nil
-	}
-	event, err := a.Retained(skip.At[1-skip.Side])
-	if event == nil || event.Kind != history.Event || event.Dot != a.Origins.Dot(skip.ID) {
-		return false, err
-	}
-	last, err := root.Last()
-	return err == nil && slices.ContainsFunc(event.ParentDots, last.Cut.Has), err
+	return signs, nil
 }
 
 func lacksAFirstEvent(cut *history.Cut) bool {

@@ -11,6 +11,23 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// A log with no opening restore may have begun in a running room. This file weighs the signs of that: the log lacks an
+// event that may precede its capture, and yet finds a value in that event's key. DoubtStart then settles it.
+
+// Signs are what a reader has seen of a root's lineage that an empty start wouldn't explain.
+type Signs struct {
+	Unseen  *history.Cut    // events that it lacks, of which no split says what they changed
+	Skips   []Skip          // those of which one does
+	Found   map[string]bool // keys in which it found a value that it hadn't written
+	Differs bool            // it starts unequal to another on some key
+}
+
+// Skip is an event that a lineage seems to have skipped, with the keys that this left different.
+type Skip struct {
+	Event *timeline.Entry // another log's record of it, or nil
+	Keys  []string
+}
+
 // ProbeStart is DoubtStart for a reader that makes no pass, and so has no split to go by.
 func (f *Forest) ProbeStart(root *Life) error {
 	if root.Start != timeline.Born || root.Blind() {
@@ -20,15 +37,52 @@ func (f *Forest) ProbeStart(root *Life) error {
 	if err != nil || lacked.Size() == 0 {
 		return err
 	}
-	keys, err := f.KeysChangedBy(lacked, root)
-	if err != nil {
-		return err
-	}
-	found, err := root.ValuesFound(keys, 0)
+	occupied, err := f.findsSkippedKeysWritten(root, Signs{Unseen: lacked})
 	if err == nil {
-		_, err = f.DoubtStart(root, nil, len(found) > 0, root.Version)
+		_, err = f.DoubtStart(root, nil, occupied, root.Version)
 	}
 	return err
+}
+
+// WasOccupied reports whether some signs show that a root didn't begin empty.
+func (f *Forest) WasOccupied(root *Life, signs Signs) (bool, error) {
+	if whole, err := root.Whole(); whole || err != nil { // then any event that it lacks has the key
+		return len(signs.Found) > 0 || signs.Differs, err
+	}
+	return f.findsSkippedKeysWritten(root, signs)
+}
+
+// findsSkippedKeysWritten reports whether a root's first use of a lacked event's key finds a value, however far on it lies.
+func (f *Forest) findsSkippedKeysWritten(root *Life, signs Signs) (bool, error) {
+	skipped, err := f.KeysChangedBy(signs.Unseen, root)
+	if err != nil {
+		return false, err
+	}
+	last, err := root.Last()
+	if err != nil {
+		return false, err
+	}
+	for _, skip := range signs.Skips {
+		if skip.Event != nil && root.Start == timeline.Born && descends(skip.Event, last.Cut) {
+			continue
+		}
+		for _, key := range skip.Keys {
+			skipped[key] = true
+		}
+	}
+	for key := range signs.Found {
+		if skipped[key] {
+			return true, nil
+		}
+	}
+	written, err := root.ValuesFound(skipped, 0)
+	return len(written) > 0, err
+}
+
+// descends reports whether an event is the child of one of some. If those came after a log's capture began, so did it.
+func descends(e *timeline.Entry, from *history.Cut) bool {
+	previous := history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}
+	return previous.Seq > 0 && from.Has(previous) || slices.ContainsFunc(e.ParentDots, from.Has)
 }
 
 // LackedFirsts returns the origins' first events that a life has heard of by its end, and never applies.
@@ -65,8 +119,7 @@ func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool
 				return nil, err
 			}
 			taken.Add(e.Dot)
-			previousIsLater := e.Dot.Seq > 1 && later.Has(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
-			if previousIsLater || slices.ContainsFunc(e.ParentDots, later.Has) {
+			if descends(e, later) {
 				later.Add(e.Dot)
 			}
 			for _, c := range e.Changes {
