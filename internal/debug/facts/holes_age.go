@@ -10,12 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// This file says whether a hole has outlasted its grace. A log's clock may step, so there are two measures:
-// to name a skip takes a proved age, and to doubt that a parent only came late takes no more than the log's own times.
-//
-// The longest pause between a log's records doesn't count towards a proved age, since a clock may have stepped there. Nor does
-// another for over 2.5 s, unless the nodes' clocks bear the writer's out. A live room's last four pauses of 2 s or more count in
-// full, since the nodes time them.
+// This file puts the pass's holes to the measures of package scope, unless a sweeper has seen them last.
 
 // Youth returns how much of HoleGrace a hole isn't known to have lasted, by its own log or on a sweeper's word. No two clocks are compared.
 func (f *Facts) Youth(l Lack) (time.Duration, error) {
@@ -88,5 +83,5 @@ func (f *Facts) SeemsToLastThrough(shown history.Place, later history.Pos) (bool
 		return false, err
 	}
 	last, err := first.Log.At(later)
-	return err == nil && TimeOf(last).Sub(TimeOf(first)) >= HoleGrace, err
+	return err == nil && scope.SeemsAGraceApart(first, last), err
 }

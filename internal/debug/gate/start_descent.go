@@ -3,10 +3,10 @@ package gate
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/facts"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -38,8 +38,7 @@ func (s *startSearch) captureAfterOpening() error {
 	return nil
 }
 
-// earlyEvents returns those that the root applies until it has surely run for a hole's grace. Its clock may have
-// stepped, so pauses count as in scope.ProvedAge, and one that is negative as none.
+// earlyEvents returns those that the root applies until it has surely run for a hole's grace.
 func (s *startSearch) earlyEvents() (*history.Cut, error) {
 	if s.root.End < s.root.FirstRecord() {
 		return history.NewCut(s.Origins), nil
@@ -48,16 +47,11 @@ func (s *startSearch) earlyEvents() (*history.Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	last := first
-	for total, longest := time.Duration(0), time.Duration(0); total-longest < facts.HoleGrace && last.Pos < s.root.End; {
-		next, err := s.root.Log.At(min(last.Pos+1+(last.Pos-first.Pos)/8, s.root.End)) // in growing strides
-		if err != nil {
-			return nil, err
-		}
-		pause := min(max(facts.TimeOf(next).Sub(facts.TimeOf(last)), 0), facts.HoleGrace/4)
-		total, longest, last = total+pause, max(longest, pause), next
+	end, err := scope.EndOfGrace(first, s.root.End)
+	if err != nil {
+		return nil, err
 	}
-	then, err := s.root.Log.ProgressAt(last.Pos)
+	then, err := s.root.Log.ProgressAt(end)
 	if err != nil {
 		return nil, err
 	}

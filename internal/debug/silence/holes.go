@@ -3,7 +3,6 @@ package silence
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -44,40 +43,10 @@ func (h Hole) lasted(forest *lineage.Forest, life *lineage.Life, from history.Po
 		return false
 	}
 	stillWritten := life.End == log.End && log.Running && !slices.Contains(log.Unproved, life.End+1)
-	if stillWritten || h.graceLiesBetween(forest, first, last) {
+	if stillWritten || scope.GraceLiesBetween(first, last, forest, h.Event, h.Held) {
 		return !slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool { return from < pos && pos <= life.End })
 	}
 	return slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos >= from && h.lasted(forest, next, next.Base) })
-}
-
-// graceLiesBetween reports whether two records of the hole are a grace apart, and no step of their clock explains that.
-// A clock that lagged and was set right may show no gain, so a peer's record of the event must be as old.
-func (h Hole) graceLiesBetween(forest *lineage.Forest, first, last *timeline.Entry) bool {
-	apart := time.Unix(0, last.Time).Sub(time.Unix(0, first.Time))
-	if apart < scope.Grace {
-		return false
-	}
-	gain, known := first.Log.ClockGain(first.Pos, last.Pos)
-	if known && apart-gain >= scope.Grace && h.wasAppliedBy(forest, last.Log.GivenBetween(last).Through.Add(scope.ClockSkew-scope.Grace)) {
-		return true
-	}
-	age, err := scope.ProvedAge(first, last.Pos)
-	return err == nil && age >= scope.Grace
-}
-
-// wasAppliedBy reports whether any replica had applied the event by some time of the nodes' clocks. The one that proves the skip may have lagged.
-func (h Hole) wasAppliedBy(forest *lineage.Forest, moment time.Time) bool {
-	isOldEnough := func(at history.Place) bool {
-		record, err := forest.Entry(at)
-		return err == nil && !record.Log.GivenBetween(record).Through.After(moment)
-	}
-	return isOldEnough(h.Held) || slices.ContainsFunc(forest.Lives, func(life *lineage.Life) bool {
-		if life.FollowsGap() { // nothing says which events it has
-			return false
-		}
-		pos, has, err := life.Locate(forest.Room.Origins.ID(h.Event), h.Held.Pos, false)
-		return err == nil && has && pos > life.Base && isOldEnough(life.Place(pos))
-	})
 }
 
 // lastMomentOf returns the record until which a life is known to have held its last state: its own last, or a resync in the same run.
