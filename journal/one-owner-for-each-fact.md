@@ -98,3 +98,18 @@ A reader who wrote none of it took five past bugs at random, and placed each fro
 | [A drift taken for a late start](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md) | Right | `followsCapture` in `analysis`, and `KeysChangedBy` in `lineage` |
 | [A pair that agrees over a lost source](bugs/named-pair-agrees-over-a-lost-source.md) | The wrong package | `traceMakers` in `silence`, and `noteHiders` in `facts` |
 | [The healing of like loads](bugs/healing-of-like-loads-hangs-on-where-cuts-meet.md) | Right | `onlyWitnessesAnEcho` in `heal` alone |
+
+## After the trial
+
+| Rule | Was in | Is in |
+| --- | --- | --- |
+| Where a snapshot's maker may lie | `noteHiders` in `facts`, `traceMakers` in `silence` | `silence/orphans.go` |
+| Whether a split's record precedes `--since` | `showsBeforeSince` in `verdict`, and `finding` | `finding/rank_since.go` |
+| Whether a skipped event shows a late start | `followsCapture` and `occupied` in `analysis`, and `lineage` | `lineage/late.go` |
+| How long a log went on, by a clock that may step | `scope`, `silence`, `gate`, `facts` | `scope/age.go` |
+
+The first merge showed that the copies had [a wrong answer](bugs/named-pair-gets-a-later-culprit-beside-a-cut-off-server.md) between them. The other three changed none of 7,444 answers. They were compared in one run. The last wasn't in the trial: I had listed it as merged above, and three copies were left.
+
+The page's one table had mixed facts, claims and ways of asking, so several rows fitted one bug. It now has three, in that order. `finding`'s comment had listed rules that four other packages apply, and now names their owners.
+
+**Still in two places.** Lost records bear on a split in `gate`, where they may explain it, and in `silence`, where they may hide another. Whether two last records differ is asked in `finding` and in `backstop`, which is meant to share no code.

@@ -1,5 +1,6 @@
 // Package agree owns one fact: whether replicas in which no split was found are proved to be equal.
-// A false "agree" is mended here, with one more thing that an agreement requires. Its files ask:
+// A false "agree" is mended here, with one more thing that an agreement requires, unless an earlier
+// stage missed a split that the records show. Its files ask:
 //
 //	agree.go         Did an older split end before the range, and do the last records bear the judge out?
 //	compared.go      Was each replica really compared with another?
@@ -8,5 +9,6 @@
 //	checks.go        Does a last check show a change that no match holds yet? stored.go excuses a stored state.
 //	whole_*.go       Were whole states brought to the same events? snapshots.go asks that of one with no hash.
 //
-// It sets no outcome: it returns the doubt that is left. Package silence has those about runs that no node knows.
+// It sets no outcome: it returns the doubt that is left. Package silence has those about records that no node has:
+// an unheard run, or the maker of a snapshot with no source.
 package agree

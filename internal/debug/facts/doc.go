@@ -6,15 +6,17 @@
 //	facts.go          The events that a lineage has applied, and those whose records it has lost.
 //	matches.go        Whether two lineages have a match at all, and whether a refusal is down to retention or to a gap.
 //	sides.go          Which lineages a side of an incident stands for.
-//	holes*.go         How old a hole is, and in which logs its event may yet come.
-//	late_parents*.go  Whether an event that seems skipped only came late. It waits for those on their way.
-//	sources.go        Whether a restore's source is proved, a guess, or perhaps a merge.
+//	holes*.go,
+//	late_parents*.go  Which of the pass's holes are still open, by package scope's rules. It waits for the events on their way.
+//	sources.go        How far package lineage's links can be trusted: proved, a guess, or perhaps a merge.
 //	restores.go       Whether a snapshot is the state that its source held.
 //	checks.go         What a lineage's checks say, and running_hash.go whether its running hash is that of a state.
 //	preludes.go       What a log with no opening restore began with.
 //	probes.go         Two lineages' hashes at events that neither need have passed through.
 //	replay.go         What a guessed source would hold, but for its own faults.
 //	behind.go         Which replicas lack events that another has.
+//
+// Where the maker of a snapshot with no source may lie is for package silence. An Extent only carries its Orphans.
 //
 // It knows nothing of findings. Records are read when a fact is first asked for, and the answer is kept.
 package facts

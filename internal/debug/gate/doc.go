@@ -3,6 +3,8 @@
 //
 // The gate does nothing else: it drops no finding, and changes no rank, link or healing. So a mistake here can
 // refuse needlessly, but never convict or agree. Mend a false culprit with a premise, not with an excuse in the judge.
+// But where the records do settle it, mend the package that misread them. Whatever takes a roll call, and any other split
+// that missing records may hide, is for package silence.
 //
 //	start*.go                          A log with no opening restore began empty.
 //	snapshot.go, sources.go, restart.go,

@@ -10,6 +10,11 @@
 //
 // A root that isn't the empty state is blind: its history is expired, lost in
 // a gap or was never captured, and it starts from a cut and a state hash.
+//
+// This package alone says which place a restore continues (link.go), and whether
+// a log with no opening restore began in a running room (late.go). Where splits
+// are the evidence, package analysis hands them in. Whether a split may be named
+// that rests on one of these guesses is for package gate.
 package lineage
 
 import (

@@ -8,6 +8,9 @@
 // log's first record at or after it, or its last at or before it.
 //
 // A missing range is inside the range unless a record, a close or a vouch proves it outside.
+//
+// It also owns two facts about a hole, for the stages and the readers alike: whether its event only came late, after
+// any restarts and moves (late.go), and how long it has lasted, by clocks that may step (age.go). grace.go waits for a young one.
 package scope
 
 import (

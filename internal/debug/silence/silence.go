@@ -1,4 +1,5 @@
-// Package silence says whether a run that no node knows could change an answer.
+// Package silence says whether records that no node has could change an answer: a run that none knows, what a seal
+// has cut off, or the maker of a snapshot with no source. A gap in a compared log simply refuses, in package facts.
 //
 // No log shows a run whose opening has yet to reach a node. So an answer comes with the places at which such a run
 // could change it, and is in Doubt if one is suspected there:
@@ -15,8 +16,13 @@
 // culprit, and the other places are only listed. The sweeper doesn't say which split is the earliest, so it holds
 // back only the drifts and skips that such a run may clear (holes.go, lost.go).
 //
-// The package reads records, but never waits, reads the clock, calls the roll or changes a report. Its caller does
-// those, and package roster says who has left.
+// The package reads records, but never waits, calls the roll or changes a report. Its caller does those.
+// Package roster says who has left, and package scope how old a hole is.
+//
+// # Snapshots
+//
+// A question about some replicas takes in all that their snapshots go back to. So orphans.go alone says in which logs'
+// gaps, seals and unsent records a snapshot's maker may lie, and whether that refuses a page, a named pair or a room.
 //
 // # Whose silence counts
 //

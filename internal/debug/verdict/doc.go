@@ -6,7 +6,8 @@
 // (package visit, through watch.go), and a query does the rest.
 //
 // This package is the query's driver. It reads heads, waits, calls the roll, and runs the stages of package analysis
-// as often as that takes. It owns no fact about a lineage or a split. pipeline.go has the order of its steps:
+// as often as that takes. It owns no fact about a lineage or a split: only what to wait for, which short cuts to trust,
+// and which of the splits to name. pipeline.go has the order of its steps:
 //
 //	measure   Read a head, and have package facts work out the range. verdict.go and waits.go say what is worth a wait.
 //	examine   Resume the sweeper's pass from its last state inside the range, and end it there.
@@ -20,5 +21,6 @@
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before
-// any "agree" (bisection.go).
+// any "agree" (bisection.go). For --quick it is the answer, unless package gate doubts the split
+// or package finding says that it may precede --since.
 package verdict
