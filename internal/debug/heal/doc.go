@@ -4,4 +4,7 @@
 //	gone.go           The proofs that it has healed, with edge.go, unlisted_keys.go and stuck.go for where those fall short.
 //	lasting*.go       The proofs that it lasts.
 //	backstop.go       Whether the logs' last records, as package backstop reads them, go against either.
+//
+// The drivers only bring it more to go by: a query the heirs of named replicas that have moved,
+// and a listing the word of all recorders that a side has left. Package roster says who has.
 package heal

@@ -15,8 +15,12 @@
 // rules.go applies them in turn. The first is in faults.go and floats.go, and the
 // others are in content.go, order.go and shared.go.
 //
+// Hashes show what no key does. hashes.go compares the states' hashes, of checks,
+// snapshots and whole states, and owns.go the product's own.
+//
 // A split has healed once all the keys that it left different, and those that
 // the difference spread to, have been equal at a later match.
+// That is only the pair's view: what an answer says of it is for package heal.
 //
 // Say a applies x, y, z to one key, and b applies y, x, z and gets x wrong. The
 // stretches are {x, y} and {z}. The records of x differ, so both are replayed,

@@ -1,6 +1,7 @@
 // Package replay runs recorded events through a reducer: singly, to check a
 // record, and in runs, to construct the state at a cut that a replica never
-// passed through.
+// passed through. It owns what a replay is given and what its outcome means: the
+// order of fields, rejections, whole states' snapshots, and outcomes that vary.
 package replay
 
 import (
