@@ -23,6 +23,20 @@
 go test ./internal/lab/faultsim -run 'TestSchedules$' -v -only-again -first 370000001 -schedules 1200
 ```
 
+A small fleet with no registry, once for each version, gave no wrong answer. Its pages aren't the same from run to run, and these leave out the young skips.
+
+| Pages refused | Before | After |
+| --- | --- | --- |
+| Two hashes | 10 of 180 | 10 of 178 |
+| `--live` | 7 of 180 | 5 of 178 |
+| No hashes | 129 of 180 | 123 of 178 |
+
+```sh
+splitpoint-lab bench fleet --duration 90s --rooms 400 --servers 30 --rate 1200 --pages 200 --healthy 100 --sick 2
+```
+
+The default fleet overloaded its four shared cores with both versions, and showed nothing.
+
 **Not tried.** A second pass with the logs that are left out could show that they have no earlier split, and spare most of those refusals. That is the whole room's question, which the user can ask.
 
 **Residue.** A run that is lost at a seal or written off may also have loaded such a snapshot. It still refuses only if its log lacks the culprit's ancestors, since that refusal would never end.
