@@ -46,16 +46,18 @@ scripts in bench/machines run a shard on each sender, and sum their results up.`
 	flags.StringVar(&b.shard.AskWith, "ask-with", "", "the cluster `FILE` of the questions, so that the nodes' profiles tell them from recording")
 	flags.StringVar(&b.listen, "listen", "", "take the sweepers' posts at `HOST:PORT`, without authentication")
 	flags.StringVar(&b.database, "registry", "", "the `URL` of the PostgreSQL database that is all shards' registry")
-	flags.Int64Var(&b.begin, "begin", 0, "when the warm-up begins in all shards, in Unix seconds")
+	flags.Int64Var(&b.begin, "begin", 0, "when the warm-up begins in all shards, in Unix seconds (default: once the rooms are loaded)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return b.run(cmd.Context()) }
 	return cmd
 }
 
 func (b *benchShardCall) run(ctx context.Context) (err error) {
-	if b.cluster == "" || b.begin <= 0 {
-		return cli.Usagef("give --cluster and --begin")
+	if b.cluster == "" {
+		return cli.Usagef("give --cluster")
 	}
-	b.shard.Begin = time.Unix(b.begin, 0)
+	if b.begin != 0 {
+		b.shard.Begin = time.Unix(b.begin, 0)
+	}
 	if err := b.shard.Validate(); err != nil {
 		return cli.UsageError(err)
 	}

@@ -20,7 +20,7 @@ type ShardOptions struct {
 	Options
 	Shard  int       `json:"shard"`
 	Shards int       `json:"shards"`
-	Begin  time.Time `json:"begin"` // of the warm-up, in all shards
+	Begin  time.Time `json:"begin"` // of the warm-up, in all shards; if zero, once the rooms are loaded
 	// KeptFor is how long before the day's end the records were made that must still be there. Zero is for all.
 	KeptFor time.Duration `json:"kept_for_ns"`
 
@@ -84,10 +84,12 @@ func RunShard(ctx context.Context, options ShardOptions, cluster *bench.Cluster,
 	}
 	defer f.Close()
 	end(bench.SetUpStage)
-	if late := time.Since(options.Begin); late > options.WarmUp {
+	if options.Begin.IsZero() {
+		s.Options.Begin = time.Now()
+	} else if late := time.Since(options.Begin); late > options.WarmUp {
 		return nil, fmt.Errorf("the rooms were loaded %.0f s after --begin, when the warm-up was over", late.Seconds())
 	}
-	if err := wait.For(ctx, time.Until(options.Begin)); err != nil {
+	if err := wait.For(ctx, time.Until(s.Options.Begin)); err != nil {
 		return nil, err
 	}
 

@@ -43,7 +43,6 @@ type Figures struct {
 	Leads   int      `json:"leads"` // that were checked
 
 	ReadBack bench.ReadBack `json:"read_back,omitzero"`
-	Answers  answers        `json:"answers,omitempty"` // of a shard, for [Merge]
 }
 
 // Load is what the fleet did during the day, and what that cost.

@@ -37,7 +37,7 @@ func (f *Figures) Print(out io.Writer) error {
 		fmt.Fprintf(w, "  read back\t%d records, %d faults\n", f.ReadBack.Records, f.ReadBack.Faults)
 	}
 	f.PrintAnswers(w)
-	f.PrintTargets(w)
+	f.printTargets(w)
 	return w.Flush()
 }
 
@@ -61,8 +61,7 @@ func (f *Figures) printSlowest(w io.Writer) {
 	}
 }
 
-// PrintTargets writes the targets' table.
-func (f *Figures) PrintTargets(w *tabwriter.Writer) {
+func (f *Figures) printTargets(w *tabwriter.Writer) {
 	fmt.Fprint(w, "\nTargets\tmeasured\tof\tgoal\n")
 	for _, t := range f.Targets {
 		result := "MISSED"
