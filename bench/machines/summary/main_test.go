@@ -33,10 +33,10 @@ func shard(drain int) *day.Shard {
 	return s
 }
 
-// soundRun has a node that takes two cores of its machine's four, and two senders.
+// soundRun has a node that takes two cores of its machine's four until it stops at 6 s, and two senders.
 func soundRun() fstest.MapFS {
 	machine := sampler.Sample{Of: sampler.Machine, From: second(0), To: second(8), Rates: map[string]float64{"cpu/user": 3, "cpu/idle": 1, "ours/node": 2}}
-	node := sampler.Sample{Of: "node-0", From: second(0), To: second(8), Rates: map[string]float64{sampler.ProcessCPU: 2}}
+	node := sampler.Sample{Of: "node-0", From: second(0), To: second(6), Rates: map[string]float64{sampler.ProcessCPU: 2}}
 	run := fstest.MapFS{
 		"0/timeline.jsonl": file(string(jsonFile(machine).Data) + "\n" + string(jsonFile(node).Data)),
 		"0/events.txt":     file("1000000004.0 node down\n"),
@@ -56,7 +56,7 @@ func TestAllMachinesFiguresAreCutIntoPhases(t *testing.T) {
 	for _, want := range []string{
 		"max in ms calm storm node down seconds 2 2 4 ",
 		"acknowledgements 10 / 90 / 90 10 / 90 / 90 10 / 90 / 90 pages - - 40 / 120 / 120 ",
-		"µs a record, with all its copies 4.0 4.0 4.0 ",
+		"µs a record, with all its copies 4.0 4.0 2.0 ",
 		"splitpoint's node 50.0 50.0 50.0 the busiest machine 75 ",
 		"drain 1.0 3.0 3.0 0 0 sender 1 ",
 	} {

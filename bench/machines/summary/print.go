@@ -192,7 +192,7 @@ func printShares(w io.Writer, machines []*machine, phases []day.Span) {
 
 func (r *results) printNodes(w io.Writer, phases []day.Span) {
 	t := newTable(w, "The nodes that were up", r.machines, "node", phases)
-	t.sum("count", "%.0f", func(usage) float64 { return 1 })
+	t.row("count", "%.1f", usages.count)
 	t.sum("cores", "%.2f", rate(sampler.ProcessCPU))
 	fmt.Fprint(w, "  µs a record, with all its copies")
 	for i, phase := range phases {

@@ -9,11 +9,14 @@ import (
 )
 
 // usage is the mean rates over a span, and the greatest levels.
-type usage struct{ rates, levels map[string]float64 }
+type usage struct {
+	rates, levels map[string]float64
+	up            float64 // the share of the span that was sampled, which is all that the rates are of
+}
 
 // usage sums up the samples whose Of has a prefix. One that overlaps the span counts for that part.
 func (m *machine) usage(of string, span day.Span) usage {
-	u := usage{map[string]float64{}, map[string]float64{}}
+	u := usage{rates: map[string]float64{}, levels: map[string]float64{}}
 	var covered float64
 	for _, s := range m.timeline {
 		overlap := min(s.To.Sub(s.From), s.To.Sub(span.From), span.To.Sub(s.From), span.To.Sub(span.From)).Seconds()
@@ -33,6 +36,7 @@ func (m *machine) usage(of string, span day.Span) usage {
 	for name := range u.rates {
 		u.rates[name] /= covered
 	}
+	u.up = ratio(covered, span.To.Sub(span.From).Seconds())
 	return u
 }
 
@@ -83,14 +87,17 @@ func usagesOf(machines []*machine, of string, span day.Span) (all usages) {
 	return all
 }
 
+// sum counts a machine or a process for as long as it was up.
 func (all usages) sum(of func(usage) float64) (sum float64) {
 	for _, u := range all {
-		sum += of(u)
+		sum += of(u) * u.up
 	}
 	return sum
 }
 
-func (all usages) mean(of func(usage) float64) float64 { return ratio(all.sum(of), float64(len(all))) }
+func (all usages) mean(of func(usage) float64) float64 { return ratio(all.sum(of), all.count()) }
+
+func (all usages) count() float64 { return all.sum(func(usage) float64 { return 1 }) }
 
 func (all usages) max(of func(usage) float64) (most float64) {
 	for _, u := range all {
