@@ -121,7 +121,12 @@ The last row isn't built. Go polls its sockets only every 10 ms while all its th
 | A head gave it 500 ms if any record had expired, so in every room that is older than the retention. No benchmark had shown that. | It may keep what the others have expired by wrong clocks. | It gets a call's usual time if the nodes that answer all miss it. | 500 ms; 10 |
 | The registry's read went to the room's first node, and to the next after 100 ms. | | It goes to the node that answered the last head first. | Not measured alone |
 
-On that day a page's p99 while the node was paused went from 664 to 709 ms to 137 to 336, and `agree`'s from 759 to 273 (once each; the second run had half a core stolen in its last quarter).
+| Three such days in turn, seeds 21 to 23: p99, ms | 7e16dbc8 | c0e1e4e3 |
+| --- | --- | --- |
+| A page, in the worst quarter | 753; 751; 650 | 607; 205; 268 |
+| `agree` | 732; 756; 732 | 585; 140; 144 |
+
+The 607 ms was a page of the second busiest room, whose flush took 271 ms while the node was being resumed. The 585 still waited for the node, most likely since only a server that had just started was owing. That case now goes by the registry too.
 
 **What it gives up.** A server with no registry, in a fleet where all others have one, that only one node has heard, is missed if that node is slower than a call's usual time. It was missed if the node was slower than half a second. The peers' word can't decide this: a node that they miss is just the one that may know such a server. So a fleet with no registry, or with only some on it, still waits.
 

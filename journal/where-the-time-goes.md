@@ -4,7 +4,7 @@ The main job is the whole day: 400 real recorders write 1.25 million records a s
 
 ## How it is measured
 
-Every machine runs `bench watch --timeline`. Each second that reads the kernel's counts of CPU, stalls, network and disks, and each process's CPU. Every five it takes a node's metrics and its CPU profile. Senders time a sample of their acknowledgements, and each question is a new process with `--timing`, which gives every moment to one wait, one call or its own work. All of it goes by the wall clock, and is cut into phases afterwards.
+Every machine runs `bench watch --timeline`. Each second that reads the kernel's counts of CPU, stalls, network and disks, and each process's CPU. Every five it takes a node's metrics and its CPU profile, and twice a second a list of its goroutines, which shows what readers' calls wait for. Senders time a sample of their acknowledgements, and each question is a new process with `--timing`, which gives every moment to one wait, one call or its own work. All of it goes by the wall clock, and is cut into phases afterwards.
 
 The machines are virtual, with eight cores of an AMD EPYC each. Their traffic goes through tunnels that use their own cores, and their speeds vary.
 
@@ -37,7 +37,7 @@ So three nodes need **2.3 µs a record**. An acknowledgement needs half of a rec
 
 ## The first run at full size
 
-17d4f93a, seed 9702, 120 s, once. Three nodes, two sweepers, 14 senders and one machine for PostgreSQL. It had no big room, no merging and no expiry. The node was silent while it was down. **Nothing was lost of 189 million records, and none of 4,251 answers was wrong.** Three nodes of four cores [didn't hold the load at all](the-day-on-separate-machines.md).
+17d4f93a, seed 9702, 120 s, once. Three nodes, two sweepers, 14 senders and one machine for PostgreSQL. It had no big room, no merging and no expiry. The node was silent while it was down. It had three pages a second where the day has one, and by a mistake all 14 senders paged at the same instants, so its questions came in bursts. **Nothing was lost of 189 million records, and none of 4,251 answers was wrong.** Three nodes of four cores [didn't hold the load at all](the-day-on-separate-machines.md).
 
 | | The limit | Calm | Storm | Node down | Return |
 | --- | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ So three nodes need **2.3 µs a record**. An acknowledgement needs half of a rec
 | **A page: typical; slowest 1%,** ms | 33 to 43; 60 | 151; 810 | 199; 2,306 | **479; 8,185** | 1,338; 5,733 |
 | A healthy room: the same | 43; 60 | 163; 592 | 189; 1,916 | 916; 3,270 | 715; 7,692 |
 | An acknowledgement: the same | 130; 255 | 200; 800 | 288; 1,664 | 432; 1,856 | 1,344; 16,384 |
-| The nodes' µs a record | 2.3; with two, 1.5 | 11.1 | 12.8 | 8.9 | 12.6 |
+| The nodes' µs a record | 2.3; with two, 1.5 | 11.1 | 12.3 | 8.9 | 12.0 |
 | *A page's mean ms, of all; of the slowest twentieth* | | | | | |
 | Its process's start and end | 9 | 44; 63 | 39; 70 | 43; 121 | 59; 155 |
 | Connecting | 6 | 19; 27 | 23; 26 | 28; 35 | 46; 40 |
@@ -53,9 +53,9 @@ So three nodes need **2.3 µs a record**. An acknowledgement needs half of a rec
 | ... for the room's recorders to flush | 9 | 49; 290 | 71; 165 | 151; 791 | 510; 1,549 |
 | ... for the roll call | 0 to 10 | 17; 141 | 15; 30 | 152; 489 | 122; 339 |
 | ... for blocks, checkpoints and marks | 2 | 21; 61 | 55; 398 | 125; 1,052 | 233; 901 |
-| Computing | 2; 17 | 27; 56 | 77; 709 | 111; 1,387 | 76; 472 |
+| Computing, and calls that were given up | 2; 17 | 27; 56 | 77; 709 | 111; 1,387 | 76; 472 |
 | *The nodes that are up: % of their cores* | | | | | |
-| Computing | 12 | 59 | 67 | 69 | 66 |
+| Computing | 12 | 58 | 66 | 69 | 64 |
 | ... for packs; blocks and the index | 8; 4 | 19; 12 | 21; 13 | 21; 11 | 18; 10 |
 | ... for the sweeper; the collector | | 13; 8 | 14; 10 | 13; 10 | 5; 10 |
 | ... for questions; vouches, openings and repair | | 1; 4 | 3; 4 | 5; 7 | 6; 15 |
@@ -80,6 +80,91 @@ The node that returned had all its copies after 63 s.
 
 **Why the slowest pages were slowest.**
 
-- *More work.* The three slowest with a node down were all of the busiest room, at 8 to 10 s. Half of that was their own work and a third their reads, which fits a pass over the room's whole history: the sweepers were 70 s behind with their marks.
+- *More work.* The three slowest with a node down were all of the busiest room, at 8 to 10 s. Half of that was their own work or calls that were given up, which `--timing` didn't yet tell apart, and a third their reads, which fits a pass over the room's whole history: the sweepers were 70 s behind with their marks.
 - *Waiting for a busy node.* In the other rooms a page's heads took 144 ms with a node down and 560 in its return, though a head needs well under a millisecond of a node's CPU. Its flush took as long again.
 - *A fault.* Each muster gave the silent node half a second.
+
+## What that led to
+
+| The table showed | Its cause | Change | By itself |
+| --- | --- | --- | --- |
+| Waiting, for a silent node | Each new process gave it half a second. | [It gets a call's usual time](time-to-a-page.md#a-node-that-has-gone-silent) where that loses nothing that a registry doesn't tell. | On four cores, the worst quarter's p99 went from 650 to 753 ms to 205 to 607, and `agree`'s from 732 to 756 to 140 to 585 |
+| Waiting, for heads | Three overloaded nodes of a later run each had 0.72 heads at a time in the line for the roll's lock, and under 0.01 at work. That line lets one reader at a time wait among all the vouches, and a head joined it three times. | A person's call passes the line, and takes the lock three times in place of five. | Not measured alone |
+| The same | Heads and a busy room's long reads shared one line of the scheduler, and one floor. On a full node that floor's debt stopped all pages, for up to 2 s. | Heads, marks and short reads are a class of their own. | On a simulated clock they don't wait beside three long questions. Not measured alone on machines |
+| Busy: 2,400 packs and 250 vouches a second became 4,000 and up to 4,600 | Each roll call hurried all recorders' logs, and slow calls started more roll calls. | A token names the partitions that are wanted. | Not measured alone. The next run's packs had 517 and 512 records when calm and in the storm, in place of 414 and 361 |
+| More work, in the busiest rooms | Their marks gave way to all else. | A lane that stores them even with no time to spare | Not measured alone |
+
+**Wrong guesses.** That a head waited for a core: a call that does nothing took 8 ms on those nodes. That the sweeper's queue for marks was in the wrong order: it already took the busiest room first. That huge pages cost a question's start something on a virtual machine: three rounds of 60 questions took 36 to 46 ms with them, and 35 to 45 without.
+
+## The same cluster after those
+
+88daad5c, seed 9706, 160 s, once, with the senders paging in turn. Nothing was lost of 221 million records, and none of 4,961 answers was wrong. **It didn't hold with a node down:** just then the host took three to four cores from one of the two that were left. So its last two columns show an overload, and can't be set beside the first run's.
+
+| | Calm | Storm | Node down | Return |
+| --- | --- | --- | --- | --- |
+| Seconds; pages | 40; 276 | 56; 393 | 42; 297 | 22; 168 |
+| **A page: typical; slowest 1%,** ms | 129; 1,150 | 173; 1,023 | 423; 15,737 | 769; 18,453 |
+| A healthy room: the same | 100; 716 | 161; 993 | 363; 1,825 | 460; 3,893 |
+| An acknowledgement: the same | 184; 464 | 216; 576 | 832; 40,960 | 4,864; 27,648 |
+| The nodes' µs a record | 9.0 | 12.1 | 7.1 | 9.6 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | |
+| Its process's start and end | 34; 50 | 35; 80 | 37; 62 | 48; 102 |
+| Connecting | 17; 24 | 22; 21 | 44; 86 | 50; 41 |
+| Waiting for heads | 13; 20 | 20; 34 | 138; 600 | 379; 875 |
+| ... for the room's recorders to flush | 47; 361 | 46; 109 | 153; 482 | 452; 3,640 |
+| ... for the roll call, or a load | 12; 83 | 12; 21 | 56; 284 | 73; 350 |
+| ... for blocks, checkpoints and marks | 26; 67 | 38; 174 | 258; 3,323 | 239; 2,109 |
+| Computing | 45; 188 | 46; 399 | 46; 69 | 115; 1,199 |
+| *The nodes that are up: % of their cores* | | | | |
+| Computing | 47 | 63 | 57 | 52 |
+| ... for packs; blocks and the index | 19; 10 | 20; 11 | 18; 11 | 16; 9 |
+| ... for the sweeper; the collector | 11; 1 | 20; 4 | 7; 4 | 3; 4 |
+| ... for questions; vouches, openings and repair | 1; 3 | 2; 4 | 6; 9 | 8; 9 |
+| Sending and receiving: the tunnel, and interrupts | 14 | 15 | 13 | 14 |
+| Idle, or waiting for the disk; taken by the host | 35; 5 | 19; 5 | 18; 15 | 27; 8 |
+| % of the time: the log is in an fsync; some task waits for a core | 31; 28 | 40; 37 | 52; 37 | 36; 30 |
+| Most rooms shed, % | 0 | 0 | 49 | 72 |
+| Busy, % of their cores: senders; sweepers | 43; 46 | 47; 50 | 47; 22 | 54; 20 |
+| The sweepers' longest lag, s | 26 | 58 | 97 | 123 |
+
+| The senders' stages, s | Half were done | 90% | The last | Up to 90%: senders; nodes busy, % |
+| --- | --- | --- | --- | --- |
+| Loading the rooms | 9.4 | 9.7 | 10.6 | 31; 66 |
+| Draining | 6.4 | 12.6 | 12.9 | 34; 72 |
+| Waiting for the sweepers | 48 | 53 | 53 | 8; 72 |
+| Reading back | 70 | 74 | 74 | 12; 88 |
+
+No stage had a tail of more than a second. The node that returned had all its copies after 50 s. The slowest pages, at 16 to 19 s, were again of the busiest room. A question that has used a second of a node's time or 16 MB counts as bulk, which gets 2% of a node that sheds.
+
+## Twelve nodes at two and a half times the day
+
+1fd9e99c, seed 9705, 160 s, once: before the changes to the lock, the tokens and the marks. Twelve nodes, four sweepers and 30 senders took 3.1 million records a second, and a zone of four nodes was lost. Nothing was lost of 598 million records, and none of 6,100 answers was wrong. The host took 38% of one node's cores. That one and three others asked at times for up to a fifth of the rooms to be shed.
+
+| | Calm | Storm | Zone down | Return |
+| --- | --- | --- | --- | --- |
+| Seconds; pages | 40; 87 | 38; 117 | 44; 120 | 38; 78 |
+| **A page: typical; slowest 1%,** ms | 292; 2,427 | 400; 5,061 | 1,120; 7,067 | 2,821; 12,329 |
+| A healthy room: the same | 182; 7,836 | 479; 8,978 | 1,186; 6,755 | 2,370; 42,668 |
+| An acknowledgement: the same | 248; 1,472 | 336; 2,688 | 960; 6,400 | 928; 4,608 |
+| The nodes' µs a record | 14.6 | 16.5 | 12.5 | 17.9 |
+| *A page's mean ms, of all; of the slowest twentieth* | | | | |
+| Its process's start and end | 78; 127 | 91; 161 | 84; 68 | 90; 145 |
+| Connecting | 34; 35 | 59; 71 | 55; 50 | 103; 73 |
+| Waiting for heads | 37; 39 | 150; 495 | 417; 1,228 | 2,413; 5,370 |
+| ... for the room's recorders to flush | 217; 1,037 | 278; 1,492 | 519; 3,591 | 345; 233 |
+| ... for the roll call, or a load | 24; 85 | 151; 2,103 | 115; 235 | 367; 1,350 |
+| ... for blocks, checkpoints and marks | 30; 85 | 81; 734 | 115; 140 | 289; 2,872 |
+| Computing | 70; 406 | 99; 789 | 88; 71 | 214; 1,428 |
+| *The nodes that are up: % of their cores* | | | | |
+| Computing | 48 | 55 | 61 | 63 |
+| ... for packs; blocks and the index | 16; 6 | 17; 8 | 19; 9 | 15; 7 |
+| ... for the sweeper; the collector | 9; 6 | 8; 7 | 6; 8 | 6; 9 |
+| ... for questions; vouches, openings and repair | 0; 8 | 1; 11 | 1; 15 | 1; 20 |
+| Sending and receiving: the tunnel, and interrupts | 18 | 18 | 20 | 17 |
+| Idle, or waiting for the disk; taken by the host | 29; 8 | 23; 6 | 19; 2 | 18; 5 |
+| % of the time: the log is in an fsync; some task waits for a core | 33; 33 | 34; 36 | 32; 37 | 37; 34 |
+| Most rooms shed, % | 20 | 20 | 20 | 20 |
+| Busy, % of their cores: senders; sweepers | 63; 52 | 69; 70 | 68; 52 | 71; 52 |
+| The sweepers' longest lag, s | 46 | 82 | 128 | 164 |
+
+Loading the rooms took half, 90% and all of the senders 20, 21 and 21 s, draining 1.4, 2.5 and 2.9, and reading back 50, 51 and 56. The last to read back had a tenth more records. In the return 24 heads at a time stood in the line for the rolls' locks.
