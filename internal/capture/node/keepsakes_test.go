@@ -36,7 +36,7 @@ func (r *rig) expectKept(room, want string, names ...string) {
 	r.Helper()
 	for _, name := range names {
 		value := func(isCase bool) string {
-			return string(Must(r.hosts[name].node.Store().Keepsake(keepsake(room, isCase, 0, "").KeepsakeID)).Value)
+			return string(Must(r.hosts[name].node.Store().Keepsakes().Get(keepsake(room, isCase, 0, "").KeepsakeID)).Value)
 		}
 		Equal(r.T, "what "+name+" keeps", value(false)+"+"+value(true), want)
 	}

@@ -48,7 +48,7 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	defer cancel()
 	defer context.AfterFunc(s.calls.closing, cancel)()
 	defer context.AfterFunc(s.health.Context(), cancel)()
-	if err := s.dropErasedKeepsakes(); err != nil {
+	if err := s.keepsakes.dropErased(); err != nil {
 		return err
 	}
 	files, err := s.unlistErased(ctx)

@@ -22,7 +22,7 @@ func (k *Keeper) CopyFrom(ctx context.Context, peer *wire.Peer) error {
 	if k.View.Map().Level < protocol.KeepsakeLevel {
 		return nil
 	}
-	mine := k.Store.KeepsakeDigests()
+	mine := k.Store.Keepsakes().Digests()
 	theirs, err := calls.Ask(ctx, peer, protocol.DigestKeepsakes, mine.Total())
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (k *Keeper) copyBucket(ctx context.Context, peer *wire.Peer, bucket uint8, 
 		return err
 	}
 	for _, keepsake := range k.worthCopying(listed.Keepsakes) {
-		if !k.Store.WantsKeepsake(keepsake.KeepsakeLabel) { // another peer has just given it
+		if !k.Store.Keepsakes().Wants(keepsake.KeepsakeLabel) { // another peer has just given it
 			continue
 		}
 		if keepsake.IsCase {
@@ -76,7 +76,7 @@ func (k *Keeper) copyBucket(ctx context.Context, peer *wire.Peer, bucket uint8, 
 // worthCopying returns those of a peer's keepsakes that the node lacks, and that its limits would let it keep.
 // One that it would drop again would take others along, which every round would then bring back.
 func (k *Keeper) worthCopying(offered []protocol.Keepsake) []protocol.Keepsake {
-	offered = slices.DeleteFunc(offered, func(o protocol.Keepsake) bool { return !k.Store.WantsKeepsake(o.KeepsakeLabel) })
+	offered = slices.DeleteFunc(offered, func(o protocol.Keepsake) bool { return !k.Store.Keepsakes().Wants(o.KeepsakeLabel) })
 	if len(offered) == 0 {
 		return nil
 	}
@@ -85,8 +85,8 @@ func (k *Keeper) worthCopying(offered []protocol.Keepsake) []protocol.Keepsake {
 	for _, o := range offered {
 		all, wanted[o.KeepsakeID] = append(all, o.KeepsakeLabel), true
 	}
-	for bucket := range k.Store.KeepsakeDigests() {
-		all = append(all, slices.DeleteFunc(k.Store.KeepsakeLabels(uint8(bucket)), func(held protocol.KeepsakeLabel) bool { return wanted[held.KeepsakeID] })...)
+	for bucket := range k.Store.Keepsakes().Digests() {
+		all = append(all, slices.DeleteFunc(k.Store.Keepsakes().Labels(uint8(bucket)), func(held protocol.KeepsakeLabel) bool { return wanted[held.KeepsakeID] })...)
 	}
 	for _, past := range k.pastLimits(all) {
 		delete(wanted, past.KeepsakeID)

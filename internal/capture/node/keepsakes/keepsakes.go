@@ -44,7 +44,7 @@ func (k *Keeper) Register(server *wire.Server) {
 	protocol.DigestKeepsakes.Handle(server, k.digest)
 	protocol.ListKeepsakes.Handle(server, k.list)
 	protocol.GetKeepsake.Handle(server, func(_ context.Context, _ *wire.Session, id protocol.KeepsakeID) (protocol.Keepsake, error) {
-		return k.Store.Keepsake(id)
+		return k.Store.Keepsakes().Get(id)
 	})
 }
 
@@ -66,12 +66,12 @@ func (k *Keeper) keep(ctx context.Context, _ *wire.Session, keepsake protocol.Ke
 
 func (k *Keeper) put(keepsake protocol.Keepsake) error {
 	defer k.grown.Store(true)
-	return k.Store.PutKeepsake(keepsake)
+	return k.Store.Keepsakes().Put(keepsake)
 }
 
 func (k *Keeper) digest(_ context.Context, _ *wire.Session, known uint64) (protocol.DigestsReply, error) {
 	reply := protocol.DigestsReply{Ready: k.Ready(), Now: k.Now().Unix()}
-	if digests := k.Store.KeepsakeDigests(); digests.Total() != known {
+	if digests := k.Store.Keepsakes().Digests(); digests.Total() != known {
 		reply.Digests = digests
 	}
 	return reply, nil
@@ -79,7 +79,7 @@ func (k *Keeper) digest(_ context.Context, _ *wire.Session, known uint64) (proto
 
 func (k *Keeper) list(_ context.Context, _ *wire.Session, request protocol.KeepsakesRequest) (reply protocol.KeepsakesReply, err error) {
 	reply.Ready = k.Ready()
-	labels := slices.DeleteFunc(k.Store.KeepsakeLabels(request.Bucket), func(label protocol.KeepsakeLabel) bool {
+	labels := slices.DeleteFunc(k.Store.Keepsakes().Labels(request.Bucket), func(label protocol.KeepsakeLabel) bool {
 		ofAnotherRoom := request.Room != "" && label.Room != request.Room
 		return ofAnotherRoom || label.Compare(request.After) <= 0 || k.View.Map().Erased.Has(label.Room)
 	})
@@ -92,7 +92,7 @@ func (k *Keeper) list(_ context.Context, _ *wire.Session, request protocol.Keeps
 		}
 		listed := protocol.Keepsake{KeepsakeLabel: label}
 		if !label.IsCase {
-			listed, err = k.Store.Keepsake(label.KeepsakeID)
+			listed, err = k.Store.Keepsakes().Get(label.KeepsakeID)
 		}
 		if err != nil {
 			return reply, err

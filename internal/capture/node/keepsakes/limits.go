@@ -23,7 +23,7 @@ const (
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 	var trimmed, compacted time.Time
 	var trimmedUnder *cluster.Map
-	filesHoldDropped := k.Store.KeepsakeDigests().Total() != 0 // for all that it knows of its last life
+	filesHoldDropped := k.Store.Keepsakes().Digests().Total() != 0 // for all that it knows of its last life
 	for wait.For(ctx, trimEvery) == nil {
 		m := k.View.Map()
 		isDue := k.grown.Swap(false) || m != trimmedUnder || time.Since(trimmed) >= idleTrimEvery
@@ -31,10 +31,10 @@ func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 			continue
 		}
 		trimmed, trimmedUnder = time.Now(), m
-		dropped, err := k.Store.DropKeepsakes(k.pastLimits)
+		dropped, err := k.Store.Keepsakes().Drop(k.pastLimits)
 		filesHoldDropped = filesHoldDropped || dropped > 0
 		if err == nil && filesHoldDropped && time.Since(compacted) >= compactEvery {
-			err = k.Store.CompactKeepsakes(ctx)
+			err = k.Store.Keepsakes().Compact(ctx)
 			compacted, filesHoldDropped = time.Now(), err != nil
 		}
 		if err != nil && ctx.Err() == nil {
