@@ -370,3 +370,25 @@ func TestSparesHearOfTheRunsThatRide(t *testing.T) {
 		}
 	})
 }
+
+func TestASpareComparesABusyRoomOnlyForItsClaims(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		spare := r.order("r")[3]
+		r.cut("recorder", spare) // so that only repair brings it claims
+		rec := r.recorder("recorder")
+		write := func(from, to int) {
+			for n := from; n <= to; n++ {
+				step(rec, n, n, "x")
+				time.Sleep(time.Second / 2)
+			}
+		}
+		write(1, 20)
+		Equal(r.T, "the runs that the spare knows", len(r.claimsOn(spare, "r")), 1)
+		before := r.hosts[spare].node.Store().Stats().RoomReads
+		write(21, 40)
+		Equal(r.T, "its reads while the room only grew", r.hosts[spare].node.Store().Stats().RoomReads, before)
+		Check(Must(rec.Log("r", "a")).Close())
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "it has heard of the close", r.claimsOn(spare, "r")[0].Closed, true)
+	})
+}

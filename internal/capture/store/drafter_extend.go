@@ -119,6 +119,6 @@ func (dr *drafter) extend(p *piece, run *pack.Run, pin uint64, now time.Duration
 	r.noteArrival(now)
 	r.used, r.ahead, p.ahead = true, true, true
 	dr.addToPiece(p, run, pin)
-	dr.feed.note(r)
+	dr.feed.noteRecords(r)
 	return true
 }

@@ -130,7 +130,7 @@ func (g *ingest) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ er
 			g.drafter.addToPiece(last, &part, pin)
 			run.held.add(extentOfRun(&part))
 			run.grew = growth{part.Last(), now}
-			g.feed.note(r)
+			g.feed.noteRecords(r)
 			g.milestones.note(r.name, from, part.Last())
 			if from = part.Last() + 1; from > windowEnd {
 				g.drafter.sealPassed(r)

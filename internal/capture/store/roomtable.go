@@ -42,6 +42,14 @@ func hashRoom(name string) uint64 { return xxh3.HashString(name) }
 
 func (t *roomTable) shard(name string) *shard { return &t.shards[hashRoom(name)%roomShards] }
 
+// peek returns a room that is in memory, unlocked, or nil.
+func (t *roomTable) peek(name string) *room {
+	sh := t.shard(name)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.rooms[name]
+}
+
 // resident returns a room, locked, or nil if it isn't in memory.
 func (t *roomTable) resident(name string, create bool) *room {
 	for sh := t.shard(name); ; {

@@ -52,7 +52,11 @@ func (s *server) inventory(ctx context.Context, from *wire.Session, request prot
 	} else if rooms, reply.Next, err = s.rooms.Changed(request.Cursor); err != nil {
 		return reply, err
 	}
-	rooms = slices.DeleteFunc(rooms, func(name string) bool { return !isCandidate(m, name, from.Name) })
+	// A spare keeps only claims, and would read each busy room from its index to find them unchanged.
+	isOfFeed, since := len(request.Named) == 0 && request.From == "", store.Cursor{Life: request.Life, Serial: request.Serial}
+	rooms = slices.DeleteFunc(rooms, func(name string) bool {
+		return !m.IsHome(cluster.PartitionOf(name), from.Name) && (!isCandidate(m, name, from.Name) || isOfFeed && s.store.OnlyGrew(name, since))
+	})
 	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	rooms = slices.Compact(rooms)
 	namesRest := request.TakesRest && len(request.Named) == 0 && reply.Next.From == "" && len(rooms) <= mostNamed
