@@ -43,3 +43,31 @@ Three wrong guesses:
 - That a restore with no source is a sound start. One that follows a gap may carry the gap's damage. It is now refused if any log's unknown place could hold its cut.
 - That the log's last cut is the state's. [A snapshot may claim a skipped event](bugs/rebuild-claims-a-skipped-event.md).
 - That loading the result is silent. It is a drift, rightly, and paged in the first test. The runbook has it [expected](expected-splits.md) first.
+
+## A trial from the rewritten manual
+
+A model tester that had written none of this, and read only the manual and `--help`, built a warehouse under Redux Toolkit at 6e8928dc: three server processes, 40 rooms, three nodes, two sweepers and a webhook. Build v2 added a field on purpose, and lost a unit on large returns. Build v3 was its fix. Each was rolled out a server at a time, from snapshots. **It passed,** against a model of the rooms that the driver kept:
+
+| Step | Result |
+| --- | --- |
+| Paged only for the bug | The field split all 40 rooms, and paged for none. All 34 posts named a large return, and covered all 23 rooms that the bug had split. Seven were only [suspects](bugs/dispute-behind-a-dispute-is-only-suspected.md). |
+| Every damaged room | `compare` gave exactly the model's 33, in 5 s. |
+| Mending | All 33 were rebuilt in 6 s, four at a time, and then matched the model but for the new field, which wasn't compared with it. The loads paged nobody, and no split stayed unhealed. |
+| `serve`, in Chromium | The causes, the expectations and a split's report read well. Suspects aren't listed, and a suspect's link opens the expected split. |
+
+What went wrong:
+
+- **A false culprit.** After the mending, `bisect` with v3's reducer alone refused 39 rooms as `reducer`. In the other it blamed one replica for an event that all three had applied alike, under v1. With v1's reducer as `--build-cmd` the answer was right. The manual had said to give only the fix.
+- The manual said that the old build's reducer alone proves a suspect. It did during the rollout, but for only one of the seven afterwards, since the events nearby had the new field by then. The mended reducer, with the old one as `--build-cmd`, proved all seven.
+- It didn't say that the fix's own rollout pages, or where `splits` shows a suspect.
+
+The tester then recorded short rooms through `record`, with one wrong outcome planted in most, in five runs of 150 s at 4c139449 and 93fe697c. They had three or five nodes, and a PostgreSQL registry on, off or on half of the servers. Nodes were killed, paused or emptied 66 times, servers were killed or paused 20 times, and 604 rooms went on at a server that had just started.
+
+| Checked | Result |
+| --- | --- |
+| 719,736 acknowledged records, read back with a node down | None was lost. |
+| 5,385 answers | None was wrong. Of the 2,972 random pages under faults, 7% were refused with the registry on, 19% with half, and 37% with none. |
+| 1,177 planted faults | All but four were listed. In those, the only replica to compare with had been killed before the event, and `bisect` refused. |
+| 18 rooms from `sim`, with six kinds of fault, while nodes failed | All were named and listed. |
+
+A wrong guess: the script's first version reported false agreements where only one replica had applied the faulty event. That is no split, which the manual now says, so the script gave such rooms a second replica.
