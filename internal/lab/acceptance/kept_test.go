@@ -25,9 +25,9 @@ func checkKeptIncidents(t *testing.T, set string) {
 	defer s.Close()
 	for _, kind := range []string{"misapplied", "order", "content", "duplicate", "skipped", "drift"} {
 		byIsCase := map[bool]protocol.Keepsake{}
-		for _, label := range s.KeepsakeLabels(protocol.BucketOf(kind)) {
+		for _, label := range s.Keepsakes().Labels(protocol.BucketOf(kind)) {
 			if label.Room == kind {
-				byIsCase[label.IsCase] = Must(s.Keepsake(label.KeepsakeID))
+				byIsCase[label.IsCase] = Must(s.Keepsakes().Get(label.KeepsakeID))
 			}
 		}
 		kept := Must(sweep.DecodeKept([]protocol.Keepsake{byIsCase[false]}, m))[0]
