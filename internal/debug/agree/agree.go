@@ -191,7 +191,7 @@ func (a *Agreement) requireLateHashesEqual(ends backstop.Ends) error {
 	late, err := ends.WithLateStarts(beganWith)
 	if err != nil {
 		return err
-	} else if what := cmp.Or(ends.Contradiction(), late.Contradiction()); what != "" {
+	} else if what := cmp.Or(ends.Contradiction(), late.Contradiction(), late.LoneStateHash()); what != "" {
 		return a.BlameRetention(ruling.Earlier("%s, and they may have differed before a log began: an opening restore settles it", what))
 	}
 	return nil

@@ -109,7 +109,7 @@ func (b *blame) outvote(accused party, opponents func(party) []party) bool {
 // mayBeginAsACopy reports whether no record says whose unrecorded state a life began with.
 // A snapshot may hold such state even before the room's first event.
 func mayBeginAsACopy(life *lineage.Life) bool {
-	return facts.StartsBlind(life) || life.Source == nil && life.Start == timeline.Restored
+	return facts.StartsBlind(life) || life.Start == timeline.Restored && (life.Source == nil || life.Inferred)
 }
 
 // mayHaveLoadedItsHash reports whether a party's own hashes have differed since it began with a state of unknown source, which may be another voter's.

@@ -59,7 +59,7 @@ var premises = []premise{
 	(*Gate).sourceHashWasSound,
 	(*Gate).rolledBackToItsStart,
 	(*Gate).noLateLogGaveTheHole,
-	(*Gate).noTwinGaveTheHole,
+	(*Gate).noOtherOpenedWithTheHole,
 	(*Gate).noLateLogCopiedIt,
 	(*Gate).snapshotsHadTheirCuts,
 	(*Gate).noClaimedEventCameIdly,

@@ -84,17 +84,28 @@ func (g *Gate) noLateLogGaveTheHole(found *finding.Finding) (*ruling.Doubt, erro
 	return nil, nil
 }
 
-// noTwinGaveTheHole is the premise of a skip that a snapshot of unknown source shows: no other log opens with that very snapshot.
-// Only the order of their names would say which of the two had it from the other.
-func (g *Gate) noTwinGaveTheHole(found *finding.Finding) (*ruling.Doubt, error) {
+// noOtherOpenedWithTheHole is the premise of a skip that a snapshot of unknown source shows. If another log opens with that hole too,
+// at that cut or a later one, its replica may have made the snapshot before its log began.
+func (g *Gate) noOtherOpenedWithTheHole(found *finding.Finding) (*ruling.Doubt, error) {
 	life := g.Extent.At(found.Shown())
-	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() || life.Source != nil {
+	if found.Kind != judge.Skip || life == nil || life.Begins != found.Shown() || life.Source != nil || !life.Restored() {
 		return nil, nil
 	}
-	for _, twin := range life.Copies {
-		if twin.Base == 1 && twin.TwinsItsSource() {
-			return ruling.Earlier("replicas %q and %q both load a snapshot that lacks event %s, and either may have skipped it before capture began: `from` on those restores settles it",
-				life.Begins.Replica, twin.Begins.Replica, found.ID), nil
+	loaded, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range g.Extent.Lives {
+		unsourced := other.Source == nil || other.TwinsItsSource()
+		if other.Log == life.Log || other.Base != 1 || !other.Restored() || !other.Inferred || !unsourced {
+			continue
+		}
+		opening, err := other.First()
+		if err != nil {
+			return nil, err
+		} else if opening.Cut.Contains(loaded.Cut) && !opening.Cut.Has(g.Origins.Dot(found.ID)) {
+			return ruling.Earlier("the snapshot at position %d of replica %q may be one that %q took before its log began, since that opens without event %s too: `from` on that restore settles it",
+				life.Base, life.Begins.Replica, other.Begins.Replica, found.ID), nil
 		}
 	}
 	return nil, nil

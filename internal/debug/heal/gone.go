@@ -25,7 +25,7 @@ func (h *Healer) MayLiveOn(found *finding.Finding) bool {
 	if slices.ContainsFunc(found.Effects, addsDoubt) || h.mayGoOnUnseen(found) || h.sideMayStay(found) || h.rightSideMayStay(found) {
 		return true
 	}
-	if h.causeMayLast(found) {
+	if h.twinMayStay(found) || h.causeMayLast(found) {
 		return true
 	}
 	if found.Upheld() { // the loaders' poll has put what still differs down to the odd one
@@ -96,7 +96,7 @@ func (h *Healer) mayGoOnUnseen(found *finding.Finding) bool {
 			if hasLeft && h.Extent.Roster.HasUnrecorded() && !h.onlyWitnessesAnEcho(e, found) {
 				return true
 			}
-			if h.mayLiveOnInItsLike(e, found, s) || h.Extent.Roster.MayStayBesideItsTwin(e.ForRoster()) {
+			if h.mayLiveOnInItsLike(e, found, s) {
 				return true
 			}
 			guessedMove := func(next *lineage.Life) bool {
@@ -150,6 +150,19 @@ func (h *Healer) rightSideMayStay(found *finding.Finding) bool {
 		}
 		return slices.ContainsFunc(h.Extent.Ends, func(e *facts.End) bool {
 			return !e.InUse && h.Holds(e, s.Incident, 1-s.Faulty) && h.Extent.Roster.MayStayPastItsSnapshot(e.ForRoster())
+		})
+	})
+}
+
+// twinMayStay reports whether a split seems healed since one of its sides is out of use, and a replica on that may only have begun like its heir.
+func (h *Healer) twinMayStay(found *finding.Finding) bool {
+	if h.twins == nil {
+		h.twins = slices.DeleteFunc(slices.Clone(h.Extent.Ends), func(e *facts.End) bool { return !h.Extent.Roster.MayStayBesideItsTwin(e.ForRoster()) })
+	}
+	return slices.ContainsFunc(h.twins, func(e *facts.End) bool {
+		return slices.ContainsFunc(found.Sightings, func(s finding.Sighting) bool {
+			opposesOneInUse := s.Faulty != judge.Neither && h.Holds(e, s.Incident, 1-s.Faulty) && h.InSight(s.Incident, s.Faulty)
+			return opposesOneInUse && h.Damage.Unmended(found, s) || h.endsDamaged(e, found, s)
 		})
 	})
 }

@@ -62,7 +62,8 @@ type Healer struct {
 	failures  map[attempt]*failures                // see failuresOf
 	stuck     map[attempt]bool                     // of isStuck
 
-	hasAFirstValue func() bool // some log with no opening restore has such a drift
+	twins          []*facts.End // see twinMayStay
+	hasAFirstValue func() bool  // some log with no opening restore has such a drift
 }
 
 // New returns the healer for a gate's findings.

@@ -68,7 +68,11 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) 
 	// A hash may show several drifts as one, and an event that then finds one of them dates it before that check.
 	h.records, after = h.records+1, h.sound
 	if e.Kind == history.Check && !h.blind && !h.late {
-		if shown = e.Extra.State.Sub(h.running.Add(h.missed)); shown == (history.StateHash{}) && h.sound == h.checked {
+		shown = e.Extra.State.Sub(h.running.Add(h.missed))
+		if shown.Add(h.unsure) == (history.StateHash{}) { // the last check or restore had those drifts already
+			shown = history.StateHash{}
+		}
+		if shown == (history.StateHash{}) && h.sound == h.checked {
 			h.sound = h.records
 		}
 		after, h.checked = h.checked, h.records

@@ -3,6 +3,7 @@
 //
 //	listing.go      Which splits are listed, and how briefly.
 //	holes.go        How long the sweeper has seen a hole, and roll_calls.go the roll calls that package silence asks for.
+//	sources.go      Whether the source of a snapshot that seems to drift has more to send.
 //	healing.go      Whether a side is known to have gone out of use, by the word of all the recorders.
 //	unsettled.go    What has become of a split that was listed, and no longer is.
 //	unexplained.go  Whether replicas differ though no split can be named, with suspects.go for what may be why, and gaps.go.

@@ -77,8 +77,12 @@ func (r *lister) sortOutHoles(current []*finding.Finding) (kept, unheard []*find
 		}
 	}
 	l.Holes = merged(r.Extent, holes)
+	kept, unsent, err := r.holdForSources(kept)
+	if err != nil {
+		return nil, nil, err
+	}
 	kept, held, err := r.holdUnproved(kept)
-	return kept, append(unheard, held...), err
+	return kept, slices.Concat(unheard, unsent, held), err
 }
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.

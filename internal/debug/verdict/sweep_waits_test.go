@@ -3,11 +3,13 @@ package verdict_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/visit"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -91,4 +93,50 @@ func TestAListedSkipStaysWhenItsLogOpensAgainUnderANewSweeper(t *testing.T) {
 		w.count(4, 4, only(0)).SetTail(room, "b", source.Live)
 		Equal(t, "splits once it is open", len(Must(w.sweeper(distant{world: w}).Sweep(t.Context(), room)).Splits), 1)
 	})
+}
+
+// flushing is a source whose recorders send what they hold once they are asked for it.
+type flushing struct {
+	*world
+	flush func()
+}
+
+func (f flushing) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	f.flush()
+	return f.Head(ctx, room)
+}
+
+// Replica b has loaded what a's repeat leaves, or has spoiled a sound snapshot. Only a's recorder can say which.
+func TestADriftFromAGuessedSourceIsListedOnlyOnThatOnesWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		tail   source.Tail
+		unsent string
+		drifts int
+	}{
+		"it holds the repeat": {source.Live, "p:1 x+1", 0},
+		"it holds nothing":    {source.Live, "", 1},
+		"it is silent":        {source.Silent, "", 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("a: check, p:1 x+1\nb: copy a:2 as x+1")
+			w.SetMembers(room, "a", "b")
+			w.SetTail(room, "a", c.tail)
+			s := w.sweeper(flushing{w, sync.OnceFunc(func() {
+				if c.unsent != "" {
+					w.play("a", c.unsent)
+					w.SetTail(room, "a", c.tail)
+				}
+			})})
+			var swept visit.Swept
+			for range 5 {
+				if swept = Must(s.Sweep(t.Context(), room)); len(swept.Splits) > c.drifts {
+					t.Fatalf("if %s: %+v", name, swept)
+				}
+				time.Sleep(time.Minute)
+			}
+			Equal(t, "the splits if "+name, len(swept.Splits), c.drifts)
+			Equal(t, "whether it waits if "+name, !swept.Due.IsZero(), c.tail == source.Silent)
+			Equal(t, "whether they are said to differ if "+name, swept.Unexplained != "", c.tail == source.Silent)
+		})
+	}
 }

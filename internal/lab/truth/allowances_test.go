@@ -129,12 +129,12 @@ func TestOnlyARealSplitMayBeListedAsNotKnownToHaveHealed(t *testing.T) {
 	view := truth.View{Expired: map[string]history.Pos{"a": 1, "b": 1}}
 	const wrong = "listing: equal replicas are said to differ"
 
-	expect.Equal(t, "beside a refusal as expired", classOf(healed.CheckExpiredListing(unknown, view)), "")
+	expect.Equal(t, "beside a refusal as expired", classOf(healed.CheckListingPastALoss(unknown, view)), "")
 	expect.Equal(t, "beside any other answer", classOf(healed.CheckListing(unknown, view)), wrong)
-	expect.Equal(t, "in a room that never split", classOf(healthy.CheckExpiredListing(unknown, view)), wrong)
-	expect.Equal(t, "with no split to follow", classOf(healed.CheckExpiredListing(verdict.Listing{Unexplained: unknown.Unexplained}, view)), wrong)
+	expect.Equal(t, "in a room that never split", classOf(healthy.CheckListingPastALoss(unknown, view)), wrong)
+	expect.Equal(t, "with no split to follow", classOf(healed.CheckListingPastALoss(verdict.Listing{Unexplained: unknown.Unexplained}, view)), wrong)
 	unknown.Unexplained = "they differ"
-	expect.Equal(t, "as a difference", classOf(healed.CheckExpiredListing(unknown, view)), wrong)
+	expect.Equal(t, "as a difference", classOf(healed.CheckListingPastALoss(unknown, view)), wrong)
 }
 
 func TestAnEarlyListingIsJudgedByWhatHasBeenSent(t *testing.T) {

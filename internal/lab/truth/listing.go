@@ -29,9 +29,9 @@ func (j *Judge) CheckListing(listing verdict.Listing, view View) (m *Mistake) {
 	return m.about("listing")
 }
 
-// CheckExpiredListing is CheckListing for a view whose verdict is refused as expired. No record that is left may show
+// CheckListingPastALoss is CheckListing for a view whose verdict is refused as expired, or for a gap. No record that is left may show
 // a healing there, so a split that was listed may stay as not known to have healed. It may not be said to last.
-func (j *Judge) CheckExpiredListing(listing verdict.Listing, view View) *Mistake {
+func (j *Judge) CheckListingPastALoss(listing verdict.Listing, view View) *Mistake {
 	claimsNoDifference := strings.Contains(listing.Unexplained, "nothing shows that it has healed")
 	if claimsNoDifference && len(listing.Unsettled) > 0 && !j.hear(new(report.Report), View{}).flawless() {
 		listing.Unexplained = ""
@@ -117,6 +117,26 @@ func (h *hearing) loadedAnUnsentHole(f *fault, replica string) bool {
 	return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool {
 		return s.Moment != nil && s.Replica == replica && isRestore(s.Moment) && !isSent(lastRecord(s.Prev), h.sent)
 	})
+}
+
+// loadedAnUnsentFault reports whether a drift on no replica lies at a restore with no "from", whose source went wrong on its keys
+// in a record that it has yet to send. Those are the records of a snapshot that was spoiled on the way.
+func (h *hearing) loadedAnUnsentFault(c *report.Culprit) bool {
+	for replica, pos := range c.Positions {
+		if c.Replica != "" || pos == 0 {
+			continue
+		}
+		restore := h.room.At(history.Place{Replica: replica, Pos: pos})
+		if !h.loadsUnsent(restore) || restore.Record.Extra.From.Pos != 0 {
+			continue
+		}
+		for m := restore.Prev; m != nil && (m.Record == nil || !isSent(m, h.sent)); m = m.Prev {
+			if len(m.Wrong) > 0 && all(c.Keys, func(key string) bool { return slices.Contains(m.Wrong, key) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // awaitsEarlierValue reports whether a drift's lineage has unsent records, and none since has given the key.

@@ -52,8 +52,8 @@ func describeListing(listing verdict.Listing) string {
 // checkListing puts a listing to the judge, and demands the verdict's culprit of it.
 func (t *trial) checkListing(listing verdict.Listing, r *report.Report, view truth.View) *failure {
 	check := t.judge.CheckListing
-	if r.Reason == source.Expired {
-		check = t.judge.CheckExpiredListing
+	if r.Reason == source.Expired || r.Reason == source.Gap {
+		check = t.judge.CheckListingPastALoss
 	}
 	m := check(listing, view)
 	isCulprit := func(c *report.Culprit) bool {

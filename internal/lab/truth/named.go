@@ -337,7 +337,7 @@ func (h *hearing) recognizeDrift(c *report.Culprit) (meant []split, m *Mistake) 
 	if (h.room.OwnHash || h.room.OwnHashOnChecks) && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c)) {
 		return []split{{}}, nil
 	}
-	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) {
+	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) || h.outvotedAtItsOpening(c) || h.loadedAnUnsentFault(c) {
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == report.Drift })

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/report"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
 )
@@ -77,4 +78,37 @@ func TestALoadedHoleIsASkipUntilTheRecordThatFillsItIsSent(t *testing.T) {
 	expect.Equal(t, "once it has come", judged("c", sent{"a": 2, "c": 2}, load, x1), innocent)
 	expect.Equal(t, "with the source's records", judged("c", sent{"a": 2, "b": 1, "c": 1}, load, x1), innocent)
 	expect.Equal(t, "on another replica", judged("a", sent{"a": 2, "c": 1}, load, x1), innocent)
+}
+
+// Replica b loads a's state after a repeat that a has yet to send, or spoils a sound snapshot in just that way.
+func TestALoadedRepeatIsADriftOnNoReplicaUntilItIsSent(t *testing.T) {
+	type sent = map[string]int
+	x, save := write(id("x", 1), "add", "k"), sim.Act{Kind: sim.Save}
+	rooms := map[string]*sim.Reality{}
+	for name, parts := range map[string][][]sim.Act{
+		"repeated": {{x, x, save}, {{Kind: sim.Load}}},
+		"spoiled":  {{x, save}, {{Kind: sim.Load, Payload: x.Payload}}},
+		"healthy":  {{x, {Kind: sim.Inspect}, save}, {{Kind: sim.Load}}},
+	} {
+		rooms[name] = sim.Enact(storyOf(parts), sim.Style{})
+	}
+	firsts := func(room *sim.Reality) (text []byte) {
+		for _, replica := range room.Replicas {
+			first := room.Log(replica)[0]
+			first.Time = 0
+			text = lines.Append(text, roomName, replica, &first, nil)
+		}
+		return text
+	}
+	expect.Equal(t, "what has been sent", string(firsts(rooms["repeated"])), string(firsts(rooms["spoiled"])))
+	passes := func(room, key, replica string, fromA int) bool {
+		listing := verdict.Listing{Splits: []*report.Culprit{driftIn(key, replica, 0, 1, map[string]history.Pos{"b": 1}).Culprit}}
+		return truth.NewJudge(rooms[room]).CheckEarlyListing(listing, truth.View{}, sent{"a": fromA, "b": 1}) == nil
+	}
+	expect.Equal(t, "of the spoiled snapshot", passes("spoiled", "k", "", 1), true)
+	expect.Equal(t, "before the repeat is sent", passes("repeated", "k", "", 1), true)
+	expect.Equal(t, "once it is", passes("repeated", "k", "", 2), false)
+	expect.Equal(t, "on the loader", passes("repeated", "k", "b", 1), false)
+	expect.Equal(t, "on another key", passes("repeated", "j", "", 1), false)
+	expect.Equal(t, "with no fault", passes("healthy", "k", "", 1), false)
 }
