@@ -1,6 +1,6 @@
 // Package readers decides in which class a node reads records for a caller, and how many. However many callers come:
 //
-//   - A question never queues behind a scan. An export says that it is bulk, and a question counts as that
+//   - A question never queues behind a scan. An export says that it is bulk, and a question counts as a scan
 //     while it is past its allowance, which both the bytes of its replies and the time that they take use up.
 //   - Replies get shorter as those that wait to leave fill their memory. Once that is full, a
 //     connection gets one reply at a time. So a reader on a thin link waits only for itself.
@@ -89,7 +89,7 @@ func (a *Admission) Search(ctx, connection context.Context, class schedule.Class
 // turnOf returns how a connection's next step gets its turn, which charges the time that it takes.
 func (a *Admission) turnOf(from *account, class schedule.Class) func(context.Context, func() error) error {
 	if isQuestion := class == schedule.Glance || class == schedule.Page; isQuestion && from.allowance.Tokens() <= 0 {
-		class = schedule.Bulk
+		class = schedule.Scan
 	}
 	return func(ctx context.Context, step func() error) error {
 		return a.schedule.Reading(class).Do(ctx, func() error {

@@ -72,6 +72,23 @@ func TestAShortQuestionPassesLongOnes(t *testing.T) {
 	}
 }
 
+func TestALongQuestionGetsMoreOfAFullNodeThanAnExport(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	took := map[schedule.Class]time.Duration{}
+	for _, class := range []schedule.Class{schedule.Page, schedule.Bulk} {
+		synctest.Test(t, func(t *testing.T) {
+			a, from, began := New(schedule.New(func() schedule.Load { return schedule.Load{IsShedding: true} })), connect(t), time.Now()
+			for range 150 {
+				Check(a.Admit(from, from, class, func(int) (int, error) { return 0, wait.For(from, 20*time.Millisecond) }))
+			}
+			took[class] = time.Since(began)
+		})
+	}
+	if took[schedule.Page] > 4*time.Second || took[schedule.Bulk] < 15*time.Second {
+		t.Errorf("3 s of work took a question %v, and an export %v", took[schedule.Page], took[schedule.Bulk])
+	}
+}
+
 func TestRepliesThatDoNotLeaveHoldUpOnlyTheirOwnConnections(t *testing.T) {
 	const connections, block = 60, 1 << 20
 	synctest.Test(t, func(t *testing.T) {

@@ -20,7 +20,8 @@ const (
 	Mend                 // repair that is wanted protocol.Soon, such as that of a node which has returned to a sound cluster
 	Poll                 // a sweeper's heads. Behind its reads they would time out, and the node would seem to be down
 	Sweep
-	Bulk   // exports, and the rest of a question that has become a scan
+	Scan   // the rest of a question that has read much. A page in a busy room does, if its marks are late
+	Bulk   // exports
 	Repair // third copies, and passes over the node's own rooms
 	Merge
 	classes
@@ -73,16 +74,17 @@ const (
 	never = math.MaxInt64
 )
 
-// The floors below Page leave capture over half of the node, even if all are taken. See journal/one-scheduler.md.
+// The floors of all but questions leave capture over half of the node, even if all are taken. See journal/one-scheduler.md.
 var rules = [classes]rule{
 	Opening: {name: "opening", queue: never, packTime: never, isAwaited: true},
 	Glance:  {name: "glance", queue: 500 * ms, packTime: never, floor: 0.15, isAwaited: true},
-	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.15, isAwaited: true},
+	Page:    {name: "page", queue: 500 * ms, packTime: never, floor: 0.10, isAwaited: true},
 	Stream:  {name: "stream", queue: 200 * ms, packTime: 2000 * ms, floor: 0.10},
 	CatchUp: {name: "catch_up", queue: 100 * ms, packTime: 500 * ms, floor: 0.18},
 	Mend:    {name: "mend", queue: 80 * ms, packTime: 500 * ms, floor: 0.04},
 	Poll:    {name: "poll", queue: 80 * ms, packTime: 2000 * ms, floor: 0.02},
 	Sweep:   {name: "sweep", queue: 80 * ms, packTime: 2000 * ms, floor: 0.05},
+	Scan:    {name: "scan", queue: 60 * ms, packTime: 250 * ms, floor: 0.10},
 	Bulk:    {name: "bulk", queue: 60 * ms, packTime: 250 * ms, floor: 0.02},
 	Repair:  {name: "repair", queue: 50 * ms, packTime: 250 * ms, floor: 0.02},
 	Merge:   {name: "merge", queue: 40 * ms, packTime: 100 * ms, floor: 0.01},

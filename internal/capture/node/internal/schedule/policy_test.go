@@ -71,7 +71,7 @@ func TestAnOverloadLeavesEachClassItsFloor(t *testing.T) {
 		for _, length := range []time.Duration{ms, 10 * ms} {
 			b := newBench(cores)
 			b.load = Load{Queue: time.Minute, PackTime: time.Minute}
-			for c, share := range b.shares(length, Glance, Page, CatchUp, Mend, Poll, Sweep, Bulk, Repair, Merge) {
+			for c, share := range b.shares(length, Glance, Page, CatchUp, Mend, Poll, Sweep, Scan, Bulk, Repair, Merge) {
 				near(t, fmt.Sprint(c, " in steps of ", length, " on ", cores, " cores"), share, rules[c].floor)
 			}
 		}
