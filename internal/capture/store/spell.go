@@ -128,6 +128,7 @@ type spelledRun struct {
 	left        short.Values
 	floor       history.Pos // Holding.Expired, once that has turned out to matter
 	floorChain  history.ChainHash
+	filed       []entry // that a look back has listed
 }
 
 // decodedBlock has a batch or else spans.

@@ -17,7 +17,7 @@ func (sp *spelling) lookBack(id RunID, run *spelledRun, lacking *short.LookBack)
 	earliest, pos := max(short.Earliest(run.since), run.floor+1), run.since-1
 	drafts := sp.draftsOf(id, earliest, pos)
 	for !lacking.Done() && pos >= earliest {
-		found, err := sp.storedAt(id, pos, drafts)
+		found, err := sp.storedAt(id, pos, drafts, &run.filed)
 		if err != nil {
 			return err
 		} else if found.To == 0 {
@@ -62,14 +62,37 @@ func (sp *spelling) draftsOf(id RunID, from, to history.Pos) (drafts []*decodedB
 	return drafts
 }
 
-// storedAt returns the span that holds a record, or the zero storedSpan.
-func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock) (found storedSpan, _ error) {
+// entryAt returns the entry that holds a record, or the zero entry. A quiet room has hundreds within one look back, and
+// a read looks back again for each block with another key. So it asks a list first, if given one,
+// and fills that in one walk with all that the record may rest on.
+func (s *Store) entryAt(id RunID, pos history.Pos, listed *[]entry) (_ entry, err error) {
+	if listed == nil {
+		return s.current(id, entry{Stretch: Stretch{From: pos, To: pos}})
+	}
+	find := func() entry {
+		if rest := endingFrom(*listed, pos); len(rest) > 0 && rest[0].From <= pos {
+			return rest[0]
+		}
+		return entry{}
+	}
+	if find().To == 0 {
+		*listed = (*listed)[:0]
+		err = s.entries(id, short.Earliest(pos), nil, func(e entry) bool {
+			*listed = append(*listed, e)
+			return e.To < pos
+		})
+	}
+	return find(), err
+}
+
+// storedAt returns the span that holds a record, or the zero storedSpan. The list is as in entryAt.
+func (sp *spelling) storedAt(id RunID, pos history.Pos, drafts []*decodedBlock, listed *[]entry) (found storedSpan, _ error) {
 	for _, d := range drafts {
 		if found = d.spanAt(id, pos); found.To > 0 {
 			return found, nil
 		}
 	}
-	e, err := sp.store.current(id, entry{Stretch: Stretch{From: pos, To: pos}})
+	e, err := sp.store.entryAt(id, pos, listed)
 	if err != nil || e.To == 0 {
 		return found, err
 	}
@@ -114,7 +137,7 @@ func (sp *spelling) spanFrom(id RunID, pos history.Pos) (*history.Span, error) {
 	if sp.needMemory(); sp.weight > source.ReadBytes/2 {
 		sp.recycle()
 	}
-	found, err := sp.storedAt(id, pos, sp.draftsOf(id, pos, pos))
+	found, err := sp.storedAt(id, pos, sp.draftsOf(id, pos, pos), nil)
 	if found.batch == nil || err != nil {
 		return found.whole, err
 	}

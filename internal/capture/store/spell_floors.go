@@ -72,7 +72,7 @@ func (sp *spelling) floorValues(id RunID, held *Holding, floor history.Pos) (kep
 		if isShort, err := sp.mayBeShort(id, e); err != nil {
 			return kept, err
 		} else if isShort {
-			if found, err = sp.storedAt(id, pos, drafts); err != nil {
+			if found, err = sp.storedAt(id, pos, drafts, nil); err != nil {
 				return kept, err
 			}
 		}
