@@ -50,8 +50,8 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 		return sums, err
 	}
 	isNews, err := c.hold(l, wholeState, sums[wholeState], xxh3.HashString(x.OwnHash))
-	// Another log may have stated its hash at this cut before the seed.
-	c.out.doubtIf(isNews && sums[wholeState].sum == 0 && !c.seeded.IsZero(), LoneOwnHash)
+	// Another log may have stated its hash at this cut before the seed. A warm-up ends in a doubt anyway.
+	c.out.doubtIf(isNews && sums[wholeState].sum == 0 && !c.seeded.IsZero() && !c.warming, LoneOwnHash)
 	return sums, err
 }
 

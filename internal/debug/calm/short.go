@@ -23,7 +23,7 @@ type spelling struct {
 // So each round outlines the spans that come next.
 //
 // No chain is checked, which would take as long as all the rest. A record that doesn't match its chain is damage
-// and no split: the node finds it when it merges the block. The values are held to the recorder's checkpoints instead.
+// and no split: any reader of it finds that. The values are held to the recorder's checkpoints instead.
 func (c *comparison) compareShort(b *block.Block, a *Arrival) (isDone bool, _ error) {
 	var batch *short.Batch
 	for again := true; again; {

@@ -32,8 +32,9 @@ const (
 	feedDelay = 2 * time.Second
 	// A watch ends once its room has been idle for watchIdle, or something has waited in it for watchStuck.
 	watchIdle, watchStuck = 30 * time.Minute, 2 * time.Minute
-	// reseedAfter doubles with each alarm of a room, up to mostReseedDoublings times.
-	reseedAfter, mostReseedDoublings = 15 * time.Second, 7
+	// A room is seeded again at its next block. If that watch ends within watchPaysAfter too, it waits for
+	// reseedAfter, which doubles with each further one, up to mostReseedDoublings times.
+	reseedAfter, mostReseedDoublings, watchPaysAfter = 15 * time.Second, 7, time.Minute
 	// secondLookAfter an alarm, its room is visited once more if that has shown only a replica that is behind.
 	secondLookAfter = 10 * time.Second
 	// seedWait is how long a visit waits for a seed that has been asked for.
@@ -92,7 +93,7 @@ type watching struct {
 
 	unmarked, replays int // since its last visit
 	marking           int // of unmarked, those that had come when the visit under way began
-	alarms            int
+	alarms            int // in a row
 	// isAlarmed says that no visit has yet listed what its last alarm was about, or found that there is nothing to list.
 	isAlarmed            bool
 	nextSeed, secondLook time.Time
@@ -170,10 +171,15 @@ func (s *Sweeper) doubt(r *room, l *lane, why string, now time.Time) {
 // endWatch leaves a room to visits, until it is seeded again. It needs s.mu.
 func (s *Sweeper) endWatch(r *room, why error, now time.Time) {
 	wasWatched, l := !r.unwatched, &s.quiet
+	if wasWatched && r.watch != nil && now.Sub(r.watch.began) > watchPaysAfter {
+		r.alarms = 0
+	}
 	s.watchBytes -= r.watchBytes
 	r.watch, r.watchBytes, r.waitsSince, r.lacks, r.debts, r.unwatched = nil, 0, time.Time{}, nil, 0, true
 	if !errors.Is(why, calm.ErrUnseeded) {
-		r.nextSeed = now.Add(reseedAfter << min(r.alarms, mostReseedDoublings))
+		if r.nextSeed = now; r.alarms > 0 {
+			r.nextSeed = now.Add(reseedAfter << min(r.alarms-1, mostReseedDoublings))
+		}
 		r.alarms++
 	}
 	isRecordsAlarm := !errors.Is(why, calm.ErrUnseeded) && !errors.Is(why, errNoSeed) && !errors.Is(why, errFull) && !errors.Is(why, errStuck)
