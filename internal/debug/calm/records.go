@@ -40,6 +40,7 @@ func (c *comparison) takeRecord(l *lane, sums []tally, at cursor) (_ []tally, er
 	if c.expecting != nil {
 		l.noteBuild(x)
 	}
+	c.out.HasStates = c.out.HasStates || x.Kind != history.Event
 	switch x.Kind {
 	case history.Event:
 		err = c.apply(l, sums, at)

@@ -83,6 +83,7 @@ type Arrival struct {
 // Outcome is what some blocks have shown, short of an Alarm.
 type Outcome struct {
 	Records, Events int
+	HasStates       bool // some record is a check or a restore
 	Owed            Owed // the blocks are calm only if Replays.Check passes these
 	Doubt           Doubt
 }

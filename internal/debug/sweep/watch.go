@@ -91,9 +91,10 @@ type watching struct {
 	awaitsGlance bool
 	sounded      time.Time // when it last asked whether the logs in lacks are still
 
-	unmarked, replays int // since its last visit
-	marking           int // of unmarked, those that had come when the visit under way began
-	alarms            int // in a row
+	unmarked, replays int  // since its last visit
+	hasNewStates      bool // the same, as in calm.Outcome
+	marking           int  // of unmarked, those that had come when the visit under way began
+	alarms            int  // in a row
 	// isAlarmed says that no visit has yet listed what its last alarm was about, or found that there is nothing to list.
 	isAlarmed            bool
 	nextSeed, secondLook time.Time
@@ -251,6 +252,7 @@ func (s *Sweeper) briefOn(r *room) (brief visit.Brief) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	brief.Sparing = s.streaming
+	brief.NotPlain, r.hasNewStates = r.hasNewStates || r.unmarked >= pressingRecords, false
 	brief.InDoubt = !r.doubted.IsZero() && !s.files[r.name].isTroubled()
 	if isVouchedFor := w != nil && w == r.watch && w.room != nil && r.debts == 0 && s.leavesToStream(r); isVouchedFor {
 		brief.Calm = w.room.Ends()
@@ -356,7 +358,7 @@ func (s *Sweeper) noteBlock(r *room, filed time.Time, out calm.Outcome, now time
 	} else if !r.deferred.IsZero() {
 		r.deferred = later(r.deferred, filed)
 	}
-	r.unmarked, r.replays = r.unmarked+out.Records, r.replays+out.Owed.Len()
+	r.unmarked, r.replays, r.hasNewStates = r.unmarked+out.Records, r.replays+out.Owed.Len(), r.hasNewStates || out.HasStates
 	if out.Owed.Len() > 0 {
 		r.debts++
 	}

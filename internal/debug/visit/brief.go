@@ -11,6 +11,8 @@ type Brief struct {
 	InDoubt bool
 	// Sparing says that the sweeper has many rooms. One that has a listed split, and goes on, then gets no listing until the last is stale.
 	Sparing bool
+	// NotPlain says that the logs have done more than gain a few events, so that to try following them would only read those twice.
+	NotPlain bool
 	// Calm is how far the logs are known to hold no split. The reducer has reproduced what differs there, and isn't asked again.
 	Calm []calm.End
 }

@@ -19,7 +19,7 @@ var numberers = sync.Pool{New: func() any { return new(timeline.Numberer) }}
 // follow takes the newest records of logs that have simply grown, which needs no head and no checkpoint.
 // It reports whether that was all there was to do.
 func (r *room) follow() (grew, followed bool, err error) {
-	if r.logs == nil || r.isCrowded() || r.owesMarks() {
+	if r.logs == nil || r.brief.NotPlain || r.isCrowded() || r.owesMarks() {
 		return false, false, nil
 	}
 	sequels := slices.Clone(r.logs)
