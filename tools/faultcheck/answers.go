@@ -15,7 +15,7 @@ type question struct {
 	replica string
 	ended   time.Time
 	outage  bool // more than one node was faulty at some time during it
-	// unheard says that it overlaps a time in which some room's recorder was cut off.
+	// unheard says that it overlaps a time in which a recorder was cut off that may bear on its room.
 	unheard bool
 	// afterKill says the same of one that was killed, and whose spool had not been sent.
 	afterKill bool
@@ -27,6 +27,10 @@ func (q question) judge() (kind, why string) {
 		return "", "" // its names may well have been unknown
 	case q.Exit == 2 || q.Exit < 0 || q.Exit > 3:
 		return needless, fmt.Sprintf("exit %d: %s", q.Exit, q.Stderr)
+	case q.Command == "compare":
+		return q.judgeComparison()
+	case q.Command == "rebuild":
+		return q.judgeRebuilt()
 	case q.Command != "bisect":
 		return q.judgeRows()
 	case q.Report == nil || q.Report.Outcome != []string{0: "agree", 1: "split", 3: "refused"}[q.Exit]:

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"path"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,23 +36,26 @@ func (p *probe) keepAsking(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// readBack asks for every verdict, and for every log both ways.
+// readBack asks for every verdict, also of an export, for every log both ways, and for what mends a room.
 func (p *probe) readBack(ctx context.Context) {
 	var asking errgroup.Group
 	asking.SetLimit(2 * askers)
-	ask := func(room, replica, command string) {
+	ask := func(room, replica, command, form string) {
 		asking.Go(func() error {
-			p.ask(ctx, room, replica, answer{Command: command, Final: true})
+			p.ask(ctx, room, replica, answer{Command: command, Form: form, Final: true})
 			return nil
 		})
 	}
 	for _, r := range p.rooms {
-		ask(r.name, "", "bisect")
+		ask(r.name, "", "bisect", "")
+		ask(r.name, "", "bisect", ofExport)
+		ask(r.name, r.faulty, "rebuild", "")
 		for _, replica := range r.replicas {
-			ask(r.name, replica, "cat")
-			ask(r.name, replica, "replay")
+			ask(r.name, replica, "cat", "")
+			ask(r.name, replica, "replay", "")
 		}
 	}
+	p.compareAll(ctx)
 	_ = asking.Wait()
 }
 
@@ -66,25 +71,44 @@ func (p *probe) ask(ctx context.Context, room, replica string, a answer, all ...
 	if a.Until > 0 {
 		args = append(append(args, all...), "--until", fmt.Sprintf("%s:%d", replica, a.Until))
 	}
-	cmd := exec.CommandContext(ctx, p.program, args...)
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
 	a.Began = time.Now()
-	stdout, err := cmd.Output()
-	a.Exit, a.Stderr = cmd.ProcessState.ExitCode(), stderr.String()
-	if a.Exit < 0 {
-		a.Stderr += err.Error()
+	switch a.Form {
+	case ofRunning:
+		args = append(args, ofRunning)
+	case ofExport:
+		file := filepath.Join(p.spools, path.Base(room)+".split")
+		if p.execute(ctx, &a, "export", "--cluster", p.cluster, room, "--out", file); a.Exit != 0 && a.Exit != 3 {
+			p.failed(room, fmt.Errorf("export: exit %d: %s", a.Exit, a.Stderr))
+			return
+		}
+		args[1], args[2] = "--local", file
 	}
-	if err := a.parse(stdout); err != nil {
+	if err := a.parse(p.execute(ctx, &a, args...)); err != nil {
 		a.Exit, a.Stderr = -1, fmt.Sprintf("%s: output that can't be read: %v", a.Stderr, err)
 	}
 	p.log.add(entry{Room: room, Replica: replica, Answer: &a})
 }
 
+// execute notes in a how the program ended.
+func (p *probe) execute(ctx context.Context, a *answer, args ...string) (stdout []byte) {
+	cmd := exec.CommandContext(ctx, p.program, args...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	a.Exit, a.Stderr = cmd.ProcessState.ExitCode(), stderr.String()
+	if a.Exit < 0 {
+		a.Stderr += err.Error()
+	}
+	return stdout
+}
+
 func (a *answer) parse(stdout []byte) error {
 	for text := range bytes.Lines(stdout) {
-		if a.Command == "bisect" {
+		switch a.Command {
+		case "bisect":
 			return json.Unmarshal(text, &a.Report)
+		case "rebuild":
+			return a.parseRestore(text)
 		}
 		var l line
 		if err := json.Unmarshal(text, &l); err != nil {

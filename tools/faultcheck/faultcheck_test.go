@@ -82,14 +82,21 @@ var forgeries = map[string]struct {
 			a.Began, a.Exit, a.Rows, a.Stderr = time.Time{}, 3, nil, "lacks positions from 1 on (unavailable)"
 		}
 	}},
-	"a false culprit":   {wrongVerdict, verdicts("split", func(a *answer) { a.Report.Culprit.ID = "a:1" })},
-	"a false split":     {wrongVerdict, verdicts("agree", func(a *answer) { a.Exit, a.Report = 1, &report{Outcome: "split", Culprit: &culprit{}} })},
-	"a missed split":    {partial, verdicts("split", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
-	"an ignored gap":    {partial, verdicts("refused", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
-	"a wrong range":     {falseRange, verdicts("refused", widenFirstRange)},
-	"a needless no":     {needless, verdicts("agree", func(a *answer) { a.Exit, a.Report = 3, &report{Outcome: "refused", Reason: "unavailable"} })},
-	"no reading back":   {failure, func(e *entry) { e.Answer = nil }},
-	"no acknowledgment": {late, func(e *entry) { e.Saved = 0 }},
+	"a false culprit": {wrongVerdict, verdicts("split", func(a *answer) { a.Report.Culprit.ID = "a:1" })},
+	"a false split":   {wrongVerdict, verdicts("agree", func(a *answer) { a.Exit, a.Report = 1, &report{Outcome: "split", Culprit: &culprit{}} })},
+	"a missed split":  {partial, verdicts("split", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
+	"an ignored gap":  {partial, verdicts("refused", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
+	"a wrong range":   {falseRange, verdicts("refused", widenFirstRange)},
+	"a needless no":   {needless, verdicts("agree", func(a *answer) { a.Exit, a.Report = 3, &report{Outcome: "refused", Reason: "unavailable"} })},
+	"another state": {wrongMending, func(e *entry) {
+		if a := e.Answer; a != nil && a.State != "" {
+			a.State = state{}.hash().String()
+		}
+	}},
+	"a missed difference": {wrongMending, verdicts("differs", func(a *answer) { a.Report = &report{Outcome: "reproduced"} })},
+	"another first event": {wrongMending, verdicts("differs", func(a *answer) { a.Report.First = "a:1" })},
+	"no reading back":     {failure, func(e *entry) { e.Answer = nil }},
+	"no acknowledgment":   {late, func(e *entry) { e.Saved = 0 }},
 	"an unlisted split": {unlisted, func(e *entry) {
 		if e.Listing != nil {
 			e.At, e.Listing.New = e.At.Add(maxUnlisted), nil
@@ -179,6 +186,13 @@ func TestAKillExcusesARefusalOnlyUntilItsSpoolIsSent(t *testing.T) {
 		if got := slices.ContainsFunc(findings, func(f finding) bool { return f.kind == needless }); got != want {
 			t.Errorf("asked at %d: %v", asked, findings)
 		}
+	}
+}
+
+func TestARegisteredRecordersSilenceBearsOnlyOnItsOwnRoom(t *testing.T) {
+	registered, plain := &roomStory{truth: truth{Registered: true}}, new(roomStory)
+	if s := (silence{room: registered}); !s.bearsOn(registered) || s.bearsOn(plain) || !(silence{room: plain}).bearsOn(registered) {
+		t.Error("a silence bears on the wrong rooms")
 	}
 }
 

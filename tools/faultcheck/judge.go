@@ -18,6 +18,7 @@ const (
 	altered      = "not what was sent"
 	hashChanged  = "another hash"
 	wrongVerdict = "wrong verdict"
+	wrongMending = "wrong comparison or rebuilt state"
 	partial      = "answered from partial data"
 	falseRange   = "untrue refusal"
 	needless     = "no answer for a whole history"
@@ -134,15 +135,15 @@ func judge(entries []entry, phases phases) (findings []finding) {
 	if len(rooms) == 0 {
 		findings = append(findings, finding{kind: failure, text: "the log has no rooms"})
 	}
-	cuts, kills := cutsOf(rooms), killsOf(entries)
+	cuts, kills := cutsOf(rooms), killsOf(entries, rooms)
 	for _, e := range entries {
 		if a := e.Answer; a != nil {
 			q := question{answer: a, room: rooms[e.Room], replica: e.Replica, ended: e.At, outage: phases.outage(a.Began, e.At) > 0}
-			overlaps := func(c [2]time.Time) bool { return c[0].Before(e.At) && c[1].After(a.Began) }
+			overlaps := func(s silence) bool { return s.bearsOn(q.room) && s.from.Before(e.At) && s.to.After(a.Began) }
 			q.unheard, q.afterKill = slices.ContainsFunc(cuts, overlaps), slices.ContainsFunc(kills, overlaps)
 			phases.at(a.Began).count(a, e.At.Sub(a.Began))
 			if kind, why := q.judge(); kind != "" {
-				call := fmt.Sprintf("%s %s %s (%s, until %d, %v)", a.Command, e.Room, e.Replica, q.room.Writer, a.Until, e.At.Sub(a.Began).Round(time.Millisecond))
+				call := fmt.Sprintf("%s %s %s (%s, until %d, %v)", strings.TrimSpace(a.Command+" "+a.Form), e.Room, e.Replica, q.room.Writer, a.Until, e.At.Sub(a.Began).Round(time.Millisecond))
 				findings = append(findings, finding{kind, a.Began, call + ": " + strings.TrimSpace(why)})
 			}
 		}
@@ -160,13 +161,21 @@ func judge(entries []entry, phases phases) (findings []finding) {
 	return append(findings, judgeListings(entries, rooms, phases)...)
 }
 
+// silence is a time in which some room's recorder couldn't be heard.
+type silence struct {
+	room     *roomStory
+	from, to time.Time
+}
+
+func (s silence) bearsOn(r *roomStory) bool { return !s.room.Registered || s.room == r }
+
 // cutsOf returns from when to when a recorder that was to be cut off had held a line for over a second.
-func cutsOf(rooms map[string]*roomStory) (cuts [][2]time.Time) {
+func cutsOf(rooms map[string]*roomStory) (cuts []silence) {
 	for _, r := range rooms {
 		for _, log := range r.logs {
 			for _, sent := range log.sent {
 				if saved, _ := log.saved.reached(sent.pos); r.Writer == cutOff && saved.Sub(sent.at) > time.Second {
-					cuts = append(cuts, [2]time.Time{sent.at.Add(time.Second), saved})
+					cuts = append(cuts, silence{r, sent.at.Add(time.Second), saved})
 				}
 			}
 		}
@@ -175,11 +184,11 @@ func cutsOf(rooms map[string]*roomStory) (cuts [][2]time.Time) {
 }
 
 // killsOf returns from when to when a recorder was dead, with its spool unsent. One whose spool is never sent excuses nothing.
-func killsOf(entries []entry) (kills [][2]time.Time) {
+func killsOf(entries []entry, rooms map[string]*roomStory) (kills []silence) {
 	killed := map[string]time.Time{}
 	for _, e := range entries {
 		if at, dead := killed[e.Room]; dead && e.SpoolSent {
-			kills = append(kills, [2]time.Time{at, e.At})
+			kills = append(kills, silence{rooms[e.Room], at, e.At})
 		} else if e.Killed {
 			killed[e.Room] = e.At
 		}

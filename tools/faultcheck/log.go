@@ -34,14 +34,22 @@ type entry struct {
 // answer is a command and what it gave.
 type answer struct {
 	Command string    `json:"command"`
+	Form    string    `json:"form,omitempty"`  // of bisect, unless it is the plain one
 	Until   uint64    `json:"until,omitempty"` // a position of the entry's replica
 	Final   bool      `json:"final,omitempty"` // asked after all writing had ended
 	Began   time.Time `json:"began"`
 	Exit    int       `json:"exit"`
 	Stderr  string    `json:"stderr,omitempty"`
 	Rows    []row     `json:"rows,omitempty"`   // cat and replay
-	Report  *report   `json:"report,omitempty"` // bisect
+	Report  *report   `json:"report,omitempty"` // bisect and compare
+	State   string    `json:"state,omitempty"`  // the hash of what rebuild printed
 }
+
+// The other forms of bisect. With one fault in a room, each must give the room's own verdict.
+const (
+	ofRunning = "--live"
+	ofExport  = "export"
+)
 
 // row is a line that cat or replay printed.
 type row struct {
@@ -54,6 +62,7 @@ type row struct {
 type report struct {
 	Outcome string    `json:"outcome"`
 	Culprit *culprit  `json:"culprit,omitempty"`
+	First   string    `json:"first,omitempty"` // compare's
 	Reason  string    `json:"reason,omitempty"`
 	Detail  string    `json:"detail,omitempty"`
 	Missing []missing `json:"missing,omitempty"`

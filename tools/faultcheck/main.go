@@ -7,7 +7,7 @@
 // while, and logs what it sent and what came back. It decides nothing. Judge
 // reads only the log, and exits 1 if a promise was broken.
 //
-// Both use nothing but splitpoint's commands and its public recorder package,
+// Both use nothing but splitpoint's commands and its public packages for recorders,
 // and share no generator or reducer with it.
 //
 // A node counts as faulty until it prints ready. Judge with --load FILE, once for each shard of bench load,
@@ -61,6 +61,7 @@ func dispatch(ctx context.Context, args []string) error {
 		var o options
 		flags.StringVar(&o.program, "program", "splitpoint", "the splitpoint `program`")
 		flags.StringVar(&o.cluster, "cluster", "cluster.json", "a cluster `file` that may record and read")
+		flags.StringVar(&o.registry, "registry", "", "the `URL` of a PostgreSQL database for all its recorders' runs")
 		flags.Uint64Var(&o.seed, "seed", 1, "the seed of the rooms, and part of their names: a cluster can take each once")
 		flags.DurationVar(&o.every, "every", 700*time.Millisecond, "the time between new rooms")
 		flags.DurationVar(&o.cutOff, "cut-off", 15*time.Second, "how long a cut-off recorder stays so")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs faultcheck and a load against nodes, each in a network namespace of
-# its own, while they fail. It needs root, iproute2 and nftables:
+# its own, while they fail. It needs root, iproute2, nftables and curl:
 #
 #   go build -o bin/ ./cmd/splitpoint-lab ./tools/faultcheck
 #   tools/faultcheck/namespaces.sh RESULTS --rate 1000000
@@ -20,6 +20,7 @@ clients=9 spare=8          # a host's number is the last byte of its address
 
 # A schedule sets nodes, seconds and fail_in_turn, and may change these.
 retention=${RETENTION:-7d} own_disks=false sweeper_flags=() probe_flags=() probe_after=0
+must_rise=(unfounded_records_total) # nodes' metrics that show what the run has met. Only short records can be unfounded.
 declare -a zones programs moved members
 
 bin=${BIN:-$(dirname "$0")/../../bin} out=${1:?usage: $0 RESULTS [flags of bench load]}
@@ -69,7 +70,7 @@ start() {
 	for node; do
 		: >"$dir/said-$node"
 		note "node $node starts"
-		on "${moved[node]:-$node}" ${NODE_CORES:+taskset -c "$NODE_CORES"} "${programs[node]}" node --dir "$dir/n$node" 2>>"$out/node-$node.log" >"$dir/said-$node" &
+		on "${moved[node]:-$node}" ${NODE_CORES:+taskset -c "$NODE_CORES"} "${programs[node]}" node --dir "$dir/n$node" --metrics :7401 2>>"$out/node-$node.log" >"$dir/said-$node" &
 	done
 }
 pid_of() { ip netns pids "$net-${moved[$1]:-$1}"; }
@@ -126,12 +127,35 @@ start_load() {
 	until grep -qs ' 5 s .* saved' "$out/load"; do kill -0 $load && sleep 0.2 || exit 2; done
 }
 
+# load_with_fleet FLAG... has `bench fleet` make the load in its place. That judges its own rooms.
+load_with_fleet() {
+	fleet_flags=("$@") sweeper_flags=(--room-cmd "fleet-=exec ${splitpoint@Q} bench objects serve-reducer 3>&1 >&2")
+	start_load() {
+		on "$clients" "$splitpoint" bench fleet --cluster "$dir/admin.json" --spools "$spools" --duration "${seconds}s" \
+			--sick 0 --read-back "${fleet_flags[@]}" "$@" 2>&1 | stamp >"$out/load" &
+		load=$! judge_flags=()
+		sleep 15
+	}
+}
+
+# watch_nodes keeps their metrics, every other second.
+watch_nodes() {
+	# shellcheck disable=SC2016,SC2046 # the inner shell expands them
+	on $clients bash -c 'while sleep 2; do for node; do curl -s -m 0.5 "$node:7401/metrics" |
+		sed -nE "/calls|call_failures|_bytes_total.method/d; s/^splitpoint_node_/$EPOCHSECONDS $node /p"; done; done' - \
+		$(for host in $nodes $spare; do address "$host"; done) >"$out/metrics" &
+}
+has_risen() { awk -v name="$1" '$3 == name && $4 > most { most = $4 } END { print "the highest", name, "was", most + 0; exit !most }' "$out/metrics"; }
+
+prepare() { :; } # once the network is there
+
 first_program=$splitpoint
 # shellcheck source=tools/faultcheck/schedules/each-fault.sh
 source "$(dirname "$0")/schedules/${SCHEDULE:-each-fault}.sh"
 seconds=${SECONDS_OF_LOAD:-$seconds}
 
 build_network
+prepare
 for node in $nodes; do
 	members+=("n$node=$(address "$node"):7400${zones[node]:+@${zones[node]}}")
 	programs[node]=$first_program
@@ -142,6 +166,7 @@ cp "$dir/cluster.json" "$dir/first.json" # admin refreshes the other, and real c
 # shellcheck disable=SC2086 # $nodes is a list
 { start $nodes; await_ready $nodes; }
 start_sweeper "$first_program"
+watch_nodes
 
 start_load "${@:2}"
 {
@@ -157,5 +182,6 @@ broken=0
 kill -0 $probe && ! grep -q 'read back' "$out/load" || { echo "the load ended before the last fault: raise SECONDS_OF_LOAD" >&2; broken=1; }
 wait $load || broken=1
 wait $probe && "$bin/faultcheck" judge --phases "$out/phases" "${judge_flags[@]}" "$out/log.gz" | tee "$out/judgement" || broken=1
+for metric in "${must_rise[@]}"; do has_risen "$metric" || broken=1; done
 tail -n 12 "$out/load" | cut -d ' ' -f 2-
 exit $broken

@@ -34,7 +34,14 @@ const (
 
 // truth is what the generator knows of a room.
 type truth struct {
-	Writer  string   `json:"writer"`
+	Writer string `json:"writer"`
+	// Automatic leaves the positions to the recorders, which then open the logs by riders.
+	Automatic bool `json:"automatic,omitempty"`
+	// Registered says that its recorders have a registry, so that their silence excuses nothing in other rooms.
+	Registered bool `json:"registered,omitempty"`
+	// Moves says that all logs close before the fault, and go on at a recorder that no node has heard. Only the registry tells of that.
+	Moves bool `json:"moves,omitempty"`
+
 	Culprit *culprit `json:"culprit,omitempty"`
 	Gap     *missing `json:"gap,omitempty"`
 	// Up to Clean, all replicas hold the same events and nothing is wrong.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	_ "github.com/jackc/pgx/v5/stdlib"
+
 	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/registry/postgres"
 )
 
 const (
@@ -17,10 +21,13 @@ const (
 	patience  = 2 * time.Minute // for any one command, or recorder's close
 	listEvery = 500 * time.Millisecond
 	askers    = 6
+	// startUp is for a registered recorder that will fall silent. One that does so as it starts bears on all rooms.
+	startUp = 3 * time.Second
 )
 
 type options struct {
 	program, cluster string
+	registry         string
 	seed             uint64
 	every, cutOff    time.Duration
 	rounds           int
@@ -37,7 +44,8 @@ type probe struct {
 	options
 	log    *logWriter
 	spools string
-	ending chan struct{} // closed when the writing should end
+	table  recorder.Registry // or nil
+	ending chan struct{}     // closed when the writing should end
 
 	recorders map[string]*recorder.Recorder // by replica, as if each were a server
 	working   sync.WaitGroup
@@ -57,6 +65,14 @@ func run(ctx context.Context, o options, enough <-chan time.Time, path string) (
 		return err
 	}
 	defer os.RemoveAll(p.spools)
+	if o.registry != "" {
+		db, err := sql.Open("pgx", o.registry)
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		p.table = postgres.New(db)
+	}
 	if p.log, err = createLog(path); err != nil {
 		return err
 	}
@@ -88,11 +104,15 @@ func (p *probe) writeAndAsk(ctx context.Context, enough <-chan time.Time) {
 	defer ticker.Stop()
 	p.working.Go(func() { p.keepListing(ctx) })
 	for i := 0; ; i++ {
-		writer, rounds := writers[i%len(writers)], p.rounds
+		plant, writer, rounds := plants[i%len(plants)], writers[i%len(writers)], p.rounds
 		if writer == live && i%5 == 0 {
 			rounds *= 10 // so that some logs live through several faults
 		}
-		r := generate(fmt.Sprintf("faultcheck/%d/%d", p.seed, i), plants[i%len(plants)], writer, rounds, random)
+		r := generate(fmt.Sprint(p.prefix(), i), plant, writer, rounds, random)
+		// With no opening restore, such a log may have begun late, so a skip in it is rightly refused.
+		r.truth.Automatic = writer == live && i%3 == 0 && plant != gap && plant != skipped
+		r.truth.Registered = p.table != nil
+		r.truth.Moves = r.truth.Registered && writer == cutOff && i/len(writers)%2 == 1
 		p.log.add(entry{Room: r.name, Truth: &r.truth})
 		p.mu.Lock()
 		p.rooms = append(p.rooms, r)
@@ -110,6 +130,9 @@ func (p *probe) writeAndAsk(ctx context.Context, enough <-chan time.Time) {
 		}
 	}
 }
+
+// prefix is that of all the run's rooms.
+func (p *probe) prefix() string { return fmt.Sprintf("faultcheck/%d/", p.seed) }
 
 // pause waits, and says whether to go on.
 func (p *probe) pause(d time.Duration) bool {

@@ -100,8 +100,8 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			}
 		}
 	}
-	cuts := append(cutsOf(rooms), killsOf(entries)...)
-	slices.SortFunc(cuts, func(a, b [2]time.Time) int { return a[0].Compare(b[0]) })
+	cuts := append(cutsOf(rooms), killsOf(entries, rooms)...)
+	slices.SortFunc(cuts, func(a, b silence) int { return a.from.Compare(b.from) })
 	overdue := func(from, to time.Time) bool { return to.Sub(from)-phases.outage(from, to) > maxUnlisted }
 	for name, r := range rooms {
 		from, saved := r.faultSaved()
@@ -116,7 +116,7 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 			to = last
 		}
 		if at, differs := differing[name]; differs && !overdue(from, at) && r.endsInYoungHole() {
-			from = pastCuts(from, cuts)
+			from = r.pastCuts(from, cuts)
 		}
 		if overdue(from, to) {
 			findings = append(findings, finding{unlisted, from, fmt.Sprintf("%s (%s) was unlisted for %v; listed in the end: %t", name, r.Writer, to.Sub(from), found)})
@@ -145,10 +145,10 @@ func (r *roomStory) endsInYoungHole() bool {
 }
 
 // pastCuts returns the first time, from some time on, that maxUnlisted follows with no recorder cut off. The cuts are in order of their starts.
-func pastCuts(from time.Time, cuts [][2]time.Time) time.Time {
+func (r *roomStory) pastCuts(from time.Time, cuts []silence) time.Time {
 	for _, cut := range cuts {
-		if cut[0].Before(from.Add(maxUnlisted)) && cut[1].After(from) {
-			from = cut[1]
+		if cut.bearsOn(r) && cut.from.Before(from.Add(maxUnlisted)) && cut.to.After(from) {
+			from = cut.to
 		}
 	}
 	return from

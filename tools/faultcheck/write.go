@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/recorder"
@@ -61,7 +64,11 @@ func (p *probe) endSilences(ctx context.Context) {
 func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen func(saved map[string]uint64) bool) error {
 	ctx, kill := context.WithTimeout(ctx, patience)
 	defer kill()
-	cmd := exec.CommandContext(ctx, p.program, "record", "--complete", "--cluster", p.cluster, "--spool", spool)
+	mode := "--complete"
+	if p.table != nil {
+		mode = "--registry=" + p.registry
+	}
+	cmd := exec.CommandContext(ctx, p.program, "record", mode, "--cluster", p.cluster, "--spool", spool)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	stdin, err := cmd.StdinPipe()
@@ -77,6 +84,13 @@ func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen f
 	}
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
+	acks := bufio.NewScanner(stdout)
+	if p.table != nil {
+		if killWhen != nil {
+			time.Sleep(startUp)
+		}
+		p.failed("", openLogs(stdin, acks, lines))
+	}
 	feeding.Go(func() {
 		for _, l := range lines {
 			p.log.add(entry{Room: l.Room, Replica: l.Replica, Sent: &l})
@@ -85,11 +99,14 @@ func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen f
 			}
 		}
 		if killWhen == nil {
+			if p.table != nil {
+				fmt.Fprintln(stdin, `{"end":true}`)
+			}
 			stdin.Close()
 		}
 	})
 	saved, killed := map[string]uint64{}, false
-	for acks := bufio.NewScanner(stdout); acks.Scan(); {
+	for acks.Scan() {
 		var ack entry
 		p.failed("", json.Unmarshal(acks.Bytes(), &ack))
 		p.log.add(ack)
@@ -105,41 +122,86 @@ func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen f
 	return nil
 }
 
+// openLogs has a registered `record` open those of some lines.
+func openLogs(stdin io.Writer, replies *bufio.Scanner, lines []line) error {
+	opened := map[string]bool{}
+	for _, l := range lines {
+		if opened[l.Replica] {
+			continue
+		}
+		fmt.Fprintf(stdin, `{"room":%s,"replica":%s,"open":true}`+"\n", encode(l.Room), encode(l.Replica))
+		var reply struct{ Opened bool }
+		if !replies.Scan() || json.Unmarshal(replies.Bytes(), &reply) != nil || !reply.Opened {
+			return fmt.Errorf("record answered the opening of %s %s with %q", l.Room, l.Replica, replies.Text())
+		}
+		opened[l.Replica] = true
+	}
+	return nil
+}
+
 // writeLive appends a round at a time, and asks for a verdict the moment that
 // the fault is in the recorders' hands: `agree` could then come only from partial data.
-func (p *probe) writeLive(ctx context.Context, r *room) error {
+func (p *probe) writeLive(ctx context.Context, r *room) (err error) {
 	var network cable
-	logs := map[string]*recorder.Log{}
-	for _, replica := range r.replicas {
-		server := p.recorders[replica]
-		var err error
-		if replica == r.faulty && r.truth.Writer == cutOff {
-			if server, err = p.openRecorder(network.dial); err != nil {
-				return err
-			}
-			defer p.closeRecorder(ctx, server)
+	var remote *recorder.Recorder // the one that is cut off
+	if r.truth.Writer == cutOff {
+		if r.truth.Moves {
+			network.Lock()
 		}
-		if logs[replica], err = server.Log(r.name, replica, r.replicas...); err != nil {
+		if remote, err = p.openRecorder(network.dial); err != nil {
 			return err
 		}
-		defer func() { p.failed(r.name, logs[replica].Close()) }()
+		defer p.closeRecorder(ctx, remote)
+		if p.table != nil {
+			time.Sleep(startUp)
+		}
+	}
+	mend := sync.OnceFunc(func() {
+		p.working.Go(func() {
+			p.pause(p.cutOff)
+			network.Unlock()
+		})
+	})
+	if r.truth.Moves {
+		defer mend() // if the room ends early
+	}
+	logs := map[string]*recorder.Log{}
+	defer func() {
+		for _, log := range logs {
+			p.failed(r.name, log.Close())
+		}
+	}()
+	for _, replica := range r.replicas {
+		server := p.recorders[replica]
+		if replica == r.faulty && remote != nil && !r.truth.Moves {
+			server = remote
+		}
+		log, err := server.Log(r.name, replica, r.replicas...)
+		if err != nil {
+			return err
+		}
+		logs[replica] = log
 	}
 	for round, lines := range r.rounds {
-		if round == r.planted && r.truth.Writer == cutOff {
-			network.Lock()
-			p.working.Go(func() {
-				p.pause(p.cutOff)
-				network.Unlock()
-			})
+		if round == r.planted && remote != nil {
+			if !r.truth.Moves {
+				network.Lock()
+			} else if err := p.move(ctx, logs, remote); err != nil {
+				return err
+			}
+			mend()
 		}
 		for _, l := range lines {
-			if err := appendLine(logs[l.Replica], l); err != nil {
+			if err := appendLine(logs[l.Replica], l, r.truth.Automatic); err != nil {
 				return err
 			}
 			p.log.add(entry{Room: l.Room, Replica: l.Replica, Sent: &l})
 		}
 		if round == r.planted || round == r.planted+1 {
 			p.working.Go(func() { p.ask(ctx, r.name, "", answer{Command: "bisect"}) })
+		}
+		if round == r.planted+1 {
+			p.working.Go(func() { p.ask(ctx, r.name, "", answer{Command: "bisect", Form: ofRunning}) })
 		}
 		// A room that has begun gets its fault whole, or not at all.
 		if !p.pause(roundTime) && round != r.planted {
@@ -149,13 +211,31 @@ func (p *probe) writeLive(ctx context.Context, r *room) error {
 	return nil
 }
 
-func appendLine(log *recorder.Log, l line) (err error) {
+// move closes all of a room's logs, waits until the nodes have that, and opens them elsewhere.
+func (p *probe) move(ctx context.Context, logs map[string]*recorder.Log, to *recorder.Recorder) error {
+	for replica, log := range logs {
+		if err := errors.Join(log.Close(), p.recorders[replica].Flush(ctx)); err != nil {
+			return err
+		}
+		next, err := to.Log(log.Room(), replica)
+		if err != nil {
+			return err
+		}
+		logs[replica] = next
+	}
+	return nil
+}
+
+func appendLine(log *recorder.Log, l line, automatic bool) (err error) {
 	key := l.Payload.Key
 	e := recorder.Event{
 		Pos:     history.Pos(l.Pos),
 		Parents: make([]history.ID, len(l.Parents)),
 		Payload: encode(l.Payload),
 		Changes: []history.Change{{Key: key, Before: encode(l.Before[key]), After: encode(l.After[key])}},
+	}
+	if automatic {
+		e.Pos = 0
 	}
 	if e.ID, err = history.ParseID(l.ID); err != nil {
 		return err
@@ -174,7 +254,7 @@ func (p *probe) openRecorder(dial func(context.Context, string, string) (net.Con
 		return nil, err
 	}
 	return recorder.Open(recorder.Options{
-		Cluster: p.cluster, Spool: spool, Dial: dial,
+		Cluster: p.cluster, Spool: spool, Dial: dial, Registry: p.table,
 		OnError: func(err error) { p.failed("", err) },
 		OnSaved: func(log *recorder.Log, pos history.Pos) {
 			p.log.add(entry{Room: log.Room(), Replica: log.Replica(), Saved: uint64(pos)})

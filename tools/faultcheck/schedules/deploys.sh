@@ -1,14 +1,7 @@
 # shellcheck shell=bash disable=SC2034,SC2086,SC2154 # namespaces.sh shares its variables, and $nodes is a list
 # Three nodes fail while servers are deployed without a pause. The load is `bench fleet`, which takes the flags.
 nodes="1 2 3" seconds=170 retention=2h own_disks=true probe_flags=(--cut-off 0)
-sweeper_flags=(--room-cmd "fleet-=exec ${splitpoint@Q} bench objects serve-reducer 3>&1 >&2")
-
-start_load() {
-	on $clients "$splitpoint" bench fleet --cluster "$dir/admin.json" --spools "$spools" --duration "${seconds}s" \
-		--deploy 40s --sick 0 --read-back "$@" 2>&1 | stamp >"$out/load" &
-	load=$! judge_flags=()
-	sleep 15
-}
+load_with_fleet --deploy 40s
 
 fail_in_turn() {
 	phase killed

@@ -1,6 +1,7 @@
 # shellcheck shell=bash disable=SC2034,SC2086,SC2154 # namespaces.sh shares its variables, and $nodes is a list
 # Three nodes are upgraded from the program $OLD, whose recorders make the load throughout.
 nodes="1 2 3" seconds=200 retention=2h own_disks=true probe_flags=(--cut-off 0) first_program=${OLD:?the earlier release}
+must_rise=() # only the probe's recorders can send short records, and only at the end
 
 # change SIGNAL NODE PROGRAM
 change() {

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// compareAll runs one `compare`, and logs an answer for each room. That has no report if the room got no line.
+func (p *probe) compareAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	all, reports := answer{Command: "compare", Final: true, Began: time.Now()}, map[string]*report{}
+	for text := range bytes.Lines(p.execute(ctx, &all, "compare", p.prefix(), "--cluster", p.cluster, "--json")) {
+		var l struct {
+			Room string
+			report
+		}
+		p.failed("", json.Unmarshal(text, &l))
+		reports[l.Room] = &l.report
+	}
+	for _, r := range p.rooms {
+		all.Report = reports[r.name]
+		p.log.add(entry{Room: r.name, Answer: &all})
+	}
+}
+
+func (a *answer) parseRestore(text []byte) error {
+	var l struct{ Restore struct{ State state } }
+	err := json.Unmarshal(text, &l)
+	a.State = l.Restore.State.hash().String()
+	return err
+}
+
+// judgeComparison is for a room that is wholly saved. Only a misapplied event differs from its own replay.
+func (q question) judgeComparison() (kind, why string) {
+	r, want := q.room, report{Outcome: "reproduced"}
+	switch isPlanted := r.shown(q.Began); {
+	case isPlanted && r.Culprit != nil && r.Culprit.Kind == misapplied:
+		want = report{Outcome: "differs", First: r.Culprit.ID}
+	case isPlanted && r.Gap != nil, r.Writer == silent:
+		want.Outcome = "refused"
+	}
+	why = fmt.Sprintf("%s, not %s", encode(q.Report), encode(want))
+	switch got := q.Report; {
+	case got != nil && got.Outcome == want.Outcome && got.First == want.First:
+		return "", ""
+	case got == nil || got.Outcome == "refused":
+		return needless, why
+	}
+	return wrongMending, why
+}
+
+// judgeRebuilt is for such a room too. The state is that of a replay, but for a duplicate, which is applied once.
+func (q question) judgeRebuilt() (kind, why string) {
+	r, model := q.room, q.replica
+	hasGap := r.Gap != nil && r.Gap.Replica == q.replica && r.shown(q.Began)
+	if r.Culprit != nil && r.Culprit.Kind == duplicate {
+		for replica := range r.logs {
+			if replica != r.Culprit.Replica {
+				model = replica
+			}
+		}
+	}
+	log := r.log(model)
+	want := log.lines[log.sent.by(q.Began)].Replay
+	why = fmt.Sprintf("exit %d with the state %s, not %s: %s", q.Exit, q.State, want, q.Stderr)
+	switch {
+	case hasGap && q.Exit != 3:
+		return partial, why
+	case hasGap, q.Exit == 0 && q.State == want:
+		return "", ""
+	case q.Exit == 3:
+		return needless, why
+	}
+	return wrongMending, why
+}
